@@ -2,26 +2,15 @@
 
 **Found by** an independent test of the list of promises (a model).
 
-**Trigger.** plain use. alice signs in through OpenID Connect and is disabled. `user enable`, without
-`--keep-credentials`, and `user add --existing` give the name to another person, who logs in with the token and gets
-a grant. The first account signs in again.
+**How it showed.** A name was enabled for another person, and its previous holder signed in again and read that person's
+data.
 
-**Expected.** exit 3. The operator's guide says that an enabled user needs a new token, and that a user who has
-logged in with a token is never taken over.
+**Cause.** `user enable` revoked the credentials, but kept the binding to the provider's account. An unused
+`--allow-sign-in` likewise outlived every revocation.
 
-**Got.** the sign-in and `cat` exit 0.
+**Fix.** From version 3, revoking a disabled user's credentials, as `user enable` does, clears the binding. Revoking a
+user, the administrators or the authority ends unused permissions to sign in.
 
-**Runs.** 3 of 3; 2 controls passed.
+**Cost.** A returning person needs `--keep-credentials` or `user add --allow-sign-in`.
 
-**Probable cause.** from version 2, internal/state/access/membership/user.go:160 keeps `AccountDigest`, and the
-enable never clears it, although internal/cli/setup/user.go:135 revokes because "the name may now be another
-person's". Confirmed by the control and by reading. The kept binding may be intended for a returning person; no
-document says so.
-
-**Same mistake elsewhere.** a pending `--allow-sign-in` outlives `user revoke-credentials` and `create-admin
---revoke-others` (seen once).
-
-**Status: open.** No fix has been tried yet. Suggested: an enable without `--keep-credentials` clears
-`AccountDigest`; both revocations clear `MayBindAccount`.
-
-**Test.** `test/reproductions/access/earlier_account_signs_in_after_user_enable.py`, an expected failure.
+**Test.** `TestNameIsNeverTakenOver`, which had asserted the second sign-in, and `TestRevocationEndsPendingPermissions`.

@@ -160,8 +160,12 @@ func TestNameIsNeverTakenOver(t *testing.T) {
 	h.runCommand(0, "admin1", "user", "disable", "alice")
 	h.runCommand(0, "admin1", "user", "enable", "alice")
 	require.Contains(t, h.runCommand(3, "first", "project", "create", "by-predecessor"), "revoked")
-	require.Contains(t, h.signIn(3, "second", siteFile, provider, "2"), "another account")
+	for _, subject := range []string{"1", "2"} {
+		require.Contains(t, h.signIn(3, "second", siteFile, provider, subject), "exists without an account")
+	}
+	h.runCommand(0, "admin1", "user", "add", "alice", "--allow-sign-in")
 	h.signIn(0, "again", siteFile, provider, "1")
+	require.Contains(t, h.signIn(3, "second", siteFile, provider, "2"), "another account")
 	h.runCommand(0, "admin1", "user", "add", "alice", "--allow-sign-in")
 	h.signIn(0, "second", siteFile, provider, "2")
 	require.Contains(t, h.runCommand(3, "again", "project", "create", "by-predecessor"), "revoked")

@@ -18,11 +18,7 @@ func TestWorkingDiskIsRemovedOnlyAfterTheReleaseOfARestore(t *testing.T) {
 	restoreID, site := f.restoreBackup(), f.stripe.Groups[0].Site
 	const diskID = 9999
 	f.reportStore(site, func(store *pb.StorageStore) { store.Disks = append(store.Disks, &pb.StorageDisk{Id: diskID}) })
-	f.Driver = durabilitytest.NewDriver(f.state, func(command []byte) ([]byte, error) {
-		entry := f.getNextEntry(command)
-		entry.Version = version.Fenced
-		return durability.Apply(f.state, entry)
-	})
+	f.useFencedVersion()
 	newChange := func(action pb.DiskAction) *pb.DurabilityCommand {
 		change := &pb.ChangeDiskCommand{Site: site, DiskId: diskID, Action: action}
 		return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{ChangeDisk: change}}
@@ -36,4 +32,29 @@ func TestWorkingDiskIsRemovedOnlyAfterTheReleaseOfARestore(t *testing.T) {
 	}})
 	f.requireApplied(newChange(pb.DiskAction_DISK_ACTION_REMOVE))
 	require.True(t, placement.IsDiskRemoved(f.loadTable().GetStore(site, durabilitytest.StoreName), diskID))
+}
+
+func (f *confirmationFixture) useFencedVersion() {
+	f.Driver = durabilitytest.NewDriver(f.state, func(command []byte) ([]byte, error) {
+		entry := f.getNextEntry(command)
+		entry.Version = version.Fenced
+		return durability.Apply(f.state, entry)
+	})
+}
+
+func TestReleaseApprovalOfRevokedAdministratorsIsVoid(t *testing.T) {
+	f := newConfirmationFixture(t)
+	restoreID := f.restoreBackup()
+	f.useFencedVersion()
+	rule := &pb.ApprovalRule{EligibleSites: []string{"a", "b"}, RequiredCount: 2, LifetimeNs: 5000}
+	approveRelease := func(site string) error {
+		f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ApproveRelease{
+			ApproveRelease: &pb.ApproveReleaseCommand{RestoreLogIndex: restoreID, Site: site, Rule: rule},
+		}})
+		return durability.CheckRestoreReleased(f.state)
+	}
+	require.Error(t, approveRelease("a"))
+	rule.AdminRevocationIndexes = map[string]uint64{"a": 7}
+	require.Error(t, approveRelease("b"))
+	require.NoError(t, approveRelease("a"))
 }

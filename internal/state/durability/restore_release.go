@@ -22,7 +22,8 @@ func GetLastRestore(restores []*pb.MetadataRestore) *pb.MetadataRestore {
 func ListApprovals(restore *pb.MetadataRestore, rule *pb.ApprovalRule, nowNanos int64) (sites []string) {
 	for site, timeNanos := range restore.GetReleaseApprovals() {
 		isValid := nowNanos-timeNanos < rule.GetLifetimeNs() && !kv.IsFutureTime(timeNanos, nowNanos)
-		if isValid && slices.Contains(rule.GetEligibleSites(), site) {
+		isVoid := restore.AdminRevocationIndexes[site] < rule.GetAdminRevocationIndexes()[site]
+		if isValid && !isVoid && slices.Contains(rule.GetEligibleSites(), site) {
 			sites = append(sites, site)
 		}
 	}
@@ -48,6 +49,12 @@ func (t *transaction) approveRelease(command *pb.ApproveReleaseCommand) error {
 		last.ReleaseApprovals = map[string]int64{}
 	}
 	last.ReleaseApprovals[command.Site] = t.entry.TimeNanos
+	if index := rule.AdminRevocationIndexes[command.Site]; index != 0 {
+		if last.AdminRevocationIndexes == nil {
+			last.AdminRevocationIndexes = map[string]uint64{}
+		}
+		last.AdminRevocationIndexes[command.Site] = index
+	}
 	if len(ListApprovals(last, rule, t.entry.TimeNanos)) >= max(1, int(rule.RequiredCount)) {
 		for _, restore := range t.header.Restores {
 			restore.IsReleased = true

@@ -15,9 +15,12 @@ import (
 func newApprovalRule(directory *pb.Directory) *pb.ApprovalRule {
 	rule := &pb.ApprovalRule{
 		RequiredCount: uint32(membership.GetRequiredApprovalCount(directory)),
-		LifetimeNs:    int64(membership.ApprovalLifetime),
+		LifetimeNs:    int64(membership.ApprovalLifetime), AdminRevocationIndexes: map[string]uint64{},
 	}
 	for _, site := range directory.GetSites() {
+		if site.AdminRevocationIndex != 0 {
+			rule.AdminRevocationIndexes[site.Name] = site.AdminRevocationIndex
+		}
 		if membership.CanApprove(site) {
 			rule.EligibleSites = append(rule.EligibleSites, site.Name)
 		}
@@ -48,6 +51,11 @@ func (s *service) ApproveRelease(ctx context.Context, request *pb.ApproveRelease
 	}
 	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
 	if err != nil {
+		return nil, err
+	}
+	// The first check may have used a directory from before the caller's revocation.
+	s.trust.Update(directory)
+	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
 		return nil, err
 	}
 	approval := &pb.ApproveReleaseCommand{

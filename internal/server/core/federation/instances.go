@@ -156,6 +156,9 @@ func (s *instanceService) probeInstance(ctx context.Context, target transport.Ta
 }
 
 func describeInstance(instance *pb.Instance) string {
+	if instance == nil {
+		return "the copy that was enrolled last"
+	}
 	return fmt.Sprintf("copy %s on host %.100q with configuration %.300q",
 		principal.GetCopyID(instance), instance.Host, instance.ConfigPath)
 }
@@ -165,7 +168,7 @@ func (s *instanceService) refuseClaim(node principal.Principal, holder, claimant
 	copyID := principal.GetCopyID(claimant)
 	message := fmt.Sprintf("%s has two copies: an agent of version 1 is running, and %s is refused; stop one of them",
 		node, describeInstance(claimant))
-	if holder != nil {
+	if holder != nil || node.Role.IsSiteNode() {
 		message = fmt.Sprintf("%s has two copies: %s holds its epoch, and %s is refused; stop the second, or have "+
 			"an administrator of %s run 'fedstore node select %s %s %s' to use it instead",
 			node, describeInstance(holder), describeInstance(claimant), node.Site, node.Role, node.Name, copyID)

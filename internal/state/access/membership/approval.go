@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // ApprovalLifetime is how long a site's approval of a Change or of a transfer counts.
@@ -174,6 +175,15 @@ func (t *transaction) replaceAuthority(site *pb.Site, change Change) error {
 	site.Revocations = slices.DeleteFunc(site.Revocations, func(revocation *pb.CredentialRevocation) bool {
 		return principal.Role(revocation.Role).IsSiteNode()
 	})
+	err := t.voidApprovals(site)
+	_, saveError := t.saveDirectory()
+	return errors.Join(err, saveError,
+		t.deletePrefix(change.getKeyPrefix()), t.deletePrefix(getMemberKey(userTokenPrefix, site.Name, "")))
+}
+
+// voidApprovals ends the pending approvals, invitations and permissions to sign in that the administrators of
+// site have given. The caller saves the directory.
+func (t *transaction) voidApprovals(site *pb.Site) error {
 	var staleKeys [][]byte
 	err := errors.Join(
 		kv.ScanPrefix(t, []byte(approvalPrefix), func(key, _ []byte) error {
@@ -193,9 +203,23 @@ func (t *transaction) replaceAuthority(site *pb.Site, change Change) error {
 	for _, key := range staleKeys {
 		err = errors.Join(err, t.Delete(key))
 	}
-	_, saveError := t.saveDirectory()
-	return errors.Join(err, saveError,
-		t.deletePrefix(change.getKeyPrefix()), t.deletePrefix(getMemberKey(userTokenPrefix, site.Name, "")))
+	if err != nil || t.entry.Version < version.Fenced {
+		return err
+	}
+	site.AdminRevocationIndex = t.entry.Index // Transfers and releases keep their approvals elsewhere.
+	var unboundUsers []*pb.User
+	err = ScanUsers(t, site.Name, func(user *pb.User) error {
+		if user.MayBindAccount {
+			unboundUsers = append(unboundUsers, user)
+		}
+		return nil
+	})
+	for _, user := range unboundUsers {
+		name, _, _ := strings.Cut(user.Address, "@")
+		user.MayBindAccount = false
+		err = errors.Join(err, kv.SetMessage(t, getMemberKey(userPrefix, site.Name, name), user))
+	}
+	return err
 }
 
 // HasLeft reports whether site has left the federation, as opposed to being lost.

@@ -7,6 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 func getNodeKey(node principal.Principal) []byte {
@@ -36,10 +37,12 @@ func VerifyEpoch(reader kv.Reader, node principal.Principal, epoch uint64) error
 func IsFenced(record *pb.NodeRecord, role principal.Role, claim *pb.ClaimEpochRequest) bool {
 	holder, claimant := record.Holder, claim.Instance
 	switch {
-	case holder == nil:
-		return false
 	case claim.PreviousEpoch > record.Epoch:
 		return false // A recovery of the metadata has lost the claimant's epoch.
+	case holder == nil:
+		// An enrolment clears the holder, and revokes the earlier credentials of an agent only.
+		hasEarlierKey := role.IsSiteNode() && len(record.PublicKey) > 0 && !bytes.Equal(record.PublicKey, claimant.PublicKey)
+		return hasEarlierKey && (claim.IsFenced || 0 < claim.PreviousEpoch && claim.PreviousEpoch < record.Epoch)
 	case claim.IsFenced:
 		return true
 	case role.IsSiteNode() && claim.PreviousEpoch == 0 && !bytes.Equal(holder.PublicKey, claimant.PublicKey):
@@ -85,11 +88,11 @@ func (t *transaction) selectInstance(request *pb.SelectInstanceRequest) (*pb.Nod
 	if err != nil {
 		return nil, err
 	}
-	if record.Holder == nil {
+	if record.Holder == nil && (t.entry.Version < version.Fenced || record.Epoch == 0) {
 		return nil, errcode.New(errcode.NotFound, "no instance of %s holds an epoch", node)
 	}
 	record.SelectedCopyId = request.CopyId
-	if request.CopyId == principal.GetCopyID(record.Holder) {
+	if record.Holder != nil && request.CopyId == principal.GetCopyID(record.Holder) {
 		record.SelectedCopyId = ""
 	}
 	return record, kv.SetMessage(t, getNodeKey(node), record)

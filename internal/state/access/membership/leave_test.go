@@ -61,3 +61,21 @@ func TestVoterIsNotExpelled(t *testing.T) {
 	require.Zero(t, f.approveRequest("a-expel", "b", "c", "d"))
 	require.Equal(t, errcode.Conflict, f.completeLeave("a", 0))
 }
+
+func TestBookingDoesNotDropAnotherWindow(t *testing.T) {
+	f := newApprovalFixture(t)
+	f.entry.Version = version.Fenced
+	bookAbsence := func(startHour, hourCount int64) errcode.Code {
+		return f.applyCommand("g", &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{
+			BookAbsence: &pb.BookAbsenceRequest{Site: "g", StartNs: startHour * hourNanos, DurationNs: hourCount * hourNanos},
+		}})
+	}
+	require.Zero(t, bookAbsence(0, 48))
+	require.Equal(t, errcode.Conflict, bookAbsence(720, 4))
+	require.Equal(t, errcode.Conflict, bookAbsence(24, 48))
+	require.Zero(t, bookAbsence(0, 72))
+	require.Zero(t, f.resumeSite("g"))
+	require.Zero(t, bookAbsence(720, 4))
+	require.Equal(t, errcode.Conflict, bookAbsence(0, 1))
+	require.Zero(t, bookAbsence(721, 4))
+}

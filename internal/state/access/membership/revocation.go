@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // VerifyNotRevoked returns errcode.Denied if the state has revoked the credentials of subject.
@@ -39,6 +40,9 @@ func (t *transaction) revokeCredentials(name string) (_ *pb.Directory, err error
 		t.addRevocation(principal.RoleAdmin, name)
 		tokenPrefix := getMemberKey(userTokenPrefix, t.actorSite, "")
 		err = t.DeleteRange(tokenPrefix, kv.GetPrefixEnd(tokenPrefix))
+		if err == nil && t.entry.Version >= version.Fenced {
+			err = t.voidApprovals(FindSite(t.directory, t.actorSite))
+		}
 	} else {
 		err = t.revokeUser(name)
 	}
@@ -68,6 +72,12 @@ func (t *transaction) revokeUser(name string) error {
 	})
 	if err != nil {
 		return err
+	}
+	if t.entry.Version >= version.Fenced {
+		user.MayBindAccount = false
+		if user.Disabled {
+			user.AccountDigest = nil // `user enable` may give the name to another person.
+		}
 	}
 	// The user's new version is the generation of the next credentials.
 	if _, err := t.saveUser(name, user); err != nil {

@@ -138,6 +138,14 @@ func (t *transaction) bookAbsence(request *pb.BookAbsenceRequest) (*pb.Directory
 		return nil, errcode.New(errcode.Invalid, "absence from %s must end in the future and start within %s", formatTime(start), maxAbsenceNotice)
 	}
 	end := start + request.DurationNs
+	// A site has one window. A booking may change it, but not drop it or end it now.
+	isRunning := GetPresentState(site, t.entry.TimeNanos) == pb.SiteState_SITE_STATE_AWAY
+	dropsWindow := start >= site.AwayEndNs || end <= site.AwayStartNs || isRunning && start > t.entry.TimeNanos
+	if t.entry.Version >= version.Fenced && site.AwayEndNs > t.entry.TimeNanos && dropsWindow {
+		return nil, errcode.New(errcode.Conflict, "site %s already has a window from %s to %s; "+
+			"book the next one after it, or cancel it with 'fedstore site resume %[1]s'",
+			site.Name, formatTime(site.AwayStartNs), formatTime(site.AwayEndNs))
+	}
 
 	var absent []string
 	for _, other := range t.directory.Sites {

@@ -93,6 +93,7 @@ func (m *mutation) approveTransfer(approval *pb.TransferApproval) (*pb.SharingRe
 	}
 	prefix := makeKey(tableApproval, access.GetID())
 	stored := &pb.TransferApproval{Site: approval.Site, NewOwner: approval.NewOwner, TimeNs: m.entry.TimeNanos}
+	stored.AdminRevocationIndex = membership.FindSite(directory, approval.Site).GetAdminRevocationIndex()
 	if err := kv.SetMessage(m.tx, append(makeKey(tableApproval, access.GetID()), approval.Site...), stored); err != nil {
 		return nil, err
 	}
@@ -102,7 +103,8 @@ func (m *mutation) approveTransfer(approval *pb.TransferApproval) (*pb.SharingRe
 		err := decodeValue(key, value, &other)
 		isExpired := m.entry.TimeNanos-other.TimeNs >= int64(membership.ApprovalLifetime) ||
 			m.entry.Version >= version.Hashed && kv.IsFutureTime(other.TimeNs, m.entry.TimeNanos)
-		if other.NewOwner == approval.NewOwner && !isExpired && isApprover(directory, other.Site) {
+		isVoid := other.AdminRevocationIndex != membership.FindSite(directory, other.Site).GetAdminRevocationIndex()
+		if other.NewOwner == approval.NewOwner && !isExpired && !isVoid && isApprover(directory, other.Site) {
 			missingCount--
 		}
 		return err
