@@ -2,23 +2,13 @@
 
 **Found by** an independent test of the list of promises (a model).
 
-**Trigger.** rare fault. An administrator once runs `site replace-authority`, as in a drill, and nobody approves it.
-Later the gateway's disks are copied, and the site follows the runbook for a theft.
+**How it showed.** After a request that nobody approved, a copy of the gateway's disks yielded the authority that the
+next replacement installed.
 
-**Expected.** disks from before the replacement give no valid credential.
+**Cause.** The command reused any stored candidate.
 
-**Got.** the command prints the old request, with no notice. After the approvals, `--install` on the copied disks
-creates an administrator's profile, which issues a user's token.
+**Fix.** Each run generates a new authority. Earlier candidates stay until `--install` has found the approved one, so
+that a repeated command does not discard an approved key. Refusing a second run was rejected, because every command must
+be repeatable.
 
-**Runs.** 2 of 2; 2 controls passed.
-
-**Probable cause.** `requestAuthority` (internal/cli/setup/authority.go:66) reuses any stored `next-authority`. It
-never expires, and no command discards it. Confirmed by the control and by reading.
-
-**Same mistake elsewhere.** none found.
-
-**Status: open.** No fix has been tried yet. Suggested: generate a new authority in each run, and keep earlier
-candidates only until `--install` sees which was approved. Or refuse, name the old request's date, and require
-`--resume` or `--new`.
-
-**Test.** `test/reproductions/access/replacement_reuses_authority_of_abandoned_request.py`, an expected failure.
+**Test.** `TestSecretsOfOneSite` requires two different requests, and installs the first.

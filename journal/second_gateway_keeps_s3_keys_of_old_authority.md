@@ -2,24 +2,12 @@
 
 **Found by** an independent test of the list of promises (a model).
 
-**Trigger.** plain use. A site has two gateways, and the second issues S3 keys. The site follows the runbook for a
-stolen authority: replace, approve, `--install`, and `site add-node` again for the second gateway.
+**How it showed.** After `site replace-authority` and a new `site add-node`, S3 keys of the second gateway still read
+data.
 
-**Expected.** all the site's earlier credentials are invalid; the runbook says that every user "gets new S3 keys".
+**Cause.** Only the first gateway's installation removed the S3 signing key.
 
-**Got.** the old profile exits 3, but the old S3 keys get 200 and the bytes of another site's granted file. Keys
-last up to 90 days.
+**Fix.** `site add-node` replaces the web secrets and the sealing key when it finds another authority, through the same
+function as `--install`.
 
-**Runs.** 3 of 3; 3 controls passed (keys of the first gateway get 403).
-
-**Probable cause.** only `installAuthority` calls `RemoveWebSecrets` (internal/cli/setup/authority.go:107).
-`addNode` (internal/cli/setup/node.go:81) installs the new authority beside the old S3 signing key, so the gateway
-mints valid user certificates for old keys. Confirmed by the control and by reading.
-
-**Same mistake elsewhere.** that gateway also keeps its sealing key and self-signed web key (authority.go:104); not
-run.
-
-**Status: open.** No fix has been tried yet. Suggested: derive S3 secrets from the authority's certificate too, or
-have `addNode` remove the web secrets and reseal when the authority differs.
-
-**Test.** `test/reproductions/access/second_gateway_keeps_s3_keys_of_old_authority.py`, an expected failure.
+**Test.** `TestFurtherGatewayDropsItsS3KeyWithTheOldAuthority`.

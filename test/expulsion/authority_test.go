@@ -24,7 +24,7 @@ func testAuthorityIsReplaced(t *testing.T, f *simtest.Federation, data []byte) {
 	replace := []string{"site", "replace-authority", "--config", gateway.Path}
 	install := append(replace, "--install")
 	requestID := runApproval(t, f, site, replace...).RequestID
-	require.Equal(t, requestID, runApproval(t, f, site, replace...).RequestID)
+	require.NotEqual(t, requestID, runApproval(t, f, site, replace...).RequestID, "a stored key may have been stolen")
 	f.RequireExit(t, 2, f.GetAdminProfile(origin), "site", "approve", requestID[:len(requestID)-8])
 	require.Equal(t, approval{requestID, 1, 2, false}, runApproval(t, f, origin, "site", "approve", requestID))
 	f.RequireExit(t, 3, admin, install...)

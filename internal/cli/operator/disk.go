@@ -188,8 +188,10 @@ func (s session) addDisk(ctx context.Context, path, configPath, storeName string
 	if slices.ContainsFunc(disks, func(disk diskJSON) bool { return disk.Store != disks[0].Store }) {
 		return diskJSON{}, errcode.New(errcode.Invalid, "several stores of %s have a disk at %q; name the store's configuration with --config", s.Principal.Site, path)
 	}
+	// A stopped store has not reported that its disk was exchanged, or moved to another store.
+	label, _ := disklabel.Read(path) // assignDisk reports a failure.
 	for _, disk := range disks {
-		if !disk.hasFailed {
+		if !disk.hasFailed && disk.ID == label.ID && (!label.IsBound() || label.Node == disk.Store) {
 			return disk, nil
 		}
 	}

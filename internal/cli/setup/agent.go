@@ -14,7 +14,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/config"
-	"github.com/fedstore/fedstore/internal/network/enrollment"
 	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
@@ -39,11 +38,11 @@ func newAgentEnrollCommand(environment *command.Environment) *cobra.Command {
 				return err
 			}
 			replace = replace || isInstalled(configPath, agent)
-			credentials, response, err := enrollment.EnrollNode(ctx, user.Dialer, user.Trust, agent.GetPrincipal(), replace)
+			credentials, response, err := enrollNode(ctx, user, agent, replace)
 			if err != nil {
 				return err
 			}
-			if err := installNode(configPath, agent, credentials, response.Directory); err != nil {
+			if err := completeEnrollment(configPath, agent, credentials, response.Directory); err != nil {
 				return err
 			}
 			if err := user.SelectAgent(agent.Name, credentials.GetPublicKey()); err != nil {

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -55,17 +55,15 @@ func newReplaceAuthorityCommand(environment *command.Environment) *cobra.Command
 	return subcommand
 }
 
-// requestAuthority generates the next authority, unless an earlier run has, and prints its request.
+// requestAuthority generates an authority and prints its request. An earlier candidate may be on stolen disks.
 func requestAuthority(environment *command.Environment, node *config.Node) error {
 	state := node.OpenState()
 	if _, err := identity.LoadCredentials(state); err != nil { // This also makes state seal what it writes.
 		return err
 	}
-	authority, err := identity.LoadNextAuthority(state, node.Site)
-	if errors.Is(err, fs.ErrNotExist) {
-		if authority, err = identity.NewAuthority(node.Site); err == nil {
-			err = authority.SaveAsNext(state)
-		}
+	authority, err := identity.NewAuthority(node.Site)
+	if err == nil {
+		err = authority.SaveAsNext(state)
 	}
 	if err != nil {
 		return err
@@ -84,13 +82,21 @@ func installAuthority(ctx context.Context, environment *command.Environment, nod
 		return err
 	}
 	state := node.OpenState()
-	authority, err := identity.LoadNextAuthority(state, node.Site)
-	if errors.Is(err, fs.ErrNotExist) {
-		return errcode.New(errcode.Invalid, "site %s has no new authority; run this without --install first", node.Site)
-	} else if err != nil {
+	candidates, err := identity.ListNextAuthorities(state, node.Site)
+	if err != nil {
 		return err
 	}
-	directory, err := fetchApprovedDirectory(ctx, node, state, authority)
+	if len(candidates) == 0 {
+		return errcode.New(errcode.Invalid, "site %s has no new authority; run this without --install first", node.Site)
+	}
+	var authority *identity.Authority
+	var directory *pb.Directory
+	for _, authority = range slices.Backward(candidates) {
+		directory, err = fetchApprovedDirectory(ctx, node, state, authority)
+		if errcode.Get(err) != errcode.Denied {
+			break
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -98,11 +104,7 @@ func installAuthority(ctx context.Context, environment *command.Environment, nod
 	if err != nil {
 		return err
 	}
-	// Whoever stole the old secrets may also know the sealing key.
-	if _, err := state.Seal(true); err != nil {
-		return err
-	}
-	if err := errors.Join(gateway.RemoveWebSecrets(state), authority.Save(state)); err != nil {
+	if err := replaceGatewaySecrets(state, authority); err != nil {
 		return err
 	}
 	var certified []string
@@ -122,13 +124,25 @@ func installAuthority(ctx context.Context, environment *command.Environment, nod
 	if err := createAdminProfile(profileDirectory, settings, node.Site, authority, directory); err != nil {
 		return err
 	}
-	if err := identity.RemoveNextAuthority(state); err != nil {
+	if err := identity.RemoveNextAuthorities(state, len(candidates)); err != nil {
 		return err
 	}
 	return environment.PrintResult(map[string]any{"site": node.Site, "profile": profileDirectory, "nodes": certified},
 		fmt.Sprintf("Installed the new authority for the %s, and wrote an administrator's profile to %s.\n"+
 			"Start those nodes. The site's other nodes, users and agents must enrol again.",
 			strings.Join(certified, ", "), names.EscapeText(profileDirectory)))
+}
+
+// replaceGatewaySecrets replaces the authority in a stopped gateway's state, and before it the sealing key and the
+// web secrets, which the thief of the old authority may know too.
+func replaceGatewaySecrets(state *statedir.Store, authority *identity.Authority) error {
+	if _, err := state.Seal(true); err != nil {
+		return err
+	}
+	if err := gateway.RemoveWebSecrets(state); err != nil {
+		return err
+	}
+	return authority.Save(state)
 }
 
 // fetchApprovedDirectory returns a directory that lists authority.

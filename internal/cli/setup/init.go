@@ -6,16 +6,19 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/server/core"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -46,7 +49,7 @@ func newInitCommand(environment *command.Environment) *cobra.Command {
 				RepairGracePeriodNs: int64(gracePeriod), RetentionPeriodNs: int64(retentionPeriod),
 			}
 			if err := createFederation(plan, founding); err != nil {
-				return errors.Join(err, plan.eraseState())
+				return errors.Join(err, plan.eraseState(), eraseLabels(plan.store, founding.FederationId))
 			}
 			return environment.PrintResult(map[string]any{"federation_id": founding.FederationId, "site": siteName, "config_files": plan.getConfigPaths()},
 				fmt.Sprintf("Created a federation with site %s. %s", siteName, plan.formatNextSteps()))
@@ -59,6 +62,17 @@ func newInitCommand(environment *command.Environment) *cobra.Command {
 	subcommand.Flags().Uint32Var(&shardCount, "index-shards", membership.DefaultShardCount, "number of index shards, which cannot change later")
 	markRequired(subcommand, "site")
 	return subcommand
+}
+
+// eraseLabels frees the disks of store that a failed createFederation has bound to federationID.
+func eraseLabels(store *config.Node, federationID string) (err error) {
+	for _, disk := range store.Disks {
+		if label, readErr := disklabel.Read(disk); readErr == nil && label.Federation == federationID {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(disk, disklabel.BindingFileName)),
+				os.Remove(filepath.Join(disk, disklabel.FileName)))
+		}
+	}
+	return err
 }
 
 func createFederation(plan *installation, founding *pb.Directory) error {

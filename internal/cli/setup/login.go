@@ -19,9 +19,6 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
-// pendingKeyFile holds the key of a login that has not completed.
-const pendingKeyFile = "pending-key"
-
 func newLoginCommand(environment *command.Environment) *cobra.Command {
 	var proxy proxyFlags
 	var mayReplace bool
@@ -70,14 +67,11 @@ func createUserProfile(ctx context.Context, environment *command.Environment, di
 		return user, fmt.Errorf("create profile: %w", err)
 	}
 	state := statedir.New(directory)
-	seed, err := state.Read(pendingKeyFile)
-	if err != nil || len(seed) != ed25519.SeedSize {
-		seed = identity.NewKey().Seed()
-		if err := state.Write(pendingKeyFile, seed); err != nil {
-			return user, err
-		}
+	key, err := loadPendingKey(state)
+	if err != nil {
+		return user, err
 	}
-	credentials, federation, err := certifyUserKey(ctx, environment, token, ed25519.NewKeyFromSeed(seed), proxy)
+	credentials, federation, err := certifyUserKey(ctx, environment, token, key, proxy)
 	if err != nil {
 		return user, err
 	}

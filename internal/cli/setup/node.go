@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -14,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/config"
-	"github.com/fedstore/fedstore/internal/network/enrollment"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/profile"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -79,7 +79,7 @@ func (f *siteFlags) planFurtherNode(configPath string, subject principal.Princip
 
 // addNode installs node. A store registers itself when it starts; a gateway is added to the directory.
 func addNode(ctx context.Context, admin *profile.Profile, configPath string, node *config.Node, replace bool) error {
-	credentials, response, err := enrollment.EnrollNode(ctx, admin.Dialer, admin.Trust, node.GetPrincipal(), replace)
+	credentials, response, err := enrollNode(ctx, admin, node, replace)
 	if err != nil {
 		return err
 	}
@@ -92,12 +92,12 @@ func addNode(ctx context.Context, admin *profile.Profile, configPath string, nod
 		if err := labelDisks(response.Directory, node, siteDisks); err != nil {
 			return err
 		}
-		return installNode(configPath, node, credentials, response.Directory)
+		return completeEnrollment(configPath, node, credentials, response.Directory)
 	}
 	site := membership.FindSite(response.Directory, node.Site)
 	authority, err := identity.ParseAuthority(node.Site, response.AuthoritySeed, site.GetCaCertificate())
 	if err == nil {
-		err = authority.Save(node.OpenState())
+		err = saveFurtherAuthority(node, authority)
 	}
 	if err != nil {
 		return err
@@ -110,5 +110,15 @@ func addNode(ctx context.Context, admin *profile.Profile, configPath string, nod
 			return err
 		}
 	}
-	return installNode(configPath, node, credentials, directory)
+	return completeEnrollment(configPath, node, credentials, directory)
+}
+
+// saveFurtherAuthority gives authority to a further gateway, which may have served under an earlier one.
+func saveFurtherAuthority(node *config.Node, authority *identity.Authority) error {
+	state := node.OpenState()
+	previous, err := identity.LoadAuthority(state, node.Site)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && previous.GetCertificate().Equal(authority.GetCertificate()) {
+		return authority.Save(state)
+	}
+	return replaceGatewaySecrets(state, authority)
 }

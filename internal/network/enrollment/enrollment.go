@@ -81,12 +81,12 @@ func SignIn(ctx context.Context, siteFile *Token, key ed25519.PrivateKey, proxy 
 	return credentials, response.Directory, err
 }
 
-// EnrollNode generates a key and has it certified as node. dialer acts for the user who will own
+// EnrollNode has key certified as node. dialer acts for the user who will own
 // an agent, or for the administrator of the site of a store or gateway. A name that is in use needs replace.
 func EnrollNode(
-	ctx context.Context, dialer *transport.Dialer, trust *identity.Trust, node principal.Principal, replace bool,
+	ctx context.Context, dialer *transport.Dialer, trust *identity.Trust, node principal.Principal,
+	key ed25519.PrivateKey, replace bool,
 ) (*identity.Credentials, *pb.EnrollmentResponse, error) {
-	key := identity.NewKey()
 	publicKey := key.Public().(ed25519.PublicKey)
 	request := &pb.EnrollNodeRequest{
 		Role: string(node.Role), Name: node.Name, PublicKey: publicKey, Replace: replace,

@@ -10,7 +10,9 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/url"
 	"strconv"
 	"time"
@@ -78,13 +80,33 @@ func LoadAuthority(state *statedir.Store, site string) (*Authority, error) {
 	return loadAuthority(state, authorityFile, site)
 }
 
-// LoadNextAuthority reads the authority of site that SaveAsNext wrote.
-func LoadNextAuthority(state *statedir.Store, site string) (*Authority, error) {
-	return loadAuthority(state, nextAuthorityFile, site)
+// ListNextAuthorities reads the authorities of site that SaveAsNext wrote, from the oldest.
+func ListNextAuthorities(state *statedir.Store, site string) (authorities []*Authority, _ error) {
+	for {
+		authority, err := loadAuthority(state, getNextAuthorityFile(len(authorities)), site)
+		if errors.Is(err, fs.ErrNotExist) {
+			return authorities, nil
+		} else if err != nil {
+			return nil, err
+		}
+		authorities = append(authorities, authority)
+	}
 }
 
-// RemoveNextAuthority undoes SaveAsNext.
-func RemoveNextAuthority(state *statedir.Store) error { return state.Remove(nextAuthorityFile) }
+// RemoveNextAuthorities undoes count calls of SaveAsNext.
+func RemoveNextAuthorities(state *statedir.Store, count int) (err error) {
+	for index := range count {
+		err = errors.Join(err, state.Remove(getNextAuthorityFile(index)))
+	}
+	return err
+}
+
+func getNextAuthorityFile(index int) string {
+	if index == 0 {
+		return nextAuthorityFile
+	}
+	return fmt.Sprintf("%s-%d", nextAuthorityFile, index)
+}
 
 func loadAuthority(state *statedir.Store, name, site string) (*Authority, error) {
 	key, encoded, err := readKeyPair(state, name)
@@ -114,9 +136,13 @@ func (a *Authority) Save(state *statedir.Store) error {
 	return writeKeyPair(state, authorityFile, a.key, a.certificate.Raw)
 }
 
-// SaveAsNext is Save for an authority that is to replace the current one.
+// SaveAsNext is Save for an authority that may replace the current one. It keeps the earlier candidates.
 func (a *Authority) SaveAsNext(state *statedir.Store) error {
-	return writeKeyPair(state, nextAuthorityFile, a.key, a.certificate.Raw)
+	earlier, err := ListNextAuthorities(state, a.site)
+	if err != nil {
+		return err
+	}
+	return writeKeyPair(state, getNextAuthorityFile(len(earlier)), a.key, a.certificate.Raw)
 }
 
 // GetCertificate returns the authority's own certificate.

@@ -69,7 +69,8 @@ func (p *syntheticPublisher) getFile(fileIndex int, version uint32) *pb.FileVers
 func (p *syntheticPublisher) enrollAgent(ctx context.Context) (err error) {
 	user := p.owner.profile
 	subject := principal.Principal{Site: user.Principal.Site, Role: principal.RoleAgent, Name: p.name}
-	if p.credentials, _, err = enrollment.EnrollNode(ctx, user.Dialer, user.Trust, subject, true); err != nil {
+	p.credentials, _, err = enrollment.EnrollNode(ctx, user.Dialer, user.Trust, subject, identity.NewKey(), true)
+	if err != nil {
 		return fmt.Errorf("enrol agent %s: %w", p.name, err)
 	}
 	service, err := p.connectAgent(ctx)
