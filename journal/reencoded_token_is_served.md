@@ -1,22 +1,15 @@
-# A token in UTF-16 or with wrapped lines is served, and logs in
+# A token in UTF-16 or with wrapped lines was served
 
-**Found by** an independent test of the agent (a model).
+**Found by.** An independent test of the agent (a model).
 
-**Trigger.** plain use. A published directory has an unused token saved as UTF-16 (Windows PowerShell's `>`), or
-wrapped at 50 columns. The owner adds the collection to a project and grants it.
+**How it showed.** A grantee fetched both files, and logged in with each.
 
-**Expected.** both files are skipped as credentials.
+**Cause.** The pattern needed contiguous ASCII, whereas `login` accepts a byte order mark and white space.
 
-**Got.** the grantee fetches both, and `login --token-file` exits 0 with each.
+**Fix.** The first block is decoded as `login` decodes it, and a token is also matched without its white space. That
+match needs 300 characters, since 40 would take any sentence after a mention of the prefix. Files that an earlier
+release indexed are inspected again, and serving tests every file, not only private ones.
 
-**Runs.** 2 of 2; 2 of 2 controls passed.
+**Cost.** After the upgrade, the first scan reads the first block of each file that is not on tape.
 
-**Probable cause.** internal/server/agent/dataset/credential.go:22 needs the prefix and 40 contiguous ASCII
-characters, whereas `login` accepts UTF-16 and line breaks. Inferred from code.
-
-**Same mistake elsewhere.** the other patterns, such as a UTF-16 configuration with a client secret (not run).
-
-**Status: open.** No fix has been tried yet. Suggested: decode a head with a UTF-16 byte order mark first, and
-permit white space inside the token.
-
-**Test.** `test/reproductions/access/reencoded_token_is_served.py`, an expected failure.
+**Test.** `TestReencodedTokenIsACredential`, `TestCacheOfAnEarlierReleaseLosesItsRootRecordAndIsInspectedAgain`.

@@ -78,7 +78,7 @@ func (j job) publishDirectory(owner commandRunner) error {
 	return j.checkCounts("published files", actual)
 }
 
-// protectCollection checks the listing, because the counts of protect omit what an interrupted attempt saved.
+// protectCollection checks the listing, because the counts of a released node omit what an interrupted attempt saved.
 func (j job) protectCollection(owner commandRunner) error {
 	if _, err := owner(0, "protect", j.collection+":"); err != nil {
 		return err

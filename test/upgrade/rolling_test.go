@@ -183,7 +183,14 @@ func (u *rollingUpgrade) restoreAfterFailure(t *testing.T) {
 	require.NoError(t, err)
 	t.Logf("the Go source tree has %d files and %d bytes", counts.FileCount, counts.TotalBytes)
 	reader := u.newRunner(t.Context(), u.current, readerSite)
-	require.NoError(t, goSource.shareDirectory(u.newRunner(t.Context(), u.current, originSite)))
+	owner := u.newRunner(t.Context(), u.current, originSite)
+	require.NoError(t, goSource.publishDirectory(owner))
+	result, err := owner(0, "protect", goSource.collection+":", "--json")
+	require.NoError(t, err)
+	var savedCounts fileCounts
+	require.NoError(t, result.DecodeJSON(&savedCounts))
+	require.Equal(t, counts, savedCounts)
+	require.NoError(t, goSource.shareDirectory(owner))
 	require.NoError(t, goSource.fetchProject(reader, "origin"))
 
 	// The second destroyed site is a voter with fragments of the oldest stripes. Each other site loses one

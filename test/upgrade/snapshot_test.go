@@ -71,15 +71,7 @@ func TestReleasedCopiesAreTheBaseOfSnapshots(t *testing.T) {
 	requireTree("1", true, "a/kept", "b/deleted", "b/late", "b/unpublished")
 	requireTree("2", false, "a/kept", "b/late", "b/unpublished")
 
-	// A released agent cannot read the directory records of the stat cache.
 	f.killNodes(t, owner, "agent")
-	for _, disk := range f.getSite(owner).Disks {
-		caches, err := filepath.Glob(filepath.Join(disk.Path, "agent", "cache-v1-*"))
-		require.NoError(t, err)
-		for _, cache := range caches {
-			require.NoError(t, os.RemoveAll(cache))
-		}
-	}
 	f.startNodes(t, released, owner, "agent")
 	f.waitUntilHealthy(t, owner, "agent")
 	f.RunAsUser(t, owner, "publish", writeFile("refused"), "--name", "data")

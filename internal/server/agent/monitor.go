@@ -37,9 +37,8 @@ const (
 // slow scan holds no lock, and delays neither notifications nor a publish command.
 type monitor struct {
 	*updater
-	stop  context.CancelFunc
-	queue *changequeue.Queue
-	// watcher is nil where notifications are unavailable.
+	stop    context.CancelFunc
+	queue   *changequeue.Queue
 	watcher *dataset.Watcher
 	// rescanRequests holds a token when changes have been missed.
 	rescanRequests chan struct{}
@@ -70,7 +69,7 @@ func (a *agent) setCollection(collection *pb.Collection, firstScanDelay time.Dur
 		rescanRequests: make(chan struct{}, 1), verificationRequests: make(chan struct{}, 1),
 	}
 	var err error
-	if m.watcher, err = dataset.NewWatcher(); err != nil {
+	if m.watcher, err = dataset.NewWatcher(m.handleEvent); err != nil {
 		a.runtime.Logger.Warn("notifications are unavailable; only scheduled scans find changes", "collection", u.name, "error", err)
 	}
 	var ctx context.Context
@@ -116,10 +115,7 @@ func (m *monitor) interruptRound() {
 func (m *monitor) runLoops(ctx context.Context, firstScanDelay time.Duration) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	if m.watcher != nil {
-		defer m.watcher.Close()
-		goroutines.Go(func() { _ = m.watcher.ReadEvents(m.handleEvent) })
-	}
+	defer m.watcher.Close()
 	goroutines.Go(func() { m.runScheduledScans(ctx, firstScanDelay) })
 	goroutines.Go(func() { m.runVerifications(ctx) })
 	for {

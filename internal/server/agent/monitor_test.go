@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,16 +17,15 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/format/content"
-	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
 func requireNotifications(t *testing.T) {
-	watcher, err := dataset.NewWatcher()
+	descriptor, err := syscall.InotifyInit1(syscall.IN_CLOEXEC)
 	if err != nil {
 		t.Skipf("notifications are unavailable: %v", err)
 	}
-	watcher.Close()
+	require.NoError(t, syscall.Close(descriptor))
 }
 
 func (f *fixture) renamePath(oldPath, newPath string) {
@@ -184,4 +185,24 @@ func TestSparseFileIsServedWithItsHoles(t *testing.T) {
 	require.NoError(t, os.Truncate(filepath.Join(f.root, "sparse"), int64(len(data))))
 	f.requirePublish()
 	f.requireServed(map[string][]byte{"sparse": data})
+}
+
+func TestCollectionsShareOneInotifyInstance(t *testing.T) {
+	requireNotifications(t)
+	f := newFixture(t)
+	files := f.writeSampleFiles()
+	f.requirePublish()
+	for _, name := range []string{"nested1", "nested2"} {
+		_, err := f.callPublish(f.alice, &pb.PublishRequest{Name: name, Root: []byte(f.root + "/a")})
+		require.NoError(t, err)
+	}
+	descriptorPaths, err := filepath.Glob("/proc/self/fd/*")
+	require.NoError(t, err)
+	require.Len(t, slices.DeleteFunc(descriptorPaths, func(path string) bool {
+		target, _ := os.Readlink(path)
+		return target != "anon_inode:inotify"
+	}), 1)
+	files["a/new"] = nil
+	f.writeFile("a/new", nil)
+	f.waitUntilIndexed(files)
 }

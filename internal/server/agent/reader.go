@@ -117,7 +117,8 @@ func (r *fileReader) ReadFrame(blockIndex uint64, frame []byte) error {
 	err := r.readWithTree(func(prover *content.Prover) error {
 		return content.ReadFrame(r.file, r.data, prover, blockIndex, frame)
 	})
-	if err == nil && blockIndex == 0 && r.isCredential(frame[content.GetProofSize(r.file.Size):]) {
+	// A project may have pinned a credential before scans skipped it.
+	if err == nil && blockIndex == 0 && dataset.HasCredential(frame[content.GetProofSize(r.file.Size):]) {
 		return errcode.New(errcode.Denied, "%q holds a fedstore credential, which an agent never serves", r.file.Path)
 	}
 	return err
@@ -165,12 +166,6 @@ func (r *fileReader) readWithTree(read func(*content.Prover) error) error {
 		return r.agent.handleReadError(r.file, err)
 	}
 	return nil
-}
-
-// isCredential finds those that a project pinned before scans skipped them. Commands write the textual
-// ones to private files.
-func (r *fileReader) isCredential(block []byte) bool {
-	return dataset.HasCredentialPrefix(block) || r.file.Mode&0o077 == 0 && dataset.HasCredential(block)
 }
 
 func (r *fileReader) readWithStoredTree(read func(*content.Prover) error) error {

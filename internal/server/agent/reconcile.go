@@ -48,7 +48,8 @@ func (u *updater) copyEntries(entries iter.Seq2[*pb.Entry, error], cache statcac
 	nextEntry, stopEntries := iter.Pull2(entries)
 	defer stopEntries()
 
-	var changes []statcache.Change
+	// The root's record is not listed, so it is deleted first, and stored again if the index has it.
+	changes := []statcache.Change{{Path: ""}}
 	cached, recordErr, hasRecord := nextRecord()
 	entry, entryErr, hasEntry := nextEntry()
 	for (hasRecord || hasEntry) && recordErr == nil && entryErr == nil {

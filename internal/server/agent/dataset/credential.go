@@ -3,6 +3,9 @@ package dataset
 import (
 	"bytes"
 	"regexp"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // A credential is recognized by its content, so its name, its location and the release that wrote it
@@ -42,10 +45,28 @@ func HasCredentialPrefix(head []byte) bool {
 
 // HasCredential reports whether head, the first block of a file, holds one of fedstore's secrets.
 func HasCredential(head []byte) bool {
+	// Commands read tokens and configurations in UTF-16 too. The test spares other files a copy.
+	if bytes.HasPrefix(head, []byte("\xff\xfe")) || bytes.HasPrefix(head, []byte("\xfe\xff")) {
+		head, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), head) // It replaces invalid input.
+	}
 	for _, text := range credentialTexts {
 		if bytes.Contains(head, text.marker) && bytes.Contains(head, text.context) && text.pattern.Match(head) {
 			return true
 		}
 	}
-	return HasCredentialPrefix(head)
+	return HasCredentialPrefix(head) || hasWrappedToken(head)
 }
+
+// wrappedTokenPattern applies to text without its white space. It requires more of the token than any sentence
+// that follows a mention of the prefix would supply.
+var wrappedTokenPattern = regexp.MustCompile(`fedstore-(site|user)-v1\.[\w-]{300}`)
+
+// hasWrappedToken finds a token with white space in it, which commands ignore.
+func hasWrappedToken(head []byte) bool {
+	// A file that is only a token may be split anywhere, and other text at hyphens or spaces.
+	mayHaveToken := bytes.Contains(head, []byte("v1.")) && bytes.Contains(head, []byte("fedstore")) ||
+		bytes.HasPrefix(removeSpaces(head[:min(len(head), 64)]), []byte("fedstore"))
+	return mayHaveToken && wrappedTokenPattern.Match(removeSpaces(head))
+}
+
+func removeSpaces(text []byte) []byte { return bytes.Join(bytes.Fields(text), nil) }

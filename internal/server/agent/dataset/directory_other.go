@@ -27,9 +27,8 @@ func (*Directory) ListEntries(func([]Entry) bool) error     { return errUnsuppor
 func (File) GetStat() (Stat, error)                         { return Stat{}, errUnsupported }
 func (File) ReadAt([]byte, int64) (int, error)              { return 0, errUnsupported }
 func (File) Close() error                                   { return errUnsupported }
-func NewWatcher() (*Watcher, error)                         { return nil, errUnsupported }
+func NewWatcher(func(Event)) (*Watcher, error)              { return nil, errUnsupported }
 func (*Watcher) AddDirectory(*Directory, string)            {}
-func (*Watcher) ReadEvents(func(Event)) error               { return errUnsupported }
 func (*Watcher) Close()                                     {}
 
 func (*Directory) GetFreshStat(string) (Stat, error)  { return Stat{}, errUnsupported }
@@ -39,7 +38,7 @@ func (File) GetFreshStat() (Stat, error)              { return Stat{}, errUnsupp
 func (File) GetAttributes() (Attributes, error)       { return Attributes{}, errUnsupported }
 func (*Directory) GetCtimeSupport() CtimeSupport      { return CtimeUnknown }
 func (*Directory) IdentifyMount() (Mount, error)      { return Mount{}, errUnsupported }
-func (File) WaitForWrites(int64) bool                 { return false }
+func (*Directory) WaitForWrites(File, int64) bool     { return false }
 func (File) MayBeOffline() bool                       { return false }
 func (File) IsSparse() bool                           { return false }
 func (File) IsHole(int64, int) bool                   { return false }

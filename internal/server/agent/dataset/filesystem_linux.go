@@ -17,7 +17,7 @@ type fileSystemTraits struct {
 	ctimeSupport CtimeSupport
 	// hasPersistentInodes is set if a file keeps its inode number across mounts.
 	hasPersistentInodes bool
-	// isLocal is set if this kernel sees every open file, so that a refused lease proves a writer.
+	// isLocal is set if this kernel sees every open file, so that a lease tells whether there is a writer.
 	isLocal   bool
 	isOverlay bool
 }
@@ -54,17 +54,20 @@ func (d *Directory) HasPersistentInodes() bool { return d.getTraits().hasPersist
 // GetCtimeSupport classifies the file system of d by its type.
 func (d *Directory) GetCtimeSupport() CtimeSupport { return d.getTraits().ctimeSupport }
 
-// WaitForWrites precedes the hashing of a file with ctimeNanos. It reports whether the content can change
+// WaitForWrites precedes the hashing of f, a file in d with ctimeNanos. It reports whether the content can change
 // afterwards only together with the ctime. A write call sets the ctime when it begins, and of the writes through
 // a shared mapping only the first to a clean page does.
-func (f File) WaitForWrites(ctimeNanos int64) (isTrusted bool) {
+func (d *Directory) WaitForWrites(f File, ctimeNanos int64) (isTrusted bool) {
 	// The kernel grants a read lease only if nobody has the file open or mapped for writing.
 	_, leaseErr := unix.FcntlInt(uintptr(f), unix.F_SETLEASE, unix.F_RDLCK)
 	if leaseErr == nil {
 		_, _ = unix.FcntlInt(uintptr(f), unix.F_SETLEASE, unix.F_UNLCK) // Close also releases it.
-		return true
 	}
-	traits := getFileSystemTraits(int(f))
+	traits := d.getTraits()
+	if traits.isLocal && leaseErr == nil {
+		// A mapping holds the upper file of an overlay, and so does not prevent the lease.
+		return !traits.isOverlay || unix.Fdatasync(int(f)) == nil
+	}
 	if traits.isLocal {
 		// On ext4 and tmpfs, SEEK_DATA waits for the inode lock of a buffered write, and a read does not.
 		_, _ = unix.Seek(int(f), 0, unix.SEEK_DATA)

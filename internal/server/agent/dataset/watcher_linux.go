@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -25,58 +26,94 @@ const (
 // made on other machines or through other hard links, and directories past its own or the kernel's
 // limit. It takes open directories, so it follows no link and tracks a directory that is renamed.
 type Watcher struct {
-	file *os.File
-
-	mutex sync.Mutex
-	// paths holds the directories by watch descriptor.
+	visit func(Event)
+	// paths holds the directories by watch descriptor, and is nil after Close. notifier.mutex guards it.
 	paths map[int32]string
 }
 
-// NewWatcher returns a Watcher of no directories.
-func NewWatcher() (*Watcher, error) {
-	descriptor, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
-	if err != nil {
-		return nil, err
-	}
-	return &Watcher{file: os.NewFile(uintptr(descriptor), "inotify"), paths: map[int32]string{}}, nil
+// notifier is the one inotify instance of the process, since a user has only 128 by default.
+var notifier struct {
+	mutex sync.Mutex
+	// descriptor is valid once watchers is not nil.
+	descriptor int
+	// watchers holds the users of each watch descriptor. Nested collections share directories.
+	watchers map[int32][]*Watcher
 }
 
-// Close ends ReadEvents.
-func (w *Watcher) Close() { _ = w.file.Close() }
+// openNotifier requires notifier.mutex.
+func openNotifier() (err error) {
+	if notifier.watchers != nil {
+		return nil
+	}
+	if notifier.descriptor, err = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK); err != nil {
+		return err
+	}
+	notifier.watchers = map[int32][]*Watcher{}
+	go readEvents(os.NewFile(uintptr(notifier.descriptor), "inotify"))
+	return nil
+}
+
+// NewWatcher returns a Watcher of no directories, which calls visit for each event until Close. visit must not
+// block. An error means that notifications are unavailable now; each AddDirectory tries again.
+func NewWatcher(visit func(Event)) (*Watcher, error) {
+	notifier.mutex.Lock()
+	defer notifier.mutex.Unlock()
+	return &Watcher{visit: visit, paths: map[int32]string{}}, openNotifier()
+}
+
+// Close removes the watches that no other Watcher has.
+func (w *Watcher) Close() {
+	notifier.mutex.Lock()
+	defer notifier.mutex.Unlock()
+	for watch := range w.paths {
+		notifier.watchers[watch] = slices.DeleteFunc(notifier.watchers[watch], func(other *Watcher) bool { return other == w })
+		removeUnusedWatch(watch)
+	}
+	w.paths = nil
+}
+
+// removeUnusedWatch requires notifier.mutex.
+func removeUnusedWatch(watch int32) {
+	if len(notifier.watchers[watch]) == 0 {
+		delete(notifier.watchers, watch)
+		_, _ = unix.InotifyRmWatch(notifier.descriptor, uint32(watch))
+	}
+}
 
 // AddDirectory watches directory, if it can, and from now on names it path.
 func (w *Watcher) AddDirectory(directory *Directory, path string) {
-	connection, err := w.file.SyscallConn()
-	if err != nil {
+	descriptorPath := "/proc/self/fd/" + strconv.Itoa(directory.descriptor)
+	// Adding a watch checks this permission, so a hung mount blocks here, before the lock that all share.
+	_ = unix.Access(descriptorPath, unix.R_OK)
+	notifier.mutex.Lock()
+	defer notifier.mutex.Unlock()
+	if w.paths == nil || openNotifier() != nil {
 		return
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	_ = connection.Control(func(descriptor uintptr) {
-		watch, err := unix.InotifyAddWatch(int(descriptor), "/proc/self/fd/"+strconv.Itoa(directory.descriptor), watchMask)
-		if _, isKnown := w.paths[int32(watch)]; err == nil && (isKnown || len(w.paths) < maxWatchCount) {
-			w.paths[int32(watch)] = path
-		} else if err == nil {
-			_, _ = unix.InotifyRmWatch(int(descriptor), uint32(watch))
-		}
-	})
+	descriptor, err := unix.InotifyAddWatch(notifier.descriptor, descriptorPath, watchMask)
+	watch := int32(descriptor)
+	_, isKnown := w.paths[watch]
+	switch {
+	case err != nil:
+	case isKnown:
+		w.paths[watch] = path
+	case len(w.paths) < maxWatchCount:
+		w.paths[watch], notifier.watchers[watch] = path, append(notifier.watchers[watch], w)
+	default:
+		removeUnusedWatch(watch)
+	}
 }
 
-// ReadEvents calls visit for each event until Close.
-func (w *Watcher) ReadEvents(visit func(Event)) error {
+// readEvents runs until the process ends.
+func readEvents(file *os.File) {
 	buffer, order := make([]byte, eventBufferSize), binary.NativeEndian
 	for {
-		size, err := w.file.Read(buffer)
-		if err != nil {
-			return err
-		}
+		size, _ := file.Read(buffer) // It fails only for a buffer that is smaller than one event.
 		// Each record is a watch descriptor, a mask, a cookie and a name size, then the padded name.
 		for records := buffer[:size]; len(records) > 0; {
 			end := unix.SizeofInotifyEvent + order.Uint32(records[12:])
 			name := bytes.TrimRight(records[unix.SizeofInotifyEvent:end], "\x00")
-			if event, ok := w.decodeEvent(int32(order.Uint32(records)), order.Uint32(records[4:]), string(name)); ok {
-				visit(event)
-			}
+			dispatchEvent(int32(order.Uint32(records)), order.Uint32(records[4:]), string(name))
 			records = records[end:]
 		}
 		if size < eventBufferSize/2 {
@@ -85,19 +122,35 @@ func (w *Watcher) ReadEvents(visit func(Event)) error {
 	}
 }
 
-func (w *Watcher) decodeEvent(watch int32, mask uint32, name string) (Event, bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	directory, isKnown := w.paths[watch]
-	if mask&unix.IN_IGNORED != 0 {
-		delete(w.paths, watch)
+func dispatchEvent(watch int32, mask uint32, name string) {
+	notifier.mutex.Lock()
+	defer notifier.mutex.Unlock()
+	if mask&unix.IN_Q_OVERFLOW != 0 {
+		// Each Watcher is told through its root.
+		for watch, watchers := range notifier.watchers {
+			for _, w := range watchers {
+				w.reportEvent(watch, mask, "")
+			}
+		}
 	}
-	if mask&unix.IN_Q_OVERFLOW != 0 || isKnown && directory == "" && mask&(unix.IN_IGNORED|unix.IN_MOVE_SELF) != 0 {
-		return Event{IsSubtree: true}, true
+	for _, w := range notifier.watchers[watch] {
+		w.reportEvent(watch, mask, name)
+		if mask&unix.IN_IGNORED != 0 {
+			delete(w.paths, watch)
+			delete(notifier.watchers, watch)
+		}
 	}
-	return Event{
-		Path:      JoinPath(directory, name),
-		IsSubtree: mask&unix.IN_ISDIR != 0 && mask&(unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE) != 0,
-		IsRemoval: mask&unix.IN_DELETE != 0,
-	}, isKnown && (name != "" || directory == "" && mask&unix.IN_ATTRIB != 0)
+}
+
+func (w *Watcher) reportEvent(watch int32, mask uint32, name string) {
+	switch directory := w.paths[watch]; {
+	case directory == "" && mask&(unix.IN_Q_OVERFLOW|unix.IN_IGNORED|unix.IN_MOVE_SELF) != 0:
+		w.visit(Event{IsSubtree: true})
+	case name != "" || directory == "" && mask&unix.IN_ATTRIB != 0:
+		w.visit(Event{
+			Path:      JoinPath(directory, name),
+			IsSubtree: mask&unix.IN_ISDIR != 0 && mask&(unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE) != 0,
+			IsRemoval: mask&unix.IN_DELETE != 0,
+		})
+	}
 }

@@ -112,8 +112,8 @@ func (e *examiner) examineChangedPath(path string, old *statcache.Record, stat d
 	return nil
 }
 
-// needsOnlyInspection selects the records of release 35c7da3 that keep their hash. It compared a ctime of whole
-// seconds with the agent's clock, so such a hash may be stale.
+// needsOnlyInspection selects the records of earlier releases that keep their hash. 35c7da3 compared a ctime of
+// whole seconds with the agent's clock, so such a hash may be stale.
 func (s *scanner) needsOnlyInspection(path string, old *statcache.Record, stat dataset.Stat) bool {
 	return s.isUnchanged(path, old, stat) && getTick(stat) == fineTick
 }

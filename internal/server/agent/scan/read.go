@@ -137,9 +137,9 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 	if e.Mode == ModeVerify && pending.record != nil && descriptor.MayBeOffline() {
 		return nil, errOffline
 	}
-	// A file that is read only for mayHideWrites is not recalled from tape.
-	if e.isUnchanged(pending.path, pending.record, pending.stat) && pending.record.IsInspected &&
-		descriptor.MayBeOffline() {
+	// A file with its recorded stat is not recalled from tape as a precaution.
+	if old := pending.record; old != nil && old.IsInspected && old.HasSameStat(pending.stat) &&
+		e.targets[pending.path]&ScopeContent == 0 && descriptor.MayBeOffline() {
 		return nil, errOffline
 	}
 	// A greater size may come from a rewrite, so only a file that changes in every attempt counts as growing.
@@ -157,7 +157,7 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 	if e.needsOnlyInspection(pending.path, pending.record, pending.stat) && !e.mayHideWrites(pending.stat) {
 		record.Hash, err = pending.record.Hash, inspectFirstBlock(file)
 	} else {
-		record.IsTrusted = record.Size == 0 || file.WaitForWrites(record.CtimeNanos)
+		record.IsTrusted = record.Size == 0 || e.directory.WaitForWrites(descriptor, record.CtimeNanos)
 		record.Hash, err = file.hashContent(ctx, e.getHashOptions(ctx, pending.path, call))
 	}
 	record.Stat = file.stat

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"syscall"
@@ -138,4 +139,24 @@ func TestWriteOnAFileSystemWithoutCtimeIsFound(t *testing.T) {
 	require.NoError(t, os.WriteFile(f.getPath("file"), []byte("new"), 0o644))
 	require.NoError(t, f.runScan(Job{}))
 	require.Equal(t, f.listExpectedEntries(), f.index)
+}
+
+func TestSecondWriteThroughAMappingOnOverlayfsIsFound(t *testing.T) {
+	f := newFixture(t)
+	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", t.TempDir(), t.TempDir(), t.TempDir())
+	if err := syscall.Mount("overlay", f.root, "overlay", 0, options); err != nil {
+		t.Skipf("mounting is not permitted: %v", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(f.root, syscall.MNT_DETACH) })
+	f.writeFile("mapped", 1, 10)
+	file, err := os.OpenFile(f.getPath("mapped"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 10, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	require.NoError(t, errors.Join(err, file.Close()))
+	defer func() { assert.NoError(t, syscall.Munmap(mapping)) }()
+	for _, value := range []byte("abc") {
+		mapping[0] = value
+		require.NoError(t, f.runScan(Job{}))
+		require.Equal(t, f.listExpectedEntries(), f.index)
+	}
 }

@@ -82,6 +82,7 @@ func openCache(fileSystem vfs.FS, stateDirectories []string, logger *slog.Logger
 	for _, directory := range directories {
 		if cache.current == nil {
 			if cache.current, err = cache.openDatabase(directory); err == nil {
+				_ = cache.current.deleteRootRecords() // After an error, Acquire replaces the database.
 				continue
 			} else if errors.Is(err, errLocked) {
 				return nil, err

@@ -21,6 +21,7 @@ const (
 	keyMountPoint     = 'm' // then the path
 	keyMount          = 'M' // then the path
 	keyRecord         = 'r' // then the path
+	keyRootRecord     = 'R'
 	keyReconciled     = 's'
 	keyPage           = 't' // then the path, a NUL byte, the tier and the page index
 	keyDeferred       = 'v' // then the set and the path
@@ -90,7 +91,7 @@ func (c Collection) MarkReconciled(incarnation uint64) error {
 func (c Collection) GetRecord(path string) (*Record, error) { return c.readRecord(c.database.db, path) }
 
 func (c Collection) readRecord(reader pebble.Reader, path string) (*Record, error) {
-	value, err := c.database.readValue(reader, c.getKey(keyRecord, path))
+	value, err := c.database.readValue(reader, c.getKey(getRecordKind(path), path))
 	if value == nil {
 		return nil, err
 	}
@@ -105,6 +106,7 @@ func (c Collection) ApplyChanges(changes []Change, checkpoint *Checkpoint) error
 		key := c.getKey(keyRecord, "")
 		for _, change := range changes {
 			key = append(key[:keyPrefixSize], change.Path...)
+			key[0] = getRecordKind(change.Path)
 			if change.Record == nil {
 				_ = batch.Delete(key, nil)
 			} else {

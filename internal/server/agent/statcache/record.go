@@ -15,8 +15,8 @@ type Record struct {
 	Hash content.Hash
 	// IsTrusted means that any later change of the content also changes Stat.
 	IsTrusted bool
-	// IsInspected means that the file has been examined for credentials and for Omissions, which release
-	// 35c7da3 did not do. With an ACL, Mode then has the permissions of the owning group.
+	// IsInspected means that the file has been examined for credentials and for Omissions, which earlier
+	// releases did not do in full. With an ACL, Mode then has the permissions of the owning group.
 	IsInspected bool
 }
 
@@ -25,10 +25,12 @@ const recordSize = content.HashSize + 36
 
 // The flags are IsTrusted, IsInspected and storedOmissions.
 const (
-	flagTrusted     = 1
-	flagInspected   = 2
-	omissionsShift  = 2
-	storedOmissions = dataset.OmitsGrowth<<1 - 1
+	flagTrusted    = 1
+	flagInspected  = 2
+	omissionsShift = 2
+	// flagInspectedEncodings is absent from the records of cbb6760, which missed credentials in UTF-16 or wrapped lines.
+	flagInspectedEncodings = 1 << 7
+	storedOmissions        = dataset.OmitsGrowth<<1 - 1
 )
 
 // NewRecord returns the record of an index entry whose file has not been examined.
@@ -56,9 +58,12 @@ func (r *Record) CompleteStat(stat dataset.Stat) dataset.Stat {
 }
 
 // IsCurrent reports whether stat proves that the record still describes its file.
-func (r *Record) IsCurrent(stat dataset.Stat) bool {
+func (r *Record) IsCurrent(stat dataset.Stat) bool { return r.IsTrusted && r.HasSameStat(stat) }
+
+// HasSameStat reports whether stat shows no change since the file was hashed.
+func (r *Record) HasSameStat(stat dataset.Stat) bool {
 	stat = r.CompleteStat(stat)
-	return r.IsTrusted && r.HasSameMetadata(stat) && r.CtimeNanos == stat.CtimeNanos && r.Inode == stat.Inode
+	return r.HasSameMetadata(stat) && r.CtimeNanos == stat.CtimeNanos && r.Inode == stat.Inode
 }
 
 // HasSameMetadata reports whether the indexed fields of stat equal those of the record.
@@ -84,7 +89,7 @@ func (r *Record) encodeValue() (value [recordSize]byte) {
 		fields[1] |= flagTrusted
 	}
 	if r.IsInspected {
-		fields[1] |= flagInspected
+		fields[1] |= flagInspected | flagInspectedEncodings
 	}
 	binary.LittleEndian.PutUint16(fields[2:], uint16(r.Mode))
 	for i, field := range [...]uint64{r.Size, uint64(r.MtimeNanos), uint64(r.CtimeNanos), r.Inode} {
@@ -98,9 +103,9 @@ func decodeRecord(value []byte) (Record, error) {
 		return Record{}, fmt.Errorf("record has %d bytes, expected %d", len(value), recordSize)
 	}
 	fields, order := value[content.HashSize:], binary.LittleEndian
-	isTrusted, isInspected := fields[1]&flagTrusted != 0, fields[1]&flagInspected != 0
+	isTrusted, isInspected := fields[1]&flagTrusted != 0, fields[1]&flagInspectedEncodings != 0
 	return Record{Hash: content.Hash(value), IsTrusted: isTrusted, IsInspected: isInspected, Stat: dataset.Stat{
-		Omissions: dataset.Omissions(fields[1] >> omissionsShift),
+		Omissions: dataset.Omissions(fields[1]>>omissionsShift) & storedOmissions,
 		Type:      pb.EntryType(fields[0]), Mode: uint32(order.Uint16(fields[2:])), Size: order.Uint64(fields[4:]),
 		MtimeNanos: int64(order.Uint64(fields[12:])), CtimeNanos: int64(order.Uint64(fields[20:])), Inode: order.Uint64(fields[28:]),
 	}}, nil

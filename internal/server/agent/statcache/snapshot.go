@@ -31,8 +31,8 @@ func (s *Snapshot) GetRecord(path string) (*Record, error) {
 	return s.collection.readRecord(s.snapshot, path)
 }
 
-// ListRecords iterates over the records whose paths start with prefix, in byte order. An error ends
-// the sequence.
+// ListRecords iterates over the records whose paths start with prefix, in byte order, without the root's.
+// An error ends the sequence.
 func (s *Snapshot) ListRecords(prefix string) iter.Seq2[PathRecord, error] {
 	return func(yield func(PathRecord, error) bool) {
 		iterator, err := s.collection.newIterator(s.snapshot, keyRecord, prefix)
