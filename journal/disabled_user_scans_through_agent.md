@@ -13,14 +13,14 @@ content is returned.
 
 **Runs.** 3 of 3; 2 controls passed.
 
-**Probable cause.** `requireOwner` (internal/server/agent/agent.go:219) checks only the cached directory, which
-lacks the disabled flag, and a dry run skips `RegisterCollection` (internal/server/agent/publish.go:123). Confirmed
-by reading.
+**Cause.** The agent checked only its cached directory, which lacks the disabled flag, and a dry run never called a
+core. The error for an absent directory also came before any call.
 
-**Same mistake elsewhere.** `s3 credentials` and `console` also exit 0 for a disabled user (seen once); I did not
-use those keys.
+**Fix.** `publish`, `protect` and `compact` begin with a linearizable call as the owner. The gateway also refuses S3
+keys and console links to a disabled user. Without a majority it still issues them, since a core authorizes each
+use.
 
-**Status: open.** No fix has been tried yet. Suggested: have a core confirm the owner before a dry run, and before
-the gateway issues keys or links.
+**Cost.** One round trip to a majority, which `publish --dry-run` now needs too.
 
-**Test.** `test/reproductions/access/disabled_user_scans_through_agent.py`, an expected failure.
+**Test.** `TestDisabledOwnerLearnsNothingOfTheFileSystem`, `TestDisabledUserGetsNeitherKeysNorALink`, and
+`test/reproductions/access/disabled_user_scans_through_agent.py`.

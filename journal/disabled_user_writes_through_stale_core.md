@@ -13,14 +13,19 @@
 **Runs.** 2 of 2 with `user disable`, 1 of 1 with `--transfer`; 1 of 1 controls passed. Two earlier runs, with the
 transferring profile itself, changed only the index.
 
-**Probable cause.** internal/server/core/durabilityservice/writer.go:32,44 and catalog/pipeline.go:113 authorize
-from local `access` state of any age, and confirm only refusals. `Apply` of those groups cannot check it. Inferred
-from the code, which predicted the result.
+**Cause.** The core authorized an agent's writes from its local `access` state, and confirmed only refusals. The
+groups that apply those writes cannot check it. The write key came from the same state, so a cut-off core also kept
+the key from before an expulsion.
 
-**Same mistake elsewhere.** `ExtendRetention`, `LinkCopies`, `CommitStripe` and `getWriteKey` (not run). `user
-revoke-credentials` held, because peers supply the directory.
+**Fix.** `requirePublisher` begins with a linearizable read of `access`, except for calls that only prolong or end a
+session. Each index batch follows a read that began after its arrival; the batches that arrive during one read share
+the next, so the stream stays pipelined.
 
-**Status: open.** No fix has been tried yet. Suggested: confirm `access` in `OpenStage`, `CommitSnapshot` and
-`ExtendRetention`; elsewhere return unavailable once it is stale for a few seconds.
+**Not built.** A bound of a few seconds on the staleness would cost no round trip, but no command undoes a retention
+that was set within it.
 
-**Test.** `test/reproductions/access/disabled_user_writes_through_stale_core.py`, an expected failure.
+**Cost.** One round trip to a majority per call of a protect, and in the latency of an index change. A write that
+was authorized before the revocation can still commit after it.
+
+**Test.** `TestStalledAccessGroupAuthorizesNoWriteAndFailsOver`, `TestStaleAccessAuthorizesNoBatch`, and
+`test/reproductions/access/disabled_user_writes_through_stale_core.py`.

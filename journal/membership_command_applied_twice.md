@@ -12,15 +12,11 @@ recovers.
 
 **Runs.** 3 of 3; 2 of 2 controls passed.
 
-**Probable cause.** internal/server/core/federation/service.go:44 proposes every membership command without
-`RequestID`. The abandoned proposal arrives after the revocation has deleted the token record, which was the only
-guard in `addUser`. Inferred from the code.
+**Cause.** No membership command had a request ID. The requests are logged verbatim, so they cannot get a field
+while cbb6760 runs beside this release.
 
-**Same mistake elsewhere.** `unprotect` (retried_unprotect_deletes_restored_copy). Not run: `site leave`, `resume`,
-`away`, `set`, `invite`, `user disable`, `revoke-credentials`, `ChangeDisk`, and `RegisterCollection`
-(catalog/publishing.go:37), which could undo an `unpublish`.
+**Fix.** The ID travels as a header, and the core derives the proposal's request ID from it. That needs no new
+federation version. [command-order.md](command-order.md) has the mechanism, the rejected options and the cost.
 
-**Status: open.** No fix has been tried yet. Suggested: send one request ID per call, keep it across failovers, and
-pass it to `Propose`.
-
-**Test.** `test/reproductions/access/membership_command_applied_twice.py`, an expected failure.
+**Test.** `TestRetryAfterALostReplyDoesNotUndoTheOppositeCommand`, and
+`test/reproductions/access/membership_command_applied_twice.py`.

@@ -13,13 +13,17 @@ the site's core killed too, the three succeed.
 
 **Runs.** 3 of 3; 1 of 1 controls passed.
 
-**Probable cause.** `WaitLinearizable` and `WaitApplied` have no deadline in internal/server/core/durabilityservice
-(service.go:130,152,173,242, snapshot.go:71,94,193, retention.go:43). The core passes health checks, so the client
-stays. Inferred; the control supports it.
+**Cause.** The core obtained a read index from the voters that it reached, and then waited without a bound for
+entries that only the leader sends. It passed health checks, so no client left it.
 
-**Same mistake elsewhere.** the stores' calls use the same functions (not run).
+**Fix.** The bound is in `WaitApplied`, and so covers every handler: the wait fails as unavailable once the group
+has had neither an entry nor a confirmation for 6 s. A proposal fails at once if the group is known to commit under
+a leader that this core does not hear.
 
-**Status: open.** No fix has been tried yet. Suggested: bound each wait and return `Unavailable`, as catalog's
-`maxConsensusWait` does.
+**Not built.** A timeout of 10 s per wait would be paid by each of a protect's calls, and would also end the wait
+for a replica that is catching up.
 
-**Test.** `test/reproductions/hang/one_broken_link_blocks_protect.py`, an expected failure.
+**Cost.** Each call still spends 0.5 s at the stalled core.
+
+**Test.** `TestStalledAccessGroupAuthorizesNoWriteAndFailsOver`, and
+`test/reproductions/hang/one_broken_link_blocks_protect.py`.

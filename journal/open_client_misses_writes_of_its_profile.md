@@ -11,12 +11,11 @@
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** client/positions.go:91 (`getConsistency`) never rereads the positions directory. Inferred; the
-control agrees.
+**Cause.** The client read the profile's positions only when it was opened and when it wrote.
 
-**Same mistake elsewhere.** every lookup through client/client.go:145 (not run).
+**Fix.** Each lookup reads them. `PruneSnapshots`, which recorded no position, now records one.
 
-**Status: open.** No fix has been tried yet. Suggested: possible. Call `mergeFiles` in `getConsistency`; concurrent
-lookups can share one directory read that began after their start.
+**Cost.** One read of a small directory per lookup.
 
-**Test.** `test/reproductions/wrong/open_client_misses_writes_of_its_profile.py`, an expected failure.
+**Test.** `TestLookupIncludesTheWritesOfAnotherProcess`, and
+`test/reproductions/wrong/open_client_misses_writes_of_its_profile.py`.

@@ -12,13 +12,13 @@ connection drops before the replies arrive. A manager removes the file (exit 0).
 
 **Runs.** 3 of 3; 2 of 2 controls passed.
 
-**Probable cause.** the retry meets the fence at internal/server/core/catalog/itemchange.go:85 before request
-deduplication, and gets Conflict. client/project.go:97-113 (`guardCall`) then resends with a new request ID and the
-version from its parallel read, which was also retried after the removal. Inferred from the code.
+**Cause.** `guardCall` sent version 0 while it read the project's version. The lost connection delayed that read
+until after the removal, and the client then sent the addition again with the new version and a new request ID.
 
-**Same mistake elsewhere.** `grant` and `project update` use `guardCall` (not run).
+**Fix.** `grant`, `project add` and `project update` read the version before their first request, and never change
+it or the request ID. The retry gets the first result.
 
-**Status: open.** No fix has been tried yet. Suggested: finish the version read before the first mutation, or use it
-only if it finished before any retry. Deduplicate before checking the fence.
+**Cost.** One more round trip to a majority for each of those commands.
 
-**Test.** `test/reproductions/access/retried_add_undoes_removal.py`, an expected failure.
+**Test.** `TestAdditionKeepsItsReadVersionAndRequestID`, and
+`test/reproductions/access/retried_add_undoes_removal.py`.

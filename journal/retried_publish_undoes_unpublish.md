@@ -12,13 +12,14 @@ original.
 
 **Runs.** 4 of 4; 2 of 2 controls passed.
 
-**Probable cause.** internal/server/core/catalog/publishing.go:37 passes no request ID to `proposeSharing`, and
-`registerCollection` clears `Unpublished` unconditionally. Inferred; `audit` confirms the second application.
+**Cause.** `RegisterCollection` cleared `Unpublished` whenever its proposal arrived.
 
-**Same mistake elsewhere.** the same entry could restore an earlier `--region` or `--exclude` (not run);
-membership_command_applied_twice; retried_unprotect_deletes_restored_copy.
+**Fix.** The agent passes its client's command ID and read index on, and the log rejects a registration after a
+later `unpublish` or `publish`. [command-order.md](command-order.md) has the mechanism, the rejected options and the
+cost.
 
-**Status: open.** No fix has been tried yet. Suggested: add a request ID to `RegisterCollectionRequest`, or the
-incarnation that the agent read.
+**Not built.** A request ID would return the first result to the retry. That result says that the index is empty,
+which is no longer true after the first attempt's batches.
 
-**Test.** `test/reproductions/access/retried_publish_undoes_unpublish.py`, an expected failure.
+**Test.** `TestLateCallOfEveryOrderedMethodIsRejected`, `TestAgentLeavesTheRetryToItsClient`, and
+`test/reproductions/access/retried_publish_undoes_unpublish.py`.

@@ -14,12 +14,12 @@ pending deletion, but `audit` ends with `undo-unprotect`.
 **Runs.** 3 of 4 (3 of 5 attempts; the final script makes up to three, and showed it 2 of 2); 1 of 1 controls
 passed.
 
-**Probable cause.** internal/server/core/durabilityservice/retention.go:216 proposes without a request ID, and
-`orderCopyUpdate` does not fence a first batch. Inferred; `status` confirms the second release.
+**Cause.** The first core's proposal stayed in the stalled link, and nothing in the log tied it to the attempt that
+succeeded or to the undo.
 
-**Same mistake elsewhere.** membership_command_applied_twice, retried_publish_undoes_unpublish.
+**Fix.** Both attempts carry one command ID. The log rejects a release once an undo or protect of an overlapping
+path has followed the command's first batch. [command-order.md](command-order.md) has the mechanism, the rejected
+options and the cost.
 
-**Status: open.** No fix has been tried yet. Suggested: reject a release that was planned before a later undo or
-protect, or give each batch a request ID that is stable across failovers, as `PruneSnapshots` has.
-
-**Test.** `test/reproductions/loss/retried_unprotect_deletes_restored_copy.py`, an expected failure.
+**Test.** `TestLateCallOfEveryOrderedMethodIsRejected`, `TestRetryAfterALostReplyDoesNotUndoTheOppositeCommand`, and
+`test/reproductions/loss/retried_unprotect_deletes_restored_copy.py`.

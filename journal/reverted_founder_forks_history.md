@@ -12,12 +12,20 @@ served a file whose removal the majority had acknowledged.
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** internal/consensus/protocol/sole_voter.go:37 resumes after 4 s. Inferred.
+**Cause.** A sole voter resumes after 4 s, and the image has no trace of the other sites. The profile knew of a
+later position, but sent it only with lookups, and the core ignored a position that its log had not reached.
 
-**Same mistake elsewhere.** none found.
+**Fix.** Each call of a profile declares the index of its last change in `access`. A sole voter whose log ends
+before that answers unavailable, and says why. A store or gateway that outlives the rollback keeps the core from
+resuming at all.
 
-**Status: open.** No fix has been tried yet. Suggested: no automatic one exists: the image cannot be distinguished
-from a real federation of one. Safety is possible at a cost: after every restart, a sole voter waits for `core
-recover`, or for an external witness. That affects only federations of one or two sites.
+**What no rule can close.** In history A, the founder admits sites, and its whole machine goes back to the first
+image behind a partition. In history B, it is a federation of one that lost power at the moment of the image. A
+profile without a later change sends the same request to the same disks in both. A federation of one must serve in
+B, so waiting in A would need an administrator after every restart. The check also ends once the forked log has
+grown past the profile's index.
 
-**Test.** `test/reproductions/wrong/reverted_founder_forks_history.py`, an expected failure.
+**Cost.** After a deliberate rollback of a sole voter, profiles with lost changes get exit code 4 until the log
+passes their index or their `positions-v1` is deleted.
+
+**Test.** `TestWitnessesStopASoleVoterOnOldDisks`, and `test/reproductions/wrong/reverted_founder_forks_history.py`.

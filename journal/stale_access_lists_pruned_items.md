@@ -11,13 +11,16 @@ file a, and runs `project update`. Wait 11 minutes; the delay is a constant, so 
 
 **Runs.** 2 of 2. `--control` was not run; in the second run, the owner's site listed both files at the same time.
 
-**Probable cause.** internal/server/core/catalog/maintenance.go:22 prunes superseded items after 10 minutes, but
-consistency.go:24 serves lookups with an `access` state up to an hour old. page.go:221 checks staleness only for
-empty results. Inferred; the timing agrees.
+**Cause.** The shard deleted superseded items after 10 minutes, while a replica listed the version that needs them
+for an hour.
 
-**Same mistake elsewhere.** other callers of `List` (not run). `project manifest` had both files.
+**Fix.** A group that is over 15 s old serves no lookup while another group is current, because other cores then
+have a better answer. For a site that reaches no majority, items now stay for 92 minutes: the hour, twice the clock
+skew, and the earlier 10 minutes.
 
-**Status: open.** No fix has been tried yet. Suggested: confirm `access` for a project once it is stale for 15 s, or
-make `pruneDelay` exceed `maxLookupStaleness`.
+**Not built.** A bound of 15 s for every project listing would end the promised lookups during a partition.
 
-**Test.** `test/reproductions/wrong/stale_access_lists_pruned_items.py`, an expected failure.
+**Cost.** Invisible items occupy their shard 82 minutes longer.
+
+**Test.** `TestStaleAccessListsNoVersionWhoseItemsArePruned`, and
+`test/reproductions/wrong/stale_access_lists_pruned_items.py`.

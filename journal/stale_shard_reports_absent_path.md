@@ -11,11 +11,11 @@ Publish a file. After 25 s, run `stat` with the owner's second profile.
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** internal/server/core/catalog/consistency.go:273 (`checkStaleness`, called at page.go:269) checks
-only `access`, although the absence rests on the shard. Inferred from the code.
+**Cause.** `checkStaleness` looked only at `access`.
 
-**Same mistake elsewhere.** absences that rest on `durability`, such as "is not in snapshot" (not run).
+**Fix.** It covers every group that the request has read. A core that reaches a majority also serves no successful
+lookup from a group that is over 15 s old.
 
-**Status: open.** No fix has been tried yet. Suggested: check the staleness of every group that the read used.
+**Cost.** Such lookups go to another site.
 
-**Test.** `test/reproductions/wrong/stale_shard_reports_absent_path.py`, an expected failure.
+**Test.** `TestStaleShardReportsNoAbsence`, and `test/reproductions/wrong/stale_shard_reports_absent_path.py`.

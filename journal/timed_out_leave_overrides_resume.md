@@ -12,12 +12,10 @@ recovers.
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** internal/state/access/membership/site.go:192 (`leaveSite`) has no expected version, and
-`resumeSite` records no fence. Inferred from the code, which predicted the result.
+**Cause.** `leave_site` named no state that it had read, and a resume of a site that was up left no trace.
 
-**Same mistake elsewhere.** timed_out_unprotect_overrides_undo; bug-kinds.md, section 1.
+**Fix.** Every command on a site marks it, and is rejected if the site was marked after its read index.
+[command-order.md](command-order.md) has the mechanism, the rejected options and the cost.
 
-**Status: open.** No fix has been tried yet. Suggested: reject a command that began before the site's last change,
-as `setUserDisabled` does for enabling.
-
-**Test.** `test/reproductions/wrong/timed_out_leave_overrides_resume.py`, an expected failure.
+**Test.** `TestLateCallOfEveryOrderedMethodIsRejected`, and
+`test/reproductions/wrong/timed_out_leave_overrides_resume.py`.

@@ -12,13 +12,11 @@ exists".
 
 **Runs.** 3 of 3, each at the first attempt; 1 of 1 controls passed.
 
-**Probable cause.** internal/state/durability/snapshot_release.go:89 does not fence a first batch, an undo leaves no
-record (release.go:81), and internal/consensus/protocol/applier.go:142 accepts a command of any age. Inferred from
-the code, which predicted the result.
+**Cause.** The log accepted a proposal of any age, and an undo that found nothing released left no trace.
 
-**Same mistake elsewhere.** see bug-kinds.md, section 1.
+**Fix.** The undo marks its subtree even if it changes nothing, and the release is rejected because its read index
+precedes that mark. A late `snapshot prune` is rejected after a later snapshot in the same way.
+[command-order.md](command-order.md) has the mechanism, the rejected options and the cost.
 
-**Status: open.** No fix has been tried yet. Suggested: reject a release that began before the last undo; record an
-undo that changes nothing too.
-
-**Test.** `test/reproductions/loss/timed_out_unprotect_overrides_undo.py`, an expected failure.
+**Test.** `TestLateCallOfEveryOrderedMethodIsRejected`, `TestCommandOrder`, and
+`test/reproductions/loss/timed_out_unprotect_overrides_undo.py`.

@@ -11,14 +11,25 @@ from earlier images, together with the first three.
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** internal/consensus/protocol/recovery.go:195-203 waits only 2 s for silent voters, and then
-counts answers of voters that are themselves recovering. Inferred.
+**Cause.** After 2 s, restarted voters count each other's answers. None of the five had the entry, and only cores
+were asked.
 
-**Same mistake elsewhere.** manifests use the same protocol (not run).
+**Fix.** Stores and gateways follow the last committed entry of `access` and `durability`, through any core, and
+repeat it to a restarted one. Its floors then cover that entry, as they cover a learner's, and `status` says why it
+waits.
 
-**Status: open.** No fix has been tried yet. Suggested: possible only at a cost in availability. Count only answers
-of voters that have not restarted or have recovered; otherwise wait for all voters, or `core recover`. After a
-general power failure with one dead voter, an administrator must then act. If every holder of an entry is reverted,
-nothing can detect it.
+**What no rule can close.** Take seven voters, of which 1 and 2 are silent, and restart every process of sites 3 to
+7. In history A, sites 1 to 4 committed a revocation while 5 to 7 were off, and 3 and 4 went back to images. In
+history B there was no revocation, 1 and 2 are destroyed, and 3 and 4 crashed at the moment of those images. Sites 3
+to 7 have the same disks and receive the same messages in both. B is the promised loss of two sites followed by a
+restart, after which a voter must resume with 4 of the other 6. So waiting in A breaks that promise in B.
 
-**Test.** `test/reproductions/access/two_reverted_voters_undo_revocation.py`, an expected failure.
+**Not built.** Agents and profiles do not raise a core's floors, because any user could then stop every recovery
+with an invented position. Witnesses keep the entry in memory only, and learn it some milliseconds after its
+acknowledgement; one that has restarted since knows nothing.
+
+**Cost.** One long poll per store and gateway, with at most 50 replies per second. A core whose witnesses are ahead
+waits for a holder of the entry, or for `core recover`.
+
+**Test.** `TestTwoRevertedVotersWaitForWhatAWitnessHasSeen`, `TestWitnessesStopASoleVoterOnOldDisks`, and
+`test/reproductions/access/two_reverted_voters_undo_revocation.py`.

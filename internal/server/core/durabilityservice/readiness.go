@@ -88,6 +88,9 @@ func checkQuorums(mirroredSites []string, groups []consensus.GroupStatus) error 
 		return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(others, site) })
 	}
 	for groupID, group := range groups {
+		if group.IsChanging {
+			return errcode.New(errcode.Unavailable, "metadata group %d still needs a majority of its outgoing voters", groupID)
+		}
 		requiredCount := len(group.Voters)/2 + 1 + placement.ParityGroupCount
 		if online := intersect(group.Voters, mirroredSites); len(online) < requiredCount {
 			return errcode.New(errcode.Unavailable, "the metadata would not survive two more site losses: group %d needs %d of its %d voters online with their metadata on two disks, and has %d: %q",

@@ -20,8 +20,12 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
-// markTimeout bounds the proposal of a call that has changed nothing. The caller then tries another core.
-const markTimeout = 10 * time.Second
+const (
+	// markTimeout bounds the proposal of a call that has changed nothing. The caller then tries another core.
+	markTimeout = 10 * time.Second
+	// maxApplyWait is two of the longest round trips.
+	maxApplyWait = 300 * time.Millisecond
+)
 
 type service struct {
 	pb.UnimplementedCommandsServer
@@ -95,7 +99,12 @@ func (a *attempt) proposeInOrder(ctx context.Context, proposal consensus.Proposa
 	result, err := a.replica.Propose(ctx, proposal)
 	switch {
 	case err == nil:
-		a.hasProposed.Store(true)
+		if !a.hasProposed.Swap(true) && proposal.Group == raftgroup.Durability {
+			// The caller's next command takes its read index from this replica. Handlers of access wait by themselves.
+			ctx, cancel := context.WithTimeout(ctx, maxApplyWait)
+			defer cancel()
+			_ = a.replica.WaitApplied(ctx, proposal.Group, result.Index)
+		}
 	case result.IsOutOfOrder && errcode.Get(err) == errcode.Unavailable:
 		update := &pb.CommandHeader{ReadIndexes: map[raftgroup.ID]uint64{proposal.Group: result.Index}}
 		if a.hasProposed.Load() {
