@@ -1,9 +1,11 @@
 package destination
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"strconv"
 	"sync/atomic"
@@ -125,7 +127,23 @@ func (d *openDirectory) removeNonDirectory(name string) error {
 	return os.NewSyscallError("unlink", ignoreError(unix.Unlinkat(int(d.handle.Fd()), name, 0), unix.EISDIR))
 }
 
+// setSymlinkTime does nothing on a FUSE file system that would set the time of the link's target, as sshfs does.
 func (d *openDirectory) setSymlinkTime(name string, modificationTime time.Time) error {
+	var status unix.Statfs_t
+	if unix.Fstatfs(int(d.handle.Fd()), &status) == nil && status.Type == unix.FUSE_SUPER_MAGIC {
+		probeName := formatTemporaryName(0, rand.Uint64(), partialSuffix)
+		if err := d.root.Symlink(probeName+".absent", probeName); err != nil {
+			return err
+		}
+		probeErr := d.setTimeWithoutFollowing(probeName, modificationTime)
+		if err := ignoreError(d.root.Remove(probeName), fs.ErrNotExist); err != nil || probeErr != nil {
+			return cmp.Or(err, ignoreError(probeErr, fs.ErrNotExist))
+		}
+	}
+	return d.setTimeWithoutFollowing(name, modificationTime)
+}
+
+func (d *openDirectory) setTimeWithoutFollowing(name string, modificationTime time.Time) error {
 	return os.NewSyscallError("utimensat", unix.UtimesNanoAt(int(d.handle.Fd()), name, toTimespecs(modificationTime), unix.AT_SYMLINK_NOFOLLOW))
 }
 
