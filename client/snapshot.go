@@ -37,7 +37,7 @@ type Snapshot struct {
 	Time time.Time
 	// Path is what the protect scanned. The other paths carried over from the previous snapshot.
 	Path string
-	// The counts cover the whole tree, without its directories and the copies of federation version 1.
+	// The counts cover the whole tree, without its directories.
 	// MissingCount entries could not be saved.
 	FileCount, TotalBytes, MissingCount uint64
 	// RetainUntil, if set, is the time before which it is not pruned.

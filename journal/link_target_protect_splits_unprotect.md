@@ -1,24 +1,13 @@
-# A `protect` of links during `unprotect` exits 0, but a link's target is released
+# A protect of links split a concurrent `unprotect`
 
-**Found by** an independent test of suspected losses (a model).
+**Found by.** An independent test of suspected losses (a model).
 
-**Trigger.** plain use. Run `unprotect survey:data` (30,000 files). After its first batch, run `protect
-survey:links`, whose links point to the first and last file of `data`.
+**Symptom.** Both commands exited 0, with one of two link targets durable and the other released.
 
-**Expected.** both targets are durable or neither is, or one command fails.
+**Cause.** A stage overtook only the releases that overlap its requested path.
 
-**Got.** both exit 0, and `unprotect` counts 30,000 released versions. `data/000000` is durable and `data/029999` is
-not, which fits neither order of the commands.
+**Fix.** From federation version 3 on, each staged entry, and each upload or link of a project's protect, overtakes the
+releases that enclose it. That alone left a gap: the last batch of the `unprotect` can come between the comparison and
+the staging. So a release records its last batch, and a stage that opened before it aborts and scans again.
 
-**Runs.** 3 of 3; 2 of 2 controls (a protect of the whole collection, which fails with "left out") passed.
-
-**Probable cause.** internal/state/durability/snapshot_stage.go:52 overtakes only releases that overlap the
-requested path. `claimCopy` (line 221) cancels a link target's release without overtaking its `unprotect`. Inferred
-from the code.
-
-**Same mistake elsewhere.** none seen.
-
-**Status: open.** No fix has been tried yet. Suggested: overtake the enclosing release whenever a stage claims a
-released copy.
-
-**Test.** `test/reproductions/loss/link_target_protect_splits_unprotect.py`, an expected failure.
+**Test.** `TestUnprotectAndTheProtectOfALinkTargetAreOrdered`, `TestUploadOfAProjectOvertakesAnUnprotect`.

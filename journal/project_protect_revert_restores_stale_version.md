@@ -1,25 +1,14 @@
-# `--snapshot 0` and `--at` restore a replaced version after a file is reverted
+# `--snapshot 0` restored a replaced version of a reverted file
 
-**Found by** an independent test of durable copies (a model).
+**Found by.** An independent test of durable copies (a model).
 
-**Trigger.** plain use. A file has content A, then B, then A again. After each change, run `project update study`
-and `protect study:` (all exit 0). Then `cat survey:results --snapshot 0`.
+**Symptom.** A project's protect saved contents A, B and A again. `--snapshot 0` and `--at` returned B.
 
-**Expected.** A, which the last protect saved.
+**Cause.** The copies outside snapshots are ordered by time, and a project's protect recorded none for a copy that
+existed.
 
-**Got.** B, with exit 0. `--at` with the present time also returned B (seen once).
+**Fix.** From federation version 3 on it does, for a new pin and for a current version that is not the path's latest.
+The times have their own field: in `reprotected_ns` they would have changed which copy of the base an existing snapshot
+has.
 
-**Runs.** 3 of 3; 2 of 2 controls (new third content) passed.
-
-**Probable cause.** `FindBaseCopy` orders copies by protect time, but a project's protect never updates that time
-for an existing copy. internal/server/core/catalog/join.go:202 reports the copy as needing nothing if `IsAfterBase`,
-and internal/state/durability/copy_writer.go:88 appends `ReprotectedNs` only for the base. Inferred from the code;
-matches the control.
-
-**Same mistake elsewhere.** pinning a snapshot's copy (internal/state/durability/release.go:81) records no time
-either (not run).
-
-**Status: open.** No fix has been tried yet. Suggested: append `ReprotectedNs` when a project's protect pins a copy
-that is not the path's latest.
-
-**Test.** `test/reproductions/wrong/project_protect_revert_restores_stale_version.py`, an expected failure.
+**Test.** `TestSnapshots/reverted`, `TestPinMakesACopyTheLatestOnlyOutsideSnapshots`.

@@ -1,25 +1,15 @@
-# A complete snapshot has a file and a directory at one path, and its restore fails
+# A snapshot had a file and a directory at one path
 
-**Found by** an independent test of backup, restore and upgrade (a model).
+**Found by.** An independent test of backup, restore and upgrade (a model).
 
-**Trigger.** plain use. Under 35c7da3, save `results/part`, replace the directory by a file `results`, and save
-again. Upgrade. `protect survey:notes` exits 0 with snapshot 1, `complete: true`.
+**Symptom.** Federation version 1 had saved `results/part` and later a file `results`. A snapshot carried over both, and
+its restore failed.
 
-**Expected.** `fetch --snapshot 1` restores the tree.
+**Cause.** The copy of the base was chosen for each path alone. `snapshot list` did not count such copies at all.
 
-**Got.** exit 1. It writes the long-deleted `results/part`, and not the current file `results`. `ls --snapshot 1`
-lists both. A file that became a directory fails the fetch too. A later full `protect` does not correct snapshot 1.
-(`fetch --at` of 35c7da3 also failed on such copies; the snapshot inherits that.)
+**Fix.** A file hides the earlier copies beneath its path, and a later copy beneath it hides the file. `snapshot list`
+counts what the snapshots before the first complete scan carry over.
 
-**Runs.** 4 of 4; 2 of 2 controls (the first protect scans the path) passed.
+**Cost.** That count reads the whole tree of a collection that has copies of version 1.
 
-**Probable cause.** internal/server/core/catalog/snapshot.go:139 and internal/state/durability/tree.go:175 choose a
-base copy for each path alone, ignoring later copies of its ancestors or descendants. Inferred from the code.
-
-**Same mistake elsewhere.** `--snapshot 0` (seen). `snapshot list` omits carried base files from its counts: "1
-file" for a snapshot with 16 listed entries (seen once).
-
-**Status: open.** No fix has been tried yet. Suggested: hide a base copy that a later one of an ancestor or
-descendant contradicts.
-
-**Test.** `test/reproductions/wrong/snapshot_has_file_and_directory_at_one_path.py`, an expected failure.
+**Test.** `TestBaseIsATree`, `TestCountsOfASnapshotIncludeTheBase`.

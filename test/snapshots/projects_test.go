@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 func (c *collection) getProject() string { return c.name + "-study" }
@@ -92,4 +94,51 @@ func testRepeatedAdditionRenewsLinkTargets(c *collection) {
 	c.writeFiles(" again", "raw/data")
 	c.runProjectCommand(0, "add", ":results", "--links", "content")
 	c.requireItem("raw/data", " again")
+}
+
+func testProjectProtectOfARevertedFile(c *collection) {
+	c.publishFiles("results")
+	c.runProjectCommand(0, "create")
+	for _, suffix := range []string{" valid", " damaged", " valid"} {
+		c.writeFiles(suffix, "results")
+		c.runProjectCommand(0, "add", ":results")
+		c.runCommand(0, "protect", c.getProject()+":")
+		require.Equal(c.t, "results"+suffix, string(c.runCommand(0, "cat", c.name+":results", "--snapshot", "0").Stdout))
+	}
+	var repeated protectResult
+	require.NoError(c.t, c.runCommand(0, "protect", c.getProject()+":", "--json").DecodeJSON(&repeated))
+	require.Zero(c.t, repeated.FileCount)
+}
+
+func testTimesOfCopies(c *collection) {
+	type copyTimes struct {
+		ProtectedAt string `json:"protected_at"`
+		DeleteAfter string `json:"delete_after"`
+	}
+	getTimes := func(arguments ...string) (times copyTimes) {
+		require.NoError(c.t, c.runCommand(0, append(arguments, "--json")...).DecodeJSON(&times))
+		return times
+	}
+	c.publishFiles("results")
+	for _, suffix := range []string{" first", " second"} {
+		c.writeFiles(suffix, "results")
+		c.protectPath(0, "")
+		restored := c.runCommand(0, "cat", c.name+":results", "--at", getTimes("stat", c.name+":results").ProtectedAt)
+		require.Equal(c.t, "results"+suffix, string(restored.Stdout))
+	}
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":results", "--snapshot", "1")
+	require.Empty(c.t, getTimes("stat", c.getProject()+":"+c.name+"/results").DeleteAfter)
+}
+
+func testCancelledReleaseIsAudited(c *collection) {
+	c.publishFiles("participant")
+	c.protectPath(0, "")
+	c.runCommand(0, "unprotect", c.name+":participant")
+	c.protectPath(0, "")
+	var actions []string
+	for _, record := range simtest.DecodeLines[struct{ Action string }](c.t, c.runCommand(0, "audit", c.name, "--json")) {
+		actions = append(actions, record.Action)
+	}
+	require.Equal(c.t, []string{"publish", "protect", "unprotect", "protect"}, actions)
 }

@@ -128,6 +128,7 @@ func TestSnapshots(t *testing.T) {
 		"pruned": testPrune, "released": testUnprotect, "concurrent": testConcurrentProtects, "retained": testRetentionRace,
 		"large": testLargeTree, "linked-release": testLinksKeepSnapshotDirectories, "fixed-files": testSnapshotFilesStayPinned,
 		"repeated-add": testRepeatedAdditionRenewsLinkTargets,
+		"reverted":     testProjectProtectOfARevertedFile, "times": testTimesOfCopies, "audited": testCancelledReleaseIsAudited,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1230,8 +1230,13 @@ type DurableCopy struct {
 	WasInSnapshot bool   `protobuf:"varint,53,opt,name=was_in_snapshot,json=wasInSnapshot,proto3" json:"was_in_snapshot,omitempty"`
 	// The session that saved it for a snapshot.
 	SessionId uint64 `protobuf:"fixed64,54,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	// No sweep releases it before this time, which follows the end of a hold by the retention period.
+	// No sweep releases it before this time, which follows the end of a hold, or a release that a stage has
+	// cancelled, by the retention period.
 	KeepUntilNs int64 `protobuf:"varint,55,opt,name=keep_until_ns,json=keepUntilNs,proto3" json:"keep_until_ns,omitempty"`
+	// A stage has cancelled its release and cleared is_pinned. An undo before this time pins it again.
+	PinRestorableUntilNs int64 `protobuf:"varint,56,opt,name=pin_restorable_until_ns,json=pinRestorableUntilNs,proto3" json:"pin_restorable_until_ns,omitempty"`
+	// The times at which a project's protect saved it although it existed. No snapshot depends on them.
+	PinnedNs []int64 `protobuf:"varint,57,rep,packed,name=pinned_ns,json=pinnedNs,proto3" json:"pinned_ns,omitempty"`
 	// Its content is the blob of its hash, and it has no extents.
 	IsBlob        bool `protobuf:"varint,130,opt,name=is_blob,json=isBlob,proto3" json:"is_blob,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1357,6 +1362,20 @@ func (x *DurableCopy) GetKeepUntilNs() int64 {
 		return x.KeepUntilNs
 	}
 	return 0
+}
+
+func (x *DurableCopy) GetPinRestorableUntilNs() int64 {
+	if x != nil {
+		return x.PinRestorableUntilNs
+	}
+	return 0
+}
+
+func (x *DurableCopy) GetPinnedNs() []int64 {
+	if x != nil {
+		return x.PinnedNs
+	}
+	return nil
 }
 
 func (x *DurableCopy) GetIsBlob() bool {
@@ -1547,7 +1566,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x06ranges\x18\x05 \x03(\v2\x16.fedstore.v1.BlobRangeR\x06ranges\x12&\n" +
 	"\x0fhas_more_ranges\x18\x06 \x01(\bR\rhasMoreRanges\x12\x1d\n" +
 	"\n" +
-	"label_salt\x18\a \x01(\fR\tlabelSalt\"\xfd\x03\n" +
+	"label_salt\x18\a \x01(\fR\tlabelSalt\"\xd1\x04\n" +
 	"\vDurableCopy\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12-\n" +
 	"\aextents\x18\x02 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +
@@ -1562,7 +1581,9 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x0fwas_in_snapshot\x185 \x01(\bR\rwasInSnapshot\x12\x1d\n" +
 	"\n" +
 	"session_id\x186 \x01(\x06R\tsessionId\x12\"\n" +
-	"\rkeep_until_ns\x187 \x01(\x03R\vkeepUntilNs\x12\x18\n" +
+	"\rkeep_until_ns\x187 \x01(\x03R\vkeepUntilNs\x125\n" +
+	"\x17pin_restorable_until_ns\x188 \x01(\x03R\x14pinRestorableUntilNs\x12\x1b\n" +
+	"\tpinned_ns\x189 \x03(\x03R\bpinnedNs\x12\x18\n" +
 	"\ais_blob\x18\x82\x01 \x01(\bR\x06isBlob\"\xc7\x01\n" +
 	"\x14GroupAcknowledgement\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +

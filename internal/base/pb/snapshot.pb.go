@@ -465,9 +465,11 @@ type PathRelease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	// A protect of an overlapping path began later, so the pass must start again.
-	IsOvertaken   bool `protobuf:"varint,2,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOvertaken bool `protobuf:"varint,2,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
+	// The log index of its last batch but the first, from federation version 3 on.
+	LastBatchIndex uint64 `protobuf:"varint,3,opt,name=last_batch_index,json=lastBatchIndex,proto3" json:"last_batch_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PathRelease) Reset() {
@@ -512,6 +514,13 @@ func (x *PathRelease) GetIsOvertaken() bool {
 		return x.IsOvertaken
 	}
 	return false
+}
+
+func (x *PathRelease) GetLastBatchIndex() uint64 {
+	if x != nil {
+		return x.LastBatchIndex
+	}
+	return 0
 }
 
 type OpenStageRequest struct {
@@ -1864,10 +1873,11 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x12last_release_index\x18\x06 \x01(\x04R\x10lastReleaseIndex\x122\n" +
 	"\x15dropped_release_index\x18\a \x01(\x04R\x13droppedReleaseIndex\x125\n" +
 	"\x17last_committed_stage_id\x18\b \x01(\x04R\x14lastCommittedStageId\x12*\n" +
-	"\x11first_snapshot_ns\x18\t \x01(\x03R\x0ffirstSnapshotNs\"D\n" +
+	"\x11first_snapshot_ns\x18\t \x01(\x03R\x0ffirstSnapshotNs\"n\n" +
 	"\vPathRelease\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
-	"\fis_overtaken\x18\x02 \x01(\bR\visOvertaken\"\xb8\x01\n" +
+	"\fis_overtaken\x18\x02 \x01(\bR\visOvertaken\x12(\n" +
+	"\x10last_batch_index\x18\x03 \x01(\x04R\x0elastBatchIndex\"\xb8\x01\n" +
 	"\x10OpenStageRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x1d\n" +
 	"\n" +

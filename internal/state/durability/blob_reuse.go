@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -19,7 +20,9 @@ type ReuseJudge struct {
 	losses *LossDetector
 	// canHaveUnreadable is false if every stripe is readable.
 	canHaveUnreadable bool
-	statusByStripe    map[uint64]stripeStatus
+	// checksRedundancy is false if every stripe is fully redundant, and before version.Fenced.
+	checksRedundancy bool
+	statusByStripe   map[uint64]stripeStatus
 }
 
 type stripeStatus struct {
@@ -27,18 +30,32 @@ type stripeStatus struct {
 	isReadable, isFullyRedundant bool
 }
 
-// NewReuseJudge takes one lookup. reader is a point-in-time view.
+// NewReuseJudge takes at most two lookups. reader is a point-in-time view.
 func NewReuseJudge(reader kv.Reader, table *SiteTable, collectionID uint64) (*ReuseJudge, error) {
 	rules, err := LoadRegionRules(reader, table, collectionID)
+	var header *pb.DurabilityHeader
+	if err == nil && countImpairedSites(table, "") > 0 {
+		header, err = GetHeader(reader)
+	}
 	return &ReuseJudge{
 		RegionRules: rules, losses: &LossDetector{Reader: reader, Table: table},
 		canHaveUnreadable: CanHaveUnreadableCopies(table), statusByStripe: map[uint64]stripeStatus{},
+		checksRedundancy: header.GetFormatVersion() >= GetFormatVersion(version.Fenced),
 	}, err
 }
 
-// IsUsable reports whether blob, which may be nil, can be the content of file. It must be readable, legal
-// for the file's path, and inside required unless that is empty.
+// IsUsable reports whether blob, which may be nil, can be the content of file. Beyond what isReadable
+// requires, it must survive the promised failure, as an upload would.
 func (j *ReuseJudge) IsUsable(blob *Blob, file *pb.FileVersion, required string) (bool, error) {
+	if isReadable, err := j.isReadable(blob, file, required); !isReadable || !j.checksRedundancy {
+		return isReadable, err
+	}
+	return j.areFullyRedundant(blob.ListStripeIDs(j.reader))
+}
+
+// isReadable reports whether blob, which may be nil, is readable, legal for the path of file, and inside
+// required unless that is empty.
+func (j *ReuseJudge) isReadable(blob *Blob, file *pb.FileVersion, required string) (bool, error) {
 	if blob == nil || blob.Size != file.Size || required != "" && !j.IsInside(blob.Region, required) {
 		return false, nil
 	}
@@ -51,11 +68,31 @@ func (j *ReuseJudge) IsUsable(blob *Blob, file *pb.FileVersion, required string)
 
 // CanReuse reports whether a new blob in region may have a range in a stripe.
 func (j *ReuseJudge) CanReuse(stripeID uint64, region string, needsFullRedundancy bool) (bool, error) {
+	status, err := j.getStripeStatus(stripeID)
+	isHealthy := status.isFullyRedundant || status.isReadable && !needsFullRedundancy
+	return isHealthy && j.IsInside(status.region, region), err
+}
+
+// areFullyRedundant returns listingErr if that is not nil.
+func (j *ReuseJudge) areFullyRedundant(stripeIDs []uint64, listingErr error) (bool, error) {
+	if listingErr != nil {
+		return false, listingErr
+	}
+	for _, stripeID := range stripeIDs {
+		if status, err := j.getStripeStatus(stripeID); !status.isFullyRedundant {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// getStripeStatus returns the zero value for an absent stripe.
+func (j *ReuseJudge) getStripeStatus(stripeID uint64) (stripeStatus, error) {
 	status, isKnown := j.statusByStripe[stripeID]
 	if !isKnown {
 		stripe, err := GetStripeWithoutHashes(j.reader, stripeID)
 		if stripe == nil {
-			return false, err
+			return status, err
 		}
 		status = stripeStatus{stripe.Region, classifyStripe(j.table, stripe) == CopyReadable, true}
 		for _, group := range stripe.Groups {
@@ -66,8 +103,7 @@ func (j *ReuseJudge) CanReuse(stripeID uint64, region string, needsFullRedundanc
 		}
 		j.statusByStripe[stripeID] = status
 	}
-	isHealthy := status.isFullyRedundant || status.isReadable && !needsFullRedundancy
-	return isHealthy && j.IsInside(status.region, region), nil
+	return status, nil
 }
 
 // PlanBlob tells a writer what it need not send of file, or returns nil if that is nothing. tree and
@@ -137,7 +173,7 @@ func (j *ReuseJudge) planPredecessor(plan *pb.BlobPlan, tree *TreeReader, file *
 	if err != nil {
 		return err
 	}
-	if isUsable, err := j.IsUsable(base, last.File, region); !isUsable {
+	if isReadable, err := j.isReadable(base, last.File, region); !isReadable {
 		return err
 	}
 	plan.Predecessor = last.File

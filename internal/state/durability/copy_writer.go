@@ -16,6 +16,8 @@ type copyWriter struct {
 	tree      *TreeReader
 	judge     *ReuseJudge
 	blobs     *blobWriter
+	// claimedPaths have a copy that the command pins or stages.
+	claimedPaths [][]byte
 }
 
 // copyContent is a blob, or else extents, that was written or linked in region.
@@ -60,13 +62,16 @@ func (w *copyWriter) Close() {
 	_ = w.tree.Close()
 }
 
-// saveActivity stores the collection's state.
+// saveActivity stores the collection's state, and overtakes the unprotects of what a session has pinned.
 func (w *copyWriter) saveActivity() error {
 	if w.entry.Version < version.Hashed {
 		return nil
 	}
 	if stage := w.state.OpenStage; stage != nil {
 		stage.LastActivityNs = w.entry.TimeNanos
+	}
+	if _, err := w.overtakeEnclosingReleases(); err != nil {
+		return err
 	}
 	return w.saveState()
 }
@@ -109,7 +114,8 @@ func (w *copyWriter) addCopy(file *pb.FileVersion, saved copyContent, isNew bool
 		}
 		return w.saveCopy(durableCopy)
 	case pb.SessionPurpose_SESSION_PURPOSE_PROJECT:
-		durableCopy.SessionId, durableCopy.IsPinned = w.sessionID, true
+		durableCopy.SessionId, w.claimedPaths = w.sessionID, append(w.claimedPaths, file.Path)
+		w.pinCopy(durableCopy)
 	default:
 		durableCopy.IsAfterBase, w.state.HasBase = false, true
 	}
@@ -125,7 +131,19 @@ func (w *copyWriter) canKeepContent(existing *pb.DurableCopy, file *pb.FileVersi
 	}
 	health, err := w.judge.losses.GetHealth(existing)
 	isUsable := health == CopyReadable || health == CopyOffline && w.entry.Version < version.Hashed
+	if isUsable && err == nil {
+		isUsable, err = w.hasRequiredRedundancy(existing)
+	}
 	return isUsable && existing.Region == saved.region && existing.File.Size == file.Size, err
+}
+
+// hasRequiredRedundancy is false for a degraded copy that a protect would newly report as saved. The
+// tolerance of any other counts from its earlier save.
+func (w *copyWriter) hasRequiredRedundancy(durableCopy *pb.DurableCopy) (bool, error) {
+	if !w.judge.checksRedundancy || IsKept(w.state, durableCopy) {
+		return true, nil
+	}
+	return w.judge.areFullyRedundant(ListCopyStripeIDs(w.tx, durableCopy))
 }
 
 func (w *copyWriter) setContent(durableCopy *pb.DurableCopy, saved copyContent) error {

@@ -14,6 +14,7 @@ const (
 	prefixHashes        = 'f' // STRIPE → the fragment hashes, which no repair changes
 	prefixItems         = 'i' // STRIPE → output of EncodeItems
 	prefixCopy          = 'c' // version → DurableCopy without the fields of the key
+	prefixTombstone     = 'd' // version LOG_INDEX → DurableCopy that was deleted; see saveTombstone
 	prefixRelease       = 'r' // DELETE_AFTER version → empty, for each released copy
 	prefixStoreGroup    = 'g' // STORE STRIPE → group index and disk IDs, for committed stripes
 	prefixRepair        = 'w' // STORE LOG_INDEX STRIPE → group index, for each pending group

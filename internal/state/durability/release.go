@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // MaxCopyBatchSize bounds the files of one pb.UpdateCopiesCommand. Its proposer also bounds their path bytes.
@@ -78,16 +79,13 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 			t.result.RetainUntilNs[uint32(i)] = durableCopy.RetainUntilNs
 		case action == pb.CopyAction_COPY_ACTION_RELEASE:
 			err = t.releaseCopy(durableCopy, command.RetentionPeriodNs)
-		case action == pb.CopyAction_COPY_ACTION_RESTORE && isReleased, action == pb.CopyAction_COPY_ACTION_RETAIN, isHeld:
-			durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, command.RetainUntilNs)
-			durableCopy.IsPinned = durableCopy.IsPinned || command.PinsCopies
-			if err = t.cancelRelease(durableCopy); err == nil {
-				err = t.saveCopy(durableCopy)
-			}
+		case action == pb.CopyAction_COPY_ACTION_RESTORE && (isReleased || durableCopy.PinRestorableUntilNs != 0),
+			action == pb.CopyAction_COPY_ACTION_RETAIN, isHeld:
+			err = t.keepCopy(durableCopy, command)
 		case action == pb.CopyAction_COPY_ACTION_DELETE && isDue && !t.header.AreHoldsIncomplete:
 			t.result.AcceptedCount++
 			if err = errors.Join(blobs.detachCopy(durableCopy), t.cancelRelease(durableCopy)); err == nil {
-				err = t.deleteKey(encodeCopyKey(file.CollectionId, file.Path, file.Hash))
+				err = t.deleteCopy(durableCopy)
 			}
 		}
 		if err != nil {
@@ -98,6 +96,43 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 		return t.beginRelease(command.Files[0].CollectionId, command.BegunRelease.Path)
 	}
 	return blobs.finishBlobs()
+}
+
+// keepCopy cancels the release of durableCopy, and gives it the retention and the pin that command asks for.
+func (t *transaction) keepCopy(durableCopy *pb.DurableCopy, command *pb.UpdateCopiesCommand) error {
+	durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, command.RetainUntilNs)
+	if command.PinsCopies && !durableCopy.IsPinned {
+		t.pinCopy(durableCopy)
+	}
+	if command.Action == pb.CopyAction_COPY_ACTION_RESTORE && t.entry.Version >= version.Fenced {
+		durableCopy.IsPinned = durableCopy.IsPinned || durableCopy.PinRestorableUntilNs > t.entry.TimeNanos
+		durableCopy.PinRestorableUntilNs = 0
+		// The sweep that followed the end of its last reference may have skipped it as released.
+		if !IsOutsideSnapshots(durableCopy) {
+			if err := t.scheduleSweep(durableCopy.File.CollectionId, t.entry.TimeNanos); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.Join(t.cancelRelease(durableCopy), t.saveCopy(durableCopy))
+}
+
+// pinCopy makes a project's protect refer to durableCopy, which the caller then saves.
+func (t *transaction) pinCopy(durableCopy *pb.DurableCopy) {
+	durableCopy.IsPinned = true
+	if t.entry.Version >= version.Fenced && durableCopy.ProtectedNs != t.entry.TimeNanos {
+		durableCopy.PinnedNs = append(durableCopy.PinnedNs, t.entry.TimeNanos)
+	}
+}
+
+// deleteCopy requires that durableCopy has no content and no release.
+func (t *transaction) deleteCopy(durableCopy *pb.DurableCopy) error {
+	file := durableCopy.File
+	err := t.deleteKey(encodeCopyKey(file.CollectionId, file.Path, file.Hash))
+	if err != nil || t.entry.Version < version.Fenced {
+		return err
+	}
+	return t.saveTombstone(durableCopy)
 }
 
 // releaseCopy keeps the deletion time of a copy that is already released.

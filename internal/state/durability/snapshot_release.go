@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // An unprotect releases its copies in batches. The first that releases one aborts the open stage,
@@ -60,6 +61,25 @@ func (u *collectionUpdate) overtakeReleases(isOverlapping func(path []byte) bool
 	})
 }
 
+// overtakeEnclosingReleases makes the unprotects of claimedPaths start again, and returns the log index of their
+// last batch. The opening of a stage does that only for its own path, and not for the targets of its links.
+func (w *copyWriter) overtakeEnclosingReleases() (lastBatchIndex uint64, _ error) {
+	if len(w.claimedPaths) == 0 || w.entry.Version < version.Fenced {
+		return 0, nil
+	}
+	isEnclosing := map[string]bool{}
+	err := w.scanReleases(func(_ uint64, release *pb.PathRelease) error {
+		if slices.ContainsFunc(w.claimedPaths, func(path []byte) bool { return names.IsWithin(path, release.Path) }) {
+			isEnclosing[string(release.Path)], lastBatchIndex = true, max(lastBatchIndex, release.LastBatchIndex)
+		}
+		return nil
+	})
+	if err != nil || len(isEnclosing) == 0 {
+		return 0, err
+	}
+	return lastBatchIndex, w.overtakeReleases(func(path []byte) bool { return isEnclosing[string(path)] })
+}
+
 func (t *transaction) beginRelease(collectionID uint64, path []byte) error {
 	u, err := t.beginCollectionUpdate(collectionID)
 	if err != nil {
@@ -98,10 +118,14 @@ func (t *transaction) orderCopyUpdate(command *pb.UpdateCopiesCommand) error {
 			return slices.ContainsFunc(command.Files, func(file *pb.FileVersion) bool { return names.IsWithin(file.Path, path) })
 		})
 	}
-	release := &pb.PathRelease{}
-	found, err := kv.GetMessage(t.tx, encodeKey(prefixPathRelease, u.collectionID, command.ReleaseIndex), release)
+	key, release := encodeKey(prefixPathRelease, u.collectionID, command.ReleaseIndex), &pb.PathRelease{}
+	found, err := kv.GetMessage(t.tx, key, release)
 	if err == nil && (!found || release.IsOvertaken) {
 		return errReleaseOvertaken
 	}
-	return err
+	if err != nil || t.entry.Version < version.Fenced {
+		return err
+	}
+	release.LastBatchIndex = t.entry.Index
+	return t.setMessage(key, release)
 }

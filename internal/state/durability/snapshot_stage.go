@@ -111,7 +111,12 @@ func (u *collectionUpdate) stageEntries(command *pb.StageEntriesCommand) error {
 	if err != nil {
 		return err
 	}
-	return w.blobs.finishBlobs()
+	lastBatchIndex, err := w.overtakeEnclosingReleases()
+	if err == nil && lastBatchIndex > stage.Id {
+		// That batch may have released a copy after the comparison found that it needs no entry.
+		err = u.abortStage()
+	}
+	return errors.Join(err, w.blobs.finishBlobs())
 }
 
 // stageEntry reports whether the content of entry has yet to be saved.
@@ -157,6 +162,9 @@ func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, collectionRegion s
 			return false, err
 		}
 	}
+	if needsCopy {
+		w.claimedPaths = append(w.claimedPaths, bytes.Clone(path))
+	}
 	previous.addCounts(stage.Counts, previousFile, -1)
 	entry.addCounts(stage.Counts, file, 1)
 	if wasPending {
@@ -178,7 +186,7 @@ func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, collectionRegion s
 }
 
 // findUsableCopy returns the copy of file, or nil if it has none or that is lost. A released copy
-// outside the required region is saved again too, which moves it.
+// outside the required region is saved again too, which moves it, and so is one that lacks redundancy.
 func (w *copyWriter) findUsableCopy(file *pb.FileVersion) (_ *pb.DurableCopy, hasCopy bool, _ error) {
 	durableCopy, err := w.tree.FindCopy(file)
 	if durableCopy == nil {
@@ -197,6 +205,9 @@ func (w *copyWriter) findUsableCopy(file *pb.FileVersion) (_ *pb.DurableCopy, ha
 		if isLost, err := w.judge.losses.IsCopyLost(durableCopy); err != nil || isLost {
 			return nil, true, err
 		}
+	}
+	if hasRedundancy, err := w.hasRequiredRedundancy(durableCopy); !hasRedundancy {
+		return nil, true, err
 	}
 	return durableCopy, true, nil
 }
@@ -223,6 +234,13 @@ func (u *collectionUpdate) claimCopy(durableCopy *pb.DurableCopy) error {
 	stage := u.state.OpenStage
 	durableCopy.WasInSnapshot = durableCopy.WasInSnapshot || isStageCommitted(u.state, durableCopy.StageId)
 	durableCopy.StageId, durableCopy.RetainUntilNs = stage.Id, max(durableCopy.RetainUntilNs, stage.RetainUntilNs)
+	if durableCopy.DeleteAfterNs != 0 && u.entry.Version >= version.Fenced {
+		// The release can be undone until then, also if this stage never commits.
+		durableCopy.KeepUntilNs = max(durableCopy.KeepUntilNs, durableCopy.DeleteAfterNs)
+		if durableCopy.IsPinned {
+			durableCopy.PinRestorableUntilNs = durableCopy.DeleteAfterNs
+		}
+	}
 	// An unprotect has ended the reference of every project's protect.
 	durableCopy.IsPinned = durableCopy.IsPinned && durableCopy.DeleteAfterNs == 0
 	return u.cancelRelease(durableCopy)

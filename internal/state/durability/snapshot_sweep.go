@@ -117,9 +117,16 @@ func (s *Sweeper) planSweep(path []byte) (sweep pathSweep, err error) {
 	if err != nil {
 		return sweep, err
 	}
-	hasBase := slices.ContainsFunc(copies, func(durableCopy *pb.DurableCopy) bool { return !durableCopy.IsAfterBase })
+	hasBase := slices.ContainsFunc(copies, isInBase)
 	var hashes [][]byte
-	if sweep.deletedStageIDs, hashes, err = s.sweepEntries(path, hasBase); err != nil {
+	sweep.deletedStageIDs, hashes, err = s.sweepEntries(path, hasBase)
+	if err == nil && len(sweep.deletedStageIDs) > 0 && s.State.HasBase && !hasBase {
+		// A deletion must also keep hiding a copy of the base that has been deleted.
+		if hasBase, err = hasKeyWithPrefix(s.reader, encodeTombstonePrefix(s.collectionID, path)); hasBase {
+			sweep.deletedStageIDs, hashes, err = s.sweepEntries(path, true)
+		}
+	}
+	if err != nil {
 		return sweep, err
 	}
 	for _, durableCopy := range copies {

@@ -59,7 +59,7 @@ func newSnapshotModel(t *testing.T, seed uint64) *snapshotModel {
 	m.Driver = durabilitytest.NewDriver(m.state, func(command []byte) ([]byte, error) {
 		m.logIndex++
 		m.nowNanos += int64(time.Second)
-		return durability.Apply(m.state, kv.LogEntry{Index: m.logIndex, TimeNanos: m.nowNanos, Version: version.Hashed, Command: command})
+		return durability.Apply(m.state, kv.LogEntry{Index: m.logIndex, TimeNanos: m.nowNanos, Version: version.Supported, Command: command})
 	})
 	m.Random = rand.New(rand.NewPCG(seed, 0))
 	require.NoError(t, m.AddSites(5, 2))

@@ -94,13 +94,20 @@ func (r *TreeReader) Close() error {
 // SeekPath returns the least path that is not less than target and has an entry of any stage or, if
 // includesCopies is set, a copy. It is valid until the next call of a method.
 func (r *TreeReader) SeekPath(target []byte, includesCopies bool) (path []byte, found bool) {
-	path, found = r.entries.seekPath(target)
 	if includesCopies {
-		if copyPath, hasCopy := r.copies.seekPath(target); hasCopy && (!found || bytes.Compare(copyPath, path) < 0) {
-			return copyPath, true
+		return seekLeastPath(target, &r.entries, &r.copies)
+	}
+	return r.entries.seekPath(target)
+}
+
+// seekLeastPath is seekPath for the union of cursors.
+func seekLeastPath(target []byte, cursors ...*pathCursor) (least []byte, found bool) {
+	for _, cursor := range cursors {
+		if path, hasPath := cursor.seekPath(target); hasPath && (!found || bytes.Compare(path, least) < 0) {
+			least, found = path, true
 		}
 	}
-	return path, found
+	return least, found
 }
 
 // FindEntry returns the entry of path as of lastStageID, and the stage that recorded it, which is 0 if
@@ -118,18 +125,36 @@ func (r *TreeReader) FindEntry(path []byte, lastStageID uint64) (_ TreeEntry, st
 
 // FindLastSnapshot returns the last of snapshots, which ascend by ID, that has an entry for path, or nil.
 func (r *TreeReader) FindLastSnapshot(path []byte, snapshots []*pb.Snapshot) (*pb.Snapshot, error) {
+	return r.findLastSnapshot(path, snapshots, func(entry TreeEntry) (bool, error) { return !entry.IsDeletion(), nil })
+}
+
+func (r *TreeReader) findLastSnapshot(
+	path []byte, snapshots []*pb.Snapshot, isAccepted func(TreeEntry) (bool, error),
+) (*pb.Snapshot, error) {
 	for len(snapshots) > 0 {
 		last := snapshots[len(snapshots)-1]
 		entry, stageID, err := r.FindEntry(path, last.StageId)
 		if err != nil || stageID == 0 {
 			return nil, err
 		}
-		if !entry.IsDeletion() {
-			return last, nil
+		if accepted, err := isAccepted(entry); accepted || err != nil {
+			return last, err
 		}
 		snapshots = snapshots[:slices.IndexFunc(snapshots, func(snapshot *pb.Snapshot) bool { return snapshot.StageId >= stageID })]
 	}
 	return nil, nil
+}
+
+// FindRestorableSnapshot is FindLastSnapshot, but skips an entry that is missing or whose copy has been deleted.
+func (r *TreeReader) FindRestorableSnapshot(path []byte, snapshots []*pb.Snapshot) (*pb.Snapshot, error) {
+	return r.findLastSnapshot(path, snapshots, func(entry TreeEntry) (bool, error) {
+		file := &pb.FileVersion{Path: path}
+		if needsCopy, err := entry.Decode(file); !needsCopy {
+			return !entry.IsDeletion() && !entry.IsMissing(), err
+		}
+		durableCopy, err := r.FindCopy(file)
+		return durableCopy != nil, err
+	})
 }
 
 // FindPendingEntry returns the entry of path in an open stage if its content has yet to be saved, or nil.
@@ -149,12 +174,17 @@ func (r *TreeReader) FindPendingEntry(path []byte, stageID uint64) (TreeEntry, e
 }
 
 // ListCopies returns the copies of path that have hash, or all if hash is nil.
-func (r *TreeReader) ListCopies(path, hash []byte) (copies []*pb.DurableCopy, err error) {
-	err = r.copies.scanPath(path, func(key, value []byte) error {
+func (r *TreeReader) ListCopies(path, hash []byte) ([]*pb.DurableCopy, error) {
+	return r.copies.listCopies(path, hash)
+}
+
+// listCopies requires keys whose suffix begins with a hash, and a nil hash unless it also ends with it.
+func (c *pathCursor) listCopies(path, hash []byte) (copies []*pb.DurableCopy, err error) {
+	err = c.scanPath(path, func(key, value []byte) error {
 		if hash != nil && !bytes.HasSuffix(key, hash) {
 			return nil
 		}
-		durableCopy, err := decodeCopy(bytes.Clone(key), value)
+		durableCopy, err := decodeCopy(bytes.Clone(key[:len(key)-c.suffixSize+hashSize]), value)
 		copies = append(copies, durableCopy)
 		return err
 	})
@@ -170,21 +200,13 @@ func (r *TreeReader) FindCopy(file *pb.FileVersion) (*pb.DurableCopy, error) {
 	return copies[0], nil
 }
 
-// FindBaseCopy returns the copy of path that was saved last by atNanos, among those of the base and, if
-// includesPinned is set, of projects' protects. It returns nil if there is none.
-func (r *TreeReader) FindBaseCopy(path []byte, atNanos int64, includesPinned bool) (latest *pb.DurableCopy, err error) {
-	if !r.State.HasBase && !includesPinned {
-		return nil, nil
+// HasBaseCopy reports whether path has a copy in the base.
+func (r *TreeReader) HasBaseCopy(path []byte) (bool, error) {
+	if !r.State.HasBase {
+		return false, nil
 	}
 	copies, err := r.ListCopies(path, nil)
-	latestNanos := int64(math.MinInt64)
-	for _, durableCopy := range copies {
-		isEligible := err == nil && (!durableCopy.IsAfterBase || includesPinned && durableCopy.IsPinned)
-		if nanos := GetProtectTime(durableCopy, atNanos); isEligible && nanos > latestNanos {
-			latest, latestNanos = durableCopy, nanos
-		}
-	}
-	return latest, err
+	return err == nil && slices.ContainsFunc(copies, isInBase), err
 }
 
 // GetProtectTime returns the last time up to atNanos at which durableCopy was saved, or math.MinInt64.

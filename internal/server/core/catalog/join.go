@@ -71,9 +71,8 @@ type joinCursor struct {
 	entries *index.EntryCursor
 	copies  copyCursor
 	// snapshot is nil unless the query selects one.
-	snapshot *snapshotCursor
-	// getSnapshotState is called at the first copy that may have no reference.
-	getSnapshotState func() (*pb.SnapshotState, error)
+	snapshot   *snapshotCursor
+	references *durability.ReferenceReader
 	// getLossDetector is called at the first copy, and returns nil if every copy is readable.
 	getLossDetector func() (*durability.LossDetector, error)
 	// manifests reads the durability group.
@@ -101,9 +100,7 @@ func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query
 	join.hasSeveralRegions = sync.OnceValues(func() (bool, error) {
 		return durability.HasSeveralRegions(reader, collection.Id)
 	})
-	join.getSnapshotState = sync.OnceValues(func() (*pb.SnapshotState, error) {
-		return durability.GetSnapshotState(reader, collection.Id)
-	})
+	join.references = durability.NewReferenceReader(reader, collection.Id)
 	if query.snapshotID != nil {
 		join.snapshot, err = newSnapshotCursor(reader, collection, query)
 	} else if resolved.Project != nil {
@@ -123,7 +120,7 @@ func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query
 }
 
 func (j *joinCursor) Close() error {
-	err := j.copies.cursor.Close()
+	err := errors.Join(j.copies.cursor.Close(), j.references.Close())
 	if j.snapshot != nil {
 		err = errors.Join(err, j.snapshot.Close())
 	}
@@ -190,6 +187,7 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 	})
 	if file != nil {
 		var fileCopy *pb.DurableCopy
+		latestCopy := durability.SelectLatestCopy(copies)
 		copyIndex := slices.IndexFunc(copies, func(durableCopy *pb.DurableCopy) bool { return bytes.Equal(durableCopy.File.Hash, file.Hash) })
 		if copyIndex >= 0 {
 			fileCopy = copies[copyIndex]
@@ -199,7 +197,8 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 			return nil, err
 		}
 		if entry := entries[len(entries)-1]; j.query.isForProtect {
-			entry.Durable = entry.Durable && (copyIndex == 0 || entry.Superseded || fileCopy.IsAfterBase)
+			entry.Durable = entry.Durable &&
+				(fileCopy == latestCopy || entry.Superseded || !durability.IsOutsideSnapshots(fileCopy))
 			entry.IsPinned = fileCopy.GetIsPinned()
 			return entries, nil
 		}
@@ -219,12 +218,8 @@ func (j *joinCursor) appendEntry(entries []*pb.Entry, file *pb.FileVersion, curr
 	if durableCopy == nil || j.query.includeExtents {
 		return entries, nil
 	}
-	if !j.query.isForProtect {
-		if err := checkReference(entry, durableCopy, j.getSnapshotState); err != nil {
-			return nil, err
-		}
-	}
-	return entries, errors.Join(setCopyHealth(entry, durableCopy, j.getLossDetector),
+	return entries, errors.Join(checkReference(entry, durableCopy, j.references),
+		setCopyHealth(entry, durableCopy, j.getLossDetector),
 		setBlobRegion(entry, durableCopy, j.manifests, j.hasSeveralRegions))
 }
 
@@ -261,12 +256,11 @@ func newEntry(file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableC
 	return entry
 }
 
-// checkReference clears entry.Durable if durableCopy is only left over from an unfinished protect.
-func checkReference(entry *pb.Entry, durableCopy *pb.DurableCopy, getState func() (*pb.SnapshotState, error)) error {
-	if durability.IsReferenced(nil, durableCopy) {
-		return nil
-	}
-	state, err := getState()
-	entry.Durable = entry.Durable && durability.IsReferenced(state, durableCopy)
+// checkReference clears entry.Durable if durableCopy is only left over from an unfinished protect, and
+// sets the times that depend on its snapshots.
+func checkReference(entry *pb.Entry, durableCopy *pb.DurableCopy, references *durability.ReferenceReader) error {
+	lifetime, err := references.GetLifetime(durableCopy)
+	entry.Durable = entry.Durable && lifetime.IsReferenced
+	entry.ProtectedNs, entry.DeleteAfterNs = lifetime.ProtectedNanos, lifetime.DeleteAfterNanos
 	return err
 }

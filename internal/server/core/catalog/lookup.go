@@ -122,7 +122,7 @@ func (r *request) statPath(ctx context.Context, message *pb.StatRequest) (*pb.St
 	return &pb.StatResponse{Entry: entry, StalenessNs: r.getStalenessNanos(groups)}, nil
 }
 
-// findEntry returns the file or directory at path, or nil. A collection's file takes two point reads.
+// findEntry returns the file or directory at path, or nil.
 func (s *server) findEntry(resolved *resolution, path []byte) (*pb.Entry, error) {
 	if len(path) == 0 {
 		return s.statDirectory(resolved, nil)
@@ -138,13 +138,12 @@ func (s *server) findEntry(resolved *resolution, path []byte) (*pb.Entry, error)
 			entry.Path = path
 			if durableCopy != nil && err == nil {
 				manifests := s.replica.GetCachedReader(raftgroup.Durability)
+				references := durability.NewReferenceReader(manifests, collection.Id)
 				err = errors.Join(setCopyHealth(entry, durableCopy, s.newLossDetector),
 					setBlobRegion(entry, durableCopy, manifests, func() (bool, error) {
 						return durability.HasSeveralRegions(manifests, collection.Id)
 					}),
-					checkReference(entry, durableCopy, func() (*pb.SnapshotState, error) {
-						return durability.GetSnapshotState(manifests, collection.Id)
-					}))
+					checkReference(entry, durableCopy, references), references.Close())
 			}
 			return entry, err
 		}

@@ -40,8 +40,10 @@ func (s *server) pinSnapshot(resolved *resolution, q *query) error {
 	return nil
 }
 
-// findLastSnapshot returns the last snapshot of collection that has path, or nil.
-func (s *server) findLastSnapshot(collection *pb.Collection, path []byte) (*pb.Snapshot, error) {
+// findSnapshot returns the snapshot of collection that find selects for path, or nil.
+func (s *server) findSnapshot(
+	collection *pb.Collection, path []byte, find func(*durability.TreeReader, []byte, []*pb.Snapshot) (*pb.Snapshot, error),
+) (*pb.Snapshot, error) {
 	reader := s.replica.GetReader(raftgroup.Durability)
 	snapshots, err := durability.ListSnapshots(reader, collection.Id)
 	if err != nil {
@@ -51,13 +53,13 @@ func (s *server) findLastSnapshot(collection *pb.Collection, path []byte) (*pb.S
 	if err != nil {
 		return nil, err
 	}
-	last, err := tree.FindLastSnapshot(path, snapshots)
+	last, err := find(tree, path, snapshots)
 	return last, errors.Join(err, tree.Close())
 }
 
 // describeLastCopy tells where a path that the selected tree lacks can be restored from, or returns "".
 func (s *server) describeLastCopy(resolved *resolution, path []byte) (string, error) {
-	last, err := s.findLastSnapshot(resolved.Collection, path)
+	last, err := s.findSnapshot(resolved.Collection, path, (*durability.TreeReader).FindRestorableSnapshot)
 	if err != nil {
 		return "", err
 	}
@@ -75,18 +77,18 @@ func (s *server) describeLastCopy(resolved *resolution, path []byte) (string, er
 
 // snapshotCursor reads the tree of one snapshot. It implements versionCursor.
 type snapshotCursor struct {
-	tree       *durability.TreeReader
+	tree *durability.TreeReader
+	// base is nil if the tree has only entries.
+	base       *durability.BaseReader
 	collection *pb.Collection
 	// snapshot is nil for the copies outside snapshots.
 	snapshot *pb.Snapshot
 	// scopeEnd, if not nil, follows the subtree of the query.
-	scopeEnd  []byte
-	baseNanos int64
-	// file is the version that Seek found. baseCopy is its copy if the snapshot has no entry for it.
-	file      *pb.FileVersion
-	baseCopy  *pb.DurableCopy
-	isMissing bool
-	err       error
+	scopeEnd []byte
+	// file is the version that Seek found. isFromBase is set if the snapshot has no entry for it.
+	file                  *pb.FileVersion
+	isFromBase, isMissing bool
+	err                   error
 }
 
 func newSnapshotCursor(reader kv.Reader, collection *pb.Collection, q *query) (*snapshotCursor, error) {
@@ -94,17 +96,18 @@ func newSnapshotCursor(reader kv.Reader, collection *pb.Collection, q *query) (*
 	if err != nil {
 		return nil, err
 	}
-	c := &snapshotCursor{tree: tree, collection: collection, baseNanos: math.MaxInt64}
+	c := &snapshotCursor{tree: tree, collection: collection}
 	if len(q.path) > 0 {
 		c.scopeEnd = names.AppendSubtreeEnd(nil, q.path)
 	}
-	if *q.snapshotID == 0 {
-		c.baseNanos = cmp.Or(q.atNanos, c.baseNanos)
-		return c, nil
+	if id := *q.snapshotID; id != 0 {
+		// Read after the iterators were opened, it shows that no sweep has taken its entries from them.
+		if c.snapshot, err = durability.GetSnapshot(reader, collection.Id, id); err == nil && c.snapshot == nil {
+			err = errcode.New(errcode.NotFound, "collection %q has no snapshot %d: see snapshot list", collection.Name, id)
+		}
 	}
-	// Read after the iterators were opened, it shows that no sweep has taken its entries from them.
-	if c.snapshot, err = durability.GetSnapshot(reader, collection.Id, *q.snapshotID); err == nil && c.snapshot == nil {
-		err = errcode.New(errcode.NotFound, "collection %q has no snapshot %d: see snapshot list", collection.Name, *q.snapshotID)
+	if err == nil && (c.snapshot == nil || tree.State.HasBase) {
+		c.base, err = durability.NewBaseReader(reader, tree, c.snapshot, cmp.Or(q.atNanos, math.MaxInt64))
 	}
 	if err != nil {
 		return nil, errors.Join(err, tree.Close())
@@ -113,12 +116,15 @@ func newSnapshotCursor(reader kv.Reader, collection *pb.Collection, q *query) (*
 }
 
 // Close returns the error, if any, that ended the iteration.
-func (c *snapshotCursor) Close() error { return errors.Join(c.err, c.tree.Close()) }
+func (c *snapshotCursor) Close() error { return errors.Join(c.err, c.tree.Close(), c.base.Close()) }
 
 // Seek implements names.PathCursor.
 func (c *snapshotCursor) Seek(target []byte) ([]byte, bool) {
 	for c.err == nil {
-		path, found := c.tree.SeekPath(target, c.snapshot == nil || c.tree.State.HasBase)
+		path, found := c.tree.SeekPath(target, false)
+		if c.base != nil {
+			path, found = c.base.SeekPath(target)
+		}
 		if !found || c.scopeEnd != nil && bytes.Compare(path, c.scopeEnd) >= 0 {
 			break
 		}
@@ -134,12 +140,12 @@ func (c *snapshotCursor) Seek(target []byte) ([]byte, bool) {
 // readPath returns nil if the tree lacks path.
 func (c *snapshotCursor) readPath(path []byte) (*pb.FileVersion, error) {
 	entry, stageID, err := c.tree.FindEntry(path, c.snapshot.GetStageId())
-	c.baseCopy, c.isMissing = nil, entry.IsMissing()
-	if err == nil && stageID == 0 {
-		c.baseCopy, err = c.tree.FindBaseCopy(path, c.baseNanos, c.snapshot == nil)
+	c.isFromBase, c.isMissing = stageID == 0, entry.IsMissing()
+	if err == nil && c.isFromBase && c.base != nil {
+		return c.base.FindFile(path, c.snapshot.GetStageId())
 	}
 	if err != nil || entry.IsDeletion() {
-		return c.baseCopy.GetFile(), err
+		return nil, err
 	}
 	file := &pb.FileVersion{CollectionId: c.collection.Id, Path: path}
 	if _, err = slices.Clone(entry).Decode(file); c.isMissing && isParent(file) {
@@ -155,11 +161,12 @@ func (c *snapshotCursor) GetFile() (*pb.FileVersion, error) { return c.file, nil
 // appendSnapshotEntry is appendEntries for a snapshot.
 func (j *joinCursor) appendSnapshotEntry(entries []*pb.Entry, currentHash []byte) (_ []*pb.Entry, err error) {
 	c := j.snapshot
-	file, durableCopy := c.file, c.baseCopy
+	file := c.file
 	if isParent(file) {
 		return append(entries, &pb.Entry{File: file}), nil
 	}
-	if durableCopy == nil && !c.isMissing {
+	var durableCopy *pb.DurableCopy
+	if !c.isMissing {
 		if durableCopy, err = c.tree.FindCopy(file); err != nil {
 			return nil, err
 		}
@@ -168,7 +175,7 @@ func (j *joinCursor) appendSnapshotEntry(entries []*pb.Entry, currentHash []byte
 		return nil, err
 	}
 	entry := entries[len(entries)-1]
-	entry.IsFromBase = c.baseCopy != nil
+	entry.IsFromBase = c.isFromBase
 	if c.isMissing {
 		entry.Failure = newRefusal(errcode.Corrupt, "snapshot %d is incomplete: this entry could not be saved", c.snapshot.Id)
 	} else if durableCopy == nil {
@@ -201,7 +208,7 @@ func (s *itemSource) scanDurableVersions(ctx context.Context, path []byte, visit
 			}
 			exclusions = append(exclusions, exclusion)
 		}
-		last, err := r.findLastSnapshot(source.Collection, path)
+		last, err := r.findSnapshot(source.Collection, path, (*durability.TreeReader).FindLastSnapshot)
 		if err != nil {
 			return err
 		}

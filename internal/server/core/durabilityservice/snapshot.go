@@ -209,7 +209,13 @@ func (s *service) getOwnedCollection(user principal.Principal, name string) (*pb
 	return sharing.GetOwnedCollection(access, user.GetAddress(), name)
 }
 
-func sendSnapshots(stream grpc.ServerStreamingServer[pb.SnapshotPage], snapshots []*pb.Snapshot, err error) error {
+func (s *service) sendSnapshots(
+	stream grpc.ServerStreamingServer[pb.SnapshotPage], collectionID uint64, snapshots []*pb.Snapshot, err error,
+) error {
+	if err == nil {
+		reportProgress := func() error { return stream.Send(&pb.SnapshotPage{}) }
+		err = durability.AddBaseCounts(s.replica.GetReader(raftgroup.Durability), collectionID, snapshots, reportProgress)
+	}
 	for page := range slices.Chunk(snapshots, snapshotPageSize) {
 		if err == nil {
 			err = stream.Send(&pb.SnapshotPage{Snapshots: page})
@@ -225,7 +231,7 @@ func (s *service) ListSnapshots(request *pb.ListSnapshotsRequest, stream grpc.Se
 		return err
 	}
 	snapshots, err := durability.ListSnapshots(s.replica.GetReader(raftgroup.Durability), collection.Id)
-	return sendSnapshots(stream, snapshots, err)
+	return s.sendSnapshots(stream, collection.Id, snapshots, err)
 }
 
 // PruneSnapshots implements pb.SnapshotsServer.
@@ -240,7 +246,7 @@ func (s *service) PruneSnapshots(request *pb.PruneSnapshotsRequest, stream grpc.
 		if err == nil {
 			snapshots, err = durability.SelectPrunedSnapshots(snapshots, request.Rules, s.replica.GetUnixNanos())
 		}
-		return sendSnapshots(stream, snapshots, err)
+		return s.sendSnapshots(stream, collection.Id, snapshots, err)
 	}
 	if err := s.recordChange(collection.Owner, "prune", collection, [][]byte{nil}); err != nil {
 		return err
@@ -253,5 +259,5 @@ func (s *service) PruneSnapshots(request *pb.PruneSnapshotsRequest, stream grpc.
 		requestID = digest[:16]
 	}
 	result, _, err := s.proposeRequest(ctx, requestID, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}})
-	return sendSnapshots(stream, result.GetSnapshot().GetSnapshots(), err)
+	return s.sendSnapshots(stream, collection.Id, result.GetSnapshot().GetSnapshots(), err)
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -197,7 +196,7 @@ func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
 		if file := page.savedFiles[entryIndex]; file != nil {
 			progress.UnsavedFiles = append(progress.UnsavedFiles, file)
 		}
-		delete(page.linkedPaths, entryIndex)
+		delete(page.savedFiles, entryIndex)
 		delete(page.reusedFiles, entryIndex)
 	}
 	for _, file := range page.reusedFiles {
@@ -205,8 +204,12 @@ func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
 			progress.ReusedFileCount, progress.ReusedBytes = progress.ReusedFileCount+1, progress.ReusedBytes+file.Size
 		}
 	}
-	if len(page.linkedPaths) > 0 && !result.IsAborted {
-		paths := slices.SortedFunc(maps.Values(page.linkedPaths), bytes.Compare)
+	// The commit of a stripe records the other files.
+	if len(page.savedFiles) > 0 && !result.IsAborted {
+		var paths [][]byte
+		for _, entryIndex := range slices.Sorted(maps.Keys(page.savedFiles)) {
+			paths = append(paths, page.savedFiles[entryIndex].Path)
+		}
 		if err := d.recordChange(d.collection.Owner, "protect", d.collection, paths); err != nil {
 			return err
 		}
@@ -227,9 +230,8 @@ type diffPage struct {
 
 	batch    durability.EntryBatch
 	progress *pb.StageScanProgress
-	// savedFiles are the entries of batch that had a copy or a blob, by index, and linkedPaths the latter.
-	savedFiles  map[uint32]*pb.FileVersion
-	linkedPaths map[uint32][]byte
+	// savedFiles are the entries of batch that had a copy or a blob, by index.
+	savedFiles map[uint32]*pb.FileVersion
 	// reusedFiles are those of savedFiles that are not durable yet.
 	reusedFiles map[uint32]*pb.FileVersion
 	// visitedCount and pathBytes bound the page.
@@ -241,7 +243,7 @@ type diffPage struct {
 func (d *scanDiff) openPage() (_ *diffPage, err error) {
 	p := &diffPage{scanDiff: d, progress: &pb.StageScanProgress{}, savedFiles: map[uint32]*pb.FileVersion{}}
 	reader := d.replica.GetReader(raftgroup.Durability)
-	p.blobs, p.linkedPaths = durability.NewBlobCursor(reader), map[uint32][]byte{}
+	p.blobs = durability.NewBlobCursor(reader)
 	p.reusedFiles = map[uint32]*pb.FileVersion{}
 	table, err := d.loadSiteTable()
 	if err != nil {
@@ -339,8 +341,8 @@ func (p *diffPage) findPreviousEntry(path []byte) (previous durability.TreeEntry
 	if err != nil || stageID != 0 {
 		return previous, !previous.IsDeletion(), err
 	}
-	baseCopy, err := p.tree.FindBaseCopy(path, math.MaxInt64, false)
-	return nil, baseCopy != nil, err
+	isInTree, err = p.tree.HasBaseCopy(path)
+	return nil, isInTree, err
 }
 
 // compareAncestor records a directory whose other entries carry over. One that isTraversed is added as empty,
@@ -442,7 +444,7 @@ func (p *diffPage) checkCopy(path []byte, isChanged bool) (needsClaim bool, _ er
 		// Apply links the entry if the blob is usable, and otherwise reports it as pending.
 		var blob *durability.Blob
 		if blob, err = p.blobs.GetBlob(file.CollectionId, file.Hash); blob != nil {
-			p.savedFiles[uint32(p.batch.Count)], p.linkedPaths[uint32(p.batch.Count)] = file, file.Path
+			p.savedFiles[uint32(p.batch.Count)] = file
 			p.reusedFiles[uint32(p.batch.Count)] = file
 			return true, nil
 		}

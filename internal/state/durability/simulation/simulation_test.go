@@ -95,7 +95,7 @@ func runSchedule(seed uint64, hasBlobs bool) (map[string]int, error) {
 	log := &lossyLog{random: random, isLossy: true, state: kv.NewMemory(), views: []View{{Reader: kv.NewMemory()}}}
 	newWorkload := NewWorkload
 	if hasBlobs {
-		log.version, newWorkload = version.Hashed, NewBlobWorkload
+		log.version, newWorkload = version.Hashed+uint32(seed%2), NewBlobWorkload
 	}
 	workload := newWorkload(log, random)
 	for step := 1; ; step++ {

@@ -1,0 +1,212 @@
+package durability
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// The copies of the base, and those that projects' protects have pinned, have no tree entries. Their tree is
+// derived from their times: each path has the copy that was saved last. A tombstone takes the place of a deleted
+// copy in that order, so that no earlier version appears instead.
+
+func isInBase(durableCopy *pb.DurableCopy) bool { return !durableCopy.IsAfterBase }
+
+// IsOutsideSnapshots reports whether the base or a project's protect refers to durableCopy.
+func IsOutsideSnapshots(durableCopy *pb.DurableCopy) bool {
+	return isInBase(durableCopy) || durableCopy.IsPinned
+}
+
+func encodeTombstonePrefix(collectionID uint64, path []byte) []byte {
+	return appendVersion(encodeKey(prefixTombstone), collectionID, path, nil)
+}
+
+func hasKeyWithPrefix(reader kv.Reader, prefix []byte) (found bool, _ error) {
+	err := kv.ScanPrefix(reader, prefix, func(_, _ []byte) error {
+		found = true
+		return kv.ErrStopScan
+	})
+	return found, err
+}
+
+// saveTombstone follows the deletion of a copy. The stage_id of a tombstone is that of the last snapshot that can
+// have the copy from the base. If there is none, the tombstone stays only while its path has another copy.
+func (t *transaction) saveTombstone(deleted *pb.DurableCopy) error {
+	file := deleted.File
+	hasOtherCopy, err := hasKeyWithPrefix(t.tx, encodeCopyKey(file.CollectionId, file.Path, nil))
+	prefix := encodeTombstonePrefix(file.CollectionId, file.Path)
+	if err == nil && !hasOtherCopy {
+		err = kv.ScanPrefix(t.tx, prefix, func(key, value []byte) error {
+			tombstone := &pb.DurableCopy{}
+			if err := proto.Unmarshal(value, tombstone); err != nil || tombstone.StageId != 0 {
+				return err
+			}
+			return t.deleteKey(key)
+		})
+	}
+	var state *pb.SnapshotState
+	if err == nil && isInBase(deleted) {
+		state = &pb.SnapshotState{}
+		_, err = kv.GetMessage(t.tx, encodeKey(prefixSnapshotState, file.CollectionId), state)
+	}
+	if err != nil || !IsOutsideSnapshots(deleted) || !hasOtherCopy && state.GetLastStageId() == 0 {
+		return err
+	}
+	tombstone := proto.CloneOf(deleted)
+	tombstone.StageId, tombstone.File.Path, tombstone.File.Hash = state.GetLastStageId(), nil, nil
+	return t.setMessage(appendNumbers(append(prefix, file.Hash...), t.entry.Index), tombstone)
+}
+
+// baseOrder selects the latest copy of a path.
+type baseOrder struct {
+	atNanos        int64
+	includesPinned bool
+}
+
+// selectLatest returns the copy that was saved last by atNanos, and that time, or nil and math.MinInt64.
+func (o baseOrder) selectLatest(copies []*pb.DurableCopy) (latest *pb.DurableCopy, latestNanos int64) {
+	latestNanos = math.MinInt64
+	for _, durableCopy := range copies {
+		if !isInBase(durableCopy) && (!o.includesPinned || !durableCopy.IsPinned) {
+			continue
+		}
+		savedNanos := GetProtectTime(durableCopy, o.atNanos)
+		for _, pinnedNanos := range durableCopy.PinnedNs {
+			if o.includesPinned && pinnedNanos <= o.atNanos {
+				savedNanos = max(savedNanos, pinnedNanos)
+			}
+		}
+		if savedNanos > latestNanos {
+			latest, latestNanos = durableCopy, savedNanos
+		}
+	}
+	return latest, latestNanos
+}
+
+// SelectLatestCopy returns the one of a path's copies that was last saved outside snapshots, or nil.
+func SelectLatestCopy(copies []*pb.DurableCopy) *pb.DurableCopy {
+	latest, _ := baseOrder{atNanos: math.MaxInt64, includesPinned: true}.selectLatest(copies)
+	return latest
+}
+
+// baseVersion is the latest copy or tombstone of a path.
+type baseVersion struct {
+	// record is nil if the path has none.
+	record      *pb.DurableCopy
+	savedNanos  int64
+	isTombstone bool
+}
+
+func (v baseVersion) isFile() bool { return v.record != nil && !v.record.File.Type.IsDirectory() }
+
+// BaseReader reads the tree of the copies outside snapshots, fastest in ascending order.
+type BaseReader struct {
+	tree               *TreeReader
+	order              baseOrder
+	copies, tombstones pathCursor
+	ancestorsByPath    map[string]baseVersion
+}
+
+// NewBaseReader returns a reader that the caller must close before tree. With any snapshot it reads the base.
+// Without one, it reads the base and the pinned copies as of atNanos.
+func NewBaseReader(
+	reader kv.Reader, tree *TreeReader, snapshot *pb.Snapshot, atNanos int64,
+) (r *BaseReader, err error) {
+	r = &BaseReader{tree: tree, order: baseOrder{atNanos: math.MaxInt64}, ancestorsByPath: map[string]baseVersion{}}
+	if snapshot == nil {
+		r.order = baseOrder{atNanos: atNanos, includesPinned: true}
+	}
+	// In this order, a copy that is deleted meanwhile is in at least one of the cursors.
+	if r.copies, err = newPathCursor(reader, prefixCopy, tree.collectionID, hashSize); err != nil {
+		return nil, err
+	}
+	if r.tombstones, err = newPathCursor(reader, prefixTombstone, tree.collectionID, hashSize+8); err != nil {
+		return nil, errors.Join(err, r.copies.iterator.Close())
+	}
+	return r, nil
+}
+
+// Close returns the error, if any, that ended an iteration. r may be nil.
+func (r *BaseReader) Close() error {
+	if r == nil {
+		return nil
+	}
+	return errors.Join(r.copies.iterator.Close(), r.tombstones.iterator.Close())
+}
+
+// SeekPath is TreeReader.SeekPath for the paths with an entry, a copy or a tombstone.
+func (r *BaseReader) SeekPath(target []byte) (path []byte, found bool) {
+	return seekLeastPath(target, &r.tree.entries, &r.copies, &r.tombstones)
+}
+
+// FindFile returns the version of path, or nil. stageID is that of the snapshot, or 0. A snapshot keeps a version
+// whose copy has been deleted since. path must not alias a result of SeekPath.
+func (r *BaseReader) FindFile(path []byte, stageID uint64) (*pb.FileVersion, error) {
+	latest, err := r.findVersion(path)
+	if err != nil || !latest.isShownBy(stageID) {
+		return nil, err
+	}
+	return latest.record.File, nil
+}
+
+func (v baseVersion) isShownBy(stageID uint64) bool {
+	return v.record != nil && (!v.isTombstone || stageID != 0 && stageID <= v.record.StageId)
+}
+
+// findVersion is findLatest, but the result is a tree: a file replaces the earlier copies beneath its path, and
+// any other copy beneath it replaces the file.
+func (r *BaseReader) findVersion(path []byte) (baseVersion, error) {
+	latest, err := r.findLatest(path)
+	if err != nil || latest.record == nil {
+		return baseVersion{}, err
+	}
+	for ancestorPath := range names.WalkAncestors(path) {
+		if len(ancestorPath) == len(path) {
+			continue
+		}
+		ancestor, isKnown := r.ancestorsByPath[string(ancestorPath)]
+		if !isKnown {
+			ancestor, err = r.findLatest(ancestorPath)
+			r.ancestorsByPath[string(ancestorPath)] = ancestor
+		}
+		if err != nil || ancestor.isFile() && ancestor.savedNanos > latest.savedNanos {
+			return baseVersion{}, err
+		}
+	}
+	for target := append(slices.Clip(path), '/'); latest.isFile(); {
+		descendantPath, found := seekLeastPath(target, &r.copies, &r.tombstones)
+		if !found || !names.IsWithin(descendantPath, path) {
+			break
+		}
+		descendantPath = bytes.Clone(descendantPath)
+		if descendant, err := r.findLatest(descendantPath); err != nil || descendant.savedNanos >= latest.savedNanos {
+			return baseVersion{}, err
+		}
+		target = names.AppendSuccessor(nil, descendantPath)
+	}
+	return latest, nil
+}
+
+func (r *BaseReader) findLatest(path []byte) (latest baseVersion, _ error) {
+	copies, err := r.copies.listCopies(path, nil)
+	if err != nil {
+		return latest, err
+	}
+	var tombstones []*pb.DurableCopy
+	// Without a snapshot or a time, the caller asks for the latest copy that exists.
+	if !r.order.includesPinned || r.order.atNanos != math.MaxInt64 {
+		if tombstones, err = r.tombstones.listCopies(path, nil); err != nil {
+			return latest, err
+		}
+	}
+	latest.record, latest.savedNanos = r.order.selectLatest(append(copies, tombstones...))
+	latest.isTombstone = slices.Contains(tombstones, latest.record)
+	return latest, nil
+}
