@@ -67,7 +67,7 @@ func (c *Client) readSnapshots(
 				RetainUntil:  fromNanos(snapshot.GetRetainUntilNs()), DeleteAfter: fromNanos(snapshot.GetDeleteAfterNs()),
 			})
 		}
-		return nil
+		return c.positions.recordPositions([]*pb.Position{page.GetPosition()})
 	})
 	if errcode.IsUnimplemented(err) {
 		err = fetch.ErrNoSnapshots

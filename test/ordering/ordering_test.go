@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -67,6 +68,17 @@ func TestCommandOrder(t *testing.T) {
 			writers.Go(func() error { return changeDirectory(t.Context(), owner, fmt.Sprint("run", i)) })
 		}
 		require.NoError(t, writers.Wait())
+	})
+
+	t.Run("prune records its position", func(t *testing.T) {
+		listPositions := func() []string {
+			paths, err := filepath.Glob(filepath.Join(federation.GetUserProfile(site), "positions-v1", "1-*"))
+			require.NoError(t, err)
+			return paths
+		}
+		earlier := listPositions()
+		federation.RunAsUser(t, site, "snapshot", "prune", "survey", "--keep-last", "1")
+		require.NotEqual(t, earlier, listPositions())
 	})
 
 	user, admin := federation.GetUserProfile(site), federation.GetAdminProfile(site)

@@ -1788,8 +1788,10 @@ func (x *PruneSnapshotsRequest) GetRequestId() []byte {
 }
 
 type SnapshotPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Snapshots []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// Set in the first page of a prune that is not a dry run.
+	Position      *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1827,6 +1829,13 @@ func (*SnapshotPage) Descriptor() ([]byte, []int) {
 func (x *SnapshotPage) GetSnapshots() []*Snapshot {
 	if x != nil {
 		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *SnapshotPage) GetPosition() *Position {
+	if x != nil {
+		return x.Position
 	}
 	return nil
 }
@@ -1983,9 +1992,10 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x05rules\x18\x02 \x01(\v2\x17.fedstore.v1.PruneRulesR\x05rules\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\fR\trequestId\"C\n" +
+	"request_id\x18\x04 \x01(\fR\trequestId\"v\n" +
 	"\fSnapshotPage\x123\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots*\x86\x01\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots\x121\n" +
+	"\bposition\x18\x02 \x01(\v2\x15.fedstore.v1.PositionR\bposition*\x86\x01\n" +
 	"\x0eSessionPurpose\x12\x18\n" +
 	"\x14SESSION_PURPOSE_BASE\x10\x00\x12\x1c\n" +
 	"\x18SESSION_PURPOSE_SNAPSHOT\x10\x01\x12\x1b\n" +
@@ -2062,21 +2072,22 @@ var file_fedstore_v1_snapshot_proto_depIdxs = []int32{
 	25, // 17: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
 	9,  // 18: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
 	2,  // 19: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
-	6,  // 20: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
-	16, // 21: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
-	19, // 22: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
-	21, // 23: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
-	22, // 24: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
-	7,  // 25: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
-	18, // 26: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
-	20, // 27: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
-	23, // 28: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
-	23, // 29: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
-	25, // [25:30] is the sub-list for method output_type
-	20, // [20:25] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	25, // 20: fedstore.v1.SnapshotPage.position:type_name -> fedstore.v1.Position
+	6,  // 21: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
+	16, // 22: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
+	19, // 23: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
+	21, // 24: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
+	22, // 25: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
+	7,  // 26: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
+	18, // 27: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
+	20, // 28: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
+	23, // 29: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
+	23, // 30: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
+	26, // [26:31] is the sub-list for method output_type
+	21, // [21:26] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_snapshot_proto_init() }

@@ -258,6 +258,10 @@ func (s *service) PruneSnapshots(request *pb.PruneSnapshotsRequest, stream grpc.
 		digest := sha256.Sum256(fmt.Appendf(nil, "prune %d %s", collection.Id, request.RequestId))
 		requestID = digest[:16]
 	}
-	result, _, err := s.proposeRequest(ctx, requestID, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}})
+	result, logIndex, err := s.proposeRequest(ctx, requestID,
+		&pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}})
+	if err == nil {
+		err = stream.Send(&pb.SnapshotPage{Position: &pb.Position{Group: raftgroup.Durability, Index: logIndex}})
+	}
 	return s.sendSnapshots(stream, collection.Id, result.GetSnapshot().GetSnapshots(), err)
 }
