@@ -27,6 +27,8 @@ type itemChange struct {
 
 	result   ItemResult
 	failures *failureSummary
+	// isRefused is set once a failure of one path has kept a whole request from taking effect.
+	isRefused bool
 }
 
 func (c *Client) newItemChange(project string, options ItemOptions) *itemChange {
@@ -34,18 +36,31 @@ func (c *Client) newItemChange(project string, options ItemOptions) *itemChange 
 		failures: &failureSummary{report: options.ReportFailure}}
 }
 
-func (i *itemChange) sendPaths(
-	ctx context.Context, call projectCall, paths []*pb.ProjectPath,
-) (_ ItemResult, err error) {
-	for len(paths) > 0 && err == nil {
-		pathCount := 0
-		for size := 0; pathCount < min(len(paths), maxRequestPathCount) && size < maxRequestPathSize; pathCount++ {
-			size += len(paths[pathCount].GetPath())
+// sendPaths stops at the first request that fails or is refused as a whole.
+func (i *itemChange) sendPaths(ctx context.Context, call projectCall, paths []*pb.ProjectPath) (ItemResult, error) {
+	for batch := range slices.Chunk(paths, maxRequestPathCount) {
+		pathBytes := 0
+		for _, path := range batch {
+			pathBytes += len(path.GetPath())
 		}
-		err = i.sendRequest(ctx, call, paths[:pathCount])
-		paths = paths[pathCount:]
+		if pathBytes > maxRequestPathSize {
+			return i.result, errcode.New(errcode.Invalid, "nothing was changed, because %d operands that must take effect "+
+				"together have %d bytes, expected at most %d: name their directories, or give fewer",
+				len(batch), pathBytes, maxRequestPathSize)
+		}
 	}
-	return i.result, i.failures.getError(err)
+	sentCount := 0
+	for batch := range slices.Chunk(paths, maxRequestPathCount) {
+		if err := i.sendRequest(ctx, call, batch); err != nil || i.isRefused {
+			err = i.failures.getError(err)
+			if sentCount > 0 {
+				err = fmt.Errorf("the first %d of %d operands have taken effect; for the others: %w", sentCount, len(paths), err)
+			}
+			return i.result, err
+		}
+		sentCount += len(batch)
+	}
+	return i.result, i.failures.getError(nil)
 }
 
 func (i *itemChange) sendRequest(ctx context.Context, call projectCall, paths []*pb.ProjectPath) error {
@@ -65,7 +80,10 @@ func (i *itemChange) sendRequest(ctx context.Context, call projectCall, paths []
 		},
 	})
 	for _, failure := range reply.GetFailures() {
-		i.failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
+		pathErr := errcode.FromFailure(failure.GetFailure())
+		i.failures.addFailure(failure.GetPath(), pathErr)
+		// A path that matches nothing, or that stays in a tag, fails alone.
+		i.isRefused = i.isRefused || errcode.Get(pathErr) != errcode.NotFound && errcode.Get(pathErr) != errcode.Denied
 	}
 	counts, result := reply.GetItemCounts(), &i.result
 	result.FileCount += reply.GetFileCount()

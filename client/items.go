@@ -14,7 +14,8 @@ import (
 // A longer list of paths is sent in several requests, each of which takes effect atomically.
 const (
 	maxRequestPathCount = 8192
-	maxRequestPathSize  = 1 << 20
+	// maxRequestPathSize lets a log entry of 16 MiB hold each path twice, as a scope and as a rule.
+	maxRequestPathSize = 6 << 20
 )
 
 // LinkPolicy applies to a symbolic link whose target is in its collection but not in the project.

@@ -129,7 +129,7 @@ func (c *Client) FreezeProject(ctx context.Context, project string, options Hold
 
 // checkProtected makes the check of a freeze that the cores make from version.Hashed on.
 func (c *Client) checkProtected(ctx context.Context, name string, options HoldOptions) error {
-	if project, err := c.GetProject(ctx, name); err != nil || project.Frozen {
+	if _, err := c.GetProject(ctx, name); err != nil {
 		return err
 	}
 	failures := &failureSummary{report: options.ReportFailure}

@@ -14,9 +14,10 @@ const (
 	// MinNameSize and MaxNameSize bound a name in bytes, as S3 bounds a bucket name.
 	MinNameSize = 3
 	MaxNameSize = 63
-	// MaxPathSize bounds a path in bytes. It is twice PATH_MAX, so that any path a program can
-	// open still fits after a project has prefixed it with its collection's name.
+	// MaxPathSize bounds a path of a collection in bytes. It is twice PATH_MAX.
 	MaxPathSize = 8192
+	// maxTargetPathSize also covers a path of a project, which begins with the name of its collection.
+	maxTargetPathSize = MaxNameSize + 1 + MaxPathSize
 )
 
 // ValidateName returns an errcode.Invalid error unless name is valid as an S3 bucket name.
@@ -45,9 +46,19 @@ func ValidateName(name string) error {
 
 // ValidatePath returns an errcode.Invalid error unless path is non-empty, relative and canonical:
 // it has no NUL byte and no empty, "." or ".." component.
-func ValidatePath(path []byte) error {
-	if len(path) == 0 || len(path) > MaxPathSize {
-		return errcode.New(errcode.Invalid, "path %.80q has %d bytes, expected 1 to %d", path, len(path), MaxPathSize)
+func ValidatePath(path []byte) error { return validatePath(path, MaxPathSize) }
+
+// ValidateTargetPath is ValidatePrefix for the PATH of NAME:PATH, where NAME may be a project.
+func ValidateTargetPath(path []byte) error {
+	if len(path) == 0 {
+		return nil
+	}
+	return validatePath(path, maxTargetPathSize)
+}
+
+func validatePath(path []byte, maxSize int) error {
+	if len(path) == 0 || len(path) > maxSize {
+		return errcode.New(errcode.Invalid, "path %.80q has %d bytes, expected 1 to %d", path, len(path), maxSize)
 	}
 	if bytes.IndexByte(path, 0) >= 0 {
 		return errcode.New(errcode.Invalid, "path %q contains a NUL byte", path)
@@ -81,7 +92,7 @@ func CleanPath(text string) ([]byte, error) {
 		}
 		path = append(path, component...)
 	}
-	if err := ValidatePrefix(path); err != nil {
+	if err := ValidateTargetPath(path); err != nil {
 		return nil, err
 	}
 	return path, nil

@@ -20,7 +20,7 @@ func NewSelection(prefix []byte, paths [][]byte) (*Selection, error) {
 	s := &Selection{Paths: sortDistinct(slices.Clone(paths))}
 	var previous []byte
 	for i, path := range s.Paths {
-		if err := ValidatePrefix(path); err != nil {
+		if err := ValidateTargetPath(path); err != nil {
 			return nil, err
 		}
 		if !IsWithin(path, prefix) {

@@ -54,11 +54,19 @@ type Time time.Time
 // Set implements pflag.Value.
 func (t *Time) Set(text string) error {
 	parsed, err := quantity.ParseTime(text, time.Now())
-	if err == nil && !time.Unix(0, parsed.UnixNano()).Equal(parsed) {
-		err = errors.New("the time is out of range, expected the years 1678 to 2261")
+	if err != nil {
+		return err
 	}
-	*t = Time(parsed)
-	return err
+	return t.SetTime(parsed)
+}
+
+// SetTime refuses a value that nanoseconds since 1970 cannot represent.
+func (t *Time) SetTime(value time.Time) error {
+	if !time.Unix(0, value.UnixNano()).Equal(value) {
+		return errors.New("the time is out of range, expected the years 1678 to 2261")
+	}
+	*t = Time(value)
+	return nil
 }
 
 func (t *Time) String() string { return FormatTime(time.Time(*t)) }

@@ -35,8 +35,9 @@ func (e grantExpiry) Set(text string) error {
 	}
 	lifetime, durationErr := quantity.ParseDuration(text)
 	if durationErr == nil {
-		e.grant.Expiry = time.Now().Add(lifetime)
-	} else if timeErr := (*command.Time)(&e.grant.Expiry).Set(text); timeErr != nil {
+		return (*command.Time)(&e.grant.Expiry).SetTime(time.Now().Add(lifetime))
+	}
+	if timeErr := (*command.Time)(&e.grant.Expiry).Set(text); timeErr != nil {
 		return fmt.Errorf("it is not \"never\"; as a duration: %w; as a time: %w", durationErr, timeErr)
 	}
 	return nil

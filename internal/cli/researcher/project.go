@@ -147,7 +147,7 @@ func (c commands) newProjectRemoveCommand() *cobra.Command {
 			}
 			fileCount, err := user.RemoveFiles(ctx, arguments[0], paths, options)
 			if options.Tag != "" && fileCount > 0 {
-				c.printKeepingTags(ctx, user, arguments[0], options.Tag)
+				c.printKeepingTags(arguments[0], c.listOtherTags(ctx, user, arguments[0], options.Tag))
 			}
 			return c.printFileCount("removed", arguments[0], fileCount, err)
 		}), &listPath)
@@ -159,9 +159,7 @@ func (c commands) newProjectUpdateCommand() *cobra.Command {
 	update := c.newCommand("update PROJECT", "Mirror the added directories, and pin newer versions", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			result, err := user.UpdateItems(ctx, arguments[0], options)
-			if result.ChangedCount+result.RemovedCount > 0 {
-				c.printKeepingTags(ctx, user, arguments[0], "")
-			}
+			c.printKeepingTags(arguments[0], result.RetainingTags)
 			verb := "updated"
 			if options.DryRun {
 				verb = "would update"

@@ -134,15 +134,24 @@ func (c commands) printServingProjects(
 	}
 }
 
-// printKeepingTags names the tags of project, but for omittedTag, after a command that they ignore.
-func (c commands) printKeepingTags(ctx context.Context, user *client.Client, project, omittedTag string) {
-	tags, _ := user.ListTags(ctx, project) // Federation version 1 has none, and an outsider may not list them.
+// listOtherTags returns the tags of project other than omittedTag. It follows a withdrawal that has taken
+// effect, so a failure is only a message.
+func (c commands) listOtherTags(ctx context.Context, user *client.Client, project, omittedTag string) []string {
+	tags, err := user.ListTags(ctx, project)
+	if err != nil {
+		c.PrintMessage("Other tags of %s may still serve the files; they could not be listed: %v", project, err)
+	}
 	var tagNames []string
 	for _, tag := range tags {
 		if tag.Name != omittedTag {
 			tagNames = append(tagNames, tag.Name)
 		}
 	}
+	return tagNames
+}
+
+// printKeepingTags follows a command that left the tags with tagNames unchanged.
+func (c commands) printKeepingTags(project string, tagNames []string) {
 	if len(tagNames) > 0 {
 		c.PrintMessage("These tags keep their own versions of the files: %s. "+
 			"Withdraw one with 'fedstore project remove %s --tag TAG PATH'.", strings.Join(tagNames, ", "), project)

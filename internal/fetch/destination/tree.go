@@ -91,7 +91,7 @@ func (t *Tree) AddEntry(entryPath []byte, version *pb.FileVersion) (*Directory, 
 // validatePath refuses a path that could leave the output directory. It comes from the index, so
 // its error is no usage error.
 func validatePath(entryPath []byte) error {
-	if err := names.ValidatePath(entryPath); err != nil {
+	if err := names.ValidateTargetPath(entryPath); err != nil {
 		return errcode.New(errcode.Other, "%w", err)
 	}
 	if filepath.Separator != '/' && (strings.ContainsAny(string(entryPath), `\:`) || !filepath.IsLocal(string(entryPath))) {

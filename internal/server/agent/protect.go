@@ -94,7 +94,7 @@ func newOfflineError(path []byte) error {
 
 // findProtectTargets returns at least one target.
 func (a *agent) findProtectTargets(ctx context.Context, request *pb.ProtectRequest) ([]*protectTarget, error) {
-	if err := names.ValidatePrefix(request.Path); err != nil {
+	if err := names.ValidateTargetPath(request.Path); err != nil {
 		return nil, err
 	}
 	if collection := a.findCollection(request.Name); collection != nil {

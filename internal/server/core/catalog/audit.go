@@ -199,7 +199,7 @@ func (s *server) ReadAudit(message *pb.ReadAuditRequest, stream grpc.ServerStrea
 }
 
 func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, send func(*pb.AuditPage) error) error {
-	if err := names.ValidatePrefix(message.Path); err != nil {
+	if err := names.ValidateTargetPath(message.Path); err != nil {
 		return err
 	}
 	if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {

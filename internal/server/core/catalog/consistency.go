@@ -229,7 +229,7 @@ func (r *request) resolveName(ctx context.Context, name string) (resolved *resol
 // prepareRead resolves name and brings the replica to the state that a read of path needs. It also
 // returns the groups that the read uses.
 func (r *request) prepareRead(ctx context.Context, name string, path []byte, consistency *pb.Consistency) (*resolution, []raftgroup.ID, error) {
-	if err := names.ValidatePrefix(path); err != nil {
+	if err := names.ValidateTargetPath(path); err != nil {
 		return nil, nil, err
 	}
 	groups := append(make([]raftgroup.ID, 0, 3), raftgroup.Access, raftgroup.Durability)
