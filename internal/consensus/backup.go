@@ -147,5 +147,23 @@ func ListResetReplicas(config Config) []string {
 
 // ReadResetReplica calls visit with the state of group in the copy at root, after the last entry of its log.
 func ReadResetReplica(config Config, root string, group raftgroup.ID, visit func(kv.Reader, uint64) error) error {
-	return raftstore.ReadMovedGroup(root, group, config.Machines[group], visit)
+	return raftstore.ReadMovedGroup(root, group, config.Machines[group], func(view *raftstore.View) error {
+		return visit(view, view.State.GetIndex())
+	})
+}
+
+// BackUpResetReplica is BackUp for the copy at root.
+func BackUpResetReplica(config Config, root string, send func(*pb.RaftSnapshotChunk) error) error {
+	for group := range raftgroup.ID(len(config.Machines)) {
+		err := raftstore.ReadMovedGroup(root, group, config.Machines[group], func(view *raftstore.View) error {
+			if view.State == nil {
+				return errcode.New(errcode.Invalid, "the replica in %q lacks metadata group %d", root, group)
+			}
+			return streamView(view, &pb.RaftSnapshotHeader{Group: group}, send)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -278,7 +278,7 @@ func (f *fixture) checkBackup(t *testing.T) {
 	for _, site := range liveSites {
 		runOffline(site, "core", "reset")
 	}
-	runOffline(readerSite, "core", "restore", filepath.Join(f.Directory, backupFile))
+	runOffline(readerSite, "core", "restore", filepath.Join(f.Directory, backupFile), "--allow-data-loss")
 	startFederation(t, f.Federation, sim.Topology{})
 	f.waitUntilReady(t)
 

@@ -93,13 +93,17 @@ func (f *federation) takeBackup() string {
 	return path
 }
 
-// restoreBackup resets every core and restores path at restorer. Gateways and stores keep running.
-func (f *federation) restoreBackup(restorer, path string, flags ...string) {
+func (f *federation) resetCores() {
 	f.forEachSite(func(site string) error { return f.KillTarget(f.t.Context(), site+"-core") })
 	f.forEachSite(func(site string) error {
 		return f.runAdminCommand(site, &struct{}{}, "core", "reset", "--config", f.getConfigPath(site, "core"))
 	})
-	arguments := []string{"core", "restore", path, "--config", f.getConfigPath(restorer, "core")}
+}
+
+// restoreBackup resets every core and restores path at restorer. Gateways and stores keep running.
+func (f *federation) restoreBackup(restorer, path string, flags ...string) {
+	f.resetCores()
+	arguments := []string{"core", "restore", path, "--config", f.getConfigPath(restorer, "core"), "--allow-data-loss"}
 	f.RunAsAdmin(f.t, restorer, append(arguments, flags...)...)
 	f.forEachSite(func(site string) error { return f.StartTarget(f.t.Context(), site+"-core") })
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -94,6 +95,39 @@ func TestRestoreConsultsTheSurvivingNodes(t *testing.T) {
 	requireLaterChanges()
 
 	// Only the replica that `core reset` has moved aside is readable.
-	f.restoreBackup(restorer, arguments[2], "--allow-data-loss")
+	f.restoreBackup(restorer, arguments[2])
 	requireLaterChanges()
+}
+
+func TestResetReplicaIsAWitnessAndASource(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFederation(t, 5, 2), t.Context()
+	root := f.WriteFiles(t, "data", map[string][]byte{"dropped": []byte("secret"), "redacted": []byte("secret too")})
+	f.saveCollection("data")
+	f.RunAsUser(t, owner, "project", "create", "study")
+	f.RunAsUser(t, owner, "project", "add", "study", "data:")
+	f.RunAsUser(t, owner, "project", "tag", "study", "first")
+	backup := f.takeBackup()
+	require.NoError(t, os.Remove(filepath.Join(root, "dropped")))
+	f.WriteFiles(t, "data", map[string][]byte{"redacted": []byte("public")})
+	f.RunAsUser(t, owner, "publish", root, "--name", "data")
+	f.RunAsUser(t, owner, "project", "update", "study")
+	f.RunAsUser(t, owner, "project", "tag", "study", "first", "--delete")
+	f.saveCollection("later")
+
+	f.restoreBackup(owner, backup)
+	f.waitUntilReadable("data")
+	f.RunAsUser(t, owner, "cat", "study:data/file")
+	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/dropped")
+	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/redacted")
+	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/dropped", "--tag", "first")
+
+	f.resetCores()
+	configPath := f.getConfigPath(owner, "core")
+	refusal := f.RequireExit(t, 1, f.GetAdminProfile(owner), "core", "restore", backup, "--config", configPath)
+	match := regexp.MustCompile(`has later copies: restore "(.+)" instead`).FindSubmatch(refusal.Stderr)
+	require.NotNil(t, match, "%s", refusal.Stderr)
+	f.RunAsAdmin(t, owner, "core", "restore", string(match[1]), "--config", configPath)
+	f.forEachSite(func(site string) error { return f.StartTarget(ctx, site+"-core") })
+	f.waitUntilReadable("data", "later")
 }

@@ -21,20 +21,73 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ReplicaExtractChunk is one part of the access group, or of the region rules in the durability group.
+// ReplicaExtractRequest selects the whole access group, the counters and region rules of the durability group,
+// or one project's items in an index shard.
+type ReplicaExtractRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ProjectId     uint64                 `protobuf:"varint,2,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaExtractRequest) Reset() {
+	*x = ReplicaExtractRequest{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaExtractRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaExtractRequest) ProtoMessage() {}
+
+func (x *ReplicaExtractRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaExtractRequest.ProtoReflect.Descriptor instead.
+func (*ReplicaExtractRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ReplicaExtractRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReplicaExtractRequest) GetProjectId() uint64 {
+	if x != nil {
+		return x.ProjectId
+	}
+	return 0
+}
+
 type ReplicaExtractChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The group, and the index that it has applied.
-	Position      *Position `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	Keys          [][]byte  `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte  `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	// The index that the group has applied.
+	LogIndex      uint64   `protobuf:"varint,1,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values        [][]byte `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaExtractChunk) Reset() {
 	*x = ReplicaExtractChunk{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[0]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +99,7 @@ func (x *ReplicaExtractChunk) String() string {
 func (*ReplicaExtractChunk) ProtoMessage() {}
 
 func (x *ReplicaExtractChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[0]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,14 +112,14 @@ func (x *ReplicaExtractChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaExtractChunk.ProtoReflect.Descriptor instead.
 func (*ReplicaExtractChunk) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{0}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ReplicaExtractChunk) GetPosition() *Position {
+func (x *ReplicaExtractChunk) GetLogIndex() uint64 {
 	if x != nil {
-		return x.Position
+		return x.LogIndex
 	}
-	return nil
+	return 0
 }
 
 func (x *ReplicaExtractChunk) GetKeys() [][]byte {
@@ -95,7 +148,7 @@ type ArchivedBackup struct {
 
 func (x *ArchivedBackup) Reset() {
 	*x = ArchivedBackup{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[1]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +160,7 @@ func (x *ArchivedBackup) String() string {
 func (*ArchivedBackup) ProtoMessage() {}
 
 func (x *ArchivedBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[1]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +173,7 @@ func (x *ArchivedBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedBackup.ProtoReflect.Descriptor instead.
 func (*ArchivedBackup) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ArchivedBackup) GetPath() []byte {
@@ -157,7 +210,7 @@ type StoredStripes struct {
 
 func (x *StoredStripes) Reset() {
 	*x = StoredStripes{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[2]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +222,7 @@ func (x *StoredStripes) String() string {
 func (*StoredStripes) ProtoMessage() {}
 
 func (x *StoredStripes) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[2]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +235,7 @@ func (x *StoredStripes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredStripes.ProtoReflect.Descriptor instead.
 func (*StoredStripes) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredStripes) GetStripeIds() []uint64 {
@@ -203,9 +256,13 @@ var File_fedstore_v1_restore_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"t\n" +
-	"\x13ReplicaExtractChunk\x121\n" +
-	"\bposition\x18\x01 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12\x12\n" +
+	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"L\n" +
+	"\x15ReplicaExtractRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
+	"\n" +
+	"project_id\x18\x02 \x01(\x04R\tprojectId\"^\n" +
+	"\x13ReplicaExtractChunk\x12\x1b\n" +
+	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\"r\n" +
 	"\x0eArchivedBackup\x12\x12\n" +
@@ -217,9 +274,9 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"stripe_ids\x18\x01 \x03(\x04R\tstripeIds\x12\x19\n" +
 	"\bdisk_ids\x18\x02 \x03(\x04R\adiskIds2T\n" +
 	"\x10DirectoryWitness\x12@\n" +
-	"\x12GetCachedDirectory\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory2\xa1\x01\n" +
-	"\x0eReplicaWitness\x12K\n" +
-	"\x11GetReplicaExtract\x12\x12.fedstore.v1.Empty\x1a .fedstore.v1.ReplicaExtractChunk0\x01\x12B\n" +
+	"\x12GetCachedDirectory\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory2\xb1\x01\n" +
+	"\x0eReplicaWitness\x12[\n" +
+	"\x11GetReplicaExtract\x12\".fedstore.v1.ReplicaExtractRequest\x1a .fedstore.v1.ReplicaExtractChunk0\x01\x12B\n" +
 	"\x0fGetNewestBackup\x12\x12.fedstore.v1.Empty\x1a\x1b.fedstore.v1.ArchivedBackup2V\n" +
 	"\rStripeWitness\x12E\n" +
 	"\x11ListStoredStripes\x12\x12.fedstore.v1.Empty\x1a\x1a.fedstore.v1.StoredStripes0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
@@ -236,30 +293,29 @@ func file_fedstore_v1_restore_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_restore_proto_rawDescData
 }
 
-var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_fedstore_v1_restore_proto_goTypes = []any{
-	(*ReplicaExtractChunk)(nil), // 0: fedstore.v1.ReplicaExtractChunk
-	(*ArchivedBackup)(nil),      // 1: fedstore.v1.ArchivedBackup
-	(*StoredStripes)(nil),       // 2: fedstore.v1.StoredStripes
-	(*Position)(nil),            // 3: fedstore.v1.Position
-	(*Empty)(nil),               // 4: fedstore.v1.Empty
-	(*Directory)(nil),           // 5: fedstore.v1.Directory
+	(*ReplicaExtractRequest)(nil), // 0: fedstore.v1.ReplicaExtractRequest
+	(*ReplicaExtractChunk)(nil),   // 1: fedstore.v1.ReplicaExtractChunk
+	(*ArchivedBackup)(nil),        // 2: fedstore.v1.ArchivedBackup
+	(*StoredStripes)(nil),         // 3: fedstore.v1.StoredStripes
+	(*Empty)(nil),                 // 4: fedstore.v1.Empty
+	(*Directory)(nil),             // 5: fedstore.v1.Directory
 }
 var file_fedstore_v1_restore_proto_depIdxs = []int32{
-	3, // 0: fedstore.v1.ReplicaExtractChunk.position:type_name -> fedstore.v1.Position
-	4, // 1: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
-	4, // 2: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.Empty
-	4, // 3: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
-	4, // 4: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
-	5, // 5: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
-	0, // 6: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
-	1, // 7: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
-	2, // 8: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
+	0, // 1: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
+	4, // 2: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
+	4, // 3: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
+	5, // 4: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
+	1, // 5: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
+	2, // 6: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
+	3, // 7: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
+	4, // [4:8] is the sub-list for method output_type
+	0, // [0:4] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_restore_proto_init() }
@@ -275,7 +331,7 @@ func file_fedstore_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_restore_proto_rawDesc), len(file_fedstore_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -135,7 +135,7 @@ const (
 //
 // ReplicaWitness is served by cores.
 type ReplicaWitnessClient interface {
-	GetReplicaExtract(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReplicaExtractChunk], error)
+	GetReplicaExtract(ctx context.Context, in *ReplicaExtractRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReplicaExtractChunk], error)
 	GetNewestBackup(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ArchivedBackup, error)
 }
 
@@ -147,13 +147,13 @@ func NewReplicaWitnessClient(cc grpc.ClientConnInterface) ReplicaWitnessClient {
 	return &replicaWitnessClient{cc}
 }
 
-func (c *replicaWitnessClient) GetReplicaExtract(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReplicaExtractChunk], error) {
+func (c *replicaWitnessClient) GetReplicaExtract(ctx context.Context, in *ReplicaExtractRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReplicaExtractChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &ReplicaWitness_ServiceDesc.Streams[0], ReplicaWitness_GetReplicaExtract_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[Empty, ReplicaExtractChunk]{ClientStream: stream}
+	x := &grpc.GenericClientStream[ReplicaExtractRequest, ReplicaExtractChunk]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -182,7 +182,7 @@ func (c *replicaWitnessClient) GetNewestBackup(ctx context.Context, in *Empty, o
 //
 // ReplicaWitness is served by cores.
 type ReplicaWitnessServer interface {
-	GetReplicaExtract(*Empty, grpc.ServerStreamingServer[ReplicaExtractChunk]) error
+	GetReplicaExtract(*ReplicaExtractRequest, grpc.ServerStreamingServer[ReplicaExtractChunk]) error
 	GetNewestBackup(context.Context, *Empty) (*ArchivedBackup, error)
 	mustEmbedUnimplementedReplicaWitnessServer()
 }
@@ -194,7 +194,7 @@ type ReplicaWitnessServer interface {
 // pointer dereference when methods are called.
 type UnimplementedReplicaWitnessServer struct{}
 
-func (UnimplementedReplicaWitnessServer) GetReplicaExtract(*Empty, grpc.ServerStreamingServer[ReplicaExtractChunk]) error {
+func (UnimplementedReplicaWitnessServer) GetReplicaExtract(*ReplicaExtractRequest, grpc.ServerStreamingServer[ReplicaExtractChunk]) error {
 	return status.Error(codes.Unimplemented, "method GetReplicaExtract not implemented")
 }
 func (UnimplementedReplicaWitnessServer) GetNewestBackup(context.Context, *Empty) (*ArchivedBackup, error) {
@@ -222,11 +222,11 @@ func RegisterReplicaWitnessServer(s grpc.ServiceRegistrar, srv ReplicaWitnessSer
 }
 
 func _ReplicaWitness_GetReplicaExtract_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(Empty)
+	m := new(ReplicaExtractRequest)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(ReplicaWitnessServer).GetReplicaExtract(m, &grpc.GenericServerStream[Empty, ReplicaExtractChunk]{ServerStream: stream})
+	return srv.(ReplicaWitnessServer).GetReplicaExtract(m, &grpc.GenericServerStream[ReplicaExtractRequest, ReplicaExtractChunk]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.

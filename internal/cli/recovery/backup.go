@@ -43,9 +43,7 @@ func (s session) backUp(ctx context.Context, request *pb.BackUpRequest, path str
 	var states []*pb.RaftAppliedState
 	size, err := backup.WriteFile(path, header, func(send func(*pb.RaftSnapshotChunk) error) error {
 		return s.receiveBackup(ctx, request, func(chunk *pb.RaftSnapshotChunk) error {
-			if chunk.Header != nil {
-				states = append(states, chunk.Header.GetState())
-			}
+			states = backup.AppendState(states, chunk)
 			return send(chunk)
 		})
 	}, math.MaxInt64)

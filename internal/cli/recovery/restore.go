@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -29,7 +28,6 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability"
-	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // stoppedCore is the configuration and identity of a core on this machine that is not running.
@@ -90,7 +88,7 @@ func newResetCommand(environment *command.Environment) *cobra.Command {
 }
 
 // unknownRestrictions are those that only a replica records in full.
-const unknownRestrictions = "withdrawals, transfers, exclusions, regions and disabled users"
+const unknownRestrictions = "removals from projects, transfers, exclusions, regions and disabled users"
 
 // restoreOptions are the flags of `core restore`.
 type restoreOptions struct {
@@ -106,6 +104,9 @@ type restoration struct {
 	options       restoreOptions
 	witnesses     []*witness
 	backupIndexes backup.Indexes
+	// The access group leaves these for the later groups.
+	untaggedProjectIDs []uint64
+	updatedProjects    []updatedProject
 
 	BackupTime    time.Time              `json:"backup_time"`
 	RevokedGrants []sharing.RevokedGrant `json:"revoked_grants"`
@@ -118,7 +119,8 @@ func newRestoreCommand(environment *command.Environment) *cobra.Command {
 		Use: "restore FILE --config FILE", Short: "Restart a federation that has lost its majority from a backup", Args: cobra.ExactArgs(1),
 		Long: `Run this at one site, whose core is stopped and empty ('core reset'), while all other surviving nodes
 run, and start that core. Every other site then stops its core, runs 'core reset' and starts it again.
-Until it does, it keeps its own metadata and is ignored.
+Until it does, it keeps its own metadata and is ignored. FILE is a backup, or a directory that
+'core reset' has moved aside.
 
 The backup is refused if a node has later metadata or has deleted its stripes, or if a site does not
 answer. Later revocations, expulsions, withdrawals, exclusions and regions are taken from the surviving
@@ -126,7 +128,10 @@ nodes. Other later changes are lost. Every grant is revoked and listed, and ever
 cancelled. Fragments written after the backup are kept, but owners must run 'protect' again.`,
 	}, func(ctx context.Context, stopped stoppedCore, arguments []string) error {
 		result := &restoration{core: stopped, options: options, CarriedOver: []string{}}
-		if err := result.restoreFile(ctx, arguments[0]); err != nil {
+		restore := func(header *pb.BackupHeader, receive func() (*pb.RaftSnapshotChunk, error)) error {
+			return result.restoreChunks(ctx, header, receive)
+		}
+		if err := stopped.readSource(ctx, arguments[0], restore); err != nil {
 			return err
 		}
 		return environment.PrintResult(result, result.formatText())
@@ -141,26 +146,20 @@ cancelled. Fragments written after the backup are kept, but owners must run 'pro
 	return subcommand
 }
 
-func (r *restoration) restoreFile(ctx context.Context, path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return errcode.New(errcode.Invalid, "open the backup: %w", err)
-	}
-	defer file.Close()
-	reader, err := backup.Open(file)
-	if err != nil {
-		return err
-	}
-	expected, actual := r.core.Trust.GetDirectory().GetFederationId(), reader.Header.GetFederationId()
-	if expected != actual {
-		return errcode.New(errcode.Invalid, "%q is a backup of federation %q, but this core belongs to %q",
-			path, actual, expected)
+func (r *restoration) restoreChunks(
+	ctx context.Context, header *pb.BackupHeader, receive func() (*pb.RaftSnapshotChunk, error),
+) error {
+	var states []*pb.RaftAppliedState
+	readChunk := func() (*pb.RaftSnapshotChunk, error) {
+		chunk, err := receive()
+		states = backup.AppendState(states, chunk)
+		return chunk, err
 	}
 	r.witnesses = r.core.collectWitnesses(ctx)
 	if err := cmp.Or(ctx.Err(), requireNoMajority(r.witnesses)); err != nil {
 		return err
 	}
-	err = consensus.Restore(r.core.replica, max(r.options.afterIndex, getKnownIndex(r.witnesses)), reader.ReadChunk,
+	err := consensus.Restore(r.core.replica, max(r.options.afterIndex, getKnownIndex(r.witnesses)), readChunk,
 		func(group raftgroup.ID, tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error {
 			switch group {
 			case raftgroup.Access:
@@ -170,28 +169,26 @@ func (r *restoration) restoreFile(ctx context.Context, path string) error {
 				r.backupIndexes[group] = backupIndex
 				return r.adaptDurability(ctx, tx, entry)
 			default:
-				return index.PrepareRestore(tx, entry)
+				return r.adaptShard(ctx, group, tx, entry)
 			}
 		})
-	r.BackupTime = backup.GetStateTime(reader.Header, reader.States)
+	r.BackupTime = backup.GetStateTime(header, states)
 	slices.Sort(r.CarriedOver)
 	r.CarriedOver = slices.Compact(r.CarriedOver)
 	return err
 }
 
-// listLaterStates returns the surviving states of group that are ahead of the backup, oldest first.
-func (r *restoration) listLaterStates(group raftgroup.ID) (states []kv.Reader) {
-	var extracts []*backup.Extract
+// listLaterReplicas returns the surviving replicas that are ahead of the backup in group, oldest first.
+func (r *restoration) listLaterReplicas(group raftgroup.ID) (replicas []*replica) {
 	for _, w := range r.witnesses {
-		if w.extract != nil && w.extract.Indexes[group] > r.backupIndexes[group] {
-			extracts = append(extracts, w.extract)
+		if w.replica != nil && w.replica.extracts[group].Index > r.backupIndexes[group] {
+			replicas = append(replicas, w.replica)
 		}
 	}
-	slices.SortFunc(extracts, func(a, b *backup.Extract) int { return cmp.Compare(a.Indexes[group], b.Indexes[group]) })
-	for _, extract := range extracts {
-		states = append(states, extract.States[group])
-	}
-	return states
+	slices.SortFunc(replicas, func(a, b *replica) int {
+		return cmp.Compare(a.extracts[group].Index, b.extracts[group].Index)
+	})
+	return replicas
 }
 
 func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
@@ -199,17 +196,32 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 	for _, w := range r.witnesses {
 		directories = append(directories, w.directory)
 	}
-	laterStates := r.listLaterStates(raftgroup.Access)
+	var laterStates []kv.Reader
+	replicas := r.listLaterReplicas(raftgroup.Access)
+	for _, later := range replicas {
+		laterStates = append(laterStates, later.extracts[raftgroup.Access])
+	}
 	changes, err := membership.CarryOver(tx, directories, laterStates)
 	if err != nil {
 		return err
 	}
 	r.CarriedOver = append(r.CarriedOver, changes...)
 	for _, later := range laterStates {
-		if changes, err = sharing.CarryOver(tx, r.backupIndexes[raftgroup.Access], later); err != nil {
+		carried, err := sharing.CarryOver(tx, r.backupIndexes[raftgroup.Access], later)
+		if err != nil {
 			return err
 		}
-		r.CarriedOver = append(r.CarriedOver, changes...)
+		r.CarriedOver = append(r.CarriedOver, carried.Descriptions...)
+		r.untaggedProjectIDs = append(r.untaggedProjectIDs, carried.UntaggedProjectIDs...)
+	}
+	for _, later := range slices.Backward(replicas) {
+		projects, err := sharing.PublishRestoreStages(tx, entry, later.extracts[raftgroup.Access])
+		if err != nil {
+			return err
+		}
+		for _, project := range projects {
+			r.updatedProjects = append(r.updatedProjects, updatedProject{project, later})
+		}
 	}
 	revoked, err := sharing.PrepareRestore(tx, entry)
 	r.RevokedGrants = append([]sharing.RevokedGrant{}, revoked...)
@@ -220,8 +232,13 @@ func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry k
 	if err := cmp.Or(r.checkBackup(ctx, tx), ctx.Err()); err != nil {
 		return err
 	}
-	for _, later := range r.listLaterStates(raftgroup.Durability) {
-		ruleCount, err := durability.CarryOverRegions(tx, entry, later)
+	for _, projectID := range r.untaggedProjectIDs {
+		if err := durability.PinHeldCopies(tx, projectID); err != nil {
+			return err
+		}
+	}
+	for _, later := range r.listLaterReplicas(raftgroup.Durability) {
+		ruleCount, err := durability.CarryOverRegions(tx, entry, later.extracts[raftgroup.Durability])
 		if err != nil {
 			return err
 		}

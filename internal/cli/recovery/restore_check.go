@@ -61,7 +61,7 @@ func getKnownIndex(witnesses []*witness) (index uint64) {
 func hasCurrentReplica(witnesses []*witness) bool {
 	knownIndex := getKnownIndex(witnesses)
 	return slices.ContainsFunc(witnesses, func(w *witness) bool {
-		return w.extract != nil && w.directoryVersion == knownIndex
+		return w.replica != nil && w.directoryVersion == knownIndex
 	})
 }
 
@@ -118,7 +118,8 @@ func (s stoppedCore) askStore(ctx context.Context, target transport.Target) (*pb
 		return nil, err
 	}
 	inventory := &pb.StoredStripes{}
-	err = receiveStream(ctx, pb.NewStripeWitnessClient(connection).ListStoredStripes, func(part *pb.StoredStripes) error {
+	client := pb.NewStripeWitnessClient(connection)
+	err = receiveStream(ctx, client.ListStoredStripes, &pb.Empty{}, func(part *pb.StoredStripes) error {
 		inventory.StripeIds, inventory.DiskIds = append(inventory.StripeIds, part.StripeIds...), part.DiskIds
 		return nil
 	})
@@ -175,6 +176,17 @@ func (s stoppedCore) findDeletedStripes(ctx context.Context, state kv.Reader) (c
 	return count, slices.Sorted(maps.Keys(isNamed)), err
 }
 
+// findBetterResetReplica returns the path of the newest reset replica that has saved more than state, or "".
+func (r *restoration) findBetterResetReplica(state kv.Reader) (string, error) {
+	for _, later := range slices.Backward(r.listLaterReplicas(raftgroup.Durability)) {
+		hasSaves, err := durability.HasLaterSaves(state, later.extracts[raftgroup.Durability])
+		if err != nil || hasSaves && later.resetPath != "" {
+			return later.resetPath, err
+		}
+	}
+	return "", nil
+}
+
 // checkBackup names every reason for a refusal at once. state is the backup's durability group.
 func (r *restoration) checkBackup(ctx context.Context, state kv.Reader) error {
 	var reasons []string
@@ -182,6 +194,14 @@ func (r *restoration) checkBackup(ctx context.Context, state kv.Reader) error {
 		if sources := listBetterSources(r.witnesses, r.backupIndexes); len(sources) > 0 {
 			reasons = append(reasons, fmt.Sprintf("later metadata is in %s: restore that instead ('fedstore core backup "+
 				"--allow-stale' copies a running core), or discard it with --allow-data-loss", strings.Join(sources, ", ")))
+		}
+		path, err := r.findBetterResetReplica(state)
+		if err != nil {
+			return err
+		}
+		if path != "" {
+			reasons = append(reasons, fmt.Sprintf("the reset replica of the core of %s has later copies: restore %q "+
+				"instead, or discard them with --allow-data-loss", r.core.Config.Site, path))
 		}
 		count, stores, err := r.core.findDeletedStripes(ctx, state)
 		if err != nil {
@@ -198,7 +218,8 @@ func (r *restoration) checkBackup(ctx context.Context, state kv.Reader) error {
 	}
 	if !r.options.allowsUnknownRestrictions && !hasCurrentReplica(r.witnesses) {
 		reasons = append(reasons, "no replica that was current at the failure is readable, so later "+
-			unknownRestrictions+" may be undone: start a core that has one, or pass --allow-unknown-restrictions")
+			unknownRestrictions+" may be undone, and a stopped core may have later copies: "+
+			"start every surviving core, or pass --allow-unknown-restrictions")
 	}
 	if len(reasons) > 0 {
 		return errcode.New(errcode.Conflict, "the backup was not restored: %s", strings.Join(reasons, "; "))

@@ -26,7 +26,7 @@ func TestDeletedStripeDiffersFromAMovedOne(t *testing.T) {
 }
 
 func TestReplicaThatMissedADirectoryIsNotCurrent(t *testing.T) {
-	replica := &witness{directoryVersion: 5, extract: backup.NewExtract()}
+	replica := &witness{directoryVersion: 5, replica: &replica{}}
 	require.True(t, hasCurrentReplica([]*witness{replica, {directoryVersion: 5}}))
 	require.False(t, hasCurrentReplica([]*witness{replica, {directoryVersion: 6}}))
 	require.False(t, hasCurrentReplica([]*witness{{directoryVersion: 5}}))

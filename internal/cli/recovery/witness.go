@@ -38,9 +38,26 @@ type witness struct {
 	failure error
 	// The fields of a core. Each may be nil.
 	status       *pb.ReplicaStatus
-	extract      *backup.Extract
+	replica      *replica
 	newestBackup *pb.ArchivedBackup
 }
+
+// replica is a surviving copy of the metadata.
+type replica struct {
+	// resetPath is empty for a running core.
+	resetPath   string
+	sendExtract func(context.Context, *pb.ReplicaExtractRequest, func(*pb.ReplicaExtractChunk) error) error
+	// extracts are those of the access group and the durability group.
+	extracts [len(backup.Indexes{})]*backup.Extract
+}
+
+func (r *replica) readExtract(ctx context.Context, request *pb.ReplicaExtractRequest) (*backup.Extract, error) {
+	extract := &backup.Extract{Memory: kv.NewMemory()}
+	return extract, r.sendExtract(ctx, request, extract.AddChunk)
+}
+
+// errEmptyReplica is also returned for a replica of another federation.
+var errEmptyReplica = errors.New("it has no state of this federation")
 
 // collectWitnesses asks every core and gateway, and reads this core's disks. It leaves the newest directory
 // in s.Trust.
@@ -57,37 +74,45 @@ func (s stoppedCore) collectWitnesses(ctx context.Context) []*witness {
 		// A newer directory may have other sites, addresses and authorities.
 		if s.Trust.GetDirectory() == directory {
 			own.newestBackup = backup.FindNewestBackup(s.Config.StateDirectories)
-			return slices.Concat(local, s.readResetReplicas(), answers)
+			return slices.Concat(local, s.readResetReplicas(ctx), answers)
 		}
 	}
 }
 
 // readResetReplicas omits a replica that is empty or corrupt, or that follows a restore which was undone.
-func (s stoppedCore) readResetReplicas() (witnesses []*witness) {
+func (s stoppedCore) readResetReplicas(ctx context.Context) (witnesses []*witness) {
 	for _, root := range consensus.ListResetReplicas(s.replica) {
-		var err error
-		extract := backup.NewExtract()
-		for _, group := range backup.ExtractedGroups {
-			addState := func(state kv.Reader, index uint64) error {
-				return backup.SendExtract(state, &pb.Position{Group: group, Index: index}, extract.AddChunk)
-			}
-			err = cmp.Or(err, consensus.ReadResetReplica(s.replica, root, group, addState))
-		}
-		w := s.newReplicaWitness(s.Config.Site, extract)
-		if err == nil && w != nil && !raftgroup.IsLaterHistory(w.directoryVersion, s.Trust.GetDirectory().GetVersion()) {
+		w, err := s.readResetReplica(ctx, root)
+		if err == nil && !raftgroup.IsLaterHistory(w.directoryVersion, s.Trust.GetDirectory().GetVersion()) {
 			witnesses = append(witnesses, w)
 		}
 	}
 	return witnesses
 }
 
-// newReplicaWitness returns nil unless extract has a state of this federation.
-func (s stoppedCore) newReplicaWitness(site string, extract *backup.Extract) *witness {
-	directory, err := membership.GetDirectory(extract.States[raftgroup.Access])
-	if err != nil || directory.FederationId != s.Trust.GetDirectory().GetFederationId() {
-		return nil
+func (s stoppedCore) readResetReplica(ctx context.Context, root string) (*witness, error) {
+	source := &replica{resetPath: root}
+	source.sendExtract = func(
+		_ context.Context, request *pb.ReplicaExtractRequest, send func(*pb.ReplicaExtractChunk) error,
+	) error {
+		return consensus.ReadResetReplica(s.replica, root, request.Group, func(state kv.Reader, logIndex uint64) error {
+			return backup.SendExtract(state, logIndex, request, send)
+		})
 	}
-	return &witness{site: site, directory: directory, directoryVersion: directory.Version, extract: extract}
+	return s.readReplica(ctx, s.Config.Site, source)
+}
+
+func (s stoppedCore) readReplica(ctx context.Context, site string, source *replica) (_ *witness, err error) {
+	for group := range raftgroup.ID(len(source.extracts)) {
+		if source.extracts[group], err = source.readExtract(ctx, &pb.ReplicaExtractRequest{Group: group}); err != nil {
+			return nil, err
+		}
+	}
+	directory, err := membership.GetDirectory(source.extracts[raftgroup.Access])
+	if err != nil || directory.FederationId != s.Trust.GetDirectory().GetFederationId() {
+		return nil, errEmptyReplica
+	}
+	return &witness{site: site, directory: directory, directoryVersion: directory.Version, replica: source}, nil
 }
 
 func (s stoppedCore) askNodes(ctx context.Context, directory *pb.Directory) []*witness {
@@ -127,37 +152,42 @@ func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*wi
 		return []*witness{node}
 	}
 	var statusError, backupError error
-	client, extract := pb.NewReplicaWitnessClient(connection), backup.NewExtract()
+	client := pb.NewReplicaWitnessClient(connection)
 	node.status, statusError = pb.NewReplicaAdministrationClient(connection).
 		GetReplicaStatus(callContext, &pb.ReplicaStatusRequest{})
 	node.newestBackup, backupError = client.GetNewestBackup(callContext, &pb.Empty{})
-	err = receiveStream(ctx, client.GetReplicaExtract, extract.AddChunk)
-	node.failure = cmp.Or(node.failure, getFailure(statusError), getFailure(backupError), getFailure(err))
-	if replica := s.newReplicaWitness(node.site, extract); err == nil && replica != nil {
-		return []*witness{node, replica}
+	sendExtract := func(
+		ctx context.Context, request *pb.ReplicaExtractRequest, send func(*pb.ReplicaExtractChunk) error,
+	) error {
+		return receiveStream(ctx, client.GetReplicaExtract, request, send)
 	}
-	return []*witness{node}
+	state, err := s.readReplica(ctx, node.site, &replica{sendExtract: sendExtract})
+	node.failure = cmp.Or(node.failure, getFailure(statusError), getFailure(backupError), getFailure(err))
+	if err != nil {
+		return []*witness{node}
+	}
+	return []*witness{node, state}
 }
 
-// getFailure returns err, unless it only shows that the node predates the method.
+// getFailure returns err, unless it only shows that the node predates the method or has been reset.
 func getFailure(err error) error {
-	if errcode.IsUnimplemented(err) {
+	if errcode.IsUnimplemented(err) || errors.Is(err, errEmptyReplica) {
 		return nil
 	}
 	return err
 }
 
 // receiveStream calls visit with each message of a stream, and waits at most diskReadTimeout for each.
-func receiveStream[Message any](
+func receiveStream[Request, Message any](
 	ctx context.Context,
-	open func(context.Context, *pb.Empty, ...grpc.CallOption) (grpc.ServerStreamingClient[Message], error),
-	visit func(*Message) error,
+	open func(context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Message], error),
+	request *Request, visit func(*Message) error,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(diskReadTimeout, cancel)
 	defer timer.Stop()
-	stream, err := open(ctx, &pb.Empty{})
+	stream, err := open(ctx, request)
 	for err == nil {
 		var message *Message
 		if message, err = stream.Recv(); err == nil {

@@ -31,10 +31,8 @@ func ListMovedCopies(options Options, suffixPrefix string) (roots []string) {
 }
 
 // ReadMovedGroup calls visit with the state of group after the last log entry of the copy at root, which
-// it does not change. The last entries may be uncommitted.
-func ReadMovedGroup(
-	root string, group uint32, machine kv.ApplyFunc, visit func(state kv.Reader, index uint64) error,
-) (err error) {
+// it does not change. The last entries may be uncommitted. visit must not close the view.
+func ReadMovedGroup(root string, group uint32, machine kv.ApplyFunc, visit func(*View) error) (err error) {
 	openReadOnly := func(name string) (*pebble.DB, error) {
 		return pebble.Open(filepath.Join(root, name), &pebble.Options{
 			ReadOnly: true, Logger: pebbleLogger{slog.New(slog.DiscardHandler)},
@@ -71,5 +69,5 @@ func ReadMovedGroup(
 			return err
 		}
 	}
-	return visit(spaces.Machine, state.GetIndex())
+	return visit(&View{spaceReader: spaceReader{batch, makePrefix(group, kindMachine)}, State: state, group: group})
 }

@@ -32,7 +32,7 @@ const (
 // ScanChunks calls visit with the whole view, in the form that IncomingSnapshot.AddChunk takes.
 // visit may keep its chunk.
 func (v *View) ScanChunks(visit func(chunk []byte) error) error {
-	iterator, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: makePrefix(v.group, kindMachine), UpperBound: makePrefix(v.group, kindApplied)})
+	iterator, err := v.source.NewIter(&pebble.IterOptions{LowerBound: makePrefix(v.group, kindMachine), UpperBound: makePrefix(v.group, kindApplied)})
 	if err != nil {
 		return err
 	}

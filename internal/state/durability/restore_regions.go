@@ -9,8 +9,42 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
-// GetRegionKeyPrefix returns the prefix of the keys that CarryOverRegions reads.
-func GetRegionKeyPrefix() []byte { return encodeKey(prefixRegions) }
+// ListExtractedKeyPrefixes returns the prefixes of the keys that a restore reads from a later state.
+func ListExtractedKeyPrefixes() [][]byte {
+	return [][]byte{{prefixRegions}, {prefixSnapshotState}, {prefixHeader}}
+}
+
+// HasLaterSaves reports whether later, a state that is ahead of backup, has further stripes or snapshots.
+func HasLaterSaves(backup, later kv.Reader) (hasSaves bool, _ error) {
+	header, err := GetHeader(backup)
+	laterHeader, laterError := GetHeader(later)
+	if err := errors.Join(err, laterError); err != nil {
+		return false, err
+	}
+	hasSaves = laterHeader.LastStripeId > max(header.LastStripeId, GetRestoreLogIndex(laterHeader.Restores))
+	err = scanMessages(later, []byte{prefixSnapshotState}, []byte{prefixSnapshotState + 1},
+		func(key []byte, laterState *pb.SnapshotState) error {
+			state, err := GetSnapshotState(backup, decodeNumber(key, 0))
+			hasSaves = hasSaves || laterState.LastSnapshotId > state.GetLastSnapshotId()
+			return err
+		})
+	return hasSaves, err
+}
+
+// PinHeldCopies keeps the copies that a project holds until their owners release them. A restore that deletes a
+// tag needs it, because a lost tag may have held the same copies.
+func PinHeldCopies(tx kv.Writer, projectID uint64) error {
+	t := &transaction{tx: tx}
+	return kv.ScanPrefix(tx, encodeKey(prefixHold, projectID), func(key, _ []byte) error {
+		path, hash := splitCopyKey(key[8:])
+		durableCopy, err := GetCopy(tx, decodeNumber(key, 1), path, hash)
+		if durableCopy == nil {
+			return err
+		}
+		durableCopy.IsPinned = true
+		return t.saveCopy(durableCopy)
+	})
+}
 
 // CarryOverRegions adds the confirmed region rules of later, a state that is ahead of the backup in tx. Each is
 // pending as well, because the backup may have wider stripes of its path.
@@ -20,7 +54,7 @@ func CarryOverRegions(tx kv.Writer, entry kv.LogEntry, later kv.Reader) (ruleCou
 		return 0, err
 	}
 	pathOffset := len(encodeRuleKey(0, nil))
-	err = kv.ScanPrefix(later, GetRegionKeyPrefix(), func(key, value []byte) error {
+	err = kv.ScanPrefix(later, encodeKey(prefixRegions), func(key, value []byte) error {
 		if len(key) < pathOffset {
 			return nil
 		}

@@ -85,3 +85,19 @@ func TestRestoreKeepsPrunedSnapshotsAndSkipsLostIDs(t *testing.T) {
 	require.Zero(t, first.DeleteAfterNs)
 	require.Equal(t, []uint64{firstIndex + 1, firstIndex + 2}, []uint64{commitSnapshot("c"), commitSnapshot("d")})
 }
+
+func TestCopiesOfATagThatARestoreDeletesArePinned(t *testing.T) {
+	f, held, other := newBlobFixture(t), newFile("held", 10), newFile("other", 20)
+	_, err := f.SaveFiles(held, other)
+	require.NoError(t, err)
+	addition := &pb.HoldAddition{AttemptId: f.entry.Index + 1, Files: []*pb.FileVersion{held}}
+	for _, command := range []*pb.HoldCommand{
+		{ProjectId: 7, Command: &pb.HoldCommand_OpenAttempt{OpenAttempt: "study"}},
+		{ProjectId: 7, Command: &pb.HoldCommand_AddHolds{AddHolds: addition}},
+	} {
+		f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeHolds{ChangeHolds: command}})
+	}
+	require.NoError(t, durability.PinHeldCopies(f.state, 7))
+	require.True(t, f.getCopy(held).IsPinned)
+	require.False(t, f.getCopy(other).IsPinned)
+}

@@ -106,8 +106,6 @@ func writeContent(file io.Writer, header *pb.BackupHeader, source Source) error 
 // Reader reads a backup whose checksum is correct.
 type Reader struct {
 	Header *pb.BackupHeader
-	// States has the position of each group that ReadChunk has reached.
-	States []*pb.RaftAppliedState
 	input  *bufio.Reader
 }
 
@@ -149,11 +147,15 @@ func (r *Reader) readMessage(message proto.Message) error {
 // ReadChunk returns the next chunk.
 func (r *Reader) ReadChunk() (*pb.RaftSnapshotChunk, error) {
 	chunk := &pb.RaftSnapshotChunk{}
-	err := r.readMessage(chunk)
-	if chunk.Header != nil {
-		r.States = append(r.States, chunk.Header.GetState())
+	return chunk, r.readMessage(chunk)
+}
+
+// AppendState appends the position of the group that chunk begins, if any.
+func AppendState(states []*pb.RaftAppliedState, chunk *pb.RaftSnapshotChunk) []*pb.RaftAppliedState {
+	if chunk.GetHeader() == nil {
+		return states
 	}
-	return chunk, err
+	return append(states, chunk.Header.GetState())
 }
 
 // GetStateTime returns the time up to which a backup with header and the groups' states has every change of
@@ -161,7 +163,7 @@ func (r *Reader) ReadChunk() (*pb.RaftSnapshotChunk, error) {
 func GetStateTime(header *pb.BackupHeader, states []*pb.RaftAppliedState) time.Time {
 	timeNanos := header.GetTimeNs()
 	if !header.GetIsConfirmed() {
-		for _, state := range states[:min(len(states), len(ExtractedGroups))] {
+		for _, state := range states[:min(len(states), len(Indexes{}))] {
 			timeNanos = min(timeNanos, state.GetTimeNs())
 		}
 	}

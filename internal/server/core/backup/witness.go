@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -19,19 +20,18 @@ type witness struct {
 	stateDirectories []string
 }
 
-func (w witness) GetReplicaExtract(_ *pb.Empty, stream pb.ReplicaWitness_GetReplicaExtractServer) error {
+func (w witness) GetReplicaExtract(
+	request *pb.ReplicaExtractRequest, stream pb.ReplicaWitness_GetReplicaExtractServer,
+) error {
 	if _, err := transport.RequirePeer(stream.Context(), principal.RoleCore); err != nil {
 		return err
 	}
-	for _, group := range ExtractedGroups {
-		view := w.replica.OpenView(group)
-		err := SendExtract(view, &pb.Position{Group: group, Index: view.AppliedIndex}, stream.Send)
-		view.Close()
-		if err != nil {
-			return err
-		}
+	if int(request.Group) >= w.replica.GetGroupCount() {
+		return errcode.New(errcode.Invalid, "metadata group %d does not exist", request.Group)
 	}
-	return nil
+	view := w.replica.OpenView(request.Group)
+	defer view.Close()
+	return SendExtract(view, view.AppliedIndex, request, stream.Send)
 }
 
 func (w witness) GetNewestBackup(ctx context.Context, _ *pb.Empty) (*pb.ArchivedBackup, error) {
@@ -61,14 +61,17 @@ func readIndexes(path string) (indexes Indexes, _ error) {
 	}
 	defer file.Close()
 	reader, err := Open(file)
-	for err == nil && len(reader.States) < len(indexes) {
-		_, err = reader.ReadChunk()
+	var states []*pb.RaftAppliedState
+	for err == nil && len(states) < len(indexes) {
+		var chunk *pb.RaftSnapshotChunk
+		chunk, err = reader.ReadChunk()
+		states = AppendState(states, chunk)
 	}
 	if err != nil {
 		return indexes, err
 	}
 	for group := range indexes {
-		indexes[group] = reader.States[group].GetIndex()
+		indexes[group] = states[group].GetIndex()
 	}
 	return indexes, nil
 }

@@ -1,7 +1,6 @@
 package sharing
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -23,13 +22,20 @@ type carryOver struct {
 	later       kv.Reader
 	backupIndex uint64
 	sites       []*pb.Site
-	changes     []string
+	CarriedChanges
+}
+
+// CarriedChanges is the result of CarryOver.
+type CarriedChanges struct {
+	Descriptions []string
+	// UntaggedProjectIDs have lost a tag.
+	UntaggedProjectIDs []uint64
 }
 
 // CarryOver gives the state in tx, backed up at backupIndex, the removals, withdrawals, transfers, exclusions,
-// regions and unpublications of later, an access state that is ahead of it, and describes the changes. It makes
-// no file readable that was not. It follows membership.CarryOver, and is called for the oldest state first.
-func CarryOver(tx kv.Writer, backupIndex uint64, later kv.Reader) (changes []string, _ error) {
+// regions, unpublications and deletions of tags of later, an access state that is ahead of it. It makes no file
+// readable that was not. It follows membership.CarryOver, and is called for the oldest state first.
+func CarryOver(tx kv.Writer, backupIndex uint64, later kv.Reader) (*CarriedChanges, error) {
 	directory, err := membership.GetDirectory(tx)
 	if err != nil {
 		return nil, err
@@ -51,7 +57,7 @@ func CarryOver(tx kv.Writer, backupIndex uint64, later kv.Reader) (changes []str
 			err = c.restrictProject(project)
 		}
 	}
-	return c.changes, err
+	return &c.CarriedChanges, err
 }
 
 // copyHistory copies the records of laterID that follow the backup and have one of actions to the history of
@@ -74,7 +80,7 @@ func (c *carryOver) moveName(name string, owner *string, newOwner string) error 
 	if *owner == newOwner {
 		return nil
 	}
-	c.changes = append(c.changes, fmt.Sprintf("%s belongs to %s", name, newOwner))
+	c.Descriptions = append(c.Descriptions, fmt.Sprintf("%s belongs to %s", name, newOwner))
 	err := c.tx.Delete(makeUserKey(*owner, name))
 	*owner = newOwner
 	return errors.Join(err, c.tx.Set(makeUserKey(newOwner, name), nil))
@@ -107,7 +113,7 @@ func (c *carryOver) restrictCollection(later *pb.Collection) error {
 		collection.Unpublished, collection.Incarnation = true, later.Incarnation
 	}
 	if !proto.Equal(collection, previous) {
-		c.changes = append(c.changes, describeCollection(collection))
+		c.Descriptions = append(c.Descriptions, describeCollection(collection))
 	}
 	if hasAction["transfer"] {
 		err = c.moveName(collection.Name, &collection.Owner, later.Owner)
@@ -151,7 +157,10 @@ func (c *carryOver) restrictProject(later *pb.Project) error {
 	if project.GetName() != later.Name {
 		return err
 	}
-	hasAction, err := c.copyHistory(project.Id, project.Id, "remove", "transfer")
+	hasAction, err := c.copyHistory(project.Id, project.Id, "remove", "transfer", "delete-tag")
+	if err == nil && hasAction["delete-tag"] {
+		err = c.deleteTags(project)
+	}
 	if err == nil && hasAction["remove"] {
 		err = c.copyRemovals(project)
 	}
@@ -162,40 +171,60 @@ func (c *carryOver) restrictProject(later *pb.Project) error {
 	return errors.Join(err, kv.SetMessage(c.tx, makeKey(tableProject, project.Id), project))
 }
 
-func (c *carryOver) copyRemovals(project *pb.Project) error {
-	prefix := makeKey(tableWithdrawal, project.Id)
-	err := kv.ScanPrefix(c.later, prefix, func(key, value []byte) error {
-		withdrawal := &pb.ProjectWithdrawal{}
-		if err := decodeValue(key, value, withdrawal); err != nil {
+// deleteTags deletes the tags whose deletion the history records.
+func (c *carryOver) deleteTags(project *pb.Project) error {
+	return ScanHistory(c.tx, project.Id, func(record *pb.AuditRecord) error {
+		if record.Action != "delete-tag" {
+			return nil
+		}
+		key, tag := makeTagKey(project.Id, record.Tag), &pb.Tag{}
+		if found, err := kv.GetMessage(c.tx, key, tag); !found || tag.Id > record.ProjectVersion {
 			return err
 		}
-		return c.addRemoval(project, binary.BigEndian.Uint64(key[len(prefix):]), withdrawal)
-	})
-	if err != nil {
-		return err
-	}
-	return scanRemovals(c.later, project.Id, 0, func(projectVersion uint64, change *pb.ProjectItemChange) error {
-		return c.addRemoval(project, projectVersion, &pb.ProjectWithdrawal{Removals: change.Removals})
+		c.Descriptions = append(c.Descriptions, fmt.Sprintf("tag %s of project %s is deleted", tag.Name, project.Name))
+		c.UntaggedProjectIDs = append(c.UntaggedProjectIDs, project.Id)
+		project.TagCount--
+		project.Version = max(project.Version, record.ProjectVersion)
+		project.HoldVersion = max(project.HoldVersion, record.ProjectVersion)
+		return c.tx.Delete(key)
 	})
 }
 
-// addRemoval stores a removal under its original projectVersion, unless project has it. The records differ
-// from the original ones if the project was frozen, or lost its last tag, after the backup.
-func (c *carryOver) addRemoval(project *pb.Project, projectVersion uint64, removal *pb.ProjectWithdrawal) error {
-	known, err := getRemovals(c.tx, project.Id, projectVersion)
-	if err != nil || len(known) > 0 {
+// copyRemovals stores removals and withdrawals under their original versions.
+func (c *carryOver) copyRemovals(project *pb.Project) error {
+	addRecord := func(table byte, projectVersion uint64, latestVersion *uint64, record proto.Message) error {
+		key := makeKey(table, project.Id, projectVersion)
+		if _, found, err := c.tx.Get(key); found || err != nil {
+			return err
+		}
+		c.Descriptions = append(c.Descriptions, fmt.Sprintf("paths are removed from project %s", project.Name))
+		project.Version, *latestVersion = max(project.Version, projectVersion), max(*latestVersion, projectVersion)
+		return kv.SetMessage(c.tx, key, record)
+	}
+	addRemovals := func(projectVersion uint64, change *pb.ProjectItemChange) error {
+		if !project.Frozen {
+			return addRecord(tableItemChange, projectVersion, &project.ItemVersion, change)
+		}
+		if projectVersion <= project.ItemVersion {
+			return nil
+		}
+		withdrawal := &pb.ProjectWithdrawal{Removals: change.Removals}
+		return addRecord(tableWithdrawal, projectVersion, &project.HoldVersion, withdrawal)
+	}
+	if err := scanRemovals(c.later, project.Id, 0, addRemovals); err != nil {
 		return err
 	}
-	c.changes = append(c.changes, fmt.Sprintf("paths are removed from project %s", project.Name))
-	project.Version = max(project.Version, projectVersion)
-	if NeedsHolds(project) || removal.TagId != 0 {
-		project.HoldVersion = max(project.HoldVersion, projectVersion)
-		err = kv.SetMessage(c.tx, makeKey(tableWithdrawal, project.Id, projectVersion), removal)
-	}
-	if project.Frozen || removal.TagId != 0 {
-		return err
-	}
-	project.ItemVersion = max(project.ItemVersion, projectVersion)
-	change := &pb.ProjectItemChange{Removals: removal.Removals}
-	return cmp.Or(err, kv.SetMessage(c.tx, makeKey(tableItemChange, project.Id, projectVersion), change))
+	prefix := makeKey(tableWithdrawal, project.Id)
+	return kv.ScanPrefix(c.later, prefix, func(key, value []byte) error {
+		projectVersion, withdrawal := binary.BigEndian.Uint64(key[len(prefix):]), &pb.ProjectWithdrawal{}
+		if err := decodeValue(key, value, withdrawal); err != nil {
+			return err
+		}
+		err := addRecord(tableWithdrawal, projectVersion, &project.HoldVersion, withdrawal)
+		if err != nil || withdrawal.TagId != 0 {
+			return err
+		}
+		// A project that was frozen after the backup has recorded no removal with it.
+		return addRemovals(projectVersion, &pb.ProjectItemChange{Removals: withdrawal.Removals})
+	})
 }

@@ -54,6 +54,11 @@ func TestRestoreKeepsLaterRemovals(t *testing.T) {
 				}
 				f.requireCode(errcode.OK, owner, "study", newRemoval("data", "withdrawn"))
 			})
+			if scenario == "tag deleted later" {
+				_, err := GetTag(f.state, f.project, "v1")
+				require.Equal(t, errcode.NotFound, errcode.Get(err))
+				tag = nil
+			}
 			for _, viewedTag := range []*pb.Tag{nil, tag} {
 				visibility, err := GetView(f.project, viewedTag).LoadVisibility(f.state)
 				require.NoError(t, err)
