@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fedstore/fedstore/internal/base/absolutepath"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -116,7 +117,7 @@ func hasEntry(directory, name string) bool {
 // findPathBeneath returns the part of path beneath root. Either may be named through symbolic links.
 func findPathBeneath(root, path string) (string, bool) {
 	rootInfo, rootErr := os.Stat(root)
-	path, err := filepath.Abs(path)
+	path, err := absolutepath.ResolvePath(path)
 	if err != nil {
 		return "", false
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -36,4 +37,15 @@ func TestExistingPathIsExcludedLiterally(t *testing.T) {
 	require.NoError(t, os.Remove(root+"/run[1]"))
 	applyOptions(PublishOptions{RemovedExcludes: []string{root + "/run[1]"}})
 	require.Equal(t, []string{"./run[23]"}, catalog.excludes)
+}
+
+func TestParentOfALinkedWorkingDirectoryIsThePhysicalOne(t *testing.T) {
+	root, home := t.TempDir(), t.TempDir()
+	require.NoError(t, errors.Join(os.Mkdir(root+"/code", 0o755), os.Symlink(root+"/code", home+"/code")))
+	t.Chdir(home + "/code")
+	for _, path := range []string{"../private", home + "/code/../private", "./../code/../private"} {
+		patterns, err := resolveExclusion(root, path)
+		require.NoError(t, err)
+		require.Equal(t, []string{"./private"}, patterns, path)
+	}
 }

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"path/filepath"
 
+	"github.com/fedstore/fedstore/internal/base/absolutepath"
 	"github.com/fedstore/fedstore/internal/base/directoryid"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -59,7 +59,7 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 	if c.profile.AgentName == "" {
 		return PublishResult{}, errcode.New(errcode.Other, "the profile of %s has no agent; create one with 'fedstore agent enroll'", c.GetUser())
 	}
-	root, err := filepath.Abs(directory)
+	root, err := absolutepath.ResolvePath(directory)
 	if err != nil {
 		return PublishResult{}, err
 	}

@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/absolutepath"
 	"github.com/fedstore/fedstore/internal/base/blockdevice"
 	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -166,7 +166,7 @@ func (s session) loadStoreConfig(configPath string) (*config.Node, error) {
 // addDisk returns once a store has reported the disk at path as working. That store is the one of
 // configPath, else storeName, else the only one that has path.
 func (s session) addDisk(ctx context.Context, path, configPath, storeName string) (disk diskJSON, err error) {
-	if path, err = filepath.Abs(path); err != nil {
+	if path, err = absolutepath.ResolvePath(path); err != nil {
 		return diskJSON{}, err
 	}
 	disks, err := s.listDisks(ctx, s.Principal.Site)

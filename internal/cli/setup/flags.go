@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/absolutepath"
 	"github.com/fedstore/fedstore/internal/base/blockdevice"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -104,7 +105,7 @@ func (f *siteFlags) planNode(site string, role principal.Role, portOffset int) *
 
 func makeAbsolute(paths []string) (err error) {
 	for i, path := range paths {
-		if paths[i], err = filepath.Abs(path); err != nil || path == "" {
+		if paths[i], err = absolutepath.ResolvePath(path); err != nil || path == "" {
 			return errcode.New(errcode.Invalid, "%q is not a usable directory name", path)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/absolutepath"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 )
 
@@ -102,7 +103,7 @@ func (r *Root) Close() error {
 // openAncestors opens the readable ancestors of the output directory on its file system. This fetch
 // or an interrupted one may have created the entries that lead to it.
 func (r *Root) openAncestors() (ancestors []*os.File) {
-	current, err := filepath.Abs(r.path)
+	current, err := absolutepath.ResolvePath(r.path)
 	if err == nil {
 		current, err = filepath.EvalSymlinks(current)
 	}

@@ -180,7 +180,7 @@ func (u *updater) resolveLinks(
 			return ctx.Err()
 		})
 	}
-	return links, tasks.Wait()
+	return links, job.Tasks.RunTask(ctx, tasks.Wait)
 }
 
 // linkResolver resolves paths as the kernel does, but examines nothing outside the collection.

@@ -3,15 +3,20 @@
 package agent
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 )
 
 func mountTmpfs(t *testing.T, path string) (unmount func()) {
@@ -55,4 +60,30 @@ func TestLinkWithAnOverlongComponentFailsNoScan(t *testing.T) {
 	f.createLink("link", strings.Repeat("x", 300))
 	_, collectionID := f.publishSampleFiles()
 	require.NoError(t, f.scanPath(collectionID, ""))
+}
+
+func TestCancelledScanOfAHungMountBlocksNoOtherPath(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	_, collectionID := f.publishSampleFiles()
+	// The mount's server never answers.
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err == nil {
+		defer device.Close()
+		options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", device.Fd())
+		err = syscall.Mount("remote", f.root+"/a", "fuse", 0, options)
+	}
+	if err != nil {
+		t.Skipf("FUSE is unavailable: %v", err)
+	}
+	defer func() { _ = syscall.Unmount(f.root+"/a", syscall.MNT_DETACH) }()
+	scanPath := func(path string, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		request := &pb.ScanRequest{CollectionId: collectionID, Paths: [][]byte{[]byte(path)}}
+		_, err := receiveLinks(f.connectScanning(principal.RoleCore, "core").ScanPaths(ctx, request))
+		return err
+	}
+	require.Error(t, scanPath("", 2*time.Second))
+	require.NoError(t, scanPath("small", 30*time.Second))
 }

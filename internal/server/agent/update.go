@@ -146,10 +146,13 @@ func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.
 		database.Release()
 		return job, nil, err
 	}
+	job.Tasks = &scan.Tasks{}
 	return job, func() {
-		job.Root.Close()
 		database.StartFlush()
-		database.Release()
+		job.Tasks.ReleaseAfterTasks(func() {
+			job.Root.Close()
+			database.Release()
+		})
 	}, nil
 }
 
@@ -160,8 +163,9 @@ func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Posi
 		return nil, err
 	}
 	defer release()
+	scanPaths := func() error { return scan.ScanPaths(ctx, job, update.targets) }
 	if job.Mode == scan.ModeCount {
-		return nil, scan.ScanPaths(ctx, job, update.targets)
+		return nil, job.Tasks.RunTask(ctx, scanPaths)
 	}
 	session := update.epoch.session
 	batches := &batcher{updater: u, session: session, collection: update.collection}
@@ -177,7 +181,7 @@ func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Posi
 		}
 	}
 	stopTimer := timing.RepeatInBackground(batchDelay, func() { _ = batches.sendPending(ctx) })
-	scanErr := scan.ScanPaths(ctx, job, update.targets)
+	scanErr := job.Tasks.RunTask(ctx, scanPaths)
 	stopTimer()
 	if err := batches.sendPending(ctx); err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,6 +20,9 @@ const (
 	directoryFlags = unix.O_PATH | unix.O_DIRECTORY
 	// listBufferSize holds about 1,000 names.
 	listBufferSize = 32 << 10
+	// leaseBreakTimeout exceeds the 45 s after which Linux revokes a lease by default.
+	leaseBreakTimeout = 50 * time.Second
+	leasePollInterval = 10 * time.Millisecond
 )
 
 // hasOpenat2 is false before Linux 5.6 and under some seccomp filters.
@@ -63,6 +67,16 @@ func (d *Directory) OpenDirectory(path string) (*Directory, error) {
 // OpenFile opens a path beneath d for reading, without blocking on a FIFO and, where permitted,
 // without changing its access time. The caller checks its type with File.GetStat.
 func (d *Directory) OpenFile(path string) (File, error) {
+	// An open that meets another process's lease fails, and makes the kernel break the lease.
+	for deadline := time.Now().Add(leaseBreakTimeout); ; time.Sleep(leasePollInterval) {
+		file, err := d.openWithoutBlocking(path)
+		if err != unix.EWOULDBLOCK || time.Now().After(deadline) { //nolint:errorlint // A bare Errno.
+			return file, err
+		}
+	}
+}
+
+func (d *Directory) openWithoutBlocking(path string) (File, error) {
 	const flags = unix.O_RDONLY | unix.O_NONBLOCK | unix.O_NOCTTY
 	if !d.hasForeignFiles.Load() {
 		if descriptor, err := openBeneath(d.descriptor, path, flags|unix.O_NOATIME); err != unix.EPERM { //nolint:errorlint // A bare Errno.

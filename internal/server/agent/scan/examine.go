@@ -227,6 +227,10 @@ func isCounted(record *statcache.Record) bool {
 }
 
 func (e *examiner) flushResults(ctx context.Context) error {
+	return e.Tasks.runEffect(func() error { return e.storeResults(ctx) })
+}
+
+func (e *examiner) storeResults(ctx context.Context) error {
 	e.WorkCount.Add(1)
 	e.Counts.FileCount.Add(e.fileCount)
 	e.Counts.TotalBytes.Add(e.totalBytes)

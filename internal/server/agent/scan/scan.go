@@ -97,6 +97,8 @@ type Job struct {
 	WorkCount *atomic.Uint64
 	// FileCalls tracks the calls that may block.
 	FileCalls *watchdog.FileCalls
+	// Tasks is set if the scan runs as one of them.
+	Tasks *Tasks
 	// Submit sends changes to the index, and stores them in Cache once they are committed.
 	Submit func(context.Context, []statcache.Change) error
 	// ReportFailure names a path that could not be examined.
@@ -156,6 +158,7 @@ var WholeTree = map[string]Scope{"": ScopeSubtree}
 
 // ScanPaths submits the differences at targets, and those of their ancestors.
 func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
+	job = guardReports(job)
 	s := &scanner{Job: job, targets: maps.Clone(targets), reportedDirectories: map[string]bool{}, snapshot: job.Cache.OpenSnapshot()}
 	defer s.snapshot.Close()
 	if err := s.checkMounts(); err != nil {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"sync"
 	"syscall"
 	"testing"
@@ -159,4 +160,21 @@ func TestSecondWriteThroughAMappingOnOverlayfsIsFound(t *testing.T) {
 		require.NoError(t, f.runScan(Job{}))
 		require.Equal(t, f.listExpectedEntries(), f.index)
 	}
+}
+
+func TestScanWaitsForALeaseToBeReleased(t *testing.T) {
+	f := newFixture(t, "permanent")
+	f.writeFile("leased", 1, 10)
+	holder, err := os.OpenFile(f.getPath("leased"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	breakRequested, stop := signal.NotifyContext(t.Context(), syscall.SIGIO)
+	defer stop()
+	_, err = unix.FcntlInt(holder.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	context.AfterFunc(breakRequested, func() { _ = holder.Close() })
+	if err != nil {
+		t.Skipf("leases are unavailable: %v", err)
+	}
+	require.NoError(t, f.runScan(Job{}))
+	require.Empty(t, f.failures)
+	require.Equal(t, f.listExpectedEntries(), f.index)
 }
