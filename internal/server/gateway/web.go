@@ -62,7 +62,7 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.S
 	})
 	versions := s3.NewVersionLog(runtime.Config.StateDirectories, access.clock)
 	access.buckets = s3.NewHandler(access.site, access.issuer, clients, versions, access.clock)
-	access.console = console.New(clients)
+	access.console = console.New(clients, access.isDisabled)
 	pb.RegisterWebAccessServer(runtime.Server, access)
 	connections := transport.NewConnectionQueue(&net.TCPAddr{})
 	runtime.Server.SetWeb(&transport.Web{Config: tlsConfig, AddConnection: connections.Add})

@@ -7,6 +7,7 @@ package console
 
 import (
 	"bytes"
+	"context"
 	"embed"
 	"html/template"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
@@ -40,6 +42,7 @@ type Console struct {
 	templates       *template.Template
 	links, sessions tokenTable
 	history         *history
+	isUserDisabled  func(ctx context.Context, name string) bool
 }
 
 // page is the data of every template.
@@ -56,8 +59,8 @@ type page struct {
 type pageHandler func(response http.ResponseWriter, request *http.Request, viewer *web.Client) error
 
 // New returns a console that acts through clients.
-func New(clients *web.Clients) *Console {
-	c := &Console{clients: clients, history: newHistory(clients)}
+func New(clients *web.Clients, isUserDisabled func(ctx context.Context, name string) bool) *Console {
+	c := &Console{clients: clients, history: newHistory(clients), isUserDisabled: isUserDisabled}
 	c.templates = template.Must(template.New("").Funcs(template.FuncMap{
 		"escapeText": names.EscapeText, "formatBytes": humanize.IBytes, "formatTime": formatTime,
 		"formatCount": func(count uint64) string { return humanize.Comma(int64(count)) },
@@ -69,7 +72,8 @@ func New(clients *web.Clients) *Console {
 	routes.HandleFunc("GET "+PathPrefix+"/sign-in", c.signIn)
 	routes.HandleFunc("POST "+PathPrefix+"/sign-out", c.signOut)
 	for pattern, handler := range map[string]pageHandler{
-		"/{$}": c.showHome, "/sites": c.showSites, "/browse/{name}": c.showDirectory, "/download/{name}": c.downloadFile,
+		"/{$}": c.showHome, "/sites": c.requireEnabledUser(c.showSites),
+		"/browse/{name}": c.showDirectory, "/download/{name}": c.downloadFile,
 	} {
 		routes.Handle("GET "+PathPrefix+pattern, c.requireSession(handler))
 	}
@@ -101,6 +105,7 @@ func (c *Console) signIn(response http.ResponseWriter, request *http.Request) {
 		c.renderPage(response, http.StatusUnauthorized, "sign-in", page{Title: "Sign in", Content: "This link has been used or has expired."})
 		return
 	}
+	c.sessions.takeToken(getSessionToken(request)) // The browser could no longer sign out of it.
 	setSessionCookie(response, c.sessions.addToken(principal, sessionLifetime), int(sessionLifetime.Seconds()))
 	http.Redirect(response, request, PathPrefix+"/", http.StatusSeeOther)
 }
@@ -142,6 +147,17 @@ func (c *Console) requireSession(handler pageHandler) http.HandlerFunc {
 			status := web.GetStatusCode(err)
 			c.renderPage(response, status, "error", page{Title: http.StatusText(status), Viewer: principal, Content: err.Error()})
 		}
+	}
+}
+
+// requireEnabledUser is for a page that makes no call that a core could refuse.
+func (c *Console) requireEnabledUser(handler pageHandler) pageHandler {
+	return func(response http.ResponseWriter, request *http.Request, viewer *web.Client) error {
+		subject := viewer.Profile.Principal
+		if subject.Role == principal.RoleUser && c.isUserDisabled(request.Context(), subject.Name) {
+			return errcode.New(errcode.Denied, "user %s is disabled", subject.GetAddress())
+		}
+		return handler(response, request, viewer)
 	}
 }
 
