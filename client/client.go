@@ -56,7 +56,7 @@ type Client struct {
 }
 
 // Open returns a client for the profile in profileDirectory, or for the default profile if that is
-// empty. It makes no network call.
+// empty. It waits for the network only to renew a certificate, which the client also does until Close.
 func Open(profileDirectory string, options Options) (*Client, error) {
 	opened, err := profile.Open(profileDirectory)
 	if err != nil {

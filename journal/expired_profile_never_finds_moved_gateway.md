@@ -2,23 +2,13 @@
 
 **Found by** an independent test of the list of promises (a model).
 
-**Trigger.** plain use. The gateway moves by the runbook "Change an address" while a profile is unused, and the
-certificate expires. The script backdates it by 100 days with the site's authority.
+**How it showed.** Every command of an expired profile waited 30 s at its gateway's old address.
 
-**Expected.** the profile renews without an operator; its site's gateway and core run.
+**Cause.** The renewal used only the cached directory, and the cores refused the directory to an expired certificate.
 
-**Got.** each command waits 30 s at the old address and exits 4.
+**Fix.** A renewal first asks for the directory, which a core now gives to any certificate that is invalid only by its
+dates.
 
-**Runs.** 3 of 3; 2 controls passed.
+**Cost.** An expired certificate can read the list of sites, as a disabled user can.
 
-**Probable cause.** internal/network/enrollment/enrollment.go:118 uses only the cached directory, and `Open`
-(internal/network/profile/profile.go) fails before it asks a core. `GetDirectory` would refuse the expired
-certificate anyway. Confirmed by the error and by reading.
-
-**Same mistake elsewhere.** an agent that was off; and a read-only profile in daily use, which never saves a
-directory and renews only after expiry. Both inferred.
-
-**Status: open.** No fix has been tried yet. Suggested: let a core give the site's gateway addresses to a caller
-whose certificate has only expired, and ask for them when the renewal fails.
-
-**Test.** `test/reproductions/other/expired_profile_never_finds_moved_gateway.py`, an expected failure.
+**Test.** `TestExpiredProfileFindsAMovedGateway`.

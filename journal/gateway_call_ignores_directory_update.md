@@ -2,22 +2,11 @@
 
 **Found by** an independent test of the list of promises (a model).
 
-**Trigger.** plain use. A gateway has moved, or a second one was added and the first is down. A profile that has not
-been used since runs `s3 credentials`. The script pauses the core for 1 s to fix the order of a race; two runs
-showed it without that.
+**How it showed.** `s3 credentials` retried a gateway's old address until its timeout, although the new directory had
+arrived.
 
-**Expected.** the command uses the new directory, which arrives within about a second.
+**Cause.** The site's addresses were read once, before the retries.
 
-**Got.** exit 4 after the whole `--timeout`. A second run exits 0.
+**Fix.** Each round of retries reads them again.
 
-**Runs.** 4 of 4; 2 controls passed.
-
-**Probable cause.** `CallGateway` (internal/network/enrollment/enrollment.go:134) takes a `*pb.Site`, which
-internal/cli/webaccess/webaccess.go:93 reads once, before the watch has updated it. Confirmed by reading.
-
-**Same mistake elsewhere.** `console`, `agent enroll` and `site add-node` (enrollment.go:94); one `agent enroll` won
-the race. `publish`, `protect` and `cat` follow the new address.
-
-**Status: open.** No fix has been tried yet. Suggested: pass the `Trust`, and read the site in each round.
-
-**Test.** `test/reproductions/other/gateway_call_ignores_directory_update.py`, an expected failure.
+**Test.** `TestExpiredProfileFindsAMovedGateway`.

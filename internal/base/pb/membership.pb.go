@@ -1551,7 +1551,9 @@ func (x *RevokeCredentialsRequest) GetAllowUnknownNode() bool {
 type GetUserRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A user of the caller's site.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In place of name, from federation version 3: an agent of the caller's site, whose owner is returned.
+	AgentName     string `protobuf:"bytes,2,opt,name=agent_name,json=agentName,proto3" json:"agent_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1589,6 +1591,13 @@ func (*GetUserRequest) Descriptor() ([]byte, []int) {
 func (x *GetUserRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *GetUserRequest) GetAgentName() string {
+	if x != nil {
+		return x.AgentName
 	}
 	return ""
 }
@@ -2022,9 +2031,11 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x18RevokeCredentialsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\tnode_role\x18\x02 \x01(\tB\x04\x88\xb5\x18\x02R\bnodeRole\x122\n" +
-	"\x12allow_unknown_node\x18\x03 \x01(\bB\x04\x88\xb5\x18\x02R\x10allowUnknownNode\"$\n" +
+	"\x12allow_unknown_node\x18\x03 \x01(\bB\x04\x88\xb5\x18\x02R\x10allowUnknownNode\"C\n" +
 	"\x0eGetUserRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"p\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"agent_name\x18\x02 \x01(\tR\tagentName\"p\n" +
 	"\x12RedeemTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

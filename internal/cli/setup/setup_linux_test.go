@@ -209,6 +209,11 @@ func TestUsersAndAgents(t *testing.T) {
 
 // expireCertificate replaces the certificate under a state directory by one that ended long ago.
 func (h *harness) expireCertificate(name string) {
+	h.setCertificateExpiry(name, time.Now().AddDate(0, -9, 0))
+}
+
+func (h *harness) setCertificateExpiry(name string, expiry time.Time) {
+	issueTime := expiry.Add(-identity.CertificateLifetime - time.Hour) // An hour is added for clock skew.
 	gatewayState := statedir.New(h.getPath("disks1", "m1", "gateway"), h.getPath("disks1", "m2", "gateway"))
 	authority, err := identity.LoadAuthority(gatewayState, "site1")
 	require.NoError(h.t, err)
@@ -216,7 +221,7 @@ func (h *harness) expireCertificate(name string) {
 	credentials, err := identity.LoadCredentials(state)
 	require.NoError(h.t, err)
 	issuer := authority.WithSession(credentials.GetPublicKey(), authority.OpenSession(credentials.GetCertificate()))
-	expired, err := issuer.IssueAt(credentials.GetPrincipal(), credentials.GetPublicKey(), time.Now().AddDate(-1, 0, 0), identity.CertificateLifetime)
+	expired, err := issuer.IssueAt(credentials.GetPrincipal(), credentials.GetPublicKey(), issueTime, identity.CertificateLifetime)
 	require.NoError(h.t, err)
 	require.NoError(h.t, credentials.SetCertificate(expired))
 	require.NoError(h.t, credentials.Save(state))

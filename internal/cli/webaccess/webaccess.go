@@ -90,7 +90,11 @@ func callGateway[Response any](ctx context.Context, environment *command.Environ
 	defer opened.Close()
 	ctx, cancel := environment.WithTimeout(ctx)
 	defer cancel()
-	return enrollment.CallGateway(ctx, opened.Dialer, opened.Trust.GetSite(opened.Principal.Site), pb.NewWebAccessClient,
+	// The cached directory may list a gateway that has been revoked since.
+	if err := opened.Core.RefreshDirectory(ctx); err != nil {
+		return nil, err
+	}
+	return enrollment.CallGateway(ctx, opened.Dialer, opened.Trust, opened.Principal.Site, pb.NewWebAccessClient,
 		func(gateway pb.WebAccessClient) (*Response, error) { return call(ctx, gateway) })
 }
 

@@ -19,6 +19,9 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
+// maxDirectoryDelay exceeds one failover between cores.
+const maxDirectoryDelay = 4 * time.Second
+
 // JoinSite asks the site that issued token to admit candidate. It can be repeated.
 func JoinSite(ctx context.Context, token *Token, candidate *pb.Site, proxy transport.Proxy) (*pb.JoinSiteResponse, error) {
 	trust := identity.NewTrust(token.Issuer)
@@ -29,7 +32,8 @@ func JoinSite(ctx context.Context, token *Token, candidate *pb.Site, proxy trans
 
 // EnrollUser redeems token for a certificate of key. It can be repeated with the same key.
 func EnrollUser(ctx context.Context, token *Token, key ed25519.PrivateKey, proxy transport.Proxy) (*identity.Credentials, *pb.Directory, error) {
-	dialer := transport.NewDialer(nil, identity.NewTrust(token.Issuer), proxy)
+	trust := identity.NewTrust(token.Issuer)
+	dialer := transport.NewDialer(nil, trust, proxy)
 	defer dialer.Close()
 	site, federationID, publicKey := token.Issuer.Sites[0], token.Issuer.FederationId, key.Public().(ed25519.PublicKey)
 	user := principal.Principal{Site: site.Name, Role: principal.RoleUser, Name: token.Name}
@@ -40,9 +44,10 @@ func EnrollUser(ctx context.Context, token *Token, key ed25519.PrivateKey, proxy
 		},
 		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(federationID, user, publicKey)),
 	}
-	response, err := CallGateway(ctx, dialer, site, pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
-		return client.EnrollUser(ctx, request)
-	})
+	response, err := CallGateway(ctx, dialer, trust, site.Name, pb.NewEnrollmentClient,
+		func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+			return client.EnrollUser(ctx, request)
+		})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -54,7 +59,8 @@ func EnrollUser(ctx context.Context, token *Token, key ed25519.PrivateKey, proxy
 // siteFile. It passes the provider's prompt to showPrompt, and then waits for the user, however
 // long that takes. connectTimeout bounds the time before the prompt.
 func SignIn(ctx context.Context, siteFile *Token, key ed25519.PrivateKey, proxy transport.Proxy, connectTimeout time.Duration, showPrompt func(*pb.SignInPrompt)) (*identity.Credentials, *pb.Directory, error) {
-	dialer := transport.NewDialer(nil, identity.NewTrust(siteFile.Issuer), proxy)
+	trust := identity.NewTrust(siteFile.Issuer)
+	dialer := transport.NewDialer(nil, trust, proxy)
 	defer dialer.Close()
 	site, publicKey := siteFile.Issuer.Sites[0], key.Public().(ed25519.PublicKey)
 	proof := identity.EncodeKeyProof(siteFile.Issuer.FederationId, principal.Principal{Site: site.Name, Role: principal.RoleUser}, publicKey)
@@ -62,18 +68,19 @@ func SignIn(ctx context.Context, siteFile *Token, key ed25519.PrivateKey, proxy 
 	defer cancel()
 	timer := time.AfterFunc(connectTimeout, cancel)
 	defer timer.Stop()
-	response, err := CallGateway(ctx, dialer, site, pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
-		stream, err := client.SignIn(ctx, &pb.SignInRequest{PublicKey: publicKey, KeySignature: ed25519.Sign(key, proof)})
-		var progress *pb.SignInProgress
-		for err == nil && progress.GetEnrollment() == nil {
-			if progress, err = stream.Recv(); progress.GetPrompt() != nil {
-				timer.Stop()
-				defer timer.Reset(connectTimeout) // for another attempt
-				showPrompt(progress.GetPrompt())
+	response, err := CallGateway(ctx, dialer, trust, site.Name, pb.NewEnrollmentClient,
+		func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+			stream, err := client.SignIn(ctx, &pb.SignInRequest{PublicKey: publicKey, KeySignature: ed25519.Sign(key, proof)})
+			var progress *pb.SignInProgress
+			for err == nil && progress.GetEnrollment() == nil {
+				if progress, err = stream.Recv(); progress.GetPrompt() != nil {
+					timer.Stop()
+					defer timer.Reset(connectTimeout) // for another attempt
+					showPrompt(progress.GetPrompt())
+				}
 			}
-		}
-		return progress.GetEnrollment(), err
-	})
+			return progress.GetEnrollment(), err
+		})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -93,9 +100,10 @@ func EnrollNode(
 		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(trust.GetDirectory().FederationId, node, publicKey)),
 	}
 	ctx = commandorder.BeginCommand(ctx)
-	response, err := CallGateway(ctx, dialer, trust.GetSite(node.Site), pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
-		return client.EnrollNode(ctx, request)
-	})
+	response, err := CallGateway(ctx, dialer, trust, node.Site, pb.NewEnrollmentClient,
+		func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+			return client.EnrollNode(ctx, request)
+		})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -117,9 +125,11 @@ func RenewCertificate(ctx context.Context, credentials *identity.Credentials, st
 	} else {
 		dialer := transport.NewDialer(credentials, trust, proxy)
 		defer dialer.Close()
-		response, err := CallGateway(ctx, dialer, trust.GetSite(principal.Site), pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
-			return client.RenewCertificate(ctx, &pb.Empty{})
-		})
+		defer startDirectoryRefresh(ctx, coreclient.New(dialer, trust, principal.Site))()
+		response, err := CallGateway(ctx, dialer, trust, principal.Site, pb.NewEnrollmentClient,
+			func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+				return client.RenewCertificate(ctx, &pb.Empty{})
+			})
 		if err != nil {
 			return err
 		}
@@ -132,13 +142,37 @@ func RenewCertificate(ctx context.Context, credentials *identity.Credentials, st
 	return credentials.Save(state)
 }
 
-// CallGateway tries the gateways of site in turn while they are unavailable, until ctx ends.
+// startDirectoryRefresh asks a core which gateways have moved or were revoked. It returns with the answer, or after
+// maxDirectoryDelay or half the time that ctx has left; the request then continues until stop.
+func startDirectoryRefresh(ctx context.Context, core *coreclient.Connection) (stop func()) {
+	delay := maxDirectoryDelay
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		delay = min(delay, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = core.RefreshDirectory(ctx) // The cores may be waiting for their own renewals.
+	}()
+	select {
+	case <-done:
+	case <-time.After(delay):
+	}
+	return func() {
+		cancel()
+		<-done
+	}
+}
+
+// CallGateway tries the gateways that trust lists for site in turn while they are unavailable, until ctx ends.
 func CallGateway[Client, Response any](
-	ctx context.Context, dialer *transport.Dialer, site *pb.Site, newClient func(grpc.ClientConnInterface) Client, call func(Client) (*Response, error),
+	ctx context.Context, dialer *transport.Dialer, trust *identity.Trust, site string,
+	newClient func(grpc.ClientConnInterface) Client, call func(Client) (*Response, error),
 ) (*Response, error) {
 	cause := errors.New("no answer")
 	for range retry.Default.IterateAttempts(ctx) {
-		for _, gateway := range transport.GetGatewayTargets(site) {
+		for _, gateway := range transport.GetGatewayTargets(trust.GetSite(site)) {
 			connection, err := dialer.GetConnection(gateway, "")
 			if err != nil {
 				return nil, err
@@ -152,5 +186,5 @@ func CallGateway[Client, Response any](
 			}
 		}
 	}
-	return nil, errcode.New(errcode.Unavailable, "no gateway of site %s could serve the request: %w", site.GetName(), cause)
+	return nil, errcode.New(errcode.Unavailable, "no gateway of site %s could serve the request: %w", site, cause)
 }

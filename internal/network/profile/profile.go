@@ -93,7 +93,7 @@ func SaveSettings(directory string, settings Settings) error {
 }
 
 // Open opens the profile in directory, or the default profile if directory is "". It renews
-// the certificate if that is due.
+// the certificate if that is due, and again whenever it is until Close.
 func Open(directory string) (*Profile, error) {
 	directory = ResolveDirectory(directory)
 	settingsPath := filepath.Join(directory, settingsFile)
@@ -116,7 +116,7 @@ func Open(directory string) (*Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := renewIfDue(directory, credentials, trust, proxy); err != nil {
+	if err := renewIfDue(context.Background(), earlyRenewalTimeout, directory, credentials, trust, proxy); err != nil {
 		return nil, err
 	}
 	profile := New(credentials, trust, proxy)
@@ -127,6 +127,7 @@ func Open(directory string) (*Profile, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	profile.cancel = cancel
 	profile.background.Go(func() { profile.Core.WatchDirectory(ctx) })
+	profile.background.Go(func() { profile.keepCertificateCurrent(ctx) })
 	return profile, nil
 }
 

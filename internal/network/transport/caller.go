@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type caller struct {
 	sharedVersion uint32
 	// owner is zero unless the certificate was valid at the handshake.
 	owner owner
+	// expiringConnection, if set, is closed by the first call after the expiry of certificate.
+	expiringConnection io.Closer
 }
 
 func newCaller(trust *identity.Trust, state tls.ConnectionState) *caller {
@@ -64,6 +67,10 @@ func (c *caller) verifyCertificate(ctx context.Context) error {
 func (c *caller) authenticateCaller(ctx context.Context) (principal.Principal, error) {
 	if c.certificate == nil {
 		return principal.Principal{}, c.certificateError
+	}
+	if c.expiringConnection != nil && c.trust.Clock.GetTime().After(c.certificate.NotAfter) {
+		_ = c.expiringConnection.Close() // The caller reconnects with its renewed certificate, if it has one.
+		return principal.Principal{}, errcode.New(errcode.Unavailable, "the certificate of the connection has expired")
 	}
 	subject, err := c.certificate.Principal, c.verifyCertificate(ctx)
 	switch {

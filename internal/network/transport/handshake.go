@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/identity"
 )
 
 // expiredConnectionLifetime lets a caller renew a certificate that is not valid now. Closing the
@@ -56,6 +57,8 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueues
 		certificate := connection.caller.certificate
 		if certificate != nil && certificate.VerifyTime(s.trust.Clock.GetTime()) != nil {
 			time.AfterFunc(expiredConnectionLifetime, func() { _ = raw.Close() })
+		} else if certificate != nil && mayBeRefusedRenewal(certificate) {
+			connection.caller.expiringConnection = raw
 		}
 		s.identifyCaller(ctx, connection.caller, raw)
 		socket.Conn = newRawConnection(raw)
@@ -130,4 +133,11 @@ func (r *helloRecorder) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	return r.Conn.Write(p)
+}
+
+// mayBeRefusedRenewal reports whether certificate belongs to a profile or an agent, whose access its expiry can end.
+// A gateway uses short-lived certificates for S3 keys and console sessions, which it checks itself.
+func mayBeRefusedRenewal(certificate *identity.Certificate) bool {
+	return !certificate.Principal.Role.IsSiteNode() &&
+		certificate.NotAfter.Sub(certificate.NotBefore) >= identity.CertificateLifetime
 }

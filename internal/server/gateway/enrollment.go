@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/ed25519"
+	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -12,7 +13,6 @@ import (
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/node"
-	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 // coreTimeout bounds the core's part of one request.
@@ -25,6 +25,8 @@ type enrollment struct {
 	authority *identity.Authority
 	core      pb.MembershipClient
 	provider  *provider // nil without OpenID Connect
+	// renewals maps the address of a bound user to its *accountRenewal.
+	renewals sync.Map
 }
 
 func (e *enrollment) EnrollUser(ctx context.Context, request *pb.EnrollUserRequest) (*pb.EnrollmentResponse, error) {
@@ -112,8 +114,8 @@ func (e *enrollment) registerNode(
 
 // RenewCertificate accepts an expired certificate, so that a machine that was off for months needs
 // no operator. It keeps the generation, so a revoked certificate stays revoked. It needs the core
-// only for users, so that a site whose nodes have all expired can start. A user who is bound to
-// an account at the identity provider also needs that provider's confirmation.
+// only for users and agents, so that a site whose nodes have all expired can start. A user who is bound to
+// an account at the identity provider, and each agent of that user, also needs that provider's confirmation.
 func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.EnrollmentResponse, error) {
 	certificate, err := transport.GetUnverifiedCertificate(ctx)
 	if err == nil {
@@ -125,20 +127,9 @@ func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.Enr
 	if certificate.NotAfter.Sub(certificate.NotBefore) < identity.CertificateLifetime {
 		return nil, errcode.New(errcode.Denied, "the short-lived certificate of %s cannot be renewed", certificate.Principal)
 	}
-	var refreshToken string
-	if certificate.Principal.Role == principal.RoleUser {
-		ctx, cancel := context.WithTimeout(ctx, coreTimeout)
-		defer cancel()
-		user, err := e.core.GetUser(ctx, &pb.GetUserRequest{Name: certificate.Principal.Name})
-		if err == nil {
-			err = membership.VerifyEnabled(user)
-		}
-		if err == nil && e.provider != nil && len(user.AccountDigest) > 0 {
-			refreshToken, err = e.provider.refreshSession(ctx, e.authority.OpenSession(certificate))
-		}
-		if err != nil {
-			return nil, err
-		}
+	refreshToken, err := e.confirmAccount(ctx, certificate)
+	if err != nil {
+		return nil, err
 	}
 	return e.issueSessionCertificate(ctx, certificate.Principal, certificate.Key, refreshToken)
 }

@@ -78,7 +78,13 @@ func (e *enrollment) SignIn(request *pb.SignInRequest, stream grpc.ServerStreami
 	user.Name = authenticated.userName
 	ctx, cancel := context.WithTimeout(stream.Context(), coreTimeout)
 	defer cancel()
-	record, err := e.core.SignInUser(ctx, &pb.SignInUserRequest{Name: user.Name, AccountDigest: authenticated.digest[:], Create: e.provider.config.CreateUsers})
+	signIn := &pb.SignInUserRequest{
+		Name: user.Name, AccountDigest: authenticated.digest[:], Create: e.provider.config.CreateUsers,
+	}
+	if e.canStoreSessions() {
+		signIn.SealedSession = e.authority.SealSecret(signIn.AccountDigest, authenticated.refreshToken)
+	}
+	record, err := e.core.SignInUser(ctx, signIn)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -86,7 +87,7 @@ func (s *service) getCurrentDirectory(ctx context.Context) (*pb.Directory, error
 }
 
 func (s *service) GetDirectory(ctx context.Context, request *pb.GetDirectoryRequest) (*pb.Directory, error) {
-	caller, err := transport.AuthenticatePeer(ctx)
+	caller, err := s.authenticateIgnoringTime(ctx) // A renewal needs the current addresses of the gateways.
 	if err != nil {
 		return nil, err
 	}
@@ -361,7 +362,7 @@ func (s *service) ListUsers(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.Us
 func (s *service) GetUser(ctx context.Context, request *pb.GetUserRequest) (*pb.User, error) {
 	caller, err := transport.RequirePeer(ctx, principal.RoleGateway, principal.RoleAdmin)
 	if err == nil {
-		err = principal.ValidateName("user", request.Name)
+		err = principal.ValidateName("user", cmp.Or(request.AgentName, request.Name))
 	}
 	if err != nil {
 		return nil, err
@@ -369,6 +370,13 @@ func (s *service) GetUser(ctx context.Context, request *pb.GetUserRequest) (*pb.
 	state, err := s.getCurrentState(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if request.AgentName != "" {
+		publisher, err := membership.GetPublisher(state, caller.Site, request.AgentName)
+		if err != nil {
+			return nil, err
+		}
+		return membership.GetUser(state, publisher.Owner)
 	}
 	return membership.GetUser(state, request.Name+"@"+caller.Site)
 }

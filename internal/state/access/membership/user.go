@@ -196,6 +196,12 @@ func (t *transaction) signInUser(request *pb.SignInUserRequest) (*pb.User, error
 		return nil, errcode.New(errcode.Invalid, "account digest has %d bytes, expected %d", len(request.AccountDigest), sha256.Size)
 	}
 	user, err := t.getEnabledUser(request.Name)
+	if err == nil && request.ReplacedSession != nil {
+		if !bytes.Equal(user.AccountDigest, request.AccountDigest) || !bytes.Equal(user.SealedSession, request.ReplacedSession) {
+			return user, nil // A later sign-in, renewal or unbinding stands.
+		}
+		return t.saveSession(request, user)
+	}
 	if errcode.Get(err) == errcode.NotFound {
 		if !request.Create {
 			return nil, errcode.New(errcode.Denied, "%w; ask the site's administrator to run 'fedstore user add %s'", err, request.Name)
@@ -210,12 +216,23 @@ func (t *transaction) signInUser(request *pb.SignInUserRequest) (*pb.User, error
 			"ask the site's administrator to run 'fedstore user add %s --allow-sign-in'", user.Address, request.Name)
 	case len(user.AccountDigest) == 0:
 		user.AccountDigest, user.MayBindAccount = request.AccountDigest, false
-		return t.saveUser(request.Name, user)
+		if _, err := t.saveUser(request.Name, user); err != nil {
+			return nil, err
+		}
 	case !bytes.Equal(user.AccountDigest, request.AccountDigest):
 		return nil, errcode.New(errcode.Denied, "user %s belongs to another account at the identity provider; "+
 			"the site's administrator can unbind it with 'fedstore user add %s --allow-sign-in'", user.Address, request.Name)
 	}
-	return user, nil
+	return t.saveSession(request, user)
+}
+
+// saveSession stores the session of request, which has one only from version.Fenced on. It keeps user.Version.
+func (t *transaction) saveSession(request *pb.SignInUserRequest, user *pb.User) (*pb.User, error) {
+	if len(request.SealedSession) == 0 {
+		return user, nil
+	}
+	user.SealedSession, user.SessionTimeNs = request.SealedSession, t.entry.TimeNanos
+	return user, kv.SetMessage(t, getMemberKey(userPrefix, t.actorSite, request.Name), user)
 }
 
 // registerPublisher assigns shards in rotation. An owner may enrol the same name again, which
