@@ -44,8 +44,8 @@ func (i *itemChange) sendPaths(ctx context.Context, call projectCall, paths []*p
 			pathBytes += len(path.GetPath())
 		}
 		if pathBytes > maxRequestPathSize {
-			return i.result, errcode.New(errcode.Invalid, "nothing was changed, because %d operands that must take effect "+
-				"together have %d bytes, expected at most %d: name their directories, or give fewer",
+			return i.result, errcode.New(errcode.Invalid, "nothing was changed, because %d operands that must "+
+				"take effect together have %d bytes, expected at most %d: name their directories, or give fewer",
 				len(batch), pathBytes, maxRequestPathSize)
 		}
 	}
@@ -54,7 +54,8 @@ func (i *itemChange) sendPaths(ctx context.Context, call projectCall, paths []*p
 		if err := i.sendRequest(ctx, call, batch); err != nil || i.isRefused {
 			err = i.failures.getError(err)
 			if sentCount > 0 {
-				err = fmt.Errorf("the first %d of %d operands have taken effect; for the others: %w", sentCount, len(paths), err)
+				err = fmt.Errorf("the first %d of %d operands have taken effect; for the others: %w",
+					sentCount, len(paths), err)
 			}
 			return i.result, err
 		}

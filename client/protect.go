@@ -108,8 +108,9 @@ func (r *protectRun) visitProject(ctx context.Context, info *pb.NameInfo) error 
 		case len(r.visitedCollections) <= 1 || startVersion == endVersion:
 			return nil
 		case passCount == maxProjectPassCount:
-			return errcode.New(errcode.Corrupt, "project %q changed during each of %d passes, last from version %d to %d, "+
-				"so no version is known to be saved whole: run protect again", r.target.Name, passCount, startVersion, endVersion)
+			return errcode.New(errcode.Corrupt, "project %q changed during each of %d passes, last from version "+
+				"%d to %d, so no version is known to be saved whole: run protect again",
+				r.target.Name, passCount, startVersion, endVersion)
 		}
 		info = current
 		clear(r.visitedCollections)
@@ -173,7 +174,8 @@ func (r *protectRun) checkForeignCopy(entry Entry, refusal error) error {
 	case !entry.Durable:
 		return refusal
 	case !entry.DeleteAfter.IsZero():
-		return fmt.Errorf("its copy will be deleted after %s, and %w", entry.DeleteAfter.UTC().Format(time.RFC3339), refusal)
+		return fmt.Errorf("its copy will be deleted after %s, and %w",
+			entry.DeleteAfter.UTC().Format(time.RFC3339), refusal)
 	case r.options.Region != "" &&
 		!region.IsInside(r.client.profile.Trust.GetDirectory().GetSites(), entry.Region, r.options.Region):
 		return errcode.New(errcode.Placement, "it is saved in region %q, which is not inside region %q, and %s",

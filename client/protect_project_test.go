@@ -39,8 +39,10 @@ func (s *singlePageStream) Recv() (*pb.ListPage, error) {
 
 func (c *changingCatalog) GetName(context.Context, *pb.GetNameRequest, ...grpc.CallOption) (*pb.NameInfo, error) {
 	return &pb.NameInfo{
-		Project:     &pb.Project{Id: 1, ItemVersion: c.itemVersion},
-		Collections: []*pb.Collection{{Id: 2, Name: "images", Owner: "bob@site"}, {Id: 3, Name: "tables", Owner: "bob@site"}},
+		Project: &pb.Project{Id: 1, ItemVersion: c.itemVersion},
+		Collections: []*pb.Collection{
+			{Id: 2, Name: "images", Owner: "bob@site"}, {Id: 3, Name: "tables", Owner: "bob@site"},
+		},
 	}, nil
 }
 

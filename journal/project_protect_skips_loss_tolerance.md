@@ -6,10 +6,12 @@
 it was unreadable.
 
 **Cause.** Only the commits of stripes and snapshots checked that the metadata and the key would survive two more
-losses. `LinkCopies` and `ExtendRetention` save files too.
+losses. `LinkCopies` and `ExtendRetention` save files too. The commit of a snapshot skipped the check if the core's
+replica had not yet applied the entries that another core had staged.
 
-**Fix.** Both wait for the same check, and `ExtendRetention` also for a majority's agreement on the result.
+**Fix.** Both calls wait for the same check, and `ExtendRetention` also for a majority's agreement on the result. The
+commit of a snapshot confirms its replica first.
 
-**Cost.** These protects exit 4 while durable writes are refused.
+**Cost.** These protects exit 4 while durable writes are refused. The commit of a snapshot takes one more round trip.
 
-**Test.** `TestSavesWithoutUploadRequireLossTolerance`.
+**Test.** `TestSavesWithoutUploadRequireLossTolerance`, `TestLaggingCoreDoesNotTakeAStageForEmpty`.

@@ -41,7 +41,8 @@ func testLinksKeepSnapshotDirectories(c *collection) {
 	requireRelease := func() {
 		c.t.Helper()
 		c.runProjectCommand(0, "update", "--links", "keep")
-		require.Equal(c.t, []string{c.name + "/data/release/table"}, c.listPaths(c.getProject()+":"+c.name+"/data/release"))
+		require.Equal(c.t, []string{c.name + "/data/release/table"},
+			c.listPaths(c.getProject()+":"+c.name+"/data/release"))
 		c.requireItem("data/release/table", "")
 	}
 	c.runProjectCommand(0, "update", "--links", "content")

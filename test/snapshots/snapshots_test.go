@@ -126,9 +126,11 @@ func TestSnapshots(t *testing.T) {
 	for name, run := range map[string]func(*collection){
 		"changing": testChangingTree, "subtree": testSubtree, "missing": testMissingEntries, "links": testLinkTargets,
 		"pruned": testPrune, "released": testUnprotect, "concurrent": testConcurrentProtects, "retained": testRetentionRace,
-		"large": testLargeTree, "linked-release": testLinksKeepSnapshotDirectories, "fixed-files": testSnapshotFilesStayPinned,
+		"large": testLargeTree, "linked-release": testLinksKeepSnapshotDirectories,
+		"fixed-files":  testSnapshotFilesStayPinned,
 		"repeated-add": testRepeatedAdditionRenewsLinkTargets,
-		"reverted":     testProjectProtectOfARevertedFile, "times": testTimesOfCopies, "audited": testCancelledReleaseIsAudited,
+		"reverted":     testProjectProtectOfARevertedFile, "times": testTimesOfCopies,
+		"audited": testCancelledReleaseIsAudited,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -32,7 +32,8 @@ func (c *restartingCatalog) Recv() (*pb.ListPage, error) {
 	c.receiveCount++
 	switch c.receiveCount {
 	case 1:
-		return &pb.ListPage{Entries: []*pb.Entry{{Path: []byte("data/a")}}, Version: &pb.ListingVersion{ItemVersion: 7}}, nil
+		entries := []*pb.Entry{{Path: []byte("data/a")}}
+		return &pb.ListPage{Entries: entries, Version: &pb.ListingVersion{ItemVersion: 7}}, nil
 	case 2:
 		return nil, errcode.New(errcode.Unavailable, "the core restarted")
 	default:

@@ -96,7 +96,8 @@ func (a *agent) listEntries(ctx context.Context, query *pb.ListRequest) iter.Seq
 				Name: query.Name, Path: query.Path, IsForProtect: query.IsForProtect, IncludeVersions: query.IncludeVersions,
 				IncludeParentDirectories: query.IncludeParentDirectories,
 
-				Recursive: true, StartAfter: lastPath, Version: listingVersion, Consistency: &pb.Consistency{Linearizable: true},
+				Recursive: true, StartAfter: lastPath, Version: listingVersion,
+				Consistency: &pb.Consistency{Linearizable: true},
 			})
 			for err == nil {
 				var page *pb.ListPage

@@ -296,7 +296,8 @@ func TestCountsOfASnapshotIncludeTheBase(t *testing.T) {
 	snapshots[0].Path, snapshots[1].Path = []byte("c"), []byte("b")
 	require.NoError(t, durability.AddBaseCounts(m.state, modelCollectionID, snapshots, nil))
 	for i, expectedBytes := range []int64{2 + 4 + 8, 2 + 16 + 8} {
-		require.Equal(t, [2]int64{3, expectedBytes}, [2]int64{snapshots[i].Counts.FileCount, snapshots[i].Counts.TotalBytes})
+		require.EqualValues(t, 3, snapshots[i].Counts.FileCount)
+		require.Equal(t, expectedBytes, snapshots[i].Counts.TotalBytes)
 	}
 }
 

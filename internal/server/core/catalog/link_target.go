@@ -130,7 +130,8 @@ func (s *itemSource) renewFixedRules(targets subtrees) {
 		if kind == pb.PathRuleKind_PATH_RULE_KIND_FIXED {
 			fixedRoots[key] = true
 		}
-		if _, isInFixedRoot := fixedRoots.findRoot(path); isInFixedRoot && kind != pb.PathRuleKind_PATH_RULE_KIND_REMOVED {
+		_, isInFixedRoot := fixedRoots.findRoot(path)
+		if isInFixedRoot && kind != pb.PathRuleKind_PATH_RULE_KIND_REMOVED {
 			renewed = append(renewed, &pb.PathRule{Path: path, Kind: kind})
 		}
 	}

@@ -70,8 +70,7 @@ func (r *request) runScans(ctx context.Context, plan *scanPlan) (*pb.ProjectResp
 	tasks.SetLimit(maxConcurrentScanCount)
 	for _, id := range slices.Sorted(maps.Keys(plan.scans)) {
 		scan := plan.scans[id]
-		if r.progress == nil || plan.options.GetSkipsScan() || !r.isIndexedByAgent(scan.collection) ||
-			slices.Contains(plan.options.GetPublishedCollectionIds(), id) {
+		if !r.needsScan(scan.collection, plan.options) {
 			otherGroups = append(otherGroups, raftgroup.GetIndexID(scan.collection.Shard))
 			continue
 		}

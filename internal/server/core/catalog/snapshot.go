@@ -42,7 +42,8 @@ func (s *server) pinSnapshot(resolved *resolution, q *query) error {
 
 // findSnapshot returns the snapshot of collection that find selects for path, or nil.
 func (s *server) findSnapshot(
-	collection *pb.Collection, path []byte, find func(*durability.TreeReader, []byte, []*pb.Snapshot) (*pb.Snapshot, error),
+	collection *pb.Collection, path []byte,
+	find func(*durability.TreeReader, []byte, []*pb.Snapshot) (*pb.Snapshot, error),
 ) (*pb.Snapshot, error) {
 	reader := s.replica.GetReader(raftgroup.Durability)
 	snapshots, err := durability.ListSnapshots(reader, collection.Id)
@@ -103,7 +104,8 @@ func newSnapshotCursor(reader kv.Reader, collection *pb.Collection, q *query) (*
 	if id := *q.snapshotID; id != 0 {
 		// Read after the iterators were opened, it shows that no sweep has taken its entries from them.
 		if c.snapshot, err = durability.GetSnapshot(reader, collection.Id, id); err == nil && c.snapshot == nil {
-			err = errcode.New(errcode.NotFound, "collection %q has no snapshot %d: see snapshot list", collection.Name, id)
+			err = errcode.New(errcode.NotFound, "collection %q has no snapshot %d: see snapshot list",
+				collection.Name, id)
 		}
 	}
 	if err == nil && (c.snapshot == nil || tree.State.HasBase) {

@@ -95,9 +95,10 @@ func (r *request) listRefusedWithdrawals(
 			}
 		}
 		if len(tagNames) > 0 {
-			failures = append(failures, &pb.FileFailure{Path: selected.getProjectPath(), Failure: newRefusal(errcode.Denied,
+			refusal := newRefusal(errcode.Denied,
 				"the tags %q still serve it: a manager removes files only from the current version, and the owner of "+
-					"the collection or the project withdraws them from tags", tagNames)})
+					"the collection or the project withdraws them from tags", tagNames)
+			failures = append(failures, &pb.FileFailure{Path: selected.getProjectPath(), Failure: refusal})
 		}
 	}
 	return failures, nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,12 +19,14 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
 func TestSavesWithoutUploadRequireLossTolerance(t *testing.T) {
 	f := newFixture(t) // Its one voter would not survive a site loss.
-	core := f.federation.NewProfile(principal.Principal{Site: "site01", Role: principal.RoleAgent, Name: "alice-agent"}).Core
+	agent := principal.Principal{Site: "site01", Role: principal.RoleAgent, Name: "alice-agent"}
+	core := f.federation.NewProfile(agent).Core
 	files := []*pb.FileVersion{{CollectionId: f.collectionID, Path: []byte("a"), Hash: make([]byte, content.HashSize)}}
 	for name, save := range map[string]func(context.Context) error{
 		"LinkCopies": func(ctx context.Context) error {
@@ -42,6 +45,32 @@ func TestSavesWithoutUploadRequireLossTolerance(t *testing.T) {
 		require.Equal(t, errcode.Unavailable, errcode.Get(err), "%s: %v", name, err)
 		require.Equal(t, expectedIndex, f.replica.GetAppliedIndex(raftgroup.Durability), name)
 	}
+}
+
+func TestLaggingCoreDoesNotTakeAStageForEmpty(t *testing.T) {
+	f := newFixture(t)
+	collection := &pb.Collection{Id: f.collectionID}
+	opening := &pb.SnapshotCommand_OpenStage{OpenStage: &pb.OpenStageRequest{RequestId: []byte("request")}}
+	_, stageID, err := f.proposeSnapshotCommand(t.Context(),
+		&pb.SnapshotCommand{CollectionId: collection.Id, Command: opening})
+	require.NoError(t, err)
+	require.NoError(t, f.prepareCommit(f.getContext(), collection, stageID), "an empty stage saves nothing")
+
+	committed, resumed := make(chan struct{}), make(chan struct{})
+	f.observeDurability.Store(new(sync.OnceFunc(func() {
+		close(committed)
+		<-resumed
+	})))
+	var batch durability.EntryBatch
+	batch.AddEntry([]byte("a"), nil)
+	var staging sync.WaitGroup
+	defer staging.Wait()
+	defer close(resumed)
+	staging.Go(func() { _, _, _ = f.proposeEntries(t.Context(), collection, stageID, batch.Packed) })
+	<-committed
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	require.Error(t, f.prepareCommit(ctx, collection, stageID), "the fixture has one voter")
 }
 
 func TestBatchesOfTheLongestPathsFitALogEntry(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,15 @@ type fixture struct {
 	keyEpoch     *pb.KeyEpoch
 	// accessPause blocks the machine of the access group while it is locked.
 	accessPause sync.Mutex
+	// observeDurability, if set, is called before each entry of the durability group is applied.
+	observeDurability atomic.Pointer[func()]
+}
+
+func (f *fixture) applyDurability(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+	if observe := f.observeDurability.Load(); observe != nil {
+		(*observe)()
+	}
+	return durability.Apply(tx, entry)
 }
 
 func (f *fixture) applyAccess(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
@@ -67,7 +77,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, federation: transporttest.NewFederation(t, names...), storeKeys: map[string]*identity.Credentials{}}
 	server := f.federation.NewServer(principal.Principal{Site: "site01", Role: principal.RoleCore, Name: "core"})
 	f.keyEpoch = thresholdtest.Generate(t, 2, names...).Epoch
-	replica := consensustest.StartSingleNode(t, []kv.ApplyFunc{f.applyAccess, durability.Apply})
+	replica := consensustest.StartSingleNode(t, []kv.ApplyFunc{f.applyAccess, f.applyDurability})
 	auditLog := audit.Open(server.Runtime.Config.StateDirectories, server.Runtime.State, server.Runtime.Logger)
 	t.Cleanup(auditLog.Close)
 	f.service = registerService(server.Runtime, replica, keyservice.NewMonitor(server.Runtime, replica), auditLog)

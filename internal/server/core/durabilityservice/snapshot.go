@@ -91,7 +91,8 @@ func (s *service) CommitSnapshot(
 
 // prepareCommit waits until the stage's entries, if it has any, would survive the promised failure.
 func (s *service) prepareCommit(ctx context.Context, collection *pb.Collection, stageID uint64) error {
-	if err := s.replica.WaitApplied(ctx, raftgroup.Durability, stageID); err != nil {
+	// Another core may have staged the entries.
+	if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
 		return err
 	}
 	state, err := durability.GetSnapshotState(s.replica.GetReader(raftgroup.Durability), collection.Id)
