@@ -12,14 +12,11 @@ happens.
 
 **Runs.** 2 of 2; 1 of 1 control passed.
 
-**Probable cause.** internal/state/durability/moved_disks.go:32 drops the disk's queued deletions but leaves the
-manifests' `RetiredGroups`. When the disk returns, `listPlacements` counts them again, and no deletion remains to
-confirm. Inferred from the code.
+**Cause.** When a store forgot a moved disk, it dropped the queued deletions, but the manifests kept their retired
+groups. With the disk back, those counted again, and nothing could confirm them.
 
-**Same mistake elsewhere.** a store whose groups were rebuilt elsewhere before its disks moved and returned: the
-site stays illegal for those stripes' other groups (inferred).
+**Fix.** From version 3 on the deletions stay queued, and whichever store of the site has the disk executes and
+confirms them. A narrowing thus waits for them too. Retired groups that lost their deletions under version 2 are not
+cleared.
 
-**Status: open.** No fix has been tried yet. Suggested: remove the retired fragments with their deletions, or
-transfer the deletions to the new store.
-
-**Test.** `test/reproductions/hang/disk_moved_back_is_never_a_spare.py`, an expected failure.
+**Test.** `TestDeletionsFollowAMovedDisk`, and the script of this name in `test/reproductions`.

@@ -11,15 +11,17 @@ north. A site joins north but not union. A holder is destroyed and declared lost
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** internal/base/region/region.go:16 compares present sites only, and
-internal/state/placement/table.go:150 checks only the stripe's and the collection's region. Inferred; the code
-predicted the result.
+**Cause.** A stripe records one region, and a rule was satisfied by any region inside its own. That containment was
+computed from the present sites, so a join could end it.
 
-**Same mistake elsewhere.** client/protect.go:158 and internal/state/durability/blob_reuse.go:42 rely on the same
-containment (not run).
+**Fix.** When a site joins, the durability group finds the collections that have used two regions of which the site is
+only in the inner one, and records that the site is not in that region for them. Placement and containment both follow
+this, so a containment within a collection is permanent. `fsck` now compares the sites of each copy with the confirmed
+rules above it. Refusing the join was rejected: the admission is in another Raft group, and one user could have vetoed
+it. Recording all regions in each stripe would have rewritten the stripes at each narrowing.
 
-**Status: open.** No fix has been tried yet. Suggested: possible. Record every containment on which a rule or link
-has relied, and refuse an admission that breaks one. Alternatively, record all required regions in the stripe and
-check each.
+**Cost.** The exclusion covers all stripes of that collection and region, also those of paths without the outer rule.
+It needs federation version 3 at the join; for an earlier one, `fsck` only reports the result.
 
-**Test.** `test/reproductions/placement/later_site_receives_group_outside_region.py`, an expected failure.
+**Test.** `TestJoinPreservesTheContainmentsOfACollection`, `TestCheckReportsAFragmentOutsideAConfirmedRegion`, and the
+script of this name in `test/reproductions`.

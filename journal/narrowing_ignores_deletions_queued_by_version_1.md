@@ -12,12 +12,13 @@ upgrade_fails_disks_with_pending_deletions.
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** internal/state/durability/summary.go:119 keeps no summary under version 1, and the migration
-(:95) scans only live stripes. Inferred.
+**Cause.** Version 1 kept only the queue entry of a deleted stripe, and a narrowing found deletions only through the
+summaries of its collection.
 
-**Same mistake elsewhere.** none found.
+**Fix.** Before it confirms, a narrowing reads the queues of the sites outside its region, and waits for each deletion
+whose stripe has no other record.
 
-**Status: open.** No fix has been tried yet. Suggested: possible. The collection of such a deletion is unknown, so
-let a narrowing wait for every deletion without a summary that is queued at a site outside the region.
+**Cost.** Such a deletion delays the narrowings of every collection, until its store confirms it, its disk is attested
+as erased, or its site is expelled. Each confirmation reads those queues.
 
-**Test.** `test/reproductions/placement/narrowing_ignores_deletions_queued_by_version_1.py`, an expected failure.
+**Test.** `TestNarrowingWaitsForTheDeletionsOfVersion1`, and the script of this name in `test/reproductions`.

@@ -12,13 +12,14 @@ first, no fragment remains (1 run).
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** internal/state/durability/sites.go:159 drops the disk's queued deletions, which summary.go:177
-takes as confirmed. Inferred.
+**Cause.** The removal of a failed disk dropped its queued deletions, which a narrowing takes as confirmed.
 
-**Same mistake elsewhere.** none found.
+**Fix.** From version 3 on they stay queued. If the disk is outside the region and has a deletion of a stripe with the
+data, the narrowing exits 4 and names it, until its administrator attests the erasure with `disk remove --erased` or
+`disk replace --erased`. Refusing the removal was rejected, since it would have broken the replacement of every dead
+disk.
 
-**Status: open.** No fix has been tried yet. Suggested: partly possible: no software can erase a detached disk.
-`disk remove` can refuse a disk with queued deletions unless its administrator attests the erasure with a flag,
-which is audited.
+**Cost.** The records of the deleted stripes of such a disk stay until the attestation. Nothing is known of disks that
+were removed before version 3.
 
-**Test.** `test/reproductions/placement/narrowing_ignores_removed_disk.py`, an expected failure.
+**Test.** `TestNarrowingWaitsForTheErasureOfARemovedDisk`, and the script of this name in `test/reproductions`.

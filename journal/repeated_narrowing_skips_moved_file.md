@@ -12,14 +12,13 @@ neighbour in one wider stripe; move `inbox/patients` into `restricted/`; repeat 
 
 **Runs.** 3 of 3; 2 of 2 controls (first narrowing after the move) passed.
 
-**Probable cause.** internal/state/durability/narrowing.go:38: a path under a confirmed rule enters neither `begin`
-nor `finish`, so `findMovableData` never runs. The upload replaces the blob and leaves the old record as garbage.
-Inferred from the code; matches the control.
+**Cause.** `PlanNarrowing` took a confirmed rule as proof, and searched only the paths whose rule was pending. A
+rename gives a confirmed path content that a wider stripe still holds.
 
-**Same mistake elsewhere.** copies instead of moves, and `protect PROJECT: --region` beneath a confirmed rule, use
-the same shortcut (not run).
+**Fix.** Every requested path is searched, so the stripe is compacted and its deletion awaited. That covers duplicates
+and projects too.
 
-**Status: open.** No fix has been tried yet. Suggested: if the collection has wider stripes, search for wider data
-under confirmed rules too.
+**Cost.** A repeated narrowing reads the copies of its path if the collection has a wider stripe, and can exit 4 like
+the first.
 
-**Test.** `test/reproductions/placement/repeated_narrowing_skips_moved_file.py`, an expected failure.
+**Test.** `TestRepeatedNarrowingFindsAMovedFile`, and the script of this name in `test/reproductions`.

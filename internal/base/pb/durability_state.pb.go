@@ -735,8 +735,12 @@ type StorageSite struct {
 	// The part of used_bytes that pending repairs will free.
 	ReleasingBytes     uint64 `protobuf:"varint,11,opt,name=releasing_bytes,json=releasingBytes,proto3" json:"releasing_bytes,omitempty"`
 	LinkBytesPerSecond uint64 `protobuf:"varint,12,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3" json:"link_bytes_per_second,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set when the site joins, in the order of collection IDs.
+	RegionExclusions []*RegionExclusion `protobuf:"bytes,170,rep,name=region_exclusions,json=regionExclusions,proto3" json:"region_exclusions,omitempty"`
+	// Log index of the last entry at which the site, or one of its stores or disks, became usable again.
+	ReturnLogIndex uint64 `protobuf:"varint,171,opt,name=return_log_index,json=returnLogIndex,proto3" json:"return_log_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StorageSite) Reset() {
@@ -853,6 +857,74 @@ func (x *StorageSite) GetLinkBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *StorageSite) GetRegionExclusions() []*RegionExclusion {
+	if x != nil {
+		return x.RegionExclusions
+	}
+	return nil
+}
+
+func (x *StorageSite) GetReturnLogIndex() uint64 {
+	if x != nil {
+		return x.ReturnLogIndex
+	}
+	return 0
+}
+
+// RegionExclusion keeps a site out of one of its regions for one collection, which relies on that region being
+// inside another that the site is not in.
+type RegionExclusion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionExclusion) Reset() {
+	*x = RegionExclusion{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionExclusion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionExclusion) ProtoMessage() {}
+
+func (x *RegionExclusion) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionExclusion.ProtoReflect.Descriptor instead.
+func (*RegionExclusion) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RegionExclusion) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *RegionExclusion) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
 // StoredStripe is a Stripe whose groups have no fragments, with their disks in one array, which
 // decodes with one allocation.
 type StoredStripe struct {
@@ -866,7 +938,7 @@ type StoredStripe struct {
 
 func (x *StoredStripe) Reset() {
 	*x = StoredStripe{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +950,7 @@ func (x *StoredStripe) String() string {
 func (*StoredStripe) ProtoMessage() {}
 
 func (x *StoredStripe) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +963,7 @@ func (x *StoredStripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredStripe.ProtoReflect.Descriptor instead.
 func (*StoredStripe) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredStripe) GetStripe() *Stripe {
@@ -924,7 +996,7 @@ type ProtectSession struct {
 
 func (x *ProtectSession) Reset() {
 	*x = ProtectSession{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1008,7 @@ func (x *ProtectSession) String() string {
 func (*ProtectSession) ProtoMessage() {}
 
 func (x *ProtectSession) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1021,7 @@ func (x *ProtectSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectSession.ProtoReflect.Descriptor instead.
 func (*ProtectSession) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProtectSession) GetPublisherId() uint64 {
@@ -1007,7 +1079,7 @@ type SyncSitesCommand struct {
 
 func (x *SyncSitesCommand) Reset() {
 	*x = SyncSitesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1091,7 @@ func (x *SyncSitesCommand) String() string {
 func (*SyncSitesCommand) ProtoMessage() {}
 
 func (x *SyncSitesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1104,7 @@ func (x *SyncSitesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncSitesCommand.ProtoReflect.Descriptor instead.
 func (*SyncSitesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SyncSitesCommand) GetDirectoryVersion() uint64 {
@@ -1070,7 +1142,7 @@ type UpdateStoreCommand struct {
 
 func (x *UpdateStoreCommand) Reset() {
 	*x = UpdateStoreCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1154,7 @@ func (x *UpdateStoreCommand) String() string {
 func (*UpdateStoreCommand) ProtoMessage() {}
 
 func (x *UpdateStoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1167,7 @@ func (x *UpdateStoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStoreCommand.ProtoReflect.Descriptor instead.
 func (*UpdateStoreCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UpdateStoreCommand) GetSite() string {
@@ -1130,7 +1202,7 @@ type ConfirmDeletionsCommand struct {
 
 func (x *ConfirmDeletionsCommand) Reset() {
 	*x = ConfirmDeletionsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1214,7 @@ func (x *ConfirmDeletionsCommand) String() string {
 func (*ConfirmDeletionsCommand) ProtoMessage() {}
 
 func (x *ConfirmDeletionsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1227,7 @@ func (x *ConfirmDeletionsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDeletionsCommand.ProtoReflect.Descriptor instead.
 func (*ConfirmDeletionsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfirmDeletionsCommand) GetSite() string {
@@ -1198,7 +1270,7 @@ type ReserveStripesCommand struct {
 
 func (x *ReserveStripesCommand) Reset() {
 	*x = ReserveStripesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1282,7 @@ func (x *ReserveStripesCommand) String() string {
 func (*ReserveStripesCommand) ProtoMessage() {}
 
 func (x *ReserveStripesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1295,7 @@ func (x *ReserveStripesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStripesCommand.ProtoReflect.Descriptor instead.
 func (*ReserveStripesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReserveStripesCommand) GetRequestId() []byte {
@@ -1292,7 +1364,7 @@ type GroupAlternatives struct {
 
 func (x *GroupAlternatives) Reset() {
 	*x = GroupAlternatives{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1376,7 @@ func (x *GroupAlternatives) String() string {
 func (*GroupAlternatives) ProtoMessage() {}
 
 func (x *GroupAlternatives) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1389,7 @@ func (x *GroupAlternatives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAlternatives.ProtoReflect.Descriptor instead.
 func (*GroupAlternatives) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupAlternatives) GetGroups() []*Group {
@@ -1339,7 +1411,7 @@ type ReassignGroupsCommand struct {
 
 func (x *ReassignGroupsCommand) Reset() {
 	*x = ReassignGroupsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1423,7 @@ func (x *ReassignGroupsCommand) String() string {
 func (*ReassignGroupsCommand) ProtoMessage() {}
 
 func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1436,7 @@ func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassignGroupsCommand.ProtoReflect.Descriptor instead.
 func (*ReassignGroupsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReassignGroupsCommand) GetRequestId() []byte {
@@ -1408,7 +1480,7 @@ type CommitStripeCommand struct {
 
 func (x *CommitStripeCommand) Reset() {
 	*x = CommitStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1492,7 @@ func (x *CommitStripeCommand) String() string {
 func (*CommitStripeCommand) ProtoMessage() {}
 
 func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1505,7 @@ func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStripeCommand.ProtoReflect.Descriptor instead.
 func (*CommitStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitStripeCommand) GetStripeId() uint64 {
@@ -1494,7 +1566,7 @@ type AbortStripeCommand struct {
 
 func (x *AbortStripeCommand) Reset() {
 	*x = AbortStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1578,7 @@ func (x *AbortStripeCommand) String() string {
 func (*AbortStripeCommand) ProtoMessage() {}
 
 func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1591,7 @@ func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStripeCommand.ProtoReflect.Descriptor instead.
 func (*AbortStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AbortStripeCommand) GetStripeId() uint64 {
@@ -1537,7 +1609,7 @@ type RenewSessionCommand struct {
 
 func (x *RenewSessionCommand) Reset() {
 	*x = RenewSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1621,7 @@ func (x *RenewSessionCommand) String() string {
 func (*RenewSessionCommand) ProtoMessage() {}
 
 func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1634,7 @@ func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionCommand.ProtoReflect.Descriptor instead.
 func (*RenewSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
 }
 
 type EndSessionCommand struct {
@@ -1575,7 +1647,7 @@ type EndSessionCommand struct {
 
 func (x *EndSessionCommand) Reset() {
 	*x = EndSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1659,7 @@ func (x *EndSessionCommand) String() string {
 func (*EndSessionCommand) ProtoMessage() {}
 
 func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1672,7 @@ func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionCommand.ProtoReflect.Descriptor instead.
 func (*EndSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EndSessionCommand) GetExpiredRenewalIndex() uint64 {
@@ -1622,7 +1694,7 @@ type RepairProposal struct {
 
 func (x *RepairProposal) Reset() {
 	*x = RepairProposal{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1706,7 @@ func (x *RepairProposal) String() string {
 func (*RepairProposal) ProtoMessage() {}
 
 func (x *RepairProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1719,7 @@ func (x *RepairProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairProposal.ProtoReflect.Descriptor instead.
 func (*RepairProposal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RepairProposal) GetStripeId() uint64 {
@@ -1674,7 +1746,7 @@ type ReserveRepairsCommand struct {
 
 func (x *ReserveRepairsCommand) Reset() {
 	*x = ReserveRepairsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1758,7 @@ func (x *ReserveRepairsCommand) String() string {
 func (*ReserveRepairsCommand) ProtoMessage() {}
 
 func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1771,7 @@ func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRepairsCommand.ProtoReflect.Descriptor instead.
 func (*ReserveRepairsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReserveRepairsCommand) GetProposals() []*RepairProposal {
@@ -1724,7 +1796,7 @@ type RepairResult struct {
 
 func (x *RepairResult) Reset() {
 	*x = RepairResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1808,7 @@ func (x *RepairResult) String() string {
 func (*RepairResult) ProtoMessage() {}
 
 func (x *RepairResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1821,7 @@ func (x *RepairResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairResult.ProtoReflect.Descriptor instead.
 func (*RepairResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RepairResult) GetStripeId() uint64 {
@@ -1797,7 +1869,7 @@ type FinishRepairsCommand struct {
 
 func (x *FinishRepairsCommand) Reset() {
 	*x = FinishRepairsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1881,7 @@ func (x *FinishRepairsCommand) String() string {
 func (*FinishRepairsCommand) ProtoMessage() {}
 
 func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1894,7 @@ func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRepairsCommand.ProtoReflect.Descriptor instead.
 func (*FinishRepairsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FinishRepairsCommand) GetOutcomes() []*RepairResult {
@@ -1843,7 +1915,7 @@ type ReportDamageCommand struct {
 
 func (x *ReportDamageCommand) Reset() {
 	*x = ReportDamageCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1927,7 @@ func (x *ReportDamageCommand) String() string {
 func (*ReportDamageCommand) ProtoMessage() {}
 
 func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1940,7 @@ func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageCommand.ProtoReflect.Descriptor instead.
 func (*ReportDamageCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReportDamageCommand) GetSite() string {
@@ -1903,7 +1975,7 @@ type AdoptGroupCommand struct {
 
 func (x *AdoptGroupCommand) Reset() {
 	*x = AdoptGroupCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1987,7 @@ func (x *AdoptGroupCommand) String() string {
 func (*AdoptGroupCommand) ProtoMessage() {}
 
 func (x *AdoptGroupCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2000,7 @@ func (x *AdoptGroupCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptGroupCommand.ProtoReflect.Descriptor instead.
 func (*AdoptGroupCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdoptGroupCommand) GetSite() string {
@@ -1966,7 +2038,7 @@ type ApprovalRule struct {
 
 func (x *ApprovalRule) Reset() {
 	*x = ApprovalRule{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2050,7 @@ func (x *ApprovalRule) String() string {
 func (*ApprovalRule) ProtoMessage() {}
 
 func (x *ApprovalRule) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2063,7 @@ func (x *ApprovalRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRule.ProtoReflect.Descriptor instead.
 func (*ApprovalRule) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ApprovalRule) GetEligibleSites() []string {
@@ -2034,7 +2106,7 @@ type ApproveReleaseCommand struct {
 
 func (x *ApproveReleaseCommand) Reset() {
 	*x = ApproveReleaseCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2118,7 @@ func (x *ApproveReleaseCommand) String() string {
 func (*ApproveReleaseCommand) ProtoMessage() {}
 
 func (x *ApproveReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2131,7 @@ func (x *ApproveReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ApproveReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ApproveReleaseCommand) GetRestoreLogIndex() uint64 {
@@ -2084,17 +2156,19 @@ func (x *ApproveReleaseCommand) GetRule() *ApprovalRule {
 }
 
 type ChangeDiskCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	DiskId        uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	Action        DiskAction             `protobuf:"varint,3,opt,name=action,proto3,enum=fedstore.v1.DiskAction" json:"action,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Site   string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	DiskId uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Action DiskAction             `protobuf:"varint,3,opt,name=action,proto3,enum=fedstore.v1.DiskAction" json:"action,omitempty"`
+	// Only in a request, instead of action: the administrator attests that the removed disk is erased or destroyed.
+	IsErased      bool `protobuf:"varint,170,opt,name=is_erased,json=isErased,proto3" json:"is_erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeDiskCommand) Reset() {
 	*x = ChangeDiskCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2180,7 @@ func (x *ChangeDiskCommand) String() string {
 func (*ChangeDiskCommand) ProtoMessage() {}
 
 func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2193,7 @@ func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDiskCommand.ProtoReflect.Descriptor instead.
 func (*ChangeDiskCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{26}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeDiskCommand) GetSite() string {
@@ -2143,6 +2217,13 @@ func (x *ChangeDiskCommand) GetAction() DiskAction {
 	return DiskAction_DISK_ACTION_EVACUATE
 }
 
+func (x *ChangeDiskCommand) GetIsErased() bool {
+	if x != nil {
+		return x.IsErased
+	}
+	return false
+}
+
 type UpdateCopiesCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Action CopyAction             `protobuf:"varint,1,opt,name=action,proto3,enum=fedstore.v1.CopyAction" json:"action,omitempty"`
@@ -2162,7 +2243,7 @@ type UpdateCopiesCommand struct {
 
 func (x *UpdateCopiesCommand) Reset() {
 	*x = UpdateCopiesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2255,7 @@ func (x *UpdateCopiesCommand) String() string {
 func (*UpdateCopiesCommand) ProtoMessage() {}
 
 func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2268,7 @@ func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopiesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateCopiesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{27}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UpdateCopiesCommand) GetAction() CopyAction {
@@ -2279,7 +2360,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2372,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2385,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{28}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -2725,7 +2806,7 @@ type DurabilityResult struct {
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2818,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2831,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{29}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -2893,7 +2974,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"RepairLoad\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xd3\x03\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xd6\x04\n" +
 	"\vStorageSite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2908,7 +2989,12 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x11repair_send_bytes\x18\n" +
 	" \x01(\x04R\x0frepairSendBytes\x12'\n" +
 	"\x0freleasing_bytes\x18\v \x01(\x04R\x0ereleasingBytes\x121\n" +
-	"\x15link_bytes_per_second\x18\f \x01(\x04R\x12linkBytesPerSecond\"V\n" +
+	"\x15link_bytes_per_second\x18\f \x01(\x04R\x12linkBytesPerSecond\x12P\n" +
+	"\x11region_exclusions\x18\xaa\x01 \x03(\v2\x1c.fedstore.v1.RegionExclusionB\x04\x88\xb5\x18\x03R\x10regionExclusions\x12/\n" +
+	"\x10return_log_index\x18\xab\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x0ereturnLogIndex\"N\n" +
+	"\x0fRegionExclusion\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"V\n" +
 	"\fStoredStripe\x12+\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x13.fedstore.v1.StripeR\x06stripe\x12\x19\n" +
 	"\bdisk_ids\x18\x02 \x03(\x06R\adiskIds\"\xa9\x02\n" +
@@ -3003,11 +3089,12 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x15ApproveReleaseCommand\x12*\n" +
 	"\x11restore_log_index\x18\x01 \x01(\x04R\x0frestoreLogIndex\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12-\n" +
-	"\x04rule\x18\x03 \x01(\v2\x19.fedstore.v1.ApprovalRuleR\x04rule\"q\n" +
+	"\x04rule\x18\x03 \x01(\v2\x19.fedstore.v1.ApprovalRuleR\x04rule\"\x95\x01\n" +
 	"\x11ChangeDiskCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
-	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\"\xe5\x02\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\x12\"\n" +
+	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\xe5\x02\n" +
 	"\x13UpdateCopiesCommand\x12/\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12.\n" +
@@ -3095,7 +3182,7 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                      // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                      // 1: fedstore.v1.CopyAction
@@ -3105,125 +3192,127 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*StorageStore)(nil),                 // 5: fedstore.v1.StorageStore
 	(*RepairLoad)(nil),                   // 6: fedstore.v1.RepairLoad
 	(*StorageSite)(nil),                  // 7: fedstore.v1.StorageSite
-	(*StoredStripe)(nil),                 // 8: fedstore.v1.StoredStripe
-	(*ProtectSession)(nil),               // 9: fedstore.v1.ProtectSession
-	(*SyncSitesCommand)(nil),             // 10: fedstore.v1.SyncSitesCommand
-	(*UpdateStoreCommand)(nil),           // 11: fedstore.v1.UpdateStoreCommand
-	(*ConfirmDeletionsCommand)(nil),      // 12: fedstore.v1.ConfirmDeletionsCommand
-	(*ReserveStripesCommand)(nil),        // 13: fedstore.v1.ReserveStripesCommand
-	(*GroupAlternatives)(nil),            // 14: fedstore.v1.GroupAlternatives
-	(*ReassignGroupsCommand)(nil),        // 15: fedstore.v1.ReassignGroupsCommand
-	(*CommitStripeCommand)(nil),          // 16: fedstore.v1.CommitStripeCommand
-	(*AbortStripeCommand)(nil),           // 17: fedstore.v1.AbortStripeCommand
-	(*RenewSessionCommand)(nil),          // 18: fedstore.v1.RenewSessionCommand
-	(*EndSessionCommand)(nil),            // 19: fedstore.v1.EndSessionCommand
-	(*RepairProposal)(nil),               // 20: fedstore.v1.RepairProposal
-	(*ReserveRepairsCommand)(nil),        // 21: fedstore.v1.ReserveRepairsCommand
-	(*RepairResult)(nil),                 // 22: fedstore.v1.RepairResult
-	(*FinishRepairsCommand)(nil),         // 23: fedstore.v1.FinishRepairsCommand
-	(*ReportDamageCommand)(nil),          // 24: fedstore.v1.ReportDamageCommand
-	(*AdoptGroupCommand)(nil),            // 25: fedstore.v1.AdoptGroupCommand
-	(*ApprovalRule)(nil),                 // 26: fedstore.v1.ApprovalRule
-	(*ApproveReleaseCommand)(nil),        // 27: fedstore.v1.ApproveReleaseCommand
-	(*ChangeDiskCommand)(nil),            // 28: fedstore.v1.ChangeDiskCommand
-	(*UpdateCopiesCommand)(nil),          // 29: fedstore.v1.UpdateCopiesCommand
-	(*DurabilityCommand)(nil),            // 30: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),             // 31: fedstore.v1.DurabilityResult
-	nil,                                  // 32: fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
-	nil,                                  // 33: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	nil,                                  // 34: fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	(*MetadataRestore)(nil),              // 35: fedstore.v1.MetadataRestore
-	(*Outage)(nil),                       // 36: fedstore.v1.Outage
-	(SiteState)(0),                       // 37: fedstore.v1.SiteState
-	(*Stripe)(nil),                       // 38: fedstore.v1.Stripe
-	(SessionPurpose)(0),                  // 39: fedstore.v1.SessionPurpose
-	(*FragmentDeletion)(nil),             // 40: fedstore.v1.FragmentDeletion
-	(*PathRange)(nil),                    // 41: fedstore.v1.PathRange
-	(*Group)(nil),                        // 42: fedstore.v1.Group
-	(*GroupPlacement)(nil),               // 43: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),         // 44: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),                 // 45: fedstore.v1.DamagedGroup
-	(*AdoptGroupRequest)(nil),            // 46: fedstore.v1.AdoptGroupRequest
-	(*FileVersion)(nil),                  // 47: fedstore.v1.FileVersion
-	(*PathRelease)(nil),                  // 48: fedstore.v1.PathRelease
-	(*SnapshotCommand)(nil),              // 49: fedstore.v1.SnapshotCommand
-	(*NarrowRegionCommand)(nil),          // 50: fedstore.v1.NarrowRegionCommand
-	(*SummarizeStripesCommand)(nil),      // 51: fedstore.v1.SummarizeStripesCommand
-	(*HoldCommand)(nil),                  // 52: fedstore.v1.HoldCommand
-	(*LinkCopiesCommand)(nil),            // 53: fedstore.v1.LinkCopiesCommand
-	(*SwitchStripesCommand)(nil),         // 54: fedstore.v1.SwitchStripesCommand
-	(*ClearGarbageMarksCommand)(nil),     // 55: fedstore.v1.ClearGarbageMarksCommand
-	(*DeleteReplacedStripesCommand)(nil), // 56: fedstore.v1.DeleteReplacedStripesCommand
-	(*SnapshotResult)(nil),               // 57: fedstore.v1.SnapshotResult
-	(*HoldSet)(nil),                      // 58: fedstore.v1.HoldSet
+	(*RegionExclusion)(nil),              // 8: fedstore.v1.RegionExclusion
+	(*StoredStripe)(nil),                 // 9: fedstore.v1.StoredStripe
+	(*ProtectSession)(nil),               // 10: fedstore.v1.ProtectSession
+	(*SyncSitesCommand)(nil),             // 11: fedstore.v1.SyncSitesCommand
+	(*UpdateStoreCommand)(nil),           // 12: fedstore.v1.UpdateStoreCommand
+	(*ConfirmDeletionsCommand)(nil),      // 13: fedstore.v1.ConfirmDeletionsCommand
+	(*ReserveStripesCommand)(nil),        // 14: fedstore.v1.ReserveStripesCommand
+	(*GroupAlternatives)(nil),            // 15: fedstore.v1.GroupAlternatives
+	(*ReassignGroupsCommand)(nil),        // 16: fedstore.v1.ReassignGroupsCommand
+	(*CommitStripeCommand)(nil),          // 17: fedstore.v1.CommitStripeCommand
+	(*AbortStripeCommand)(nil),           // 18: fedstore.v1.AbortStripeCommand
+	(*RenewSessionCommand)(nil),          // 19: fedstore.v1.RenewSessionCommand
+	(*EndSessionCommand)(nil),            // 20: fedstore.v1.EndSessionCommand
+	(*RepairProposal)(nil),               // 21: fedstore.v1.RepairProposal
+	(*ReserveRepairsCommand)(nil),        // 22: fedstore.v1.ReserveRepairsCommand
+	(*RepairResult)(nil),                 // 23: fedstore.v1.RepairResult
+	(*FinishRepairsCommand)(nil),         // 24: fedstore.v1.FinishRepairsCommand
+	(*ReportDamageCommand)(nil),          // 25: fedstore.v1.ReportDamageCommand
+	(*AdoptGroupCommand)(nil),            // 26: fedstore.v1.AdoptGroupCommand
+	(*ApprovalRule)(nil),                 // 27: fedstore.v1.ApprovalRule
+	(*ApproveReleaseCommand)(nil),        // 28: fedstore.v1.ApproveReleaseCommand
+	(*ChangeDiskCommand)(nil),            // 29: fedstore.v1.ChangeDiskCommand
+	(*UpdateCopiesCommand)(nil),          // 30: fedstore.v1.UpdateCopiesCommand
+	(*DurabilityCommand)(nil),            // 31: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),             // 32: fedstore.v1.DurabilityResult
+	nil,                                  // 33: fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	nil,                                  // 34: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	nil,                                  // 35: fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	(*MetadataRestore)(nil),              // 36: fedstore.v1.MetadataRestore
+	(*Outage)(nil),                       // 37: fedstore.v1.Outage
+	(SiteState)(0),                       // 38: fedstore.v1.SiteState
+	(*Stripe)(nil),                       // 39: fedstore.v1.Stripe
+	(SessionPurpose)(0),                  // 40: fedstore.v1.SessionPurpose
+	(*FragmentDeletion)(nil),             // 41: fedstore.v1.FragmentDeletion
+	(*PathRange)(nil),                    // 42: fedstore.v1.PathRange
+	(*Group)(nil),                        // 43: fedstore.v1.Group
+	(*GroupPlacement)(nil),               // 44: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),         // 45: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),                 // 46: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),            // 47: fedstore.v1.AdoptGroupRequest
+	(*FileVersion)(nil),                  // 48: fedstore.v1.FileVersion
+	(*PathRelease)(nil),                  // 49: fedstore.v1.PathRelease
+	(*SnapshotCommand)(nil),              // 50: fedstore.v1.SnapshotCommand
+	(*NarrowRegionCommand)(nil),          // 51: fedstore.v1.NarrowRegionCommand
+	(*SummarizeStripesCommand)(nil),      // 52: fedstore.v1.SummarizeStripesCommand
+	(*HoldCommand)(nil),                  // 53: fedstore.v1.HoldCommand
+	(*LinkCopiesCommand)(nil),            // 54: fedstore.v1.LinkCopiesCommand
+	(*SwitchStripesCommand)(nil),         // 55: fedstore.v1.SwitchStripesCommand
+	(*ClearGarbageMarksCommand)(nil),     // 56: fedstore.v1.ClearGarbageMarksCommand
+	(*DeleteReplacedStripesCommand)(nil), // 57: fedstore.v1.DeleteReplacedStripesCommand
+	(*SnapshotResult)(nil),               // 58: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                      // 59: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	35, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	36, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
 	3,  // 1: fedstore.v1.DurabilityHeader.key_usages:type_name -> fedstore.v1.KeyUsage
 	4,  // 2: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
 	4,  // 3: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
 	6,  // 4: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
 	6,  // 5: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	36, // 6: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
-	37, // 7: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	37, // 6: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
+	38, // 7: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
 	5,  // 8: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	38, // 9: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
-	39, // 10: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
-	7,  // 11: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
-	5,  // 12: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	40, // 13: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	38, // 14: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	14, // 15: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	39, // 16: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
-	41, // 17: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
-	42, // 18: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	43, // 19: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	44, // 20: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	43, // 21: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	20, // 22: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	22, // 23: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	45, // 24: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	46, // 25: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
-	32, // 26: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
-	26, // 27: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
-	0,  // 28: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 29: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	47, // 30: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	48, // 31: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
-	10, // 32: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	11, // 33: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	12, // 34: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	13, // 35: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	15, // 36: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	16, // 37: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	17, // 38: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	18, // 39: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	19, // 40: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	21, // 41: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	23, // 42: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	24, // 43: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	28, // 44: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	29, // 45: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	25, // 46: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	27, // 47: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
-	49, // 48: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
-	50, // 49: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
-	51, // 50: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
-	52, // 51: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
-	53, // 52: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
-	54, // 53: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
-	55, // 54: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
-	56, // 55: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
-	38, // 56: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	33, // 57: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	57, // 58: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	34, // 59: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	58, // 60: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	8,  // 9: fedstore.v1.StorageSite.region_exclusions:type_name -> fedstore.v1.RegionExclusion
+	39, // 10: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	40, // 11: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
+	7,  // 12: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
+	5,  // 13: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
+	41, // 14: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	39, // 15: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	15, // 16: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
+	40, // 17: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
+	42, // 18: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
+	43, // 19: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	44, // 20: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	45, // 21: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	44, // 22: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	21, // 23: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	23, // 24: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	46, // 25: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	47, // 26: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	33, // 27: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	27, // 28: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
+	0,  // 29: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 30: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	48, // 31: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	49, // 32: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
+	11, // 33: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	12, // 34: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	13, // 35: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	14, // 36: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	16, // 37: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	17, // 38: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	18, // 39: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	19, // 40: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	20, // 41: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	22, // 42: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	24, // 43: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	25, // 44: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	29, // 45: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	30, // 46: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	26, // 47: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	28, // 48: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
+	50, // 49: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
+	51, // 50: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
+	52, // 51: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
+	53, // 52: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
+	54, // 53: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
+	55, // 54: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
+	56, // 55: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
+	57, // 56: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
+	39, // 57: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	34, // 58: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	58, // 59: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	35, // 60: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	59, // 61: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -3242,8 +3331,8 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_region_proto_init()
 	file_fedstore_v1_repair_proto_init()
 	file_fedstore_v1_snapshot_proto_init()
-	file_fedstore_v1_durability_state_proto_msgTypes[9].OneofWrappers = []any{}
-	file_fedstore_v1_durability_state_proto_msgTypes[28].OneofWrappers = []any{
+	file_fedstore_v1_durability_state_proto_msgTypes[10].OneofWrappers = []any{}
+	file_fedstore_v1_durability_state_proto_msgTypes[29].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -3275,7 +3364,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -432,7 +432,9 @@ type AdoptGroupRequest struct {
 	// Of the placement to replace.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// By fragment index. One may be 0, for a fragment that the store lacks.
-	DiskIds       []uint64 `protobuf:"varint,4,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	DiskIds []uint64 `protobuf:"varint,4,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	// The log index of the manifest under which the store verified the fragments, or 0.
+	ViewLogIndex  uint64 `protobuf:"varint,5,opt,name=view_log_index,json=viewLogIndex,proto3" json:"view_log_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +495,13 @@ func (x *AdoptGroupRequest) GetDiskIds() []uint64 {
 		return x.DiskIds
 	}
 	return nil
+}
+
+func (x *AdoptGroupRequest) GetViewLogIndex() uint64 {
+	if x != nil {
+		return x.ViewLogIndex
+	}
+	return 0
 }
 
 type ListStoreGroupsRequest struct {
@@ -1179,7 +1188,7 @@ var File_fedstore_v1_repair_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x18fedstore/v1/repair.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/manifest.proto\",\n" +
+	"\x18fedstore/v1/repair.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\",\n" +
 	"\x12ListRepairsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\"\xa2\x01\n" +
 	"\n" +
@@ -1210,7 +1219,7 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\"H\n" +
 	"\x13ReportDamageRequest\x121\n" +
-	"\x06groups\x18\x01 \x03(\v2\x19.fedstore.v1.DamagedGroupR\x06groups\"\x8c\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x19.fedstore.v1.DamagedGroupR\x06groups\"\xb8\x01\n" +
 	"\x11AdoptGroupRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
@@ -1218,7 +1227,8 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x19\n" +
-	"\bdisk_ids\x18\x04 \x03(\x04R\adiskIds\"9\n" +
+	"\bdisk_ids\x18\x04 \x03(\x04R\adiskIds\x12*\n" +
+	"\x0eview_log_index\x18\x05 \x01(\x04B\x04\x88\xb5\x18\x03R\fviewLogIndex\"9\n" +
 	"\x16ListStoreGroupsRequest\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\x04R\n" +
 	"startAfter\"\x84\x01\n" +
@@ -1367,6 +1377,7 @@ func file_fedstore_v1_repair_proto_init() {
 	file_fedstore_v1_catalog_proto_init()
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_manifest_proto_init()
+	file_fedstore_v1_options_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -25,7 +25,10 @@ import (
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-const configFlagUsage = "the store's configuration file, on this machine"
+const (
+	configFlagUsage = "the store's configuration file, on this machine"
+	erasedFlagUsage = "attest that the old disk is erased or destroyed, so that no narrowing of a region waits for it"
+)
 
 type diskJSON struct {
 	ID            uint64 `json:"id,string"`
@@ -287,7 +290,7 @@ func (s session) changeDisk(ctx context.Context, diskID uint64, action pb.DiskAc
 
 func newDiskRemoveCommand(environment *command.Environment) *cobra.Command {
 	var configPath string
-	var isCancellation bool
+	var isCancellation, isErased bool
 	removeCommand := newCommand(environment, "remove DISK_ID", "Move the fragments off a disk, then forget it", cobra.ExactArgs(1),
 		func(ctx context.Context, s session, arguments []string) error {
 			diskID, err := parseDiskID(arguments[0])
@@ -300,19 +303,29 @@ func newDiskRemoveCommand(environment *command.Environment) *cobra.Command {
 				}
 				return s.PrintResult(map[string]string{"id": arguments[0]}, fmt.Sprintf("disk %d stays in use", diskID))
 			}
-			if err := s.removeDisk(ctx, diskID, configPath); err != nil {
+			if err := s.removeDisk(ctx, diskID, configPath, isErased); err != nil {
 				return err
 			}
 			return s.PrintResult(map[string]string{"id": arguments[0], "state": "removed"}, fmt.Sprintf("disk %d is removed and can be erased", diskID))
 		})
 	removeCommand.Flags().StringVar(&configPath, "config", "", configFlagUsage+", from which the disk's path is deleted")
 	removeCommand.Flags().BoolVar(&isCancellation, "cancel", false, "stop a removal that has not finished")
+	removeCommand.Flags().BoolVar(&isErased, "erased", false, erasedFlagUsage)
+	removeCommand.MarkFlagsMutuallyExclusive("cancel", "erased")
 	return removeCommand
+}
+
+func (s session) attestErasure(ctx context.Context, diskID uint64) error {
+	ctx, cancel := s.WithTimeout(ctx)
+	defer cancel()
+	_, err := pb.NewStorageMaintenanceClient(s.Core).ChangeDisk(ctx,
+		&pb.ChangeDiskCommand{Site: s.Principal.Site, DiskId: diskID, IsErased: true})
+	return err
 }
 
 // removeDisk returns once the core has forgotten the disk. It then deletes the disk's path from
 // the configuration at configPath, if any, unless another disk has it or it is the last.
-func (s session) removeDisk(ctx context.Context, diskID uint64, configPath string) error {
+func (s session) removeDisk(ctx context.Context, diskID uint64, configPath string, isErased bool) error {
 	if configPath != "" {
 		if _, err := s.loadStoreConfig(configPath); err != nil {
 			return err
@@ -341,6 +354,9 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 		}
 		return newFragmentBlocker(fmt.Sprint("disk ", diskID), disk.UsedBytes, disk.Site, disk.siteState), nil
 	})
+	if err == nil && isErased {
+		err = s.attestErasure(ctx, diskID)
+	}
 	if err != nil || configPath == "" {
 		return err
 	}
@@ -362,6 +378,7 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 
 func newDiskReplaceCommand(environment *command.Environment) *cobra.Command {
 	var configPath string
+	var isErased bool
 	replaceCommand := newCommand(environment, "replace DISK_ID [PATH]", "Add the disk at PATH, by default the old disk's path, and remove the old disk", cobra.RangeArgs(1, 2),
 		func(ctx context.Context, s session, arguments []string) error {
 			diskID, err := parseDiskID(arguments[0])
@@ -382,7 +399,7 @@ func newDiskReplaceCommand(environment *command.Environment) *cobra.Command {
 			if added.ID == diskID {
 				return errcode.New(errcode.Invalid, "%q still is disk %d: mount the new disk there, or name its PATH", added.Path, diskID)
 			}
-			if err := s.removeDisk(ctx, diskID, configPath); err != nil {
+			if err := s.removeDisk(ctx, diskID, configPath, isErased); err != nil {
 				return err
 			}
 			if added, err = s.findDisk(ctx, added.ID); err != nil {
@@ -391,5 +408,6 @@ func newDiskReplaceCommand(environment *command.Environment) *cobra.Command {
 			return s.printDisk(added)
 		})
 	replaceCommand.Flags().StringVar(&configPath, "config", "", configFlagUsage+"; needed for a new PATH")
+	replaceCommand.Flags().BoolVar(&isErased, "erased", false, erasedFlagUsage)
 	return replaceCommand
 }

@@ -60,7 +60,7 @@ func (c *campaign) awaitRecovery(ctx context.Context, faultEndTime time.Duration
 			if err := wipeDisk(); err != nil {
 				return err
 			}
-			_, err := c.runAdminCommand(ctx, site, "disk", "replace", disk.ID)
+			_, err := c.runAdminCommand(ctx, site, "disk", "replace", disk.ID, "--erased")
 			return err
 		})
 	}

@@ -186,9 +186,16 @@ func (s *server) adoptGroup(ctx context.Context, view *stripeView, groupIndex in
 	}
 	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 	defer cancel()
-	_, err := s.repair.AdoptGroup(ctx, &pb.AdoptGroupRequest{
+	request := &pb.AdoptGroupRequest{
 		StripeId: view.stripeID, GroupIndex: uint32(groupIndex), Generation: placed.GetGeneration(), DiskIds: diskIDs,
-	})
+	}
+	if version.Decode(s.trust.GetDirectory().GetFederationVersion()) >= version.Fenced {
+		request.ViewLogIndex = view.logIndex
+	}
+	_, err := s.repair.AdoptGroup(ctx, request)
+	if errcode.Get(err) == errcode.Conflict {
+		s.corrections.addRetry(view.stripeID, nil) // A later view may still need the adoption.
+	}
 	if errcode.Get(err) == errcode.Placement {
 		s.logger.Warn("misplaced fragments are kept, but cannot be adopted", "stripe_id", view.stripeID, "error", err)
 		return false, nil

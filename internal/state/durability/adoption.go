@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -23,6 +24,9 @@ func (t *transaction) adoptGroup(command *pb.AdoptGroupCommand) error {
 	if groupIndex >= len(stripe.GetGroups()) || stripe.Groups[groupIndex].Generation != request.Generation {
 		return errcode.New(errcode.Conflict, "stripe %d has no committed group %d of generation %d",
 			request.GetStripeId(), groupIndex, request.GetGeneration())
+	}
+	if err := t.checkAdoptionFence(command, stripe.Groups[groupIndex]); err != nil {
+		return err
 	}
 	adopted, err := t.newAdoptedGroup(command, stripe.Groups[groupIndex])
 	if err != nil {
@@ -57,6 +61,24 @@ func (t *transaction) adoptGroup(command *pb.AdoptGroupCommand) error {
 	}
 	stripe.RetiredGroups = slices.DeleteFunc(stripe.RetiredGroups, isAtChangedSite)
 	return t.saveStripe(stripe)
+}
+
+// recordReturn follows an event that may have made groups at site readable again.
+func (t *transaction) recordReturn(site *pb.StorageSite) {
+	if t.entry.Version >= version.Fenced {
+		site.ReturnLogIndex = t.entry.Index
+	}
+}
+
+// checkAdoptionFence refuses a delayed command if current, at another store, may have been readable since the
+// proposer verified its fragments. The proposer may then have deleted them as surplus copies.
+func (t *transaction) checkAdoptionFence(command *pb.AdoptGroupCommand, current *pb.Group) error {
+	viewIndex, returnIndex := command.Group.ViewLogIndex, t.table.GetSite(current.Site).GetReturnLogIndex()
+	if viewIndex == 0 || returnIndex <= viewIndex || current.Site == command.Site && current.Store == command.Store {
+		return nil
+	}
+	return errcode.New(errcode.Conflict, "site %q returned at log index %d, after view_log_index %d of the adoption",
+		current.Site, returnIndex, viewIndex)
 }
 
 // newAdoptedGroup returns the placement that command describes. A fragment that the store lacks gets

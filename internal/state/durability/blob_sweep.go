@@ -8,7 +8,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/region"
 )
 
 const (
@@ -151,7 +150,7 @@ func (u *collectionUpdate) listExpiredParts(hash []byte, required string) (expir
 		if err := cmp.Or(sessionErr, err); err != nil {
 			return nil, err
 		}
-		if endNanos != 0 && !region.IsInside(u.table.Sites, stripe.GetRegion(), required) {
+		if endNanos != 0 && !u.table.IsInside(u.collectionID, stripe.GetRegion(), required) {
 			expired = append(expired, part)
 		}
 	}

@@ -26,6 +26,8 @@ type Checker struct {
 	StripeCount    uint64
 
 	indexReader *BatchReader
+	// rules belong to the collection of the last copy.
+	rules *RegionRules
 	// expected accumulates the counters that the manifests imply.
 	expected *transaction
 	// referenceBalance is the sum, over all extents, parts and stripes of blobs, of a hash of the stripe ID, less the same sum
@@ -177,6 +179,9 @@ func (c *Checker) checkReferences(table *SiteTable) error {
 		}
 		if durableCopy.IsBlob {
 			c.copyBalance += hashBlobID(durableCopy.File.CollectionId, durableCopy.File.Hash)
+		}
+		if err := c.checkCopyRegions(table, durableCopy); err != nil {
+			return err
 		}
 		if c.ReportLostCopy != nil && canHaveLosses && durableCopy.DeleteAfterNs == 0 {
 			if isLost, err := losses.IsCopyLost(durableCopy); err != nil {

@@ -240,7 +240,7 @@ func (p *CompactionPlanner) selectGarbage() error {
 
 // getReplaceableOverhead returns the least overhead from which a new stripe in region would save enough.
 func (p *CompactionPlanner) getReplaceableOverhead(region string, payloadSize uint64) uint64 {
-	trial := &pb.Stripe{Region: region, PayloadSize: payloadSize}
+	trial := &pb.Stripe{CollectionId: p.collectionID, Region: region, PayloadSize: payloadSize}
 	if p.Placement.PlanStripe(trial) != nil {
 		return math.MaxUint64
 	}

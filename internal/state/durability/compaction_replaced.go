@@ -76,8 +76,8 @@ func (t *transaction) deleteReplacedUpTo(logIndex uint64, maxCount uint32) error
 }
 
 // ListSitesWithReplacedFragments returns the sites that have yet to confirm the deletion of a fragment of a
-// replaced stripe of a collection. Lost sites and failed disks, which confirm nothing, are left out, but
-// groupCount includes them.
+// replaced stripe of a collection. Lost sites, and failed or removed disks, which confirm nothing, are left out,
+// but groupCount includes them.
 func ListSitesWithReplacedFragments(
 	reader kv.Reader, table *SiteTable, collectionID uint64,
 ) (sites []string, groupCount uint64, _ error) {
@@ -95,7 +95,7 @@ func ListSitesWithReplacedFragments(
 			}
 			store := table.GetStore(group.Site, group.Store)
 			group.Fragments = slices.DeleteFunc(group.Fragments, func(fragment *pb.Fragment) bool {
-				return placement.GetDisk(store, fragment.DiskId).GetFailed()
+				return !canConfirmDeletions(table.GetSite(group.Site), store, fragment.DiskId)
 			})
 			if isQueued, err := isDeletionQueued(reader, table, deleted.Id, group); err != nil {
 				return err

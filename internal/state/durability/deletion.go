@@ -126,8 +126,15 @@ func (t *transaction) confirmDeletions(command *pb.ConfirmDeletionsCommand) erro
 	if len(command.Deletions) > MaxDeletionBatchSize {
 		return errcode.New(errcode.Invalid, "a confirmation has %d deletions; the maximum is %d", len(command.Deletions), MaxDeletionBatchSize)
 	}
+	if err := t.dequeueDeletions(command.Site, store, command.Deletions); err != nil {
+		return err
+	}
+	return t.confirmFormerDeletions(command)
+}
+
+func (t *transaction) dequeueDeletions(site string, store *pb.StorageStore, deletions []*pb.FragmentDeletion) error {
 	confirmedByStripe := map[uint64][]*pb.FragmentDeletion{}
-	for _, deletion := range command.Deletions {
+	for _, deletion := range deletions {
 		key, queued := encodeKey(prefixDeletion, uint64(store.Id), deletion.DiskId, deletion.StripeId, deletion.Generation), &pb.FragmentDeletion{}
 		found, err := kv.GetMessage(t.tx, key, queued)
 		if err != nil {
@@ -147,13 +154,13 @@ func (t *transaction) confirmDeletions(command *pb.ConfirmDeletionsCommand) erro
 			return err
 		}
 		if stripe == nil {
-			if err := t.updateDeletedStripe(stripeID, command.Site); err != nil {
+			if err := t.updateDeletedStripe(stripeID, site); err != nil {
 				return err
 			}
 			continue
 		}
 		stripe.RetiredGroups = slices.DeleteFunc(stripe.RetiredGroups, func(retired *pb.GroupPlacement) bool {
-			return retired.Group.Site == command.Site && retired.Group.Store == command.Store && clearConfirmedFragments(retired, confirmedByStripe[stripeID])
+			return retired.Group.Site == site && retired.Group.Store == store.Name && clearConfirmedFragments(retired, confirmedByStripe[stripeID])
 		})
 		if err := t.saveStripe(stripe); err != nil {
 			return err

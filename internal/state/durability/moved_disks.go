@@ -3,6 +3,7 @@ package durability
 import (
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
@@ -10,7 +11,7 @@ import (
 )
 
 // forgetMovedDisks drops a disk from its former store once no fragment is placed there, and another
-// store of site has it working. That store's reconciliation replaces the queued deletions.
+// store of site has it working.
 func (t *transaction) forgetMovedDisks(site *pb.StorageSite) error {
 	if len(site.Stores) < 2 || t.entry.Version < version.Hashed {
 		return nil
@@ -28,12 +29,97 @@ func (t *transaction) forgetMovedDisks(site *pb.StorageSite) error {
 				kept = append(kept, disk)
 				continue
 			}
-			prefix := encodeKey(prefixDeletion, uint64(store.Id), disk.Id)
-			if err := t.tx.DeleteRange(prefix, kv.GetPrefixEnd(prefix)); err != nil {
+			if err := t.dropDeletionsBeforeFenced(store, disk); err != nil {
 				return err
 			}
 		}
 		store.Disks = kept
 	}
 	return nil
+}
+
+// dropDeletionsBeforeFenced follows the departure of disk from store. From version.Fenced on, its deletions stay
+// queued until the store that has the disk confirms them, or an administrator attests its erasure.
+func (t *transaction) dropDeletionsBeforeFenced(store *pb.StorageStore, disk *pb.StorageDisk) error {
+	if t.entry.Version >= version.Fenced {
+		return nil
+	}
+	prefix := encodeKey(prefixDeletion, uint64(store.Id), disk.Id)
+	return t.tx.DeleteRange(prefix, kv.GetPrefixEnd(prefix))
+}
+
+// ListFormerDeletions returns up to maxCount deletions of the working ones of disks that are queued at stores of site
+// which no longer have them.
+func ListFormerDeletions(
+	reader kv.Reader, site *pb.StorageSite, disks []*pb.StorageDisk, maxCount int,
+) (deletions []*pb.FragmentDeletion, _ error) {
+	for _, store := range site.GetStores() {
+		former := &pb.StorageStore{Id: store.Id, Disks: slices.DeleteFunc(slices.Clone(disks),
+			func(disk *pb.StorageDisk) bool { return placement.GetDisk(store, disk.Id) != nil })}
+		if len(former.Disks) == 0 {
+			continue
+		}
+		listed, err := ListDeletions(reader, former, maxCount-len(deletions))
+		if err != nil {
+			return nil, err
+		}
+		deletions = append(deletions, listed...)
+	}
+	return deletions, nil
+}
+
+// ListStoreDeletions returns up to maxCount deletions for store to execute: its own, or else those that its disks
+// have brought from other stores of site.
+func ListStoreDeletions(
+	reader kv.Reader, site *pb.StorageSite, store *pb.StorageStore, maxCount int,
+) ([]*pb.FragmentDeletion, error) {
+	if deletions, err := ListDeletions(reader, store, maxCount); len(deletions) > 0 || err != nil {
+		return deletions, err
+	}
+	return ListFormerDeletions(reader, site, store.GetDisks(), maxCount)
+}
+
+// confirmFormerDeletions dequeues those of deletions that other stores of the site have queued for disks which they no
+// longer have.
+func (t *transaction) confirmFormerDeletions(command *pb.ConfirmDeletionsCommand) error {
+	for _, store := range t.table.GetSite(command.Site).Stores {
+		if store.Name == command.Store || t.entry.Version < version.Fenced {
+			continue
+		}
+		deletions := slices.DeleteFunc(slices.Clone(command.Deletions), func(deletion *pb.FragmentDeletion) bool {
+			return placement.GetDisk(store, deletion.DiskId) != nil
+		})
+		if err := t.dequeueDeletions(command.Site, store, deletions); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// canConfirmDeletions reports whether the disk works in store or, if it has left that, in another store of site.
+func canConfirmDeletions(site *pb.StorageSite, store *pb.StorageStore, diskID uint64) bool {
+	if disk := placement.GetDisk(store, diskID); disk != nil {
+		return !disk.Failed
+	}
+	return slices.ContainsFunc(site.GetStores(), func(other *pb.StorageStore) bool {
+		disk := placement.GetDisk(other, diskID)
+		return disk != nil && !disk.Failed
+	})
+}
+
+// PlanErasureConfirmation returns the command that confirms the next deletions of a removed disk of site, or nil if
+// none is left.
+func PlanErasureConfirmation(reader kv.Reader, site *pb.StorageSite, diskID uint64) (*pb.DurabilityCommand, error) {
+	storeIndex := slices.IndexFunc(site.GetStores(), func(store *pb.StorageStore) bool {
+		return placement.IsDiskRemoved(store, diskID)
+	})
+	if storeIndex < 0 || placement.ListDiskIDs(site)[diskID] {
+		return nil, errcode.New(errcode.Conflict, "disk %d of site %q is not removed", diskID, site.GetName())
+	}
+	deletions, err := ListFormerDeletions(reader, site, []*pb.StorageDisk{{Id: diskID}}, MaxDeletionBatchSize)
+	if len(deletions) == 0 {
+		return nil, err
+	}
+	command := &pb.ConfirmDeletionsCommand{Site: site.Name, Store: site.Stores[storeIndex].Name, Deletions: deletions}
+	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ConfirmDeletions{ConfirmDeletions: command}}, nil
 }

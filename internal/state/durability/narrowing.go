@@ -35,7 +35,8 @@ func (r *RegionRules) PlanNarrowing(
 			return nil, nil, err
 		case rule.PendingRegion == required:
 			finish.Paths, finish.LastStripeId = append(finish.Paths, path), max(finish.LastStripeId, rule.LastStripeId)
-		case !isConfirmed, begin.ReplacesRule && rule.Region != required:
+		// A region that only contains the confirmed one is recorded too, so that addRegionExclusions preserves that.
+		case !isConfirmed, !slices.Contains(r.Regions, required), begin.ReplacesRule && rule.Region != required:
 			begin.Paths = append(begin.Paths, path)
 		}
 	}
@@ -51,10 +52,11 @@ func (r *RegionRules) PlanNarrowing(
 		}
 		return newNarrowingCommands(begin), nil, nil
 	}
-	if len(finish.Paths) == 0 {
+	if len(request.Paths) == 0 {
 		return nil, nil, nil
 	}
-	wider, err := r.findMovableData(finish.Paths, required, finish.LastStripeId)
+	// A confirmed path is searched too, because a rename or a duplicate may have given it content of a wider stripe.
+	wider, err := r.findMovableData(request.Paths, required, finish.LastStripeId)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -75,17 +77,38 @@ func (r *RegionRules) PlanNarrowing(
 	if len(commands) > 0 || request.Step == pb.NarrowingStep_NARROWING_STEP_BEGIN {
 		return commands, nil, nil
 	}
-	if wider.RemnantError == nil {
-		if err := r.addPreservingSites(collectionRegion, required, wider.UnconfirmedSites); err != nil {
-			return nil, nil, err
-		}
-	}
-	unconfirmedSites := slices.DeleteFunc(slices.Sorted(maps.Keys(wider.UnconfirmedSites)), isExpelled)
-	if wider.RemnantError != nil || wider.HasReplacedStripe || len(unconfirmedSites) > 0 {
-		waiting = &pb.NarrowRegionResponse{UnconfirmedSites: unconfirmedSites, NeedsBackups: wider.HasReplacedStripe}
-		return nil, waiting, wider.RemnantError
+	if waiting, err := r.checkErasure(wider, collectionRegion, required, isExpelled); waiting != nil || err != nil {
+		return nil, waiting, err
 	}
 	return newNarrowingCommands(finish), nil, nil
+}
+
+// checkErasure returns what a confirmation waits for once no compaction is needed, or nil.
+func (r *RegionRules) checkErasure(
+	wider *WiderData, collectionRegion, required string, isExpelled func(site string) bool,
+) (*pb.NarrowRegionResponse, error) {
+	getWaiting := func() *pb.NarrowRegionResponse {
+		sites := slices.DeleteFunc(slices.Sorted(maps.Keys(wider.UnconfirmedSites)), isExpelled)
+		if len(sites) == 0 && !wider.HasReplacedStripe {
+			return nil
+		}
+		return &pb.NarrowRegionResponse{UnconfirmedSites: sites, NeedsBackups: wider.HasReplacedStripe}
+	}
+	if wider.RemnantError != nil {
+		return getWaiting(), wider.RemnantError
+	}
+	err := r.addPreservingSites(collectionRegion, required, wider.UnconfirmedSites)
+	// This reads whole queues, so it comes last.
+	if err == nil && getWaiting() == nil {
+		err = r.addUnattributedDeletions(wider, required, isExpelled)
+	}
+	if waiting := getWaiting(); waiting != nil || err != nil {
+		return waiting, err
+	}
+	if sites := slices.DeleteFunc(slices.Sorted(maps.Keys(wider.removedDiskBySite)), isExpelled); len(sites) > 0 {
+		return nil, newUnerasedDiskError(sites[0], wider.removedDiskBySite[sites[0]], required)
+	}
+	return nil, nil
 }
 
 // checkRequestedRegion refuses an unknown region, and for a protect one that is too small or wider than the

@@ -10,7 +10,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/region"
 	"github.com/fedstore/fedstore/internal/base/version"
 )
 
@@ -53,7 +52,7 @@ func CheckRegionVersion(reader kv.Reader, collectionID, regionVersion uint64) er
 
 // IsInside reports whether every site of region inner is in region outer.
 func (r *RegionRules) IsInside(inner, outer string) bool {
-	return region.IsInside(r.table.Sites, inner, outer)
+	return r.table.IsInside(r.collectionID, inner, outer)
 }
 
 // IsLegalEverywhere reports whether a stripe in stripeRegion may hold any file of the collection.

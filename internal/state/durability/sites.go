@@ -34,8 +34,10 @@ func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
 		return nil
 	}
 	t.header.DirectoryVersion, t.header.RepairGracePeriodNs = command.DirectoryVersion, command.RepairGracePeriodNs
+	wasOnline := map[string]bool{}
 	// A site that left the directory stays in the table, because manifests may name it.
 	for _, site := range t.table.Sites {
+		wasOnline[site.Name] = placement.IsOnline(site.State)
 		site.State = pb.SiteState_SITE_STATE_LOST
 		t.changedSites[site.Name] = true
 	}
@@ -45,9 +47,15 @@ func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
 			if slices.Contains(t.header.SiteIds, update.Id) {
 				return errcode.New(errcode.Invalid, "site %q has ID %d, which is in use", update.Name, update.Id)
 			}
-			site = &pb.StorageSite{Id: update.Id, Name: update.Name}
+			site = &pb.StorageSite{Id: update.Id, Name: update.Name, Regions: update.Regions}
+			if err := t.addRegionExclusions(site); err != nil {
+				return err
+			}
 			t.table = placement.NewTable(append(t.table.Sites, site))
 			t.header.SiteIds = append(t.header.SiteIds, site.Id)
+		}
+		if placement.IsOnline(update.State) && !wasOnline[site.Name] {
+			t.recordReturn(site)
 		}
 		site.Regions, site.PledgeBytes, site.State = update.Regions, update.PledgeBytes, update.State
 		site.StateSinceNs, site.RepairBytesPerSecond, site.LinkBytesPerSecond = update.StateSinceNs, update.RepairBytesPerSecond, update.LinkBytesPerSecond
@@ -117,7 +125,11 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 		disk.Slow = diskUpdate.Slow
 		if !disk.Failed {
 			disk.FailedSinceNs = 0
-			t.updateConfirmation(disk, diskUpdate, wasFailed[disk.Id] || wasDown && !store.Down)
+			wasAbsent := wasFailed[disk.Id] || wasDown && !store.Down
+			if wasAbsent {
+				t.recordReturn(site)
+			}
+			t.updateConfirmation(disk, diskUpdate, wasAbsent)
 		}
 	}
 	return nil
@@ -161,8 +173,7 @@ func (t *transaction) changeDisk(command *pb.ChangeDiskCommand) error {
 		}
 		store.Disks = slices.DeleteFunc(store.Disks, func(other *pb.StorageDisk) bool { return other == disk })
 		store.RemovedDisks = append(store.RemovedDisks, &pb.StorageDisk{Id: disk.Id, Path: disk.Path})
-		prefix := encodeKey(prefixDeletion, uint64(store.Id), disk.Id)
-		if err := t.tx.DeleteRange(prefix, kv.GetPrefixEnd(prefix)); err != nil {
+		if err := t.dropDeletionsBeforeFenced(store, disk); err != nil {
 			return err
 		}
 	}

@@ -33,6 +33,16 @@ func FindDueSweep(reader kv.Reader, nowNanos int64) (collectionID uint64, err er
 	return collectionID, err
 }
 
+// IsSweepDue reports whether a sweep of the collection is due at nowNanos.
+func IsSweepDue(reader kv.Reader, collectionID uint64, nowNanos int64) (isDue bool, err error) {
+	upper := encodeKey(prefixSweep, uint64(nowNanos))
+	err = kv.ScanRange(reader, encodeKey(prefixSweep), upper, func(key, _ []byte) error {
+		isDue = isDue || decodeNumber(key, 1) == collectionID
+		return nil
+	})
+	return isDue, err
+}
+
 func (u *collectionUpdate) beginSweep() error {
 	u.result.Snapshot.TimeNs = u.entry.TimeNanos
 	snapshots, err := ListSnapshots(u.tx, u.collectionID)

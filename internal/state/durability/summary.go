@@ -175,12 +175,22 @@ func (t *transaction) pruneDeletedStripe(deleted *pb.Stripe, site string) error 
 
 // isDeletionQueued reports whether the store of group has yet to confirm the deletion of one of its fragments.
 func isDeletionQueued(reader kv.Reader, table *SiteTable, stripeID uint64, group *pb.Group) (bool, error) {
+	diskIDs, err := listQueuedDiskIDs(reader, table, stripeID, group)
+	return len(diskIDs) > 0, err
+}
+
+// listQueuedDiskIDs returns the disks of group on which the deletion of its fragment is queued.
+func listQueuedDiskIDs(reader kv.Reader, table *SiteTable, stripeID uint64, group *pb.Group) ([]uint64, error) {
 	storeID := uint64(table.GetStore(group.Site, group.Store).GetId())
+	var diskIDs []uint64
 	for _, fragment := range group.Fragments {
 		_, found, err := reader.Get(encodeKey(prefixDeletion, storeID, fragment.DiskId, stripeID, group.Generation))
-		if found || err != nil {
-			return found, err
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			diskIDs = append(diskIDs, fragment.DiskId)
 		}
 	}
-	return false, nil
+	return diskIDs, nil
 }

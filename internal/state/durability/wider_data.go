@@ -29,6 +29,8 @@ type WiderData struct {
 	// UnconfirmedSites have yet to confirm the deletion of a fragment.
 	UnconfirmedSites map[string]bool
 
+	// removedDiskBySite has a removed disk outside the region whose erasure nobody has attested.
+	removedDiskBySite map[string]uint64
 	// scopes has the paths, and hashes the blobs of their copies that have a wider stripe.
 	scopes, hashes map[string]bool
 }
@@ -78,7 +80,7 @@ func (r *RegionRules) findMovableData(paths [][]byte, required string, lastStrip
 func (s *widerSearch) runSearch(paths [][]byte, lastStripeID uint64) (*WiderData, error) {
 	s.found = WiderData{
 		PartHashes: map[string]bool{}, UnconfirmedSites: map[string]bool{},
-		scopes: map[string]bool{}, hashes: map[string]bool{},
+		scopes: map[string]bool{}, hashes: map[string]bool{}, removedDiskBySite: map[string]uint64{},
 	}
 	s.widerRegionByStripe, s.stripeByID = map[uint64]string{}, map[uint64]*pb.Stripe{}
 	for _, path := range paths {
@@ -242,19 +244,4 @@ func (s *widerSearch) examineDeletedStripe(stripeID uint64) error {
 		}
 	}
 	return s.addUnconfirmedSites(stripeID)
-}
-
-func (s *widerSearch) addUnconfirmedSites(stripeID uint64) error {
-	deleted := &pb.Stripe{}
-	if _, err := kv.GetMessage(s.reader, encodeKey(prefixDeletedStripe, stripeID), deleted); err != nil {
-		return err
-	}
-	for _, retired := range deleted.RetiredGroups {
-		if isQueued, err := isDeletionQueued(s.reader, s.table, stripeID, retired.Group); err != nil {
-			return err
-		} else if isQueued {
-			s.found.UnconfirmedSites[retired.Group.Site] = true
-		}
-	}
-	return nil
 }

@@ -4,6 +4,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -149,8 +150,31 @@ func (t *Table) AddUsage(group *pb.Group, fragmentBytes int64) {
 
 // isInRegion reports whether site may hold fragments of stripe.
 func isInRegion(site *pb.StorageSite, stripe *pb.Stripe) bool {
-	return slices.Contains(site.Regions, stripe.Region) &&
+	return isMember(site, stripe.CollectionId, stripe.Region) &&
 		(stripe.CollectionRegion == "" || slices.Contains(site.Regions, stripe.CollectionRegion))
+}
+
+// isMember reports whether site is in region, and not excluded from it for the collection.
+func isMember(site *pb.StorageSite, collectionID uint64, region string) bool {
+	first, _ := slices.BinarySearchFunc(site.RegionExclusions, collectionID, func(e *pb.RegionExclusion, id uint64) int {
+		return cmp.Compare(e.CollectionId, id)
+	})
+	for _, exclusion := range site.RegionExclusions[first:] {
+		if exclusion.CollectionId != collectionID {
+			break
+		}
+		if exclusion.Region == region {
+			return false
+		}
+	}
+	return slices.Contains(site.Regions, region)
+}
+
+// IsInside reports whether, for the collection, every site of region inner is in region outer.
+func (t *Table) IsInside(collectionID uint64, inner, outer string) bool {
+	return inner == outer || !slices.ContainsFunc(t.Sites, func(site *pb.StorageSite) bool {
+		return isMember(site, collectionID, inner) && !isMember(site, collectionID, outer)
+	})
 }
 
 // getFreeBytes returns the unused part of the pledge of site.

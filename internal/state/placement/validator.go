@@ -225,7 +225,7 @@ func checkRegion(table *Table, stripe *pb.Stripe) error {
 			continue
 		}
 		siteNames, regions = append(siteNames, site.Name), append(regions, site.Regions...)
-		if slices.Contains(site.Regions, stripe.Region) && !isInRegion(site, stripe) {
+		if isMember(site, stripe.CollectionId, stripe.Region) && !isInRegion(site, stripe) {
 			outsideSite = site.Name
 		}
 	}

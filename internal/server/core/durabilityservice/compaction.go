@@ -43,11 +43,11 @@ func (s *service) PlanCompaction(
 
 // expireDueData does what the leader would do within seconds, and reports whether it has deleted copies.
 func (s *service) expireDueData(ctx context.Context, collectionID uint64) (bool, error) {
-	dueID, err := durability.FindDueSweep(s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos())
+	isDue, err := durability.IsSweepDue(s.replica.GetReader(raftgroup.Durability), collectionID, s.replica.GetUnixNanos())
 	if err != nil {
 		return false, err
 	}
-	if dueID == collectionID {
+	if isDue {
 		if err := s.sweepCollection(ctx, collectionID); err != nil {
 			return false, err
 		}

@@ -49,7 +49,32 @@ func (s *service) ChangeDisk(ctx context.Context, request *pb.ChangeDiskCommand)
 	if request.Site != caller.Site {
 		return nil, errcode.New(errcode.Denied, "an administrator of %s cannot change a disk of site %.80q", caller.Site, request.Site)
 	}
+	if request.IsErased {
+		return &pb.Empty{}, s.confirmErasure(ctx, caller.Site, request.DiskId)
+	}
 	return &pb.Empty{}, s.changeDisk(ctx, request)
+}
+
+// confirmErasure confirms the queued deletions of a removed disk.
+func (s *service) confirmErasure(ctx context.Context, siteName string, diskID uint64) error {
+	for {
+		state, err := s.openCurrentSnapshot(ctx)
+		if err != nil {
+			return err
+		}
+		command, err := durability.PlanErasureConfirmation(state, state.table.GetSite(siteName), diskID)
+		state.Close()
+		if err != nil {
+			return err
+		}
+		if command == nil {
+			s.logger.Info("an administrator has attested the erasure of a disk", "site", siteName, "disk_id", diskID)
+			return nil
+		}
+		if err := s.proposeAndApply(ctx, command); err != nil {
+			return err
+		}
+	}
 }
 
 func (s *service) changeDisk(ctx context.Context, command *pb.ChangeDiskCommand) error {

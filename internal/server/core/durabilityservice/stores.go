@@ -62,7 +62,7 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 		return nil, err
 	}
 	known := state.table.GetStore(caller.Site, caller.Name)
-	response, err := s.newReportResponse(state, known)
+	response, err := s.newReportResponse(state, caller.Site, known)
 	state.Close()
 	if err != nil {
 		return nil, err
@@ -115,12 +115,14 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 	return response, nil
 }
 
-func (s *service) newReportResponse(state snapshot, known *pb.StorageStore) (*pb.ReportStoreResponse, error) {
+func (s *service) newReportResponse(
+	state snapshot, siteName string, known *pb.StorageStore,
+) (*pb.ReportStoreResponse, error) {
 	header, err := durability.GetHeader(state)
 	if err != nil {
 		return nil, err
 	}
-	deletions, err := durability.ListDeletions(state, known, 1)
+	deletions, err := durability.ListStoreDeletions(state, state.table.GetSite(siteName), known, 1)
 	response := &pb.ReportStoreResponse{
 		HasDeletions:    len(deletions) > 0 && len(s.replica.GetMismatches()) == 0,
 		RestoreLogIndex: durability.GetRestoreLogIndex(header.Restores),
@@ -222,7 +224,8 @@ func (s *service) ListDeletions(ctx context.Context, _ *pb.Empty) (*pb.FragmentD
 	if len(s.replica.GetMismatches()) > 0 {
 		return &pb.FragmentDeletions{LogIndex: state.AppliedIndex}, nil
 	}
-	deletions, err := durability.ListDeletions(state, state.table.GetStore(caller.Site, caller.Name), durability.MaxDeletionBatchSize)
+	site, store := state.table.GetSite(caller.Site), state.table.GetStore(caller.Site, caller.Name)
+	deletions, err := durability.ListStoreDeletions(state, site, store, durability.MaxDeletionBatchSize)
 	return &pb.FragmentDeletions{Deletions: deletions, LogIndex: state.AppliedIndex}, err
 }
 

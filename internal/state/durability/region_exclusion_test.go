@@ -1,0 +1,64 @@
+package durability_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+)
+
+// outerRegion contains narrowRegion until joinInnerRegion.
+const outerRegion = "union"
+
+// joinInnerRegion saves "d/north/a" in narrowRegion, confirms outerRegion for outerPath, and adds a site that is not in
+// outerRegion. It returns the command that moves a group of the file to that site.
+func (f blobFixture) joinInnerRegion(outerPath string) *pb.DurabilityCommand {
+	for _, site := range f.Directory.Sites[:5] {
+		site.Regions = append(site.Regions, outerRegion)
+	}
+	require.NoError(f.t, f.SyncSites())
+	stripe := f.getStripe(f.saveBlobs(narrowRegion, newFile("d/north/a", 10)))
+	f.requireStep("d/north", confirmStep)
+	request := &pb.NarrowRegionRequest{Step: confirmStep, Paths: [][]byte{[]byte(outerPath)}, Region: outerRegion}
+	for range 2 {
+		commands, _, err := f.loadRules().PlanNarrowing(request, wideRegion, func(string) bool { return false })
+		require.NoError(f.t, err)
+		for _, command := range commands {
+			f.requireApplied(command)
+		}
+	}
+
+	site := &pb.Site{Id: 7, Name: "site07", Regions: []string{wideRegion, narrowRegion}, PledgeBytes: 1 << 40}
+	f.Directory.Sites = append(f.Directory.Sites, site)
+	f.setSiteState(stripe.Groups[0].Site, pb.SiteState_SITE_STATE_LOST)
+	store := &pb.StorageStore{Name: durabilitytest.StoreName, Disks: []*pb.StorageDisk{{Id: 1}, {Id: 2}}}
+	require.NoError(f.t, f.UpdateStore(site.Name, store))
+	group := &pb.AdoptGroupRequest{StripeId: stripe.Id, Generation: stripe.Groups[0].Generation, DiskIds: []uint64{1, 2}}
+	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_AdoptGroup{
+		AdoptGroup: &pb.AdoptGroupCommand{Site: site.Name, Store: store.Name, Group: group},
+	}}
+}
+
+func TestJoinPreservesTheContainmentsOfACollection(t *testing.T) {
+	for _, outerPath := range []string{"d", "d/north/a"} {
+		f := blobFixture{newRegionFixture(t, version.Fenced)}
+		_, err := f.Execute(f.joinInnerRegion(outerPath))
+		require.ErrorContains(t, err, "outside its region", outerPath)
+		require.False(t, f.loadTable().IsInside(collectionID+1, narrowRegion, outerRegion), "others may use the site")
+		resolved, err := f.loadRules().ResolveRegion(wideRegion, []byte("d/north/a"), nil)
+		require.NoError(t, err)
+		require.Equal(t, narrowRegion, resolved)
+		require.Empty(t, f.listViolations())
+	}
+}
+
+func TestCheckReportsAFragmentOutsideAConfirmedRegion(t *testing.T) {
+	f := newBlobFixture(t) // Version 2 records no exclusion.
+	f.requireApplied(f.joinInnerRegion("d"))
+	violations := f.listViolations()
+	require.Len(t, violations, 1)
+	require.Contains(t, violations[0], `is restricted to region "union"`)
+}
