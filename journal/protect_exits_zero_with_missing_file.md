@@ -16,3 +16,6 @@ connection fails over by itself before a first reply; `grpc.OnFinish` sees those
 
 **Test.** `TestRepeatedStagingListsAFileThatWasFoundUnsavedLate`,
 `TestInterruptedCommitWithMissingEntriesRepeatsTheStage`.
+
+**Same mistake elsewhere.** The connection also repeated `StageScan` by itself, without `is_retry`, so staged files
+were not listed again and became missing. The agent now repeats such a call as a retry.

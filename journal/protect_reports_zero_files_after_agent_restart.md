@@ -14,3 +14,6 @@ of an interrupted call, and by linking duplicates to blobs, even to those of the
 **Cost.** None.
 
 **Test.** `TestLinksAndDuplicates/duplicated`; the script shows the restart.
+
+**No file was lost.** With a generated set of 280,000 small files, cbb6760 reported 279,713, and the snapshot restored
+all 280,000 byte-exact from fragments. With the fix it reports 280,000.

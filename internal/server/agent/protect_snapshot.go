@@ -263,15 +263,23 @@ func (w *snapshotWriter) callStageScan(
 	ctx context.Context, request *pb.StageScanRequest, beginCall func(), visit func(*pb.StageScanProgress) error,
 ) error {
 	callCount := 0
+	var isInterrupted atomic.Bool
+	observeAttempt := grpc.OnFinish(func(err error) { isInterrupted.CompareAndSwap(false, err != nil) })
 	open := func(ctx context.Context) (pb.Snapshots_StageScanClient, error) {
 		beginCall()
 		request.IsRetry, callCount = callCount > 0, callCount+1
-		return pb.NewSnapshotsClient(w.runtime.Core.WithLane(bulkLane)).StageScan(ctx, request)
+		return pb.NewSnapshotsClient(w.runtime.Core.WithLane(bulkLane)).StageScan(ctx, request, observeAttempt)
 	}
-	return watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.StageScanProgress) error {
-		w.getUpdater(w.target.collection.Name).workCount.Add(1)
-		return visit(progress)
-	})
+	for {
+		err := watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.StageScanProgress) error {
+			w.getUpdater(w.target.collection.Name).workCount.Add(1)
+			return visit(progress)
+		})
+		// Before a first reply the connection repeats the call by itself, without is_retry.
+		if err != nil || request.IsRetry || !isInterrupted.Load() {
+			return err
+		}
+	}
 }
 
 // narrowLinkTargets gives the requested region, if there is one, to the targets of links.

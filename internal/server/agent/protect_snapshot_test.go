@@ -27,9 +27,18 @@ type restartingSnapshots struct {
 	scanCount, commitCount atomic.Int32
 }
 
+// silentStageID selects a first StageScan that fails before any reply.
+const silentStageID = 7
+
 var errCoreKilled = errcode.New(errcode.Unavailable, "the core was killed")
 
-func (s *restartingSnapshots) StageScan(_ *pb.StageScanRequest, stream pb.Snapshots_StageScanServer) error {
+func (s *restartingSnapshots) StageScan(request *pb.StageScanRequest, stream pb.Snapshots_StageScanServer) error {
+	if request.StageId == silentStageID && !request.IsRetry {
+		if s.scanCount.Add(1) == 1 {
+			return errCoreKilled
+		}
+		return nil // The first call has staged the entries.
+	}
 	err := stream.Send(&pb.StageScanProgress{PathCount: 2, UnsavedFiles: []*pb.FileVersion{{Path: []byte("z")}}})
 	if s.scanCount.Add(1) == 1 || err != nil {
 		return errCoreKilled
@@ -59,16 +68,18 @@ func newWriterWithRestartingCore(t *testing.T) *snapshotWriter {
 }
 
 func TestRepeatedStagingListsAFileThatWasFoundUnsavedLate(t *testing.T) {
-	var paths []string
-	request := &pb.StageScanRequest{Paths: [][]byte{nil}}
-	err := newWriterWithRestartingCore(t).stageScan(t.Context(), request, func(progress *pb.StageScanProgress) error {
-		for _, file := range progress.UnsavedFiles {
-			paths = append(paths, string(file.Path))
-		}
-		return nil
-	})
-	require.NoError(t, err)
-	require.Equal(t, []string{"z", "copy"}, paths)
+	for _, stageID := range []uint64{1, silentStageID} {
+		var paths []string
+		request := &pb.StageScanRequest{StageId: stageID, Paths: [][]byte{nil}}
+		err := newWriterWithRestartingCore(t).stageScan(t.Context(), request, func(progress *pb.StageScanProgress) error {
+			for _, file := range progress.UnsavedFiles {
+				paths = append(paths, string(file.Path))
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, []string{"z", "copy"}, paths)
+	}
 }
 
 func TestInterruptedCommitWithMissingEntriesRepeatsTheStage(t *testing.T) {

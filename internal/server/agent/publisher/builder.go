@@ -1,6 +1,8 @@
 package publisher
 
 import (
+	"slices"
+
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -14,22 +16,28 @@ const (
 	changeOverhead = 80
 )
 
-// Builder collects the changes of one batch. A path may occur once in it. The zero value is empty.
+// Builder collects the changes of one batch. Of those to one path, the last one counts. The zero value is empty.
 type Builder struct {
 	deletedPaths [][]byte
 	files        []*pb.FileVersion
 	size         int
+	// isDeleted holds the paths whose last change is a deletion.
+	isDeleted map[string]bool
 }
 
 // AddFile adds or replaces file. The builder must not be full.
 func (b *Builder) AddFile(file *pb.FileVersion) {
 	b.files = append(b.files, file)
+	delete(b.isDeleted, string(file.Path))
 	b.size += len(file.Path) + changeOverhead
 }
 
 // AddDeletion deletes path. The builder must not be full.
 func (b *Builder) AddDeletion(path []byte) {
-	b.deletedPaths = append(b.deletedPaths, path)
+	if b.isDeleted == nil {
+		b.isDeleted = map[string]bool{}
+	}
+	b.deletedPaths, b.isDeleted[string(path)] = append(b.deletedPaths, path), true
 	b.size += len(path) + changeOverhead
 }
 
@@ -43,6 +51,8 @@ func (b *Builder) IsFull() bool {
 
 // TakeBatch returns the changes as a batch for Session.Send, and empties the builder.
 func (b *Builder) TakeBatch(collectionID uint64) *pb.ChangeBatch {
+	// The index applies the deletions first.
+	b.files = slices.DeleteFunc(b.files, func(file *pb.FileVersion) bool { return b.isDeleted[string(file.Path)] })
 	batch := &pb.ChangeBatch{CollectionId: collectionID, DeletedPaths: b.deletedPaths, Files: b.files}
 	*b = Builder{}
 	return batch

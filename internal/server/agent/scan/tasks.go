@@ -30,7 +30,11 @@ type Tasks struct {
 // RunTask returns the result of task, or the error of ctx if it abandons task.
 func (t *Tasks) RunTask(ctx context.Context, task func() error) error {
 	result := make(chan error, 1)
-	t.running.Go(func() { result <- task() })
+	done := make(chan struct{})
+	t.running.Go(func() {
+		defer close(done)
+		result <- task()
+	})
 	// Each of these channels enables the next.
 	cancelled, overdue, tokens := ctx.Done(), (<-chan time.Time)(nil), (chan struct{})(nil)
 	for {
@@ -43,7 +47,7 @@ func (t *Tasks) RunTask(ctx context.Context, task func() error) error {
 			tokens = abandonedTasks
 		case tokens <- struct{}{}:
 			go func() {
-				<-result
+				<-done
 				<-abandonedTasks
 			}()
 			t.mutex.Lock()
