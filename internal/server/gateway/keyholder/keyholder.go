@@ -31,8 +31,10 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		return nil, err
 	}
 	addresses := &addressTracker{runtime: runtime, aliasFound: make(chan struct{}, 1)}
-	pb.RegisterKeyHolderServer(runtime.Server,
-		&service{shares: shares, addresses: addresses, trust: runtime.Trust, catalog: pb.NewCatalogClient(runtime.Core)})
+	server := &service{
+		shares: shares, addresses: addresses, trust: runtime.Trust, catalog: pb.NewCatalogClient(runtime.Core),
+	}
+	pb.RegisterKeyHolderServer(runtime.Server, server)
 	runtime.AddCollector(func(_ context.Context, samples node.Samples) error {
 		keys := keyepoch.ListKeys(shares.keyState.Load())
 		isMissing := func(key *pb.KeyEpoch) bool { return shares.getStoredShare(key) == nil }
@@ -43,7 +45,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	holder := &participant{site: runtime.Principal.Site, shares: shares, keys: pb.NewKeysClient(runtime.Core), logger: runtime.Logger}
 	return func(ctx context.Context) error {
 		states := make(chan *pb.KeyState, 1)
-		go watchKeyState(ctx, runtime, states)
+		go server.watchKeyState(ctx, runtime, states)
 		stateChanged := make(chan struct{}, 1)
 		var erasure sync.WaitGroup
 		defer erasure.Wait()
@@ -86,14 +88,19 @@ func New(runtime *node.Runtime) (node.Service, error) {
 }
 
 // watchKeyState keeps the newest state in states, which has capacity 1, until ctx ends.
-func watchKeyState(ctx context.Context, runtime *node.Runtime, states chan *pb.KeyState) {
+func (s *service) watchKeyState(ctx context.Context, runtime *node.Runtime, states chan *pb.KeyState) {
 	var version uint64
 	for range timing.Repeat(ctx, retryDelay, timing.Immediately, timing.FixedDelay) {
+		s.disconnectedSince.CompareAndSwap(nil, new(time.Now()))
 		stream, err := pb.NewKeysClient(runtime.Core).WatchKeyState(ctx, new(pb.Empty), coreclient.LongPoll)
 		for err == nil {
 			var state *pb.KeyState
+			if state, err = stream.Recv(); err != nil {
+				break
+			}
+			s.disconnectedSince.Store(nil)
 			// A watch that moves to a lagging core sees older states first.
-			if state, err = stream.Recv(); err == nil && state.GetVersion() > version {
+			if state.GetVersion() > version {
 				version = state.GetVersion()
 				select {
 				case <-states:

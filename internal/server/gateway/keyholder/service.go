@@ -3,6 +3,7 @@ package keyholder
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -39,6 +40,8 @@ type service struct {
 	addresses *addressTracker
 	trust     *identity.Trust
 	catalog   pb.CatalogClient
+	// disconnectedSince is nil while a core sends the key state.
+	disconnectedSince atomic.Pointer[time.Time]
 }
 
 // decision is a capsule that the reader may open, or the reason why not.
@@ -71,6 +74,10 @@ func (s *service) ProveShares(ctx context.Context, request *pb.ProveSharesReques
 	}
 	if size := len(request.GetChallenge()); size != threshold.SecretSize {
 		return nil, errcode.New(errcode.Invalid, "challenge has %d bytes, expected %d", size, threshold.SecretSize)
+	}
+	// Proofs would make every resharing wait for a holder that can neither join it nor authorize a read.
+	if since := s.disconnectedSince.Load(); since != nil && time.Since(*since) > authorizeTimeout {
+		return nil, errcode.New(errcode.Unavailable, "the gateway has reached no core for over %s", authorizeTimeout)
 	}
 	s.addresses.recordDialledAddress(request.GetDialledAddress())
 	readAfter := time.Now()
