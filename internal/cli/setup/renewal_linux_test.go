@@ -38,6 +38,8 @@ func TestProfilesAndAgentsShareTheSessionOfTheirAccount(t *testing.T) {
 	require.NoError(t, renewals.Wait())
 	provider.hasEndedSessions.Store(true)
 	require.ErrorContains(t, h.renewCertificate("agent"), "does not confirm the account")
+	h.runCommand(3, "alice", "agent", "enroll", "--name", "later", "--publish-root", t.TempDir(),
+		"--state-dir", h.getPath("later"), "--config", h.getPath("later.toml"))
 }
 
 func TestOpenProfileWorksPastItsExpiryOnlyIfItIsRenewed(t *testing.T) {

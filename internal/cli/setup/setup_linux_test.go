@@ -221,7 +221,8 @@ func (h *harness) setCertificateExpiry(name string, expiry time.Time) {
 	credentials, err := identity.LoadCredentials(state)
 	require.NoError(h.t, err)
 	issuer := authority.WithSession(credentials.GetPublicKey(), authority.OpenSession(credentials.GetCertificate()))
-	expired, err := issuer.IssueAt(credentials.GetPrincipal(), credentials.GetPublicKey(), issueTime, identity.CertificateLifetime)
+	expired, err := issuer.IssueAt(credentials.GetPrincipal(), credentials.GetPublicKey(), issueTime,
+		identity.CertificateLifetime)
 	require.NoError(h.t, err)
 	require.NoError(h.t, credentials.SetCertificate(expired))
 	require.NoError(h.t, credentials.Save(state))

@@ -37,7 +37,7 @@ func (e *enrollment) canStoreSessions() bool {
 
 // confirmAccount fails unless the user for whom certificate acts, if any, may keep access. It returns the refresh
 // token for the next certificate, or "".
-func (e *enrollment) confirmAccount(ctx context.Context, certificate *identity.Certificate) (string, error) {
+func (e *enrollment) confirmAccount(certificate *identity.Certificate) (string, error) {
 	subject, request := certificate.Principal, &pb.GetUserRequest{Name: certificate.Principal.Name}
 	isAgent := subject.Role == principal.RoleAgent && e.canStoreSessions()
 	if isAgent {
@@ -45,8 +45,8 @@ func (e *enrollment) confirmAccount(ctx context.Context, certificate *identity.C
 	} else if subject.Role != principal.RoleUser {
 		return "", nil
 	}
-	// A rotated token must be stored even if the caller gives up.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), coreTimeout+providerTimeout)
+	// A rotated token must be stored even if the caller gives up, and not as a part of the caller's command.
+	ctx, cancel := context.WithTimeout(context.Background(), coreTimeout+providerTimeout)
 	defer cancel()
 	user, err := e.core.GetUser(ctx, request)
 	if err == nil && !isAgent { // The cores refuse the agent of a disabled user.

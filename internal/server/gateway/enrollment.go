@@ -80,6 +80,13 @@ func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeReque
 	if err := e.verifyKeyProof(enrolled, request.PublicKey, request.KeySignature); err != nil {
 		return nil, err
 	}
+	// A new agent would outlive the profile of a closed account.
+	certificate, _ := transport.GetUnverifiedCertificate(ctx) // RequirePeer has verified it.
+	if e.canStoreSessions() && e.authority.OpenSession(certificate) != "" {
+		if _, err := e.confirmAccount(certificate); err != nil {
+			return nil, err
+		}
+	}
 	if enrolled.Generation, err = e.registerNode(ctx, caller, request); err != nil {
 		return nil, err
 	}
@@ -127,7 +134,7 @@ func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.Enr
 	if certificate.NotAfter.Sub(certificate.NotBefore) < identity.CertificateLifetime {
 		return nil, errcode.New(errcode.Denied, "the short-lived certificate of %s cannot be renewed", certificate.Principal)
 	}
-	refreshToken, err := e.confirmAccount(ctx, certificate)
+	refreshToken, err := e.confirmAccount(certificate)
 	if err != nil {
 		return nil, err
 	}
