@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -89,14 +90,7 @@ func installAuthority(ctx context.Context, environment *command.Environment, nod
 	if len(candidates) == 0 {
 		return errcode.New(errcode.Invalid, "site %s has no new authority; run this without --install first", node.Site)
 	}
-	var authority *identity.Authority
-	var directory *pb.Directory
-	for _, authority = range slices.Backward(candidates) {
-		directory, err = fetchApprovedDirectory(ctx, node, state, authority)
-		if errcode.Get(err) != errcode.Denied {
-			break
-		}
-	}
+	authority, directory, err := findApprovedAuthority(ctx, node, state, candidates)
 	if err != nil {
 		return err
 	}
@@ -145,20 +139,45 @@ func replaceGatewaySecrets(state *statedir.Store, authority *identity.Authority)
 	return authority.Save(state)
 }
 
-// fetchApprovedDirectory returns a directory that lists authority.
-func fetchApprovedDirectory(
-	ctx context.Context, node *config.Node, state *statedir.Store, authority *identity.Authority,
-) (*pb.Directory, error) {
+// newerCandidateTimeout bounds the question whether a candidate has replaced the one in the cached directory.
+const newerCandidateTimeout = 5 * time.Second
+
+func isAuthorityListed(directory *pb.Directory, site string, authority *identity.Authority) bool {
+	return bytes.Equal(membership.FindSite(directory, site).GetCaCertificate(), authority.GetCertificate().Raw)
+}
+
+// findApprovedAuthority returns the newest of candidates that a directory lists, and that directory.
+func findApprovedAuthority(
+	ctx context.Context, node *config.Node, state *statedir.Store, candidates []*identity.Authority,
+) (_ *identity.Authority, directory *pb.Directory, _ error) {
 	trust, err := identity.LoadTrust(state)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	isApproved := func(directory *pb.Directory) bool {
-		return bytes.Equal(membership.FindSite(directory, node.Site).GetCaCertificate(), authority.GetCertificate().Raw)
+	cachedIndex := slices.IndexFunc(candidates, func(candidate *identity.Authority) bool {
+		return isAuthorityListed(trust.GetDirectory(), node.Site, candidate)
+	})
+	if cachedIndex >= 0 { // No core answers if the site is the only one.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, newerCandidateTimeout)
+		defer cancel()
 	}
-	if isApproved(trust.GetDirectory()) {
-		return trust.GetDirectory(), nil
+	for _, candidate := range slices.Backward(candidates[cachedIndex+1:]) {
+		directory, err = fetchApprovedDirectory(ctx, node, trust, candidate)
+		if err == nil {
+			return candidate, directory, nil
+		}
 	}
+	if cachedIndex >= 0 {
+		return candidates[cachedIndex], trust.GetDirectory(), nil
+	}
+	return nil, nil, err
+}
+
+// fetchApprovedDirectory asks a core for a directory that lists authority.
+func fetchApprovedDirectory(
+	ctx context.Context, node *config.Node, trust *identity.Trust, authority *identity.Authority,
+) (*pb.Directory, error) {
 	// The site's own core may have been cut off before it learned of the replacement.
 	routes := proto.CloneOf(trust.GetDirectory())
 	if own := membership.FindSite(routes, node.Site); own != nil && len(routes.Sites) > 1 {
@@ -170,7 +189,7 @@ func fetchApprovedDirectory(
 	}
 	defer admin.Close()
 	directory, err := pb.NewMembershipClient(admin.Core).GetDirectory(ctx, &pb.GetDirectoryRequest{})
-	if errcode.Get(err) == errcode.Denied || err == nil && !isApproved(directory) {
+	if errcode.Get(err) == errcode.Denied || err == nil && !isAuthorityListed(directory, node.Site, authority) {
 		return nil, errcode.New(errcode.Denied,
 			"the new authority of site %s is not approved yet; see 'fedstore site requests'", node.Site)
 	}

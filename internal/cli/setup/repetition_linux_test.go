@@ -13,7 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/disklabel"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/cli"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 func TestFailedSetupCommandsCanBeRepeated(t *testing.T) {
@@ -53,4 +56,18 @@ func TestDiskThatWasExchangedWhileItsStoreWasStoppedIsLabelled(t *testing.T) {
 	require.Contains(t, h.runCommand(4, "admin1", "disk", "add", path, "--config", configPath, "--timeout", "5s"),
 		"has not yet reported")
 	require.FileExists(t, filepath.Join(path, disklabel.FileName))
+}
+
+func TestEarlierAuthorityRequestIsInstalledWithoutACore(t *testing.T) {
+	h := newHarness(t)
+	h.initializeFederation()
+	replace := []string{"site", "replace-authority", "--config", h.getPath("config1", "gateway.toml")}
+	change, _ := membership.ParseChange(h.runAdmission("admin1", replace...).RequestID)
+	h.runCommand(0, "admin1", replace...)
+	state := statedir.New(h.getPath("disks1", "m1", "gateway"))
+	trust, err := identity.LoadTrust(state)
+	require.NoError(t, err)
+	trust.GetSite("site1").CaCertificate = change.Certificate
+	require.NoError(t, identity.SaveDirectory(state, trust.GetDirectory()))
+	h.runCommand(0, "admin1", append(replace, "--install", "--timeout", "20s")...)
 }
