@@ -12,14 +12,13 @@ version 6fb7… of "results"`.
 
 **Runs.** 2 of 2; 1 of 1 control passed.
 
-**Probable cause.** a store denies a replaced stripe at once, although its fragments remain
-(internal/server/core/catalog/authorize.go, `checkExtent`). The client repeats a denied read only
-`maxDenialRetryCount` = 3 times (internal/fetch/job.go:23), also if each refresh shows that the file has moved.
-Inferred.
+**Cause.** The core answered "denied" for a stripe from which a permitted file had moved. The client corrected that
+answer three times, and a distant reader met more moves than that.
 
-**Same mistake elsewhere.** `fetch`, S3 and the console share this engine (not run).
+**Fix.** The core answers with a conflict if the reader is entitled to the file and its copy is elsewhere. Clients of
+every release take that as a failed group, resolve the file again until their timeout, and then exit 4. "Unavailable"
+was rejected, because it would make them avoid healthy stores. The client keeps its corrections: the previous
+release's cores still deny, and a store checks only one file of a stripe, whose removal from a project denies the
+others.
 
-**Status: open.** No fix has been tried yet. Suggested: authorize a replaced stripe until its deletion; count a
-retry only if the location is unchanged, and report exhaustion as unavailable.
-
-**Test.** `test/reproductions/wrong/compaction_fails_distant_read.py`, an expected failure.
+**Test.** `TestMovedCopyIsNotDenied`, and the script of this name in `test/reproductions`.

@@ -19,8 +19,8 @@ import (
 )
 
 // maxDenialRetryCount bounds the passes without progress that repeat a denied fragment read. A store
-// checks one file of a stripe, so the removal of that file from a project also denies the others. It also denies
-// a stripe from which the file has moved.
+// checks one file of a stripe, so the removal of that file from a project also denies the others. A core that
+// lacks federation version 3 also denies a stripe from which the file has moved.
 const maxDenialRetryCount = 3
 
 // job transfers a run of files.

@@ -283,10 +283,21 @@ func (e *evaluation) checkExtent(file *pb.FileVersion, stripeID uint64) (_ *pb.F
 	}
 	if stripe == nil || stripe.CollectionId != file.CollectionId {
 		e.markUnconfirmed(raftgroup.Durability)
-		return newRefusal(errcode.Denied, "stripe %d holds no part of version %.32x of %.200q", stripeID, file.Hash, file.Path), nil
+		return e.newExtentRefusal(file, stripeID)
 	}
 	e.permitStripe(stripe)
 	return nil, nil
+}
+
+// newExtentRefusal is errcode.Conflict if file, to which the subject is entitled, has a copy in other stripes. The
+// reader's location is then outdated, and readers of every release resolve it again.
+func (e *evaluation) newExtentRefusal(file *pb.FileVersion, stripeID uint64) (*pb.Failure, error) {
+	reader := e.replica.GetReader(raftgroup.Durability)
+	durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
+	if durableCopy != nil {
+		return newRefusal(errcode.Conflict, "the copy of %.200q is not in stripe %d now", file.Path, stripeID), err
+	}
+	return newRefusal(errcode.Denied, "version %.32x of %.200q has no durable copy", file.Hash, file.Path), err
 }
 
 // checkPackSeed permits a stripe if the subject is entitled to every record that its seed opens,

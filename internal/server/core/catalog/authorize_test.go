@@ -68,7 +68,7 @@ func TestGrantOpensOnlyThePinnedVersionUntilRevoked(t *testing.T) {
 		require.Equal(t, errcode.Denied, f.getFileCode(alice, "data", purpose, other, otherStripeID))
 		require.Equal(t, errcode.Denied, f.getFileCode(newPrincipal(principal.RoleAdmin, "alice"), "data", purpose, shared, stripeID))
 	}
-	require.Equal(t, errcode.Denied, f.getFileCode(bob, "study", fragments, shared, changedStripeID))
+	require.Equal(t, errcode.Conflict, f.getFileCode(bob, "study", fragments, shared, changedStripeID))
 	require.Equal(t, errcode.Corrupt, f.getFileCode(alice, "data", origin, shared, 0))
 	require.Equal(t, errcode.OK, f.getFileCode(alice, "data", fragments, shared, stripeID))
 	_, err := f.connectClients(carolAgent).Authorize(f.ctx, &pb.AuthorizeRequest{Subject: transport.ToSubject(bob), Name: "study", Files: []*pb.FileVersion{shared}})

@@ -70,7 +70,7 @@ func TestBlobIsReadOnlyThroughAPinnedPath(t *testing.T) {
 		_, err := f.locateRanges(bob, "study", file)
 		requireCode(t, expected, err)
 	}
-	require.Equal(t, errcode.Denied, f.getFileCode(bob, "study", fragments, renamed, otherStripeID))
+	require.Equal(t, errcode.Conflict, f.getFileCode(bob, "study", fragments, renamed, otherStripeID))
 	_, err := f.locateRanges(bob, "data", renamed)
 	requireCode(t, errcode.NotFound, err)
 	_, err = f.locateRanges(bob, "study", nil)
