@@ -24,6 +24,9 @@ import (
 // neverConfirmedStaleness is exceeded only by a state that has not been confirmed since the start.
 const neverConfirmedStaleness = 364 * 24 * time.Hour
 
+// directoryRefreshTimeout exceeds several failovers between cores.
+const directoryRefreshTimeout = 10 * time.Second
+
 // AddCommands adds the commands to root.
 func AddCommands(root *cobra.Command, environment *command.Environment) {
 	command.GetGroup(root, "core", "Inspect, back up and recover your site's metadata replica").AddCommand(
@@ -46,6 +49,9 @@ func runSession(environment *command.Environment, body func(context.Context, ses
 			return err
 		}
 		defer opened.Close()
+		ctx, cancel := context.WithTimeout(subcommand.Context(), min(directoryRefreshTimeout, environment.Timeout/2))
+		defer cancel()
+		_ = opened.Core.RefreshDirectory(ctx) // If no core answers, the cached address may still be right.
 		connection, err := opened.Dialer.GetConnection(transport.GetCoreTarget(opened.Trust.GetSite(opened.Principal.Site)), "")
 		if err != nil {
 			return err
