@@ -27,6 +27,11 @@ The first design differed in four ways:
 - A handler that finds its work done, such as a repeated `project tag`, proposes nothing. The interceptor now commits
   the marks for it.
 
+A stale command competes with every conflicting one that commits during its next attempt, so two managers who kept
+granting each other could have blocked the owner's `revoke`. The log cannot tell such a call from an abandoned one. A
+revocation or removal therefore skips its checks after eight rejections. If that very attempt is then delayed, it can
+only take access away.
+
 ## Evidence
 
 The consensus simulation ran 300 seeds of 200 opposed commands on four objects, with failovers every 500 ms and random

@@ -64,6 +64,7 @@ func (c *Command) mergeHeader(update *pb.CommandHeader) {
 	if len(update.GetId()) > 0 {
 		c.header.Id = update.Id
 	}
+	c.header.StaleCount = max(c.header.StaleCount, update.GetStaleCount())
 	for group, index := range update.GetReadIndexes() {
 		c.header.ReadIndexes[group] = max(c.header.ReadIndexes[group], index)
 	}

@@ -83,7 +83,8 @@ func getAdditionKeys(_ Call, request *pb.ProjectRequest) Keys {
 }
 
 func getRemovalKeys(_ Call, request *pb.ProjectRequest) Keys {
-	return Keys{Checked: append(getProjectSubtrees(request).listCheckedKeys("add"), hashObject("tag", request.Project)...)}
+	additionKeys := getProjectSubtrees(request).listCheckedKeys("add")
+	return Keys{Checked: append(additionKeys, hashObject("tag", request.Project)...)}
 }
 
 func getTagKeys(_ Call, request *pb.HoldProjectRequest) Keys {

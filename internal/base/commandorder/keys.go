@@ -46,7 +46,8 @@ func (s subtrees) listNodeKeys(kind string, path []byte) []uint64 {
 	keys := hashObject(kind, s.name)
 	for component := range bytes.SplitSeq(path, []byte("/")) {
 		if len(component) > 0 && len(keys) <= maxPathDepth {
-			keys = append(keys, xxhash.Sum64(append(binary.BigEndian.AppendUint64(nil, keys[len(keys)-1]), component...)))
+			parent := binary.BigEndian.AppendUint64(nil, keys[len(keys)-1])
+			keys = append(keys, xxhash.Sum64(append(parent, component...)))
 		}
 	}
 	return keys
@@ -59,7 +60,9 @@ func (s subtrees) listMarkedKeys(kind string) (keys []uint64) {
 		if len(branches) == 0 || len(s.paths) <= maxMarkedPathCount {
 			branches = append(branches, nodes)
 		} else {
-			branches[0] = slices.DeleteFunc(branches[0], func(node uint64) bool { return !slices.Contains(nodes, node) })
+			branches[0] = slices.DeleteFunc(branches[0], func(node uint64) bool {
+				return !slices.Contains(nodes, node)
+			})
 		}
 	}
 	for _, nodes := range branches {

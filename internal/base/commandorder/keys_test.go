@@ -13,7 +13,9 @@ import (
 
 func haveCommonKey(marking, checking subtrees) bool {
 	marked := marking.listMarkedKeys("kind")
-	return slices.ContainsFunc(checking.listCheckedKeys("kind"), func(key uint64) bool { return slices.Contains(marked, key) })
+	return slices.ContainsFunc(checking.listCheckedKeys("kind"), func(key uint64) bool {
+		return slices.Contains(marked, key)
+	})
 }
 
 func TestSubtreesConflictExactlyIfTheyOverlap(t *testing.T) {

@@ -19,7 +19,13 @@ const (
 	Forwardable
 	// SeparateCommand makes each call a command of its own, because one user command has calls that conflict.
 	SeparateCommand
+	// EndsAccess exempts a call from its checks once it has been stale MaxStaleCount times, so that other users
+	// cannot block it with a stream of opposite commands.
+	EndsAccess
 )
+
+// MaxStaleCount bounds the commits that contention adds to a call with EndsAccess.
+const MaxStaleCount = 8
 
 // Rule orders the calls of one method.
 type Rule struct {
@@ -54,11 +60,11 @@ var rules = map[string]*Rule{
 	pb.Catalog_UnpublishCollection_FullMethodName:         newRule(access, 0, getUnpublishKeys),
 	pb.Catalog_TransferName_FullMethodName:                newRule(access, 0, getTransferKeys),
 	pb.Catalog_AddGrant_FullMethodName:                    newRule(access, 0, getGrantKeys),
-	pb.Catalog_RevokeGrant_FullMethodName:                 newRule(access, Forwardable, getGrantKeys),
+	pb.Catalog_RevokeGrant_FullMethodName:                 newRule(access, Forwardable|EndsAccess, getGrantKeys),
 	pb.Catalog_AddItems_FullMethodName:                    newRule(access, Forwardable, getAdditionKeys),
 	pb.Catalog_StreamAddItems_FullMethodName:              newRule(access, Forwardable, getAdditionKeys),
-	pb.Catalog_RemoveItems_FullMethodName:                 newRule(access, Forwardable, getRemovalKeys),
-	pb.Catalog_StreamRemoveItems_FullMethodName:           newRule(access, Forwardable, getRemovalKeys),
+	pb.Catalog_RemoveItems_FullMethodName:                 newRule(access, Forwardable|EndsAccess, getRemovalKeys),
+	pb.Catalog_StreamRemoveItems_FullMethodName:           newRule(access, Forwardable|EndsAccess, getRemovalKeys),
 	pb.Tags_HoldProject_FullMethodName:                    newRule(access, 0, getTagKeys),
 	pb.Tags_DeleteTag_FullMethodName:                      newRule(access, 0, getTagDeletionKeys),
 	pb.StorageMaintenance_ChangeDisk_FullMethodName:       newRule(durability, AppliedOnce, getDiskKeys),

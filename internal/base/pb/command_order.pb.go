@@ -28,7 +28,9 @@ type CommandHeader struct {
 	// Random; equal in all calls and retries.
 	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// By group: a committed log index that the client learned while it waited for the command.
-	ReadIndexes   map[uint32]uint64 `protobuf:"bytes,2,rep,name=read_indexes,json=readIndexes,proto3" json:"read_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ReadIndexes map[uint32]uint64 `protobuf:"bytes,2,rep,name=read_indexes,json=readIndexes,proto3" json:"read_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The number of times that the command has been rejected as stale.
+	StaleCount    uint32 `protobuf:"varint,3,opt,name=stale_count,json=staleCount,proto3" json:"stale_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +77,13 @@ func (x *CommandHeader) GetReadIndexes() map[uint32]uint64 {
 		return x.ReadIndexes
 	}
 	return nil
+}
+
+func (x *CommandHeader) GetStaleCount() uint32 {
+	if x != nil {
+		return x.StaleCount
+	}
+	return 0
 }
 
 // CommandOrder orders a proposal with those of other commands. A key is the hash of an object, such as a user,
@@ -163,10 +172,12 @@ var File_fedstore_v1_command_order_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_command_order_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffedstore/v1/command_order.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xaf\x01\n" +
+	"\x1ffedstore/v1/command_order.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xd0\x01\n" +
 	"\rCommandHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12N\n" +
-	"\fread_indexes\x18\x02 \x03(\v2+.fedstore.v1.CommandHeader.ReadIndexesEntryR\vreadIndexes\x1a>\n" +
+	"\fread_indexes\x18\x02 \x03(\v2+.fedstore.v1.CommandHeader.ReadIndexesEntryR\vreadIndexes\x12\x1f\n" +
+	"\vstale_count\x18\x03 \x01(\rR\n" +
+	"staleCount\x1a>\n" +
 	"\x10ReadIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xad\x01\n" +

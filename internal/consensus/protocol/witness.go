@@ -9,7 +9,8 @@ const maxRolledBackEntryCount = historyIndexCount >> 16
 // treats it like one that an answering core has committed.
 func (r *Replica) ReportCommitted(group uint32, term, index uint64) {
 	g, entry := r.groups[group], position{term, index}
-	if !g.recovery.isActive || toLineage(term) != r.getLineage() || comparePositions(entry, g.log.getLastPosition()) <= 0 {
+	if !g.recovery.isActive || toLineage(term) != r.getLineage() ||
+		comparePositions(entry, g.log.getLastPosition()) <= 0 {
 		return
 	}
 	g.recovery.committed = slices.MaxFunc([]position{g.recovery.committed, entry}, comparePositions)

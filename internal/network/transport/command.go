@@ -98,7 +98,8 @@ func (s *Server) serveUnary(
 
 func (s *Server) serveStream(service any, stream grpc.ServerStream, method string, handler grpc.StreamHandler) error {
 	wrapped := &commandServerStream{ServerStream: stream}
-	return s.serveCommand(stream.Context(), method, func() any { return wrapped.request }, func(ctx context.Context) error {
+	getRequest := func() any { return wrapped.request }
+	return s.serveCommand(stream.Context(), method, getRequest, func(ctx context.Context) error {
 		wrapped.ctx = ctx
 		return handler(service, wrapped)
 	})

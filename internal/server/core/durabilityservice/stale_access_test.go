@@ -23,7 +23,9 @@ func TestStalledAccessGroupAuthorizesNoWriteAndFailsOver(t *testing.T) {
 	f.accessPause.Lock()
 	resume := sync.OnceFunc(f.accessPause.Unlock)
 	t.Cleanup(resume)
-	disable := &pb.MembershipCommand_SetUserDisabled{SetUserDisabled: &pb.SetUserDisabledRequest{Name: "alice", Disabled: true}}
+	disable := &pb.MembershipCommand_SetUserDisabled{
+		SetUserDisabled: &pb.SetUserDisabledRequest{Name: "alice", Disabled: true},
+	}
 	command := membership.WrapCommand(&pb.MembershipCommand{ActorSite: "site01", Command: disable})
 	f.replica.ProposeAsync(ctx, consensus.Proposal{Message: command})
 	require.Eventually(t, func() bool { return f.replica.GetLag(raftgroup.Access) > 0 }, time.Minute, 10*time.Millisecond)

@@ -107,6 +107,7 @@ func (a *attempt) proposeInOrder(ctx context.Context, proposal consensus.Proposa
 		}
 	case result.IsOutOfOrder && errcode.Get(err) == errcode.Unavailable:
 		update := &pb.CommandHeader{ReadIndexes: map[raftgroup.ID]uint64{proposal.Group: result.Index}}
+		update.StaleCount = a.command.GetHeader().StaleCount + 1
 		if a.hasProposed.Load() {
 			update.Id = commandorder.NewID() // The command is known to be unfinished, so it starts again.
 		}
@@ -123,6 +124,9 @@ func (a *attempt) addOrder(ctx context.Context, proposal *consensus.Proposal) er
 		return err
 	}
 	header := a.command.GetHeader()
+	if a.rule.Flags&commandorder.EndsAccess != 0 && header.StaleCount >= commandorder.MaxStaleCount {
+		keys.Checked = nil
+	}
 	method, _ := grpc.Method(ctx)
 	digest := sha256.Sum256(fmt.Appendf(nil, "%x %s %x", header.Id, method, keys.Marked))
 	if a.rule.Flags&commandorder.AppliedOnce != 0 && proposal.RequestID == nil && proposal.Message != nil &&

@@ -266,6 +266,16 @@ func TestCommandBetweenTwoBatches(t *testing.T) {
 	}
 }
 
+func TestStreamOfGrantsDoesNotBlockARevocation(t *testing.T) {
+	f := newFixture(t)
+	ctx := f.beginCommand()
+	for attemptIndex := range commandorder.MaxStaleCount + 1 {
+		require.NoError(t, f.runCommand(call{"AddGrant", grant}))
+		err := f.sendCall(ctx, f.direct, call{"RevokeGrant", grant})
+		require.Equal(t, attemptIndex == commandorder.MaxStaleCount, err == nil, "attempt %d: %v", attemptIndex, err)
+	}
+}
+
 func TestAgentLeavesTheRetryToItsClient(t *testing.T) {
 	f := newFixture(t)
 	server := f.federation.NewServer(newPrincipal(principal.RoleAgent))
