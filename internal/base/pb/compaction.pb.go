@@ -671,9 +671,11 @@ type PlanCompactionRequest struct {
 	// Stripes that the agent has failed to read.
 	SkippedStripeIds []uint64 `protobuf:"varint,4,rep,packed,name=skipped_stripe_ids,json=skippedStripeIds,proto3" json:"skipped_stripe_ids,omitempty"`
 	// That of the run's first response. It leaves later stripes of protects unmerged, so that the run ends.
-	LastStripeId  uint64 `protobuf:"varint,5,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastStripeId uint64 `protobuf:"varint,5,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
+	// Bounds the sources of a plan in each region that has refused a larger one. 0 leaves the region out.
+	MaxSourceCounts map[string]uint32 `protobuf:"bytes,6,rep,name=max_source_counts,json=maxSourceCounts,proto3" json:"max_source_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PlanCompactionRequest) Reset() {
@@ -739,6 +741,13 @@ func (x *PlanCompactionRequest) GetLastStripeId() uint64 {
 		return x.LastStripeId
 	}
 	return 0
+}
+
+func (x *PlanCompactionRequest) GetMaxSourceCounts() map[string]uint32 {
+	if x != nil {
+		return x.MaxSourceCounts
+	}
+	return nil
 }
 
 type PlanCompactionResponse struct {
@@ -1297,13 +1306,17 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\x0eCompactionPlan\x12-\n" +
 	"\asources\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\asources\x127\n" +
 	"\atargets\x18\x02 \x03(\v2\x1d.fedstore.v1.CompactionTargetR\atargets\x12%\n" +
-	"\x0eregion_version\x18\x03 \x01(\x04R\rregionVersion\"\xf3\x01\n" +
+	"\x0eregion_version\x18\x03 \x01(\x04R\rregionVersion\"\x9c\x03\n" +
 	"\x15PlanCompactionRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12!\n" +
 	"\fis_requested\x18\x02 \x01(\bR\visRequested\x12>\n" +
 	"\tnarrowing\x18\x03 \x01(\v2 .fedstore.v1.NarrowRegionRequestR\tnarrowing\x12,\n" +
 	"\x12skipped_stripe_ids\x18\x04 \x03(\x04R\x10skippedStripeIds\x12$\n" +
-	"\x0elast_stripe_id\x18\x05 \x01(\x04R\flastStripeId\"\xca\x01\n" +
+	"\x0elast_stripe_id\x18\x05 \x01(\x04R\flastStripeId\x12c\n" +
+	"\x11max_source_counts\x18\x06 \x03(\v27.fedstore.v1.PlanCompactionRequest.MaxSourceCountsEntryR\x0fmaxSourceCounts\x1aB\n" +
+	"\x14MaxSourceCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xca\x01\n" +
 	"\x16PlanCompactionResponse\x12/\n" +
 	"\x04plan\x18\x01 \x01(\v2\x1b.fedstore.v1.CompactionPlanR\x04plan\x12\x18\n" +
 	"\ablocker\x18\x02 \x01(\tR\ablocker\x12\x19\n" +
@@ -1358,7 +1371,7 @@ func file_fedstore_v1_compaction_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_compaction_proto_rawDescData
 }
 
-var file_fedstore_v1_compaction_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fedstore_v1_compaction_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fedstore_v1_compaction_proto_goTypes = []any{
 	(*StripeShape)(nil),                  // 0: fedstore.v1.StripeShape
 	(*GarbageMark)(nil),                  // 1: fedstore.v1.GarbageMark
@@ -1380,37 +1393,39 @@ var file_fedstore_v1_compaction_proto_goTypes = []any{
 	(*CompactProgress)(nil),              // 17: fedstore.v1.CompactProgress
 	(*CompactionStatus)(nil),             // 18: fedstore.v1.CompactionStatus
 	nil,                                  // 19: fedstore.v1.DeleteReplacedStripesCommand.BackupLogIndexesEntry
-	(*PackItem)(nil),                     // 20: fedstore.v1.PackItem
-	(*ByteRange)(nil),                    // 21: fedstore.v1.ByteRange
-	(*Stripe)(nil),                       // 22: fedstore.v1.Stripe
-	(*NarrowRegionRequest)(nil),          // 23: fedstore.v1.NarrowRegionRequest
-	(*Position)(nil),                     // 24: fedstore.v1.Position
+	nil,                                  // 20: fedstore.v1.PlanCompactionRequest.MaxSourceCountsEntry
+	(*PackItem)(nil),                     // 21: fedstore.v1.PackItem
+	(*ByteRange)(nil),                    // 22: fedstore.v1.ByteRange
+	(*Stripe)(nil),                       // 23: fedstore.v1.Stripe
+	(*NarrowRegionRequest)(nil),          // 24: fedstore.v1.NarrowRegionRequest
+	(*Position)(nil),                     // 25: fedstore.v1.Position
 }
 var file_fedstore_v1_compaction_proto_depIdxs = []int32{
 	19, // 0: fedstore.v1.DeleteReplacedStripesCommand.backup_log_indexes:type_name -> fedstore.v1.DeleteReplacedStripesCommand.BackupLogIndexesEntry
 	3,  // 1: fedstore.v1.DeleteReplacedStripesCommand.exported_backup:type_name -> fedstore.v1.ExportedBackup
-	20, // 2: fedstore.v1.CompactedRecord.item:type_name -> fedstore.v1.PackItem
-	21, // 3: fedstore.v1.CompactedRecord.source_ranges:type_name -> fedstore.v1.ByteRange
+	21, // 2: fedstore.v1.CompactedRecord.item:type_name -> fedstore.v1.PackItem
+	22, // 3: fedstore.v1.CompactedRecord.source_ranges:type_name -> fedstore.v1.ByteRange
 	7,  // 4: fedstore.v1.CompactionTarget.records:type_name -> fedstore.v1.CompactedRecord
-	22, // 5: fedstore.v1.CompactionPlan.sources:type_name -> fedstore.v1.Stripe
+	23, // 5: fedstore.v1.CompactionPlan.sources:type_name -> fedstore.v1.Stripe
 	8,  // 6: fedstore.v1.CompactionPlan.targets:type_name -> fedstore.v1.CompactionTarget
-	23, // 7: fedstore.v1.PlanCompactionRequest.narrowing:type_name -> fedstore.v1.NarrowRegionRequest
-	9,  // 8: fedstore.v1.PlanCompactionResponse.plan:type_name -> fedstore.v1.CompactionPlan
-	4,  // 9: fedstore.v1.SwitchStripesRequest.command:type_name -> fedstore.v1.SwitchStripesCommand
-	24, // 10: fedstore.v1.CompactProgress.position:type_name -> fedstore.v1.Position
-	10, // 11: fedstore.v1.Compactions.PlanCompaction:input_type -> fedstore.v1.PlanCompactionRequest
-	12, // 12: fedstore.v1.Compactions.SwitchStripes:input_type -> fedstore.v1.SwitchStripesRequest
-	13, // 13: fedstore.v1.Compactions.FinishCompaction:input_type -> fedstore.v1.FinishCompactionRequest
-	15, // 14: fedstore.v1.Backups.RequestBackup:input_type -> fedstore.v1.BackupPosition
-	11, // 15: fedstore.v1.Compactions.PlanCompaction:output_type -> fedstore.v1.PlanCompactionResponse
-	24, // 16: fedstore.v1.Compactions.SwitchStripes:output_type -> fedstore.v1.Position
-	14, // 17: fedstore.v1.Compactions.FinishCompaction:output_type -> fedstore.v1.FinishCompactionResponse
-	15, // 18: fedstore.v1.Backups.RequestBackup:output_type -> fedstore.v1.BackupPosition
-	15, // [15:19] is the sub-list for method output_type
-	11, // [11:15] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	24, // 7: fedstore.v1.PlanCompactionRequest.narrowing:type_name -> fedstore.v1.NarrowRegionRequest
+	20, // 8: fedstore.v1.PlanCompactionRequest.max_source_counts:type_name -> fedstore.v1.PlanCompactionRequest.MaxSourceCountsEntry
+	9,  // 9: fedstore.v1.PlanCompactionResponse.plan:type_name -> fedstore.v1.CompactionPlan
+	4,  // 10: fedstore.v1.SwitchStripesRequest.command:type_name -> fedstore.v1.SwitchStripesCommand
+	25, // 11: fedstore.v1.CompactProgress.position:type_name -> fedstore.v1.Position
+	10, // 12: fedstore.v1.Compactions.PlanCompaction:input_type -> fedstore.v1.PlanCompactionRequest
+	12, // 13: fedstore.v1.Compactions.SwitchStripes:input_type -> fedstore.v1.SwitchStripesRequest
+	13, // 14: fedstore.v1.Compactions.FinishCompaction:input_type -> fedstore.v1.FinishCompactionRequest
+	15, // 15: fedstore.v1.Backups.RequestBackup:input_type -> fedstore.v1.BackupPosition
+	11, // 16: fedstore.v1.Compactions.PlanCompaction:output_type -> fedstore.v1.PlanCompactionResponse
+	25, // 17: fedstore.v1.Compactions.SwitchStripes:output_type -> fedstore.v1.Position
+	14, // 18: fedstore.v1.Compactions.FinishCompaction:output_type -> fedstore.v1.FinishCompactionResponse
+	15, // 19: fedstore.v1.Backups.RequestBackup:output_type -> fedstore.v1.BackupPosition
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_compaction_proto_init() }
@@ -1428,7 +1443,7 @@ func file_fedstore_v1_compaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_compaction_proto_rawDesc), len(file_fedstore_v1_compaction_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

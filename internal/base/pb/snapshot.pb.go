@@ -881,7 +881,9 @@ type SweepBlobsCommand struct {
 	// If set, the parts outside this region expire with their session.
 	Region string `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	// The keys, without their collection.
-	Traces        [][]byte `protobuf:"bytes,3,rep,name=traces,proto3" json:"traces,omitempty"`
+	Traces [][]byte `protobuf:"bytes,3,rep,name=traces,proto3" json:"traces,omitempty"`
+	// If set, the parts in this stripe expire with their session.
+	StripeId      uint64 `protobuf:"varint,4,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +937,13 @@ func (x *SweepBlobsCommand) GetTraces() [][]byte {
 		return x.Traces
 	}
 	return nil
+}
+
+func (x *SweepBlobsCommand) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
 }
 
 type FinishSweepCommand struct {
@@ -1844,7 +1853,7 @@ var File_fedstore_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1afedstore/v1/snapshot.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"q\n" +
+	"\x1afedstore/v1/snapshot.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\"q\n" +
 	"\n" +
 	"TreeCounts\x12\x1d\n" +
 	"\n" +
@@ -1910,12 +1919,13 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x05rules\x18\x01 \x01(\v2\x17.fedstore.v1.PruneRulesR\x05rules\x12.\n" +
 	"\x13retention_period_ns\x18\x02 \x01(\x03R\x11retentionPeriodNs\")\n" +
 	"\x11SweepPathsCommand\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\fR\x05paths\"d\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\"\x87\x01\n" +
 	"\x11SweepBlobsCommand\x12\x1f\n" +
 	"\vpart_hashes\x18\x01 \x03(\fR\n" +
 	"partHashes\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
-	"\x06traces\x18\x03 \x03(\fR\x06traces\"\xa5\x01\n" +
+	"\x06traces\x18\x03 \x03(\fR\x06traces\x12!\n" +
+	"\tstripe_id\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\bstripeId\"\xa5\x01\n" +
 	"\x12FinishSweepCommand\x12\x1f\n" +
 	"\vbegin_index\x18\x01 \x01(\x04R\n" +
 	"beginIndex\x12\"\n" +
@@ -2096,6 +2106,7 @@ func file_fedstore_v1_snapshot_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_snapshot_proto_msgTypes[13].OneofWrappers = []any{
 		(*SnapshotCommand_OpenStage)(nil),
 		(*SnapshotCommand_StageEntries)(nil),

@@ -141,10 +141,19 @@ func (a *agent) Compact(request *pb.CompactRequest, stream pb.Agent_CompactServe
 		return err
 	}
 	defer release()
-	job := a.newCompaction(collection, &pb.PlanCompactionRequest{IsRequested: true})
-	job.ReportSwitch = sendProgress
-	// What has been replaced is deleted also if another stripe could not be.
-	return cmp.Or(protect.Compact(ctx, job), a.waitUntilReplacedDeleted(ctx, collection))
+	for isFirstRun := true; ; isFirstRun = false {
+		job, hasSwitched := a.newCompaction(collection, &pb.PlanCompactionRequest{IsRequested: true}), false
+		job.ReportSwitch = func(progress *pb.CompactProgress) {
+			hasSwitched = true
+			sendProgress(progress)
+		}
+		runErr := protect.Compact(ctx, job)
+		// What has been replaced is deleted also if another stripe could not be, and may make room for that.
+		err := a.waitUntilReplacedDeleted(ctx, collection)
+		if err != nil || errcode.Get(runErr) != errcode.Placement || !isFirstRun && !hasSwitched {
+			return cmp.Or(runErr, err)
+		}
+	}
 }
 
 // waitUntilReplacedDeleted returns once no store has a fragment of a replaced stripe of collection.

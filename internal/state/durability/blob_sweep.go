@@ -91,6 +91,30 @@ func (s *Sweeper) planTraceSweep(batch *pb.SweepBlobsCommand, start, prefix []by
 	return next, err
 }
 
+// planPartSweep returns the command that drops the next parts of ended sessions from stripe, or nil if it has none.
+func planPartSweep(reader kv.Reader, stripe *pb.Stripe) (*pb.SweepBlobsCommand, error) {
+	sweep := &pb.SweepBlobsCommand{StripeId: stripe.Id}
+	err := ScanPackItems(reader, stripe.Id, func(item *pb.PackItem) error {
+		if len(sweep.PartHashes) == maxSweptPartCount {
+			return kv.ErrStopScan
+		}
+		key, part := encodePartKey(stripe.CollectionId, item.File.Hash, item.Extent), &pb.BlobPart{}
+		if isPart, err := kv.GetMessage(reader, key, part); !isPart || err != nil {
+			return err
+		}
+		endNanos, err := getSessionEnd(reader, part.SessionId)
+		isListed := func(hash []byte) bool { return bytes.Equal(hash, item.File.Hash) }
+		if endNanos != 0 && !slices.ContainsFunc(sweep.PartHashes, isListed) {
+			sweep.PartHashes = append(sweep.PartHashes, bytes.Clone(item.File.Hash))
+		}
+		return err
+	})
+	if len(sweep.PartHashes) == 0 {
+		return nil, err
+	}
+	return sweep, err
+}
+
 // isStripeGone reports whether a stripe has been deleted, and its stores have confirmed that.
 func isStripeGone(reader kv.Reader, stripeID uint64) (bool, error) {
 	for _, prefix := range []byte{prefixStripe, prefixDeletedStripe} {
@@ -120,7 +144,7 @@ func (u *collectionUpdate) sweepBlobs(command *pb.SweepBlobsCommand) error {
 	blobs := u.newBlobWriter()
 	defer blobs.cursor.Close()
 	for _, hash := range command.PartHashes {
-		parts, err := u.listExpiredParts(hash, command.Region)
+		parts, err := u.listExpiredParts(hash, command)
 		for _, part := range parts {
 			err = cmp.Or(err, blobs.dropPart(u.collectionID, hash, part, false))
 		}
@@ -131,14 +155,17 @@ func (u *collectionUpdate) sweepBlobs(command *pb.SweepBlobsCommand) error {
 	return blobs.finishBlobs()
 }
 
-// listExpiredParts returns the parts of hash that are due or, if required is set, those outside it whose
-// session has ended.
-func (u *collectionUpdate) listExpiredParts(hash []byte, required string) (expired []*pb.BlobPart, _ error) {
+// listExpiredParts returns the parts of hash that are due or, if command has a region or a stripe, those that it
+// selects and whose session has ended.
+func (u *collectionUpdate) listExpiredParts(
+	hash []byte, command *pb.SweepBlobsCommand,
+) (expired []*pb.BlobPart, _ error) {
+	required := command.Region
 	parts, err := ListParts(u.tx, u.collectionID, hash)
 	if err != nil {
 		return nil, err
 	}
-	if required == "" {
+	if required == "" && command.StripeId == 0 {
 		if expiryNanos, err := getPartsExpiry(u.tx, parts, u.entry.TimeNanos); err != nil || expiryNanos > u.entry.TimeNanos {
 			return nil, err
 		}
@@ -150,7 +177,8 @@ func (u *collectionUpdate) listExpiredParts(hash []byte, required string) (expir
 		if err := cmp.Or(sessionErr, err); err != nil {
 			return nil, err
 		}
-		if endNanos != 0 && !u.table.IsInside(u.collectionID, stripe.GetRegion(), required) {
+		isOutside := required != "" && !u.table.IsInside(u.collectionID, stripe.GetRegion(), required)
+		if endNanos != 0 && (isOutside || part.Extent.StripeId == command.StripeId) {
 			expired = append(expired, part)
 		}
 	}

@@ -56,7 +56,9 @@ type CompactionPlanner struct {
 
 	// CleanStripeIDs have a garbage mark, but no garbage.
 	CleanStripeIDs []uint64
-	lastStripeID   uint64
+	// PartSweep drops parts of interrupted uploads from a stripe that must be replaced, or is nil.
+	PartSweep    *pb.SweepBlobsCommand
+	lastStripeID uint64
 	// blocker tells why a stripe that must be replaced cannot be.
 	blocker string
 	// lostStripeID is the first stripe that must be replaced and is lost.
@@ -105,6 +107,9 @@ func (p *CompactionPlanner) loadSource(stripeID uint64, isRequired bool) (*compa
 	if stripe.GetReferenceCount() == 0 {
 		return nil, err
 	}
+	if limit, isLimited := p.Request.MaxSourceCounts[stripe.Region]; isLimited && len(p.sources) >= int(limit) {
+		return nil, nil
+	}
 	if len(p.sources) > 0 {
 		first := p.sources[0].stripe
 		if stripe.FormatVersion != first.FormatVersion || stripe.Region != first.Region || stripe.KeyId != first.KeyId {
@@ -121,6 +126,11 @@ func (p *CompactionPlanner) loadSource(stripeID uint64, isRequired bool) (*compa
 			return source, err
 		}
 		obstacle = "holds a part of a file that a protect has not finished; run that protect again"
+		if isRequired && p.PartSweep == nil {
+			if p.PartSweep, err = planPartSweep(p.reader, stripe); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if isRequired {
 		p.blocker = fmt.Sprintf("stripe %d %s", stripeID, obstacle)

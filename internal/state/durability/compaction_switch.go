@@ -238,7 +238,7 @@ func (s *stripeSwitch) narrowRecordedRegion(recorded *string, listStripeIDs func
 	if err != nil {
 		return err
 	}
-	rules, widest := &RegionRules{table: s.table}, ""
+	rules, widest := &RegionRules{table: s.table, collectionID: s.sources[0].CollectionId}, ""
 	for _, stripeID := range stripeIDs {
 		if _, isKnown := s.regionByStripe[stripeID]; !isKnown {
 			stripe, err := GetStripeWithoutHashes(s.tx, stripeID)

@@ -36,7 +36,6 @@ func (t *transaction) loadSources(stripeIDs []uint64, targets []*pb.Stripe) (sou
 	if !isAscending(stripeIDs, maxBatchSourceCount) {
 		return nil, errcode.New(errcode.Invalid, "source_stripe_ids must be 1 to %d ascending IDs", maxBatchSourceCount)
 	}
-	rules := &RegionRules{table: t.table}
 	for _, stripeID := range stripeIDs {
 		source, err := GetStripeWithoutHashes(t.tx, stripeID)
 		if err != nil {
@@ -47,7 +46,7 @@ func (t *transaction) loadSources(stripeIDs []uint64, targets []*pb.Stripe) (sou
 		}
 		for _, target := range targets {
 			if target.CollectionId != source.CollectionId || target.FormatVersion != source.FormatVersion ||
-				target.KeyId != source.KeyId || !rules.IsInside(target.Region, source.Region) {
+				target.KeyId != source.KeyId || !t.table.IsInside(source.CollectionId, target.Region, source.Region) {
 				return nil, errcode.New(errcode.Invalid, "the replacement of stripe %d must have its collection, "+
 					"format and key, and a region inside %q", stripeID, source.Region)
 			}

@@ -48,10 +48,15 @@ func TestJoinPreservesTheContainmentsOfACollection(t *testing.T) {
 		_, err := f.Execute(f.joinInnerRegion(outerPath))
 		require.ErrorContains(t, err, "outside its region", outerPath)
 		require.False(t, f.loadTable().IsInside(collectionID+1, narrowRegion, outerRegion), "others may use the site")
+		for _, site := range f.Directory.Sites {
+			f.setSiteState(site.Name, pb.SiteState_SITE_STATE_UP)
+		}
 		resolved, err := f.loadRules().ResolveRegion(wideRegion, []byte("d/north/a"), nil)
 		require.NoError(t, err)
 		require.Equal(t, narrowRegion, resolved)
-		require.Empty(t, f.listViolations())
+
+		f.saveBlobs(outerRegion, newFile("d/other", 10))
+		require.Equal(t, 1, f.runCompaction(newNarrowingRequest("d/other")))
 	}
 }
 

@@ -114,6 +114,9 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 		if maxFormat := getMaxStripeFormat(t.entry.Version); proposal.FormatVersion == 0 || proposal.FormatVersion > maxFormat {
 			return errcode.New(errcode.Invalid, "stripe format version is %d; expected 1 to %d", proposal.FormatVersion, maxFormat)
 		}
+		if t.table.MayUseRepairRoom, err = t.mayTargetUseRepairRoom(stripes[i], command.SourceStripeIds); err != nil {
+			return err
+		}
 		err := placement.ReserveStripe(t.table, stripes[i])
 		if err == nil && t.entry.Version >= version.Hashed {
 			err = placement.CheckRepairRoom(t.table, stripes[i])

@@ -18,6 +18,9 @@ const (
 // would fit without its two largest sites, with at most one group of each at a site. Repair reaches such a
 // placement by evictions. A region with only one spare site keeps room for one loss. See journal/repair-room.md.
 func CheckRepairRoom(table *Table, stripe *pb.Stripe) error {
+	if table.MayUseRepairRoom {
+		return nil
+	}
 	fragmentBytes, err := GetFragmentBytes(stripe)
 	capacities := listCapacities(table, stripe)
 	if err != nil || len(capacities) <= minGroupCount {

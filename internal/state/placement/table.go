@@ -16,6 +16,8 @@ type Table struct {
 	// Sites is ordered by ID.
 	Sites       []*pb.StorageSite
 	sitesByName map[string]*pb.StorageSite
+	// MayUseRepairRoom admits stripes that leave too little room to repair the loss of two sites.
+	MayUseRepairRoom bool
 }
 
 // NewTable returns a table that refers to sites without copying them.

@@ -212,6 +212,9 @@ func ReserveStripe(table *Table, stripe *pb.Stripe) error {
 			return err
 		}
 	}
+	if table.MayUseRepairRoom {
+		return nil
+	}
 	return checkRebuildCapacity(table, stripe)
 }
 

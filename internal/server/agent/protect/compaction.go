@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -48,7 +49,8 @@ type compactor struct {
 }
 
 // Compact replaces stripes until the core plans no more. It leaves out a stripe that it cannot read and
-// verify, and then fails at the end. The replaced stripes stay until the cores delete them.
+// verify, and a region that takes no stripe, and then fails at the end. The replaced stripes stay until the cores
+// delete them.
 func Compact(ctx context.Context, job Compaction) error {
 	runtime := job.Runtime
 	c := &compactor{job, pb.NewCompactionsClient(runtime.Core), bandwidth.NewLimiter(runtime.Core),
@@ -58,6 +60,7 @@ func Compact(ctx context.Context, job Compaction) error {
 	request := job.Request
 	request.CollectionId = job.Collection.Id
 	var firstFailure error
+	refusalByRegion := map[string]error{}
 	for conflictCount := 0; len(request.SkippedStripeIds) < maxSkippedStripeCount; {
 		response, err := CallCore(ctx, c.core.PlanCompaction, request)
 		if errcode.IsUnimplemented(err) {
@@ -83,7 +86,10 @@ func Compact(ctx context.Context, job Compaction) error {
 			request.SkippedStripeIds = append(request.SkippedStripeIds, failure.stripeID)
 			firstFailure = cmp.Or(firstFailure, c.confirmFailure(ctx, failure))
 		}
-		if err == nil {
+		if response.Plan != nil && len(failures) == 0 {
+			refusalByRegion[response.Plan.Sources[0].Region] = errcode.FromRPC(err)
+		}
+		if err == nil || errcode.Get(err) == errcode.Placement && halveSourceCount(request, response.Plan) {
 			conflictCount = 0
 			c.ReportWork()
 		} else if conflictCount++; errcode.Get(err) != errcode.Conflict {
@@ -92,7 +98,26 @@ func Compact(ctx context.Context, job Compaction) error {
 			return errcode.New(errcode.Unavailable, "concurrent changes keep overtaking the compaction: %s", err.Error())
 		}
 	}
+	for _, region := range slices.Sorted(maps.Keys(refusalByRegion)) {
+		if refusal := refusalByRegion[region]; errcode.Get(refusal) == errcode.Placement {
+			return cmp.Or(firstFailure, refusal)
+		}
+	}
 	return firstFailure
+}
+
+// halveSourceCount limits the next plans in the region of a refused one, down to none. It reports false for a
+// narrowing, which fails as a whole, and if the core ignores the limit.
+func halveSourceCount(request *pb.PlanCompactionRequest, refused *pb.CompactionPlan) bool {
+	region, sourceCount := refused.Sources[0].Region, uint32(len(refused.Sources))
+	if limit, isLimited := request.MaxSourceCounts[region]; request.Narrowing != nil || isLimited && sourceCount > limit {
+		return false
+	}
+	if request.MaxSourceCounts == nil {
+		request.MaxSourceCounts = map[string]uint32{}
+	}
+	request.MaxSourceCounts[region] = sourceCount / 2
+	return true
 }
 
 // newLostStripeError is not errcode.Unavailable, which a client would retry until its timeout.

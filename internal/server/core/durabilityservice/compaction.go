@@ -31,14 +31,12 @@ func (s *service) PlanCompaction(
 			return &pb.PlanCompactionResponse{HasMore: true}, err
 		}
 	}
-	response, clearance, err := s.planCompaction(collection, request)
-	if err != nil || len(clearance.StripeIds) == 0 {
+	response, command, err := s.planCompaction(collection, request)
+	if err != nil || command == nil {
 		return response, err
 	}
 	response.HasMore = true
-	return response, s.proposeAndApply(ctx, &pb.DurabilityCommand{
-		Command: &pb.DurabilityCommand_ClearGarbageMarks{ClearGarbageMarks: clearance},
-	})
+	return response, s.proposeAndApply(ctx, command)
 }
 
 // expireDueData does what the leader would do within seconds, and reports whether it has deleted copies.
@@ -55,9 +53,10 @@ func (s *service) expireDueData(ctx context.Context, collectionID uint64) (bool,
 	return s.deleteExpiredCopies(ctx)
 }
 
+// planCompaction also returns the command to apply before the next plan, or nil.
 func (s *service) planCompaction(
 	collection *pb.Collection, request *pb.PlanCompactionRequest,
-) (*pb.PlanCompactionResponse, *pb.ClearGarbageMarksCommand, error) {
+) (*pb.PlanCompactionResponse, *pb.DurabilityCommand, error) {
 	state, rules, err := s.openRules(collection.Id)
 	if err != nil {
 		return nil, nil, err
@@ -72,9 +71,20 @@ func (s *service) planCompaction(
 		Placement: placement.Planner{Table: state.table, Random: newRandom(), OwnerSite: collection.AgentSite},
 	}
 	response, err := planner.Plan()
-	return response, &pb.ClearGarbageMarksCommand{
-		CollectionId: collection.Id, StripeIds: planner.CleanStripeIDs, LogIndex: state.AppliedIndex,
-	}, err
+	command := &pb.DurabilityCommand{}
+	switch {
+	case len(planner.CleanStripeIDs) > 0:
+		command.Command = &pb.DurabilityCommand_ClearGarbageMarks{ClearGarbageMarks: &pb.ClearGarbageMarksCommand{
+			CollectionId: collection.Id, StripeIds: planner.CleanStripeIDs, LogIndex: state.AppliedIndex,
+		}}
+	case planner.PartSweep != nil && s.replica.GetVersion(raftgroup.Durability) >= version.Fenced:
+		command.Command = &pb.DurabilityCommand_Snapshot{Snapshot: &pb.SnapshotCommand{
+			CollectionId: collection.Id, Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: planner.PartSweep},
+		}}
+	default:
+		command = nil
+	}
+	return response, command, err
 }
 
 // addCompactionSources gives the stripes of reservation the key of their sources, under which their capsules are.

@@ -135,6 +135,12 @@ func planReservation(
 	if err := durability.CheckRegionVersion(state, collection.Id, request.RegionVersion); err != nil {
 		return nil, err
 	}
+	if request.Purpose == pb.SessionPurpose_SESSION_PURPOSE_COMPACTION {
+		var err error // Apply checks the other conditions.
+		if state.table.MayUseRepairRoom, err = durability.MayUseRepairRoom(state, collection.Id, activeVersion); err != nil {
+			return nil, err
+		}
+	}
 	collectionRegion := cmp.Or(collection.Region, getDefaultRegion(state.table, publisher.Site))
 	planner := placement.Planner{Table: state.table, Random: newRandom(), OwnerSite: publisher.Site, AvoidSites: request.AvoidSites}
 	for _, payloadSize := range request.PayloadSizes {

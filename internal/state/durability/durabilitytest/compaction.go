@@ -90,6 +90,7 @@ func (d *Driver) WriteTargets(sessionID uint64, plan *pb.CompactionPlan) (target
 		if err != nil {
 			return nil, err
 		}
+		table.MayUseRepairRoom = true // Apply decides.
 		reservation := NewTargetReservation(plan, target)
 		if err := (&placement.Planner{Table: table, Random: d.Random}).PlanReservation(reservation); err != nil {
 			return nil, err
