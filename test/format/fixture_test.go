@@ -63,7 +63,31 @@ func startFixture(t *testing.T, path string) *fixture {
 	f.recreateCachedFiles(t)
 	startFederation(t, federation, sim.Topology{})
 	f.waitUntilReady(t)
+	f.convertProtectTimes(t)
 	return f
+}
+
+// convertProtectTimes replaces each observed protected_at, which cbb6760 took from the commit of a stripe, with the
+// time of the snapshot that the same protect then committed. The protects of the scenario run one after the other.
+func (f *fixture) convertProtectTimes(t *testing.T) {
+	var snapshotTimes []time.Time
+	for _, name := range []string{"data", "held", "released", "cited"} {
+		result := f.RunAsUser(t, ownerSite, "snapshot", "list", name, "--json")
+		for _, snapshot := range simtest.DecodeLines[struct{ Time time.Time }](t, result) {
+			snapshotTimes = append(snapshotTimes, snapshot.Time)
+		}
+	}
+	for _, files := range f.expected.Listings {
+		for i, file := range files {
+			if file.ProtectedAt == "" || len(snapshotTimes) == 0 {
+				continue
+			}
+			commitTime, err := time.Parse(time.RFC3339Nano, file.ProtectedAt)
+			require.NoError(t, err)
+			index, _ := slices.BinarySearchFunc(snapshotTimes, commitTime, time.Time.Compare)
+			files[i].ProtectedAt = snapshotTimes[index].Format(time.RFC3339Nano)
+		}
+	}
 }
 
 // waitUntilReady waits until the newest version is active, every live site is up and every stripe is complete.
