@@ -79,6 +79,7 @@ func NewFromProfile(user *profile.Profile, options Options) *Client {
 		engine.SetReadAheadMemory(options.ReadAheadMemory)
 	}
 	positions := newPositionStore(user.Directory)
+	positions.dropAbandonedPositions(user.Trust)
 	user.Core.DeclareWrites(positions.getAccessIndex)
 	return &Client{
 		profile: user, options: options, catalog: catalog, lookups: statclient.New(user.Core),

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
@@ -57,6 +58,20 @@ func (s *positionStore) mergeFiles() {
 		}
 		found[group] = max(found[group], index)
 		s.indexes[group] = max(s.indexes[group], index)
+	}
+}
+
+// dropAbandonedPositions forgets the positions of a restore that was undone, which no replica will reach.
+func (s *positionStore) dropAbandonedPositions(trust *identity.Trust) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for group, index := range s.indexes {
+		if !trust.IsAbandoned(index) {
+			trust.ObserveLogIndex(index)
+		} else {
+			delete(s.indexes, group)
+			_ = os.Remove(s.getPath(group, index)) // The lookups of a read-only profile send no positions.
+		}
 	}
 }
 

@@ -104,3 +104,6 @@ func describeRecovery(silentSites, aheadSites []string, isBehindWitness bool) st
 	}
 	return message + "; if they are gone for good and its disks are current, run 'fedstore core recover' at its site"
 }
+
+// HasPeerWithOtherHistory reports whether a `core restore` separates this core from one that it has heard.
+func (n *Node) HasPeerWithOtherHistory() bool { return n.describeOtherHistories() != "" }

@@ -294,7 +294,7 @@ func (f *fixture) checkBackup(t *testing.T) {
 		configuration := filepath.Join(f.Directory, "sites", site, "config", "core.toml")
 		f.RunAsAdmin(t, site, append(arguments, "--config", configuration)...)
 	}
-	// An agent that ran through the restore would publish "later" again.
+	// The agent publishes "later" again when it starts, but without its snapshot.
 	require.NoError(t, f.KillTarget(t.Context(), ownerSite+"-agent"))
 	for _, site := range liveSites {
 		require.NoError(t, f.KillTarget(t.Context(), site+"-core"))
@@ -306,7 +306,7 @@ func (f *fixture) checkBackup(t *testing.T) {
 	startFederation(t, f.Federation, sim.Topology{})
 	f.waitUntilReady(t)
 
-	f.RequireExit(t, 3, f.GetUserProfile(ownerSite), "cat", "later:notes/small")
+	f.RequireExit(t, 3, f.GetUserProfile(ownerSite), "cat", "later:notes/small", "--snapshot", "1")
 	f.RequireExit(t, 3, f.GetUserProfile(readerSite), "cat", "study:data/notes/small")
 	for _, name := range []string{"data", "paper"} {
 		require.Equal(t, f.expected.Listings[name], listVersions(t, f.Federation, name), name)

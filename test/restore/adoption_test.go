@@ -59,6 +59,7 @@ func TestRestoreAdoptsFragmentsOnReplacedDisks(t *testing.T) {
 		f.restoreBackup("site02", backup)
 		f.waitUntilHealthy(len(names), fragments)
 		f.waitUntilReadable(names...)
+		f.releaseRestore() // No disk is removed before that.
 	}
 	log, err := os.ReadFile(filepath.Join(f.Directory, "logs", "site02-store.log"))
 	require.NoError(t, err)

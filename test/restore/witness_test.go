@@ -131,3 +131,12 @@ func TestResetReplicaIsAWitnessAndASource(t *testing.T) {
 	f.forEachSite(func(site string) error { return f.StartTarget(ctx, site+"-core") })
 	f.waitUntilReadable("data", "later")
 }
+
+// releaseRestore approves the release of the preserved fragments of a federation of five sites.
+func (f *federation) releaseRestore() {
+	var status struct{ Restore struct{ ID string } }
+	require.NoError(f.t, f.runAdminCommand(owner, &status, "status"))
+	for _, site := range []string{"site01", "site02"} {
+		f.RunAsAdmin(f.t, site, "stripe", "approve-release", status.Restore.ID)
+	}
+}

@@ -23,7 +23,7 @@ var unorderedMethods = map[string]string{
 		ResolveRegions ListRepairs ListStoreGroups AcquireBandwidth CheckStore CheckStripes GetReplicaStatus TrustDisk
 		BackUp ListSnapshots ListTags ListServingProjects IssueS3Credentials IssueConsoleLink GetNodeReport
 		WatchLog
-		GetCachedDirectory GetReplicaExtract GetNewestBackup ListStoredStripes`,
+		GetCachedDirectory GetReplicaExtract GetNewestBackup ListStoredStripes CheckHistory`,
 	"it only calls other methods, and passes its command on": `Publish Protect Compact ScanPaths ResolveLinks EnrollUser
 		SignIn EnrollNode`,
 	"it names a protect session or a stage": `ReserveStripes ReassignGroups CommitStripe AbortStripe RenewSession

@@ -115,8 +115,10 @@ type Site struct {
 	// Index of the access entry that last revoked all its administrators' credentials, or 0. An approval that
 	// was given under another value does not count.
 	AdminRevocationIndex uint64 `protobuf:"varint,63,opt,name=admin_revocation_index,json=adminRevocationIndex,proto3" json:"admin_revocation_index,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Users that were disabled under federation version 3, so that every node can tell a restore.
+	DisabledUsers []string `protobuf:"bytes,70,rep,name=disabled_users,json=disabledUsers,proto3" json:"disabled_users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
@@ -296,6 +298,13 @@ func (x *Site) GetAdminRevocationIndex() uint64 {
 	return 0
 }
 
+func (x *Site) GetDisabledUsers() []string {
+	if x != nil {
+		return x.DisabledUsers
+	}
+	return nil
+}
+
 // Outage is a period of unannounced downtime, in the time of the log.
 type Outage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -431,8 +440,10 @@ type Directory struct {
 	LastSiteId uint32 `protobuf:"varint,9,opt,name=last_site_id,json=lastSiteId,proto3" json:"last_site_id,omitempty"`
 	// The active federation version; 0 stands for 1.
 	FederationVersion uint32 `protobuf:"varint,10,opt,name=federation_version,json=federationVersion,proto3" json:"federation_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The version that was active before the restore of an older backup. Every site supports it.
+	LostFederationVersion uint32 `protobuf:"varint,70,opt,name=lost_federation_version,json=lostFederationVersion,proto3" json:"lost_federation_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -531,6 +542,13 @@ func (x *Directory) GetLastSiteId() uint32 {
 func (x *Directory) GetFederationVersion() uint32 {
 	if x != nil {
 		return x.FederationVersion
+	}
+	return 0
+}
+
+func (x *Directory) GetLostFederationVersion() uint32 {
+	if x != nil {
+		return x.LostFederationVersion
 	}
 	return 0
 }
@@ -716,7 +734,7 @@ var File_fedstore_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\xd2\x06\n" +
+	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\xff\x06\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12%\n" +
@@ -739,14 +757,15 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x13expulsion_approvals\x18= \x03(\tB\x04\x88\xb5\x18\x02R\x12expulsionApprovals\x12 \n" +
 	"\bexpelled\x18> \x01(\bB\x04\x88\xb5\x18\x02R\bexpelled\x123\n" +
 	"\aoutages\x18( \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x02R\aoutages\x12:\n" +
-	"\x16admin_revocation_index\x18? \x01(\x04B\x04\x88\xb5\x18\x03R\x14adminRevocationIndex\":\n" +
+	"\x16admin_revocation_index\x18? \x01(\x04B\x04\x88\xb5\x18\x03R\x14adminRevocationIndex\x12+\n" +
+	"\x0edisabled_users\x18F \x03(\tB\x04\x88\xb5\x18\x03R\rdisabledUsers\":\n" +
 	"\x06Outage\x12\x19\n" +
 	"\bstart_ns\x18\x01 \x01(\x03R\astartNs\x12\x15\n" +
 	"\x06end_ns\x18\x02 \x01(\x03R\x05endNs\"e\n" +
 	"\x14CredentialRevocation\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\x9b\x03\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\xd9\x03\n" +
 	"\tDirectory\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -759,7 +778,8 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\flast_site_id\x18\t \x01(\rR\n" +
 	"lastSiteId\x123\n" +
 	"\x12federation_version\x18\n" +
-	" \x01(\rB\x04\x88\xb5\x18\x02R\x11federationVersion\"\x82\x02\n" +
+	" \x01(\rB\x04\x88\xb5\x18\x02R\x11federationVersion\x12<\n" +
+	"\x17lost_federation_version\x18F \x01(\rB\x04\x88\xb5\x18\x03R\x15lostFederationVersion\"\x82\x02\n" +
 	"\x04User\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12\x18\n" +

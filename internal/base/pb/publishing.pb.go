@@ -206,7 +206,9 @@ type BeginEpochResponse struct {
 	LastBatchEpoch    uint64 `protobuf:"varint,3,opt,name=last_batch_epoch,json=lastBatchEpoch,proto3" json:"last_batch_epoch,omitempty"`
 	LastBatchSequence uint64 `protobuf:"varint,4,opt,name=last_batch_sequence,json=lastBatchSequence,proto3" json:"last_batch_sequence,omitempty"`
 	// The calling agent.
-	Publisher     *Publisher `protobuf:"bytes,5,opt,name=publisher,proto3" json:"publisher,omitempty"`
+	Publisher *Publisher `protobuf:"bytes,5,opt,name=publisher,proto3" json:"publisher,omitempty"`
+	// A log index of the current history; 0 from a core before federation version 3.
+	AccessIndex   uint64 `protobuf:"varint,6,opt,name=access_index,json=accessIndex,proto3" json:"access_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *BeginEpochResponse) GetPublisher() *Publisher {
 		return x.Publisher
 	}
 	return nil
+}
+
+func (x *BeginEpochResponse) GetAccessIndex() uint64 {
+	if x != nil {
+		return x.AccessIndex
+	}
+	return 0
 }
 
 // ChangeBatch applies only as the next (epoch, sequence); sequences start at 1 in each epoch.
@@ -436,13 +445,14 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\acreated\x18\x03 \x01(\bR\acreated\"2\n" +
 	"\x11BeginEpochRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\fR\trequestId\"\xf5\x01\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\"\x98\x02\n" +
 	"\x12BeginEpochResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12(\n" +
 	"\x10last_batch_epoch\x18\x03 \x01(\x04R\x0elastBatchEpoch\x12.\n" +
 	"\x13last_batch_sequence\x18\x04 \x01(\x04R\x11lastBatchSequence\x124\n" +
-	"\tpublisher\x18\x05 \x01(\v2\x16.fedstore.v1.PublisherR\tpublisher\"\xf0\x01\n" +
+	"\tpublisher\x18\x05 \x01(\v2\x16.fedstore.v1.PublisherR\tpublisher\x12!\n" +
+	"\faccess_index\x18\x06 \x01(\x04R\vaccessIndex\"\xf0\x01\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +

@@ -252,11 +252,306 @@ func (x *StoredStripes) GetDiskIds() []uint64 {
 	return nil
 }
 
+type CheckHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the latest history on which the caller relies.
+	LogIndex      uint64 `protobuf:"varint,1,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckHistoryRequest) Reset() {
+	*x = CheckHistoryRequest{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckHistoryRequest) ProtoMessage() {}
+
+func (x *CheckHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckHistoryRequest.ProtoReflect.Descriptor instead.
+func (*CheckHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CheckHistoryRequest) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+type CheckHistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if that history is of a restore that was undone.
+	Replacement   *Directory `protobuf:"bytes,1,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckHistoryResponse) Reset() {
+	*x = CheckHistoryResponse{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckHistoryResponse) ProtoMessage() {}
+
+func (x *CheckHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckHistoryResponse.ProtoReflect.Descriptor instead.
+func (*CheckHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CheckHistoryResponse) GetReplacement() *Directory {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
+}
+
+// AgentRegistrations is a file of an agent's state, from which it repeats what a restore has lost.
+type AgentRegistrations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the collection's name.
+	Registrations map[string]*AgentRegistrations_Registration `protobuf:"bytes,1,rep,name=registrations,proto3" json:"registrations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentRegistrations) Reset() {
+	*x = AgentRegistrations{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentRegistrations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentRegistrations) ProtoMessage() {}
+
+func (x *AgentRegistrations) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentRegistrations.ProtoReflect.Descriptor instead.
+func (*AgentRegistrations) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AgentRegistrations) GetRegistrations() map[string]*AgentRegistrations_Registration {
+	if x != nil {
+		return x.Registrations
+	}
+	return nil
+}
+
+// AgentNarrowings is such a file for the confirmed region rules of one collection.
+type AgentNarrowings struct {
+	state         protoimpl.MessageState       `protogen:"open.v1"`
+	Narrowings    []*AgentNarrowings_Narrowing `protobuf:"bytes,1,rep,name=narrowings,proto3" json:"narrowings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentNarrowings) Reset() {
+	*x = AgentNarrowings{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentNarrowings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentNarrowings) ProtoMessage() {}
+
+func (x *AgentNarrowings) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentNarrowings.ProtoReflect.Descriptor instead.
+func (*AgentNarrowings) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AgentNarrowings) GetNarrowings() []*AgentNarrowings_Narrowing {
+	if x != nil {
+		return x.Narrowings
+	}
+	return nil
+}
+
+type AgentRegistrations_Registration struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection *Collection            `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// Of the history in which the collection had these options.
+	LogIndex      uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentRegistrations_Registration) Reset() {
+	*x = AgentRegistrations_Registration{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentRegistrations_Registration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentRegistrations_Registration) ProtoMessage() {}
+
+func (x *AgentRegistrations_Registration) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentRegistrations_Registration.ProtoReflect.Descriptor instead.
+func (*AgentRegistrations_Registration) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *AgentRegistrations_Registration) GetCollection() *Collection {
+	if x != nil {
+		return x.Collection
+	}
+	return nil
+}
+
+func (x *AgentRegistrations_Registration) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+type AgentNarrowings_Narrowing struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Paths  [][]byte               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Of the history in which it was confirmed.
+	LogIndex      uint64 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentNarrowings_Narrowing) Reset() {
+	*x = AgentNarrowings_Narrowing{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentNarrowings_Narrowing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentNarrowings_Narrowing) ProtoMessage() {}
+
+func (x *AgentNarrowings_Narrowing) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentNarrowings_Narrowing.ProtoReflect.Descriptor instead.
+func (*AgentNarrowings_Narrowing) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *AgentNarrowings_Narrowing) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *AgentNarrowings_Narrowing) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *AgentNarrowings_Narrowing) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 var File_fedstore_v1_restore_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"L\n" +
+	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x19fedstore/v1/sharing.proto\"L\n" +
 	"\x15ReplicaExtractRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -272,14 +567,38 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\rStoredStripes\x12\x1d\n" +
 	"\n" +
 	"stripe_ids\x18\x01 \x03(\x04R\tstripeIds\x12\x19\n" +
-	"\bdisk_ids\x18\x02 \x03(\x04R\adiskIds2T\n" +
+	"\bdisk_ids\x18\x02 \x03(\x04R\adiskIds\"2\n" +
+	"\x13CheckHistoryRequest\x12\x1b\n" +
+	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\"P\n" +
+	"\x14CheckHistoryResponse\x128\n" +
+	"\vreplacement\x18\x01 \x01(\v2\x16.fedstore.v1.DirectoryR\vreplacement\"\xc4\x02\n" +
+	"\x12AgentRegistrations\x12X\n" +
+	"\rregistrations\x18\x01 \x03(\v22.fedstore.v1.AgentRegistrations.RegistrationsEntryR\rregistrations\x1ad\n" +
+	"\fRegistration\x127\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\v2\x17.fedstore.v1.CollectionR\n" +
+	"collection\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x1an\n" +
+	"\x12RegistrationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12B\n" +
+	"\x05value\x18\x02 \x01(\v2,.fedstore.v1.AgentRegistrations.RegistrationR\x05value:\x028\x01\"\xb1\x01\n" +
+	"\x0fAgentNarrowings\x12F\n" +
+	"\n" +
+	"narrowings\x18\x01 \x03(\v2&.fedstore.v1.AgentNarrowings.NarrowingR\n" +
+	"narrowings\x1aV\n" +
+	"\tNarrowing\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x1b\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex2T\n" +
 	"\x10DirectoryWitness\x12@\n" +
 	"\x12GetCachedDirectory\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory2\xb1\x01\n" +
 	"\x0eReplicaWitness\x12[\n" +
 	"\x11GetReplicaExtract\x12\".fedstore.v1.ReplicaExtractRequest\x1a .fedstore.v1.ReplicaExtractChunk0\x01\x12B\n" +
 	"\x0fGetNewestBackup\x12\x12.fedstore.v1.Empty\x1a\x1b.fedstore.v1.ArchivedBackup2V\n" +
 	"\rStripeWitness\x12E\n" +
-	"\x11ListStoredStripes\x12\x12.fedstore.v1.Empty\x1a\x1a.fedstore.v1.StoredStripes0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x11ListStoredStripes\x12\x12.fedstore.v1.Empty\x1a\x1a.fedstore.v1.StoredStripes0\x012`\n" +
+	"\tHistories\x12S\n" +
+	"\fCheckHistory\x12 .fedstore.v1.CheckHistoryRequest\x1a!.fedstore.v1.CheckHistoryResponseB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_restore_proto_rawDescOnce sync.Once
@@ -293,29 +612,44 @@ func file_fedstore_v1_restore_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_restore_proto_rawDescData
 }
 
-var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fedstore_v1_restore_proto_goTypes = []any{
-	(*ReplicaExtractRequest)(nil), // 0: fedstore.v1.ReplicaExtractRequest
-	(*ReplicaExtractChunk)(nil),   // 1: fedstore.v1.ReplicaExtractChunk
-	(*ArchivedBackup)(nil),        // 2: fedstore.v1.ArchivedBackup
-	(*StoredStripes)(nil),         // 3: fedstore.v1.StoredStripes
-	(*Empty)(nil),                 // 4: fedstore.v1.Empty
-	(*Directory)(nil),             // 5: fedstore.v1.Directory
+	(*ReplicaExtractRequest)(nil),           // 0: fedstore.v1.ReplicaExtractRequest
+	(*ReplicaExtractChunk)(nil),             // 1: fedstore.v1.ReplicaExtractChunk
+	(*ArchivedBackup)(nil),                  // 2: fedstore.v1.ArchivedBackup
+	(*StoredStripes)(nil),                   // 3: fedstore.v1.StoredStripes
+	(*CheckHistoryRequest)(nil),             // 4: fedstore.v1.CheckHistoryRequest
+	(*CheckHistoryResponse)(nil),            // 5: fedstore.v1.CheckHistoryResponse
+	(*AgentRegistrations)(nil),              // 6: fedstore.v1.AgentRegistrations
+	(*AgentNarrowings)(nil),                 // 7: fedstore.v1.AgentNarrowings
+	(*AgentRegistrations_Registration)(nil), // 8: fedstore.v1.AgentRegistrations.Registration
+	nil,                                     // 9: fedstore.v1.AgentRegistrations.RegistrationsEntry
+	(*AgentNarrowings_Narrowing)(nil),       // 10: fedstore.v1.AgentNarrowings.Narrowing
+	(*Directory)(nil),                       // 11: fedstore.v1.Directory
+	(*Collection)(nil),                      // 12: fedstore.v1.Collection
+	(*Empty)(nil),                           // 13: fedstore.v1.Empty
 }
 var file_fedstore_v1_restore_proto_depIdxs = []int32{
-	4, // 0: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
-	0, // 1: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
-	4, // 2: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
-	4, // 3: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
-	5, // 4: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
-	1, // 5: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
-	2, // 6: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
-	3, // 7: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	11, // 0: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.Directory
+	9,  // 1: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
+	10, // 2: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
+	12, // 3: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
+	8,  // 4: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
+	13, // 5: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
+	0,  // 6: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
+	13, // 7: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
+	13, // 8: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
+	4,  // 9: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
+	11, // 10: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
+	1,  // 11: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
+	2,  // 12: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
+	3,  // 13: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
+	5,  // 14: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_restore_proto_init() }
@@ -325,15 +659,16 @@ func file_fedstore_v1_restore_proto_init() {
 	}
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_sharing_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_restore_proto_rawDesc), len(file_fedstore_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   11,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_fedstore_v1_restore_proto_goTypes,
 		DependencyIndexes: file_fedstore_v1_restore_proto_depIdxs,

@@ -380,3 +380,109 @@ var StripeWitness_ServiceDesc = grpc.ServiceDesc{
 	},
 	Metadata: "fedstore/v1/restore.proto",
 }
+
+const (
+	Histories_CheckHistory_FullMethodName = "/fedstore.v1.Histories/CheckHistory"
+)
+
+// HistoriesClient is the client API for Histories service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Histories is served by cores. Nodes and profiles ask only the core of their own site.
+type HistoriesClient interface {
+	CheckHistory(ctx context.Context, in *CheckHistoryRequest, opts ...grpc.CallOption) (*CheckHistoryResponse, error)
+}
+
+type historiesClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewHistoriesClient(cc grpc.ClientConnInterface) HistoriesClient {
+	return &historiesClient{cc}
+}
+
+func (c *historiesClient) CheckHistory(ctx context.Context, in *CheckHistoryRequest, opts ...grpc.CallOption) (*CheckHistoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckHistoryResponse)
+	err := c.cc.Invoke(ctx, Histories_CheckHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// HistoriesServer is the server API for Histories service.
+// All implementations must embed UnimplementedHistoriesServer
+// for forward compatibility.
+//
+// Histories is served by cores. Nodes and profiles ask only the core of their own site.
+type HistoriesServer interface {
+	CheckHistory(context.Context, *CheckHistoryRequest) (*CheckHistoryResponse, error)
+	mustEmbedUnimplementedHistoriesServer()
+}
+
+// UnimplementedHistoriesServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedHistoriesServer struct{}
+
+func (UnimplementedHistoriesServer) CheckHistory(context.Context, *CheckHistoryRequest) (*CheckHistoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckHistory not implemented")
+}
+func (UnimplementedHistoriesServer) mustEmbedUnimplementedHistoriesServer() {}
+func (UnimplementedHistoriesServer) testEmbeddedByValue()                   {}
+
+// UnsafeHistoriesServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to HistoriesServer will
+// result in compilation errors.
+type UnsafeHistoriesServer interface {
+	mustEmbedUnimplementedHistoriesServer()
+}
+
+func RegisterHistoriesServer(s grpc.ServiceRegistrar, srv HistoriesServer) {
+	// If the following call panics, it indicates UnimplementedHistoriesServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Histories_ServiceDesc, srv)
+}
+
+func _Histories_CheckHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HistoriesServer).CheckHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Histories_CheckHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HistoriesServer).CheckHistory(ctx, req.(*CheckHistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Histories_ServiceDesc is the grpc.ServiceDesc for Histories service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Histories_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "fedstore.v1.Histories",
+	HandlerType: (*HistoriesServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "CheckHistory",
+			Handler:    _Histories_CheckHistory_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "fedstore/v1/restore.proto",
+}

@@ -58,7 +58,7 @@ func newServeCommand(environment *command.Environment) *cobra.Command {
 				}
 				err = runtime.Serve(subcommand.Context(), constructors[role])
 				_ = runtime.Close() // It cannot fail.
-				if !errors.Is(err, node.ErrFenced) {
+				if !errors.Is(err, node.ErrFenced) && !errors.Is(err, node.ErrHistoryAbandoned) {
 					return err
 				}
 				// The pause bounds the restarts of a node that cannot record that it is fenced.

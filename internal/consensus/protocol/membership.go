@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 )
 
 const (
@@ -117,9 +118,10 @@ func (g *group) convergeMembership() {
 }
 
 // isDirectoryCurrent reports whether the directory is as new as the one behind the last change.
-// Following an older one would undo that change.
+// Following an older one would undo that change, and one of a later history would block all further changes.
 func (g *group) isDirectoryCurrent() bool {
-	return len(g.replica.targetVoters) > 0 && g.replica.directoryVersion >= g.applied.GetMembership().GetDirectoryVersion()
+	return len(g.replica.targetVoters) > 0 && g.replica.directoryVersion >= g.applied.GetMembership().GetDirectoryVersion() &&
+		!raftgroup.IsLaterHistory(g.replica.directoryVersion, g.applied.GetIndex())
 }
 
 // chooseVoters returns the target voters that are ready. Other current voters fill in for those

@@ -2,9 +2,13 @@ package coreclient
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 // RefreshDirectory updates the connection's Trust from a core.
@@ -18,6 +22,9 @@ func (c *Connection) RefreshDirectory(ctx context.Context) error {
 
 // WatchDirectory keeps the connection's Trust current until ctx ends.
 func (c *Connection) WatchDirectory(ctx context.Context) {
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	checks.Go(func() { c.runHistoryChecks(ctx) })
 	client := pb.NewMembershipClient(c)
 	// An upgraded agent gets another federation version with the same version of the directory.
 	for c.RefreshDirectory(ctx) != nil && ctx.Err() == nil {
@@ -31,6 +38,25 @@ func (c *Connection) WatchDirectory(ctx context.Context) {
 		}
 		if c.trust.GetDirectory().GetVersion() == version {
 			_ = timing.Sleep(ctx, roundBackoff.MaxDelay)
+		}
+	}
+}
+
+// historyCheckInterval separates and bounds the calls of runHistoryChecks.
+const historyCheckInterval = 2 * time.Second
+
+// runHistoryChecks replaces a directory that follows a restore, once the site's own core reports that restore as undone.
+func (c *Connection) runHistoryChecks(ctx context.Context) {
+	for range timing.Repeat(ctx, historyCheckInterval, timing.Immediately, timing.FixedDelay) {
+		request := &pb.CheckHistoryRequest{LogIndex: c.trust.GetHistoryIndex()}
+		if !raftgroup.IsLaterHistory(request.LogIndex, 0) {
+			continue
+		}
+		if connection, err := c.dialer.GetConnection(transport.GetCoreTarget(c.trust.GetSite(c.site)), ""); err == nil {
+			callContext, cancel := context.WithTimeout(ctx, historyCheckInterval)
+			response, _ := pb.NewHistoriesClient(connection).CheckHistory(callContext, request)
+			cancel()
+			_ = c.trust.AbandonHistory(response.GetReplacement()) // The next start repeats what was not cached.
 		}
 	}
 }

@@ -35,6 +35,9 @@ type Trust struct {
 
 	state    *statedir.Store // nil keeps the directory in memory only
 	snapshot atomic.Pointer[trustSnapshot]
+	// observedIndex is from ObserveLogIndex, and hasAbandonedHistory from AbandonHistory.
+	observedIndex       atomic.Uint64
+	hasAbandonedHistory atomic.Bool
 
 	updateMutex sync.Mutex // serializes replacements of snapshot
 	saveMutex   sync.Mutex // serializes writes to state

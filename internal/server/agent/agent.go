@@ -49,6 +49,8 @@ type agent struct {
 	metrics                    metrics
 	// unruledPolicies has a *unruledPolicy key for each protect that runs without region rules.
 	unruledPolicies sync.Map
+	// recordMutex serializes updateRecord.
+	recordMutex sync.Mutex
 
 	// lifetime ends when the agent stops, and background counts the goroutines that it bounds.
 	lifetime   context.Context
@@ -57,8 +59,6 @@ type agent struct {
 
 	mutex sync.Mutex
 	epoch *epoch
-	// lastEpochNumber is that of the last epoch that has begun, or 0.
-	lastEpochNumber uint64
 	// owner is NAME@SITE of the user that the agent publishes for; empty until an epoch has begun.
 	owner string
 	// collections holds the agent's collections by ID. The messages are immutable.
@@ -184,14 +184,12 @@ func (a *agent) beginSession(ctx context.Context) (*publisher.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.mutex.Lock()
-	isRestored := a.lastEpochNumber != 0 && response.Epoch > a.lastEpochNumber+minRestoreGap
-	a.mutex.Unlock()
+	isRestored, err := a.repeatRegistrations(ctx, response)
+	if err != nil {
+		return nil, err
+	}
 	if isRestored {
 		a.runtime.Logger.Warn("the metadata was restored from a backup; publishing every collection again")
-		if response.Collections, err = a.repeatRegistrations(ctx, response.Collections); err != nil {
-			return nil, err
-		}
 	}
 	for _, collection := range response.Collections {
 		a.setCollection(collection, 0)
@@ -200,7 +198,7 @@ func (a *agent) beginSession(ctx context.Context) (*publisher.Session, error) {
 		}
 	}
 	a.mutex.Lock()
-	a.owner, a.lastEpochNumber = response.GetPublisher().GetOwner(), response.Epoch
+	a.owner = response.GetPublisher().GetOwner()
 	a.mutex.Unlock()
 	database, err := a.cache.Acquire()
 	if err != nil {

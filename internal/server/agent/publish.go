@@ -131,14 +131,19 @@ func (a *agent) registerCollection(ctx context.Context, request *pb.PublishReque
 	}
 	u, known := a.getUpdater(request.Name), a.findCollection(request.Name)
 	excludes := names.MergeExclusions(known.GetExcludes(), request.Excludes, request.RemovedExcludes)
+	region := request.Region
+	if region == "" && u.registrationError.Load() != nil {
+		region = known.GetRegion() // The restored one may be wider.
+	}
 	response, err := a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{
-		Name: request.Name, Root: []byte(root), Excludes: excludes, Region: request.Region,
+		Name: request.Name, Root: []byte(root), Excludes: excludes, Region: region,
 	})
 	u.isRegistrationUnconfirmed = err != nil
 	if err != nil {
 		return nil, false, err
 	}
 	u.registrationError.Store(nil)
+	a.recordRegistrations(response.Position.GetIndex(), response.Collection)
 	a.setCollection(response.Collection, a.runtime.Config.GetRescanInterval())
 	reporter.addPosition(response.Position, response.Created)
 	return response.Collection, response.Created, u.saveRootAlias(root, string(request.Root))

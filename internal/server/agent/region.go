@@ -76,6 +76,9 @@ func (p *regionPolicy) beginNarrowing(ctx context.Context) error {
 	p.core = pb.NewRegionsClient(p.agent.runtime.Core)
 	p.loadRules = sync.OnceValue(func() error {
 		rules, err := p.requestRegions(ctx, nil, 0)
+		if err == nil && !p.isForPublish {
+			err = p.repeatNarrowings(ctx)
+		}
 		if err == nil && !rules.SupportsRules {
 			p.unruled, err = newUnruledPolicy(ctx, p)
 		}
@@ -127,7 +130,11 @@ func (p *regionPolicy) confirmRegions(ctx context.Context) error {
 	case p.requestedRegion == "" && !p.getRules().HasWiderStripes:
 		return nil
 	}
-	return p.cancelIfRefused(ctx, p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_CONFIRM))
+	err := p.cancelIfRefused(ctx, p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_CONFIRM))
+	if err != nil || p.requestedRegion == "" || p.isForPublish {
+		return err
+	}
+	return p.recordNarrowing(ctx)
 }
 
 // cancelIfRefused returns err. If that is a refusal, it first drops the request's unconfirmed rules, which

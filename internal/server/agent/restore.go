@@ -1,27 +1,31 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/region"
 	"github.com/fedstore/fedstore/internal/base/retry"
 )
 
-// minRestoreGap is half of the distance by which `core restore` advances every log index, and with them
-// the directory's version and each publishing epoch. Nothing else advances them that far.
-const minRestoreGap = 1 << 39
+const registrationsFileName = "registrations"
 
 // watchRestores begins a new epoch after each restore, which an idle session would not notice.
 func (a *agent) watchRestores(ctx context.Context, lastVersion uint64) {
 	for ctx.Err() == nil {
 		changed, version := a.runtime.Trust.GetChangeSignal(), a.runtime.Trust.GetDirectory().GetVersion()
-		if version > lastVersion+minRestoreGap {
+		if raftgroup.IsLaterHistory(version, lastVersion) {
 			a.replaceEpoch(ctx)
 		}
 		lastVersion = version
@@ -48,39 +52,120 @@ func (a *agent) replaceEpoch(ctx context.Context) {
 	}
 }
 
-// repeatRegistrations registers again the collections and options that a restore has lost. It returns
-// restored, the collections that the core lists, with the results.
-func (a *agent) repeatRegistrations(ctx context.Context, restored []*pb.Collection) ([]*pb.Collection, error) {
-	a.mutex.Lock()
-	collections := slices.Collect(maps.Values(a.collections))
-	a.mutex.Unlock()
-	for _, known := range collections {
-		var listed *pb.Collection
-		if i := slices.IndexFunc(restored, func(c *pb.Collection) bool { return c.Name == known.Name }); i >= 0 {
-			listed = restored[i]
+// readRecord leaves record empty if the agent's state has no intact file with name.
+func (a *agent) readRecord(name string, record proto.Message) error {
+	encoded, err := a.runtime.State.Read(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		a.runtime.Logger.Warn("a record for restores is unreadable", "name", name, "error", err)
+	}
+	return proto.Unmarshal(encoded, record)
+}
+
+// updateRecord reads record, calls change, and stores the result if it differs.
+func (a *agent) updateRecord(name string, record proto.Message, change func()) error {
+	a.recordMutex.Lock()
+	defer a.recordMutex.Unlock()
+	if err := a.readRecord(name, record); err != nil {
+		return err
+	}
+	previous := proto.Clone(record)
+	change()
+	encoded, err := proto.Marshal(record)
+	if err != nil || proto.Equal(record, previous) {
+		return err
+	}
+	return a.runtime.State.Write(name, encoded)
+}
+
+// recordRegistrations records the options that collections have in the history of logIndex. An agent whose disks
+// take no write still publishes, since the replicas have the options too.
+func (a *agent) recordRegistrations(logIndex uint64, collections ...*pb.Collection) {
+	record := &pb.AgentRegistrations{}
+	err := a.updateRecord(registrationsFileName, record, func() {
+		if record.Registrations == nil {
+			record.Registrations = map[string]*pb.AgentRegistrations_Registration{}
 		}
-		if known.Unpublished || listed.GetIncarnation() > known.Incarnation || proto.Equal(listed, known) {
-			continue
-		}
-		response, err := a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{
-			Name: known.Name, Root: known.Root, Excludes: known.Excludes, Region: known.Region,
-		})
-		switch {
-		case err == nil:
-			restored = slices.DeleteFunc(restored, func(c *pb.Collection) bool { return c == listed })
-			restored = append(restored, response.Collection)
-		case errcode.Get(err) == errcode.Unavailable:
-			return nil, err
-		default:
-			a.runtime.Logger.Error("cannot publish a collection after a restore", "collection", known.Name, "error", err)
-			a.getUpdater(known.Name).registrationError.Store(new(fmt.Errorf(
-				"a restore has lost the publication of %q; run 'fedstore publish' again: %w", known.Name, errcode.FromRPC(err))))
-			if listed == nil {
-				collection := proto.CloneOf(known)
-				collection.Unpublished = true
-				restored = append(restored, collection)
+		for _, collection := range collections {
+			known := record.Registrations[collection.Name]
+			if !proto.Equal(known.GetCollection(), collection) || !raftgroup.IsSameHistory(known.LogIndex, logIndex) {
+				record.Registrations[collection.Name] = &pb.AgentRegistrations_Registration{
+					Collection: collection, LogIndex: logIndex,
+				}
 			}
 		}
+	})
+	if err != nil {
+		a.runtime.Logger.Error("cannot record the options of the collections for restores", "error", err)
 	}
-	return restored, nil
+}
+
+func (a *agent) isRegionInside(inner, outer string) bool {
+	return region.IsInside(a.runtime.Trust.GetDirectory().GetSites(), inner, outer)
+}
+
+// repeatRegistrations registers again the collections and options that a restore has lost, and updates the
+// collections of response. It reports whether there was a restore.
+func (a *agent) repeatRegistrations(ctx context.Context, response *pb.BeginEpochResponse) (isRestored bool, _ error) {
+	logIndex := cmp.Or(response.AccessIndex, max(response.Epoch, a.runtime.Trust.GetDirectory().GetVersion()))
+	record := &pb.AgentRegistrations{}
+	if err := a.readRecord(registrationsFileName, record); err != nil {
+		return false, err
+	}
+	var refused []*pb.Collection
+	current := map[string]*pb.Collection{}
+	for _, collection := range response.Collections {
+		current[collection.Name] = collection
+	}
+	for name, known := range record.Registrations {
+		if raftgroup.IsSameHistory(known.LogIndex, logIndex) {
+			continue
+		}
+		isRestored = true
+		merged := mergeRegistrations(current[name], known.Collection, a.isRegionInside)
+		isOwn := merged.Owner == response.GetPublisher().GetOwner()
+		if proto.Equal(merged, current[name]) || current[name] == nil && (merged.Unpublished || !isOwn) {
+			continue
+		}
+		var registered *pb.RegisterCollectionResponse
+		err := errcode.New(errcode.Conflict, "it was unpublished or transferred after the backup")
+		if !merged.Unpublished && isOwn {
+			registered, err = a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{
+				Name: name, Root: merged.Root, Excludes: merged.Excludes, Region: merged.Region,
+			})
+		}
+		switch {
+		case err == nil:
+			current[name] = registered.Collection
+			a.getUpdater(name).registrationError.Store(nil)
+		case errcode.Get(err) == errcode.Unavailable:
+			return false, err
+		default:
+			a.runtime.Logger.Error("cannot publish a collection after a restore", "collection", name, "error", err)
+			a.getUpdater(name).registrationError.Store(new(fmt.Errorf(
+				"a restore has lost the publication of %q; run 'fedstore publish' again: %w", name, errcode.FromRPC(err))))
+			merged.Unpublished = true
+			refused = append(refused, merged)
+			delete(current, name)
+		}
+	}
+	confirmed := slices.Collect(maps.Values(current))
+	a.recordRegistrations(logIndex, confirmed...)
+	response.Collections = slices.Concat(confirmed, refused)
+	return isRestored, nil
+}
+
+// mergeRegistrations combines restored, which may be nil, with what the agent knew before the restore. Either may
+// be the later one, so the result has the exclusions of both, and the narrower region.
+func mergeRegistrations(restored, known *pb.Collection, isInside func(inner, outer string) bool) *pb.Collection {
+	merged := proto.CloneOf(cmp.Or(restored, known))
+	if restored == nil || restored.Incarnation > known.Incarnation {
+		return merged
+	}
+	merged.Root = known.Root
+	merged.Unpublished = known.Unpublished && (restored.Unpublished || known.Incarnation > restored.Incarnation)
+	merged.Excludes = names.MergeExclusions(restored.Excludes, known.Excludes, nil)
+	if !isInside(restored.Region, known.Region) {
+		merged.Region = known.Region
+	}
+	return merged
 }

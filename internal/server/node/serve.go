@@ -26,12 +26,16 @@ const (
 	validityPollInterval = 100 * time.Millisecond
 )
 
+// ErrHistoryAbandoned ends Serve when the node has followed a restore that was undone.
+var ErrHistoryAbandoned = errors.New("the node's log positions are of a restore that was undone")
+
 // Constructor registers a role's handlers on the Runtime's server.
 type Constructor func(*Runtime) (Service, error)
 
 // Serve runs the node until ctx ends or a part of it fails. A node whose site is not yet admitted
-// waits for that before it calls construct. After ErrFenced the caller opens and serves the node again.
-func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
+// waits for that before it calls construct. After ErrFenced or ErrHistoryAbandoned the caller opens
+// and serves the node again.
+func (r *Runtime) Serve(ctx context.Context, construct Constructor) (result error) {
 	// The port is bound first, which also keeps a second process out of the state directories.
 	var listener net.Listener
 	if r.Principal.Role != principal.RoleAgent {
@@ -52,7 +56,13 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer stop(nil)
+	defer func() {
+		if errors.Is(context.Cause(ctx), ErrHistoryAbandoned) {
+			result = ErrHistoryAbandoned
+		}
+	}()
 	background.Go(func() { r.repairMirrors(ctx) })
+	background.Go(func() { r.watchHistory(ctx, stop) })
 
 	r.AddWarnings(r.listStateWarnings)
 	r.AddWarnings(r.listClockWarnings)
@@ -116,6 +126,21 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 		return err
 	}
 	return nil
+}
+
+// watchHistory stops the node once it has gone back to an earlier history.
+func (r *Runtime) watchHistory(ctx context.Context, stop context.CancelCauseFunc) {
+	for ctx.Err() == nil {
+		changed := r.Trust.GetChangeSignal()
+		if r.Trust.HasAbandonedHistory() {
+			r.Logger.Warn("the restore that this node has followed was undone; restarting")
+			stop(ErrHistoryAbandoned)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // waitForAdmission reports whether the node's site is in the directory before ctx ends.

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/network/identity"
 )
 
 // pagedGroups lists a group for each of stripeIDs, which are ascending, two at a time.
@@ -64,7 +65,7 @@ func TestInventoryJoinsManifestsAndFiles(t *testing.T) {
 			}
 		}
 		previousID, skip := startAfter, func(err error) { require.NoError(t, err) }
-		for entry, err := range (&server{disks: disks, repair: pagedGroups{stripeIDs: manifestIDs}}).listInventory(t.Context(), startAfter, skip) {
+		for entry, err := range (&server{trust: identity.NewTrust(nil), disks: disks, repair: pagedGroups{stripeIDs: manifestIDs}}).listInventory(t.Context(), startAfter, skip) {
 			require.NoError(t, err)
 			require.Greater(t, entry.stripeID, previousID)
 			require.Equal(t, expected[entry.stripeID] >= 10, entry.location != nil)

@@ -102,6 +102,10 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	s.trust = runtime.Trust
 	s.fetcher = rebuild.NewFetcher(runtime.Principal.Site, runtime.Dialer, runtime.Trust, s.limiter)
 	s.history = loadHistoryGuard(runtime.State, runtime.Logger)
+	if runtime.Trust.IsAbandoned(s.history.state.FirstIndex) {
+		s.history.state = historyState{}
+	}
+	s.trust.ObserveLogIndex(s.history.state.FirstIndex)
 	runtime.AddWarnings(s.history.listWarnings)
 	s.locks.disks = s.disks
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
@@ -50,6 +51,7 @@ func (s *server) waitUntilReady(ctx context.Context) error {
 }
 
 func (s *server) raiseMinLogIndex(logIndex uint64) {
+	s.trust.ObserveLogIndex(logIndex)
 	for previous := s.minLogIndex.Load(); previous < logIndex && !s.minLogIndex.CompareAndSwap(previous, logIndex); {
 		previous = s.minLogIndex.Load()
 	}
@@ -158,7 +160,8 @@ func (v *stripeView) isPreserved(header *erasure.Header) bool {
 	if header != nil {
 		generation = header.Generation
 	}
-	return durability.IsPreserved(v.restores, generation, v.isQueued)
+	// A later generation is of a restore that was undone, whose backups may reference it.
+	return durability.IsPreserved(v.restores, generation, v.isQueued) || raftgroup.IsLaterHistory(generation, v.logIndex)
 }
 
 // getLocation returns v.current or v.pending as a location, with the manifest's hashes if it has any.

@@ -41,7 +41,7 @@ def run_scenario() -> None:
         for site in survivors:
             federation.inject_fault("kill", f"{site}-core")
             federation.run_command("core", "reset", "--config", get_config_path(site, "core"))
-        federation.run_command("core", "restore", backup_path, "--config", get_config_path("site01", "core"))
+        federation.run_command("core", "restore", backup_path, "--without-site", holders[-1], "--config", get_config_path("site01", "core"))
         for site in survivors:
             federation.inject_fault("start", f"{site}-core")
         errors: list[bytes] = []

@@ -75,7 +75,7 @@ func (s *server) BeginEpoch(ctx context.Context, message *pb.BeginEpochRequest) 
 		return nil, err
 	}
 	return &pb.BeginEpochResponse{
-		Publisher: publisher, Collections: collections,
+		Publisher: publisher, Collections: collections, AccessIndex: s.replica.GetAppliedIndex(raftgroup.Access),
 		Epoch: state.Epoch, LastBatchEpoch: state.LastBatchEpoch, LastBatchSequence: state.LastBatchSequence,
 	}, nil
 }

@@ -61,7 +61,8 @@ func (a *admissionRecord) visitCopies(visit func(parent string, store *statedir.
 func (a *admissionRecord) restoreDirectory() {
 	a.visitCopies(func(_ string, store *statedir.Store) {
 		// The other copies stand in for one that is absent or damaged.
-		if recorded, err := identity.LoadTrust(store); err == nil {
+		recorded, err := identity.LoadTrust(store)
+		if err == nil && !a.runtime.Trust.IsAbandoned(recorded.GetDirectory().GetVersion()) {
 			a.runtime.Trust.Update(recorded.GetDirectory())
 		}
 	})

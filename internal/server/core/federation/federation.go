@@ -32,6 +32,7 @@ const (
 type service struct {
 	pb.UnimplementedMembershipServer
 	pb.UnimplementedReachabilityServer
+	pb.UnimplementedHistoriesServer
 	runtime     *node.Runtime
 	replica     *consensus.Node
 	releases    releaseTable
@@ -48,6 +49,7 @@ func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() ti
 ) (_ node.Service, addReleases func(*pb.FederationStatus)) {
 	s := &service{runtime: runtime, replica: replica, getBackupTime: getBackupTime}
 	pb.RegisterMembershipServer(runtime.Server, s)
+	pb.RegisterHistoriesServer(runtime.Server, s)
 	pb.RegisterReachabilityServer(runtime.Server, s)
 	runtime.Server.SetPublic(pb.Reachability_ExchangeAddresses_FullMethodName)
 	runtime.AddWarnings(s.listAddressWarnings)
@@ -72,6 +74,7 @@ func (s *service) runLoops(ctx context.Context) error {
 	defer cancel()
 	group.Go(func() { s.feedReplica(ctx) })
 	group.Go(func() { s.followPeers(ctx) })
+	group.Go(func() { s.runHistoryChecks(ctx) })
 	group.Go(func() { s.runReachReports(ctx) })
 	group.Go(func() { s.runAddressExchanges(ctx) })
 	group.Go(func() { s.runDetector(ctx) })

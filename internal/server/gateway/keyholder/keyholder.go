@@ -102,6 +102,7 @@ func (s *service) watchKeyState(ctx context.Context, runtime *node.Runtime, stat
 			// A watch that moves to a lagging core sees older states first.
 			if state.GetVersion() > version {
 				version = state.GetVersion()
+				runtime.Trust.ObserveLogIndex(version)
 				select {
 				case <-states:
 				default:

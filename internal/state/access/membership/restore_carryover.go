@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // carryOver is one call of CarryOver.
@@ -33,6 +34,12 @@ func CarryOver(tx kv.Writer, directories []*pb.Directory, laterStates []kv.Reade
 		return other.GetVersion() <= directory.Version
 	})
 	slices.SortFunc(directories, func(a, b *pb.Directory) int { return cmp.Compare(b.Version, a.Version) })
+	for _, later := range directories {
+		lostVersion := max(later.FederationVersion, later.LostFederationVersion)
+		if lostVersion > directory.FederationVersion {
+			directory.LostFederationVersion = max(directory.LostFederationVersion, lostVersion)
+		}
+	}
 	for _, site := range directory.Sites {
 		for _, later := range laterStates {
 			if err := cmp.Or(c.copyUsers(site, later), c.copyPublishers(site, later)); err != nil {
@@ -50,7 +57,7 @@ func CarryOver(tx kv.Writer, directories []*pb.Directory, laterStates []kv.Reade
 				isNewest = false
 			}
 			c.copyExpulsion(site, later)
-			if err := c.copyRevocations(site, later); err != nil {
+			if err := cmp.Or(c.copyRevocations(site, later), c.disableUsers(site, later)); err != nil {
 				return nil, err
 			}
 		}
@@ -102,6 +109,7 @@ func (c *carryOver) copyExpulsion(site, later *pb.Site) {
 }
 
 func (c *carryOver) copyRevocations(site, later *pb.Site) error {
+	site.AdminRevocationIndex = max(site.AdminRevocationIndex, later.AdminRevocationIndex)
 	for _, revocation := range later.Revocations {
 		// A new authority frees the names of nodes.
 		if isNodeRevocation(revocation) && !bytes.Equal(site.CaCertificate, later.CaCertificate) {
@@ -133,7 +141,42 @@ func (c *carryOver) advanceUser(site *pb.Site, revocation *pb.CredentialRevocati
 		return err
 	}
 	user.Version, user.AccountDigest, user.MayBindAccount = revocation.MinGeneration, nil, false
+	user.SealedSession = nil
 	return kv.SetMessage(c, key, user)
+}
+
+// disableUsers also creates a disabled user whom the backup lacks.
+func (c *carryOver) disableUsers(site, later *pb.Site) error {
+	for _, name := range later.DisabledUsers {
+		if slices.Contains(site.DisabledUsers, name) {
+			continue
+		}
+		key, user := getMemberKey(userPrefix, site.Name, name), &pb.User{}
+		if _, err := kv.GetMessage(c, key, user); err != nil {
+			return err
+		}
+		site.DisabledUsers = append(site.DisabledUsers, name)
+		user.Address, user.Disabled, user.MayBindAccount = name+"@"+site.Name, true, false
+		c.addChange("user %s is disabled", user.Address)
+		if err := kv.SetMessage(c, key, user); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordDisabledUser keeps Site.disabled_users equal to the state of a user of the actor's site.
+func (t *transaction) recordDisabledUser(name string, isDisabled bool) error {
+	site := FindSite(t.directory, t.actorSite)
+	if t.entry.Version < version.Fenced || slices.Contains(site.DisabledUsers, name) == isDisabled {
+		return nil
+	}
+	site.DisabledUsers = slices.DeleteFunc(site.DisabledUsers, func(other string) bool { return other == name })
+	if isDisabled {
+		site.DisabledUsers = append(site.DisabledUsers, name)
+	}
+	_, err := t.saveDirectory()
+	return err
 }
 
 // copyUsers also adds later users. Their profiles stay valid, so their names must not go to other people.

@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
 )
@@ -34,7 +35,7 @@ func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
 			&pb.CredentialRevocation{Role: "store", Name: "stolen", MinGeneration: math.MaxUint64})
 	}
 	newest := proto.CloneOf(older)
-	newest.Version++
+	newest.Version, newest.FederationVersion = older.Version+1, version.Fenced
 	replaced, expelled, departed := newest.Sites[1], newest.Sites[2], newest.Sites[3]
 	replaced.CaCertificate, replaced.CoreAddress, replaced.Revocations = []byte("new"), "moved:7400", nil
 	expelled.ExpulsionIndex, expelled.Expelled = newest.Version, true
@@ -56,6 +57,7 @@ func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
 	}
 	restored, err := membership.GetDirectory(backup)
 	require.NoError(t, err)
+	require.Equal(t, version.Fenced, restored.LostFederationVersion)
 	require.Equal(t, "new", string(restored.Sites[1].CaCertificate))
 	require.Equal(t, "moved:7400", restored.Sites[1].CoreAddress)
 	require.True(t, membership.HasLeft(restored.Sites[3]))

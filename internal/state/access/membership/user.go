@@ -154,6 +154,9 @@ func (t *transaction) setUserDisabled(request *pb.SetUserDisabledRequest) (*pb.U
 	if !request.Disabled && user.Disabled && request.ExpectedVersion != user.Version {
 		return nil, errcode.New(errcode.Conflict, "user %s was disabled again after this request was made", user.Address)
 	}
+	if err := t.recordDisabledUser(request.Name, request.Disabled); err != nil {
+		return nil, err
+	}
 	if user.Disabled = request.Disabled; user.Disabled {
 		user.MayBindAccount = false
 		if t.entry.Version < version.Hashed {

@@ -1,0 +1,65 @@
+package identity
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+)
+
+// abandonedIndexFile holds a log index of the last history that AbandonHistory has left.
+const abandonedIndexFile = "abandoned-history"
+
+// ObserveLogIndex states that the process relies on logIndex, whose history the directory may not have reached.
+func (t *Trust) ObserveLogIndex(logIndex uint64) {
+	if raftgroup.IsLaterHistory(logIndex, t.observedIndex.Load()) {
+		t.observedIndex.Store(logIndex)
+	}
+}
+
+// GetHistoryIndex returns a log index of the latest history on which the process relies.
+func (t *Trust) GetHistoryIndex() uint64 {
+	return max(t.observedIndex.Load(), t.GetDirectory().GetVersion())
+}
+
+// HasAbandonedHistory reports whether AbandonHistory has had an effect.
+func (t *Trust) HasAbandonedHistory() bool { return t.hasAbandonedHistory.Load() }
+
+// AbandonHistory installs and caches directory, which may be nil, if a restore separates it from GetHistoryIndex.
+// The caller has confirmed that this restore was undone.
+func (t *Trust) AbandonHistory(directory *pb.Directory) (err error) {
+	t.updateMutex.Lock()
+	defer t.updateMutex.Unlock()
+	current, historyIndex := t.snapshot.Load(), t.GetHistoryIndex()
+	if directory == nil || directory.FederationId != current.directory.GetFederationId() ||
+		!raftgroup.IsLaterHistory(historyIndex, directory.Version) {
+		return nil
+	}
+	if cachedVersion := current.directory.GetVersion(); cachedVersion > directory.Version &&
+		raftgroup.IsSameHistory(cachedVersion, directory.Version) {
+		directory = current.directory
+	}
+	// The files come first, because the change restarts the node.
+	if t.state != nil {
+		t.saveMutex.Lock()
+		defer t.saveMutex.Unlock()
+		err = errors.Join(
+			t.state.Write(abandonedIndexFile, binary.BigEndian.AppendUint64(nil, historyIndex)),
+			SaveDirectory(t.state, directory))
+	}
+	t.observedIndex.Store(0)
+	t.hasAbandonedHistory.Store(true)
+	t.snapshot.Store(newTrustSnapshot(directory))
+	close(current.replaced)
+	return err
+}
+
+// IsAbandoned reports whether logIndex is of the history that AbandonHistory has left.
+func (t *Trust) IsAbandoned(logIndex uint64) bool {
+	if t.state == nil || !raftgroup.IsLaterHistory(logIndex, t.GetDirectory().GetVersion()) {
+		return false
+	}
+	encoded, _ := t.state.Read(abandonedIndexFile) // Without the record, the history may be the current one.
+	return len(encoded) == 8 && raftgroup.IsSameHistory(logIndex, binary.BigEndian.Uint64(encoded))
+}

@@ -1,0 +1,67 @@
+package agent
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/region"
+	"github.com/fedstore/fedstore/internal/server/agent/protect"
+)
+
+func (p *regionPolicy) getNarrowingsFileName() string { return "narrowings-" + p.collection.Name }
+
+// recordNarrowing keeps the confirmed rules of a protect in the agent's state, which outlives every replica.
+func (p *regionPolicy) recordNarrowing(ctx context.Context) error {
+	confirmed := &pb.AgentNarrowings_Narrowing{Region: p.requestedRegion, LogIndex: p.getRules().LogIndex}
+	isConfirmed := map[string]bool{}
+	for paths, err := range p.listRulePaths(ctx) {
+		if err != nil {
+			return err
+		}
+		for _, path := range paths {
+			confirmed.Paths, isConfirmed[string(path)] = append(confirmed.Paths, path), true
+		}
+	}
+	record := &pb.AgentNarrowings{}
+	return p.agent.updateRecord(p.getNarrowingsFileName(), record, func() {
+		record.Narrowings = append(slices.DeleteFunc(record.Narrowings, func(earlier *pb.AgentNarrowings_Narrowing) bool {
+			if p.agent.isRegionInside(confirmed.Region, earlier.Region) {
+				earlier.Paths = slices.DeleteFunc(earlier.Paths, func(path []byte) bool { return isConfirmed[string(path)] })
+			}
+			return len(earlier.Paths) == 0
+		}), confirmed)
+	})
+}
+
+// repeatNarrowings begins again the narrowings that were confirmed in another history than that of p.rules. Every
+// protect does so until the owner confirms them again, because a rule that has only begun can be cancelled.
+func (p *regionPolicy) repeatNarrowings(ctx context.Context) error {
+	record, hasRepeated := &pb.AgentNarrowings{}, false
+	if err := p.agent.readRecord(p.getNarrowingsFileName(), record); err != nil {
+		return err
+	}
+	for _, narrowing := range record.Narrowings {
+		if p.getRules().SupportsRules && raftgroup.IsSameHistory(narrowing.LogIndex, p.getRules().LogIndex) ||
+			p.agent.isRegionInside(p.collection.Region, narrowing.Region) {
+			continue
+		}
+		for paths := range slices.Chunk(narrowing.Paths, region.MaxBatchSize) {
+			_, err := protect.CallCore(ctx, p.core.NarrowRegion, &pb.NarrowRegionRequest{
+				Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, CollectionId: p.collection.Id, Paths: paths, Region: narrowing.Region,
+			})
+			if err != nil {
+				return errcode.New(errcode.Get(err), "repeat the narrowing to region %q after a restore: %w",
+					narrowing.Region, errcode.FromRPC(err))
+			}
+			hasRepeated = true
+		}
+	}
+	if !hasRepeated {
+		return nil
+	}
+	_, err := p.requestRegions(ctx, nil, 0)
+	return err
+}

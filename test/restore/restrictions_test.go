@@ -1,0 +1,45 @@
+package restore_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+func TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica(t *testing.T) {
+	t.Parallel()
+	topology, ctx := sim.NewTopology(5), t.Context()
+	topology.RoundTripMS = new(2.0)
+	for i := range topology.Sites {
+		topology.Sites[i].DiskCount, topology.Sites[i].Regions = new(2), []string{"valley", "north"}
+	}
+	topology.Sites[4].Regions = []string{"valley"}
+	f := &federation{Federation: simtest.Start(t, topology), t: t}
+	backup := f.takeBackup()
+	f.RunAsAdmin(t, "site03", "user", "disable", "researcher")
+	f.RunAsAdmin(t, "site04", "user", "revoke-credentials", "researcher")
+	root := f.WriteFiles(t, "survey", map[string][]byte{"patients/a": []byte("first"), "secret": []byte("secret")})
+	f.RunAsUser(t, owner, "publish", root, "--name", "survey", "--exclude", "secret")
+	f.RunAsUser(t, owner, "protect", "survey:patients", "--region", "north")
+
+	require.NoError(t, f.KillTarget(ctx, owner+"-agent"))
+	f.resetCores()
+	f.deleteResetReplicas(owner)
+	f.RunAsAdmin(t, owner, "core", "restore", backup, "--config", f.getConfigPath(owner, "core"),
+		"--allow-unknown-restrictions")
+	f.forEachSite(func(site string) error { return f.StartTarget(ctx, site) })
+
+	f.requireUserDenied("site03")
+	f.requireUserDenied("site04")
+	f.WriteFiles(t, "survey", map[string][]byte{"patients/b": []byte("second")})
+	simtest.WaitUntil(t, func() error { return f.RunJSON(ctx, f.GetUserProfile(owner), &struct{}{}, "protect", "survey:") })
+	f.RequireExit(t, 3, f.GetUserProfile(owner), "stat", "survey:secret")
+	stripes := simtest.DecodeLines[struct{ Region string }](t, f.RunAsAdmin(t, owner, "stripe", "list", "--json"))
+	require.NotEmpty(t, stripes)
+	for _, stripe := range stripes {
+		require.Equal(t, "north", stripe.Region)
+	}
+}
