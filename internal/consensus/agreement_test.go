@@ -138,3 +138,30 @@ func TestCoreThatDoesNotApplyIsNamed(t *testing.T) {
 	close(resumed)
 	waitUntil(t, "the learner has caught up", func() bool { return len(node.ListLaggingSites()) == 0 })
 }
+
+func TestFullAgreementDoesNotWaitForACoreWithoutALinkToTheLeader(t *testing.T) {
+	t.Parallel()
+	c, ctx, group := startCluster(t, 4, 3), makeContext(t), raftgroup.Durability
+	node := c.sites[0].node
+	waitUntil(t, "the leaders are balanced", func() bool {
+		leaders := map[string]bool{}
+		for id := range raftgroup.ID(groupCount) {
+			leaders[node.GetStatus(id).Leader] = true
+		}
+		return len(leaders) == 3 && !leaders[""]
+	})
+	c.stopSite(3)
+	c.sites[3].refusedSite = node.GetStatus(group).Leader
+	c.startSite(3)
+	if c.sites[3].refusedSite == c.sites[0].config.Site {
+		node = c.sites[1].node
+	}
+	c.proposeCommands(0, group, "missed", 1)
+	require.NoError(t, node.WaitLinearizable(ctx, group))
+	index := node.GetAppliedIndex(group)
+	waitUntil(t, "the learner knows of the entry", func() bool {
+		readIndex, _ := c.sites[3].node.GetReadIndex(ctx, group)
+		return readIndex >= index
+	})
+	waitUntil(t, "full agreement", func() bool { return node.WaitFullAgreement(ctx, group, index) == nil })
+}

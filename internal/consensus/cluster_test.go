@@ -83,6 +83,8 @@ type site struct {
 	config consensus.Config
 	node   *consensus.Node // nil while stopped
 	server *transporttest.Server
+	// refusedSite names a site whose calls this one refuses from its next start on.
+	refusedSite string
 }
 
 // startCluster starts siteCount sites, of which the first voterCount are voters.
@@ -119,6 +121,13 @@ func (c *cluster) setVoters(names ...string) {
 func (c *cluster) startSite(index int) {
 	s, trust := c.sites[index], c.federation.Trust
 	s.server = c.federation.NewServer(principal.Principal{Site: s.config.Site, Role: principal.RoleCore, Name: "core"})
+	refusedSite := s.refusedSite
+	s.server.SetCallerCheck(func(_ context.Context, caller principal.Principal, _ string) error {
+		if caller.Site == refusedSite {
+			return errcode.New(errcode.Unavailable, "the link is cut")
+		}
+		return nil
+	})
 	s.config.Dialer = s.server.Runtime.Dialer
 	node, err := consensus.Open(s.config)
 	require.NoError(c.t, err)

@@ -40,6 +40,9 @@ func (s server) GetHashes(ctx context.Context, request *pb.RaftHashRequest) (*pb
 		if slices.Contains(request.GetAwaitedGroups(), g.id) {
 			_ = n.WaitApplied(ctx, g.id, request.Indexes[i]) // The answer names the index that it has.
 		}
+		if g.checkLeaderLink() != nil {
+			response.DisconnectedGroups = append(response.DisconnectedGroups, g.id)
+		}
 		response.Hashes = append(response.Hashes, g.hashes.getHash(request.Indexes[i]))
 	}
 	n.comparison.mutex.Lock()
@@ -99,6 +102,9 @@ func (n *Node) compareOnce(ctx context.Context, client pb.RaftClient, site strin
 		for i := 0; hasAnswered && i < len(n.groups); i++ {
 			actual := response.Hashes[i]
 			n.comparison.recordHash(site, raftgroup.ID(i), actual, n.groups[i].hashes.getHash(actual.GetIndex()))
+		}
+		for _, group := range response.GetDisconnectedGroups() {
+			other.emptyGroups[group] = true
 		}
 	})
 	return hasAnswered

@@ -41,7 +41,7 @@ type peerComparison struct {
 	announcementTime time.Time
 	// agreedIndexes has the highest index of each group at which the hashes were equal.
 	agreedIndexes map[raftgroup.ID]uint64
-	// emptyGroups are those that the peer has not received, and so has no opinion about.
+	// emptyGroups are those that the peer has not received or cannot receive, and so has no opinion about.
 	emptyGroups        map[raftgroup.ID]bool
 	reportedMismatches []*pb.ReplicaMismatch
 }

@@ -2047,9 +2047,11 @@ type RaftHashResponse struct {
 	// By group.
 	Hashes []*RaftHash `protobuf:"bytes,1,rep,name=hashes,proto3" json:"hashes,omitempty"`
 	// What the answerer has found itself.
-	Mismatches    []*ReplicaMismatch `protobuf:"bytes,2,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mismatches []*ReplicaMismatch `protobuf:"bytes,2,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
+	// The groups that commit under a leader which the answerer does not hear.
+	DisconnectedGroups []uint32 `protobuf:"varint,3,rep,packed,name=disconnected_groups,json=disconnectedGroups,proto3" json:"disconnected_groups,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RaftHashResponse) Reset() {
@@ -2092,6 +2094,13 @@ func (x *RaftHashResponse) GetHashes() []*RaftHash {
 func (x *RaftHashResponse) GetMismatches() []*ReplicaMismatch {
 	if x != nil {
 		return x.Mismatches
+	}
+	return nil
+}
+
+func (x *RaftHashResponse) GetDisconnectedGroups() []uint32 {
+	if x != nil {
+		return x.DisconnectedGroups
 	}
 	return nil
 }
@@ -2282,12 +2291,13 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\bRaftHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x19\n" +
-	"\bis_empty\x18\x03 \x01(\bR\aisEmpty\"\x7f\n" +
+	"\bis_empty\x18\x03 \x01(\bR\aisEmpty\"\xb0\x01\n" +
 	"\x10RaftHashResponse\x12-\n" +
 	"\x06hashes\x18\x01 \x03(\v2\x15.fedstore.v1.RaftHashR\x06hashes\x12<\n" +
 	"\n" +
 	"mismatches\x18\x02 \x03(\v2\x1c.fedstore.v1.ReplicaMismatchR\n" +
-	"mismatches2\x9f\x02\n" +
+	"mismatches\x12/\n" +
+	"\x13disconnected_groups\x18\x03 \x03(\rR\x12disconnectedGroups2\x9f\x02\n" +
 	"\x04Raft\x12@\n" +
 	"\rSendEnvelopes\x12\x19.fedstore.v1.RaftEnvelope\x1a\x12.fedstore.v1.Empty(\x01\x12D\n" +
 	"\fSendSnapshot\x12\x1e.fedstore.v1.RaftSnapshotChunk\x1a\x12.fedstore.v1.Empty(\x01\x12H\n" +
