@@ -23,14 +23,14 @@ var unorderedMethods = map[string]string{
 		ResolveRegions ListRepairs ListStoreGroups AcquireBandwidth CheckStore CheckStripes GetReplicaStatus TrustDisk
 		BackUp ListSnapshots ListTags ListServingProjects IssueS3Credentials IssueConsoleLink GetNodeReport
 		WatchLog
-		GetCachedDirectory GetReplicaExtract GetNewestBackup ListStoredStripes CheckHistory`,
+		GetCachedDirectory GetReplicaExtract GetNewestBackup ListStoredStripes CheckHistory CheckKeptGroup`,
 	"it only calls other methods, and passes its command on": `Publish Protect Compact ScanPaths ResolveLinks EnrollUser
 		SignIn EnrollNode`,
 	"it names a protect session or a stage": `ReserveStripes ReassignGroups CommitStripe AbortStripe RenewSession
 		EndSession LinkCopies SwitchStripes StageScan`,
 	"it names the epoch, generation, version or index that it has read": `UpdateItems StreamUpdateItems PublishChanges
 		ClaimEpoch SubmitKeyCommand ReturnSite ApproveRelease ConfirmDeletions FinishRepairs ReportDamage AdoptGroup
-		PlanCompaction FinishCompaction GetStorageSites`,
+		PlanCompaction FinishCompaction RecordExport GetStorageSites`,
 	"it needs a token or a generation that the opposite command invalidates": `JoinSite RedeemToken RegisterPublisher`,
 	"it has a request ID and no opposite":                                    `CreateProject FreezeProject BeginEpoch`,
 	"the next periodic call replaces its effect":                             `ReportStore`,

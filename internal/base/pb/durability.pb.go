@@ -1092,7 +1092,9 @@ type GetStripeResponse struct {
 	// The agent that may upload the stripe's groups.
 	Writer *Subject `protobuf:"bytes,4,opt,name=writer,proto3" json:"writer,omitempty"`
 	// Set also when stripe is absent. See durability.IsPreserved.
-	Restores      []*MetadataRestore `protobuf:"bytes,5,rep,name=restores,proto3" json:"restores,omitempty"`
+	Restores []*MetadataRestore `protobuf:"bytes,5,rep,name=restores,proto3" json:"restores,omitempty"`
+	// After a restore, for the target of a repair: the stores of its site to ask with CheckKeptGroup. No fragments.
+	SiblingStores []*Group `protobuf:"bytes,70,rep,name=sibling_stores,json=siblingStores,proto3" json:"sibling_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1160,13 @@ func (x *GetStripeResponse) GetWriter() *Subject {
 func (x *GetStripeResponse) GetRestores() []*MetadataRestore {
 	if x != nil {
 		return x.Restores
+	}
+	return nil
+}
+
+func (x *GetStripeResponse) GetSiblingStores() []*Group {
+	if x != nil {
+		return x.SiblingStores
 	}
 	return nil
 }
@@ -2102,13 +2111,14 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\"\n" +
 	"\rmin_log_index\x18\x02 \x01(\x04R\vminLogIndex\x12#\n" +
 	"\rinclude_items\x18\x03 \x01(\bR\fincludeItems\x12+\n" +
-	"\x11require_agreement\x18\x04 \x01(\bR\x10requireAgreement\"\xf2\x01\n" +
+	"\x11require_agreement\x18\x04 \x01(\bR\x10requireAgreement\"\xad\x02\n" +
 	"\x11GetStripeResponse\x12+\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x13.fedstore.v1.StripeR\x06stripe\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12+\n" +
 	"\x05items\x18\x03 \x03(\v2\x15.fedstore.v1.PackItemR\x05items\x12,\n" +
 	"\x06writer\x18\x04 \x01(\v2\x14.fedstore.v1.SubjectR\x06writer\x128\n" +
-	"\brestores\x18\x05 \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\x92\x04\n" +
+	"\brestores\x18\x05 \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\x129\n" +
+	"\x0esibling_stores\x18F \x03(\v2\x12.fedstore.v1.GroupR\rsiblingStores\"\x92\x04\n" +
 	"\x0fMetadataRestore\x12(\n" +
 	"\x10backup_log_index\x18\x01 \x01(\x04R\x0ebackupLogIndex\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x121\n" +
@@ -2271,14 +2281,15 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*GroupAcknowledgement)(nil),   // 32: fedstore.v1.GroupAcknowledgement
 	(*FileVersion)(nil),            // 33: fedstore.v1.FileVersion
 	(*Subject)(nil),                // 34: fedstore.v1.Subject
-	(SiteState)(0),                 // 35: fedstore.v1.SiteState
-	(*MaintenanceTimes)(nil),       // 36: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),              // 37: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),        // 38: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                // 39: fedstore.v1.Warning
-	(*CompactionStatus)(nil),       // 40: fedstore.v1.CompactionStatus
-	(*Empty)(nil),                  // 41: fedstore.v1.Empty
-	(*Position)(nil),               // 42: fedstore.v1.Position
+	(*Group)(nil),                  // 35: fedstore.v1.Group
+	(SiteState)(0),                 // 36: fedstore.v1.SiteState
+	(*MaintenanceTimes)(nil),       // 37: fedstore.v1.MaintenanceTimes
+	(*KeyStatus)(nil),              // 38: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),        // 39: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                // 40: fedstore.v1.Warning
+	(*CompactionStatus)(nil),       // 41: fedstore.v1.CompactionStatus
+	(*Empty)(nil),                  // 42: fedstore.v1.Empty
+	(*Position)(nil),               // 43: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
@@ -2294,52 +2305,53 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	31, // 10: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
 	34, // 11: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
 	15, // 12: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	25, // 13: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	26, // 14: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
-	30, // 15: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	35, // 16: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	36, // 17: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	18, // 18: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	19, // 19: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	27, // 20: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	37, // 21: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	23, // 22: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	38, // 23: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	39, // 24: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	22, // 25: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	21, // 26: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
-	40, // 27: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
-	1,  // 28: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	41, // 29: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 30: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 31: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 32: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 33: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 34: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 35: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 36: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 37: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 38: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 39: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	41, // 40: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 41: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 42: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	41, // 43: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 44: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 45: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 46: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	41, // 47: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	41, // 48: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	42, // 49: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	41, // 50: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 51: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 52: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 53: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	41, // [41:54] is the sub-list for method output_type
-	28, // [28:41] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	35, // 13: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
+	25, // 14: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	26, // 15: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
+	30, // 16: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	36, // 17: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	37, // 18: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	18, // 19: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	19, // 20: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	27, // 21: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	38, // 22: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	23, // 23: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	39, // 24: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	40, // 25: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	22, // 26: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	21, // 27: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
+	41, // 28: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
+	1,  // 29: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	42, // 30: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 31: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 32: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 33: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 34: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 35: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 36: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 37: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 38: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 39: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 40: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	42, // 41: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 42: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 43: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	42, // 44: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 45: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 46: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 47: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	42, // 48: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	42, // 49: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	43, // 50: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	42, // 51: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 52: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 53: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 54: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	42, // [42:55] is the sub-list for method output_type
+	29, // [29:42] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }

@@ -457,11 +457,12 @@ const file_fedstore_v1_replica_proto_rawDesc = "" +
 	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\"a\n" +
 	"\x11TrustDiskResponse\x12)\n" +
 	"\x10recovered_groups\x18\x01 \x03(\rR\x0frecoveredGroups\x12!\n" +
-	"\flists_groups\x18\x02 \x01(\bR\vlistsGroups2\xf3\x01\n" +
+	"\flists_groups\x18\x02 \x01(\bR\vlistsGroups2\xae\x02\n" +
 	"\x15ReplicaAdministration\x12Q\n" +
 	"\x10GetReplicaStatus\x12!.fedstore.v1.ReplicaStatusRequest\x1a\x1a.fedstore.v1.ReplicaStatus\x12?\n" +
 	"\tTrustDisk\x12\x12.fedstore.v1.Empty\x1a\x1e.fedstore.v1.TrustDiskResponse\x12F\n" +
-	"\x06BackUp\x12\x1a.fedstore.v1.BackUpRequest\x1a\x1e.fedstore.v1.RaftSnapshotChunk0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x06BackUp\x12\x1a.fedstore.v1.BackUpRequest\x1a\x1e.fedstore.v1.RaftSnapshotChunk0\x01\x129\n" +
+	"\fRecordExport\x12\x15.fedstore.v1.Position\x1a\x12.fedstore.v1.EmptyB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_replica_proto_rawDescOnce sync.Once
@@ -484,18 +485,21 @@ var file_fedstore_v1_replica_proto_goTypes = []any{
 	(*BackupHeader)(nil),         // 4: fedstore.v1.BackupHeader
 	(*TrustDiskResponse)(nil),    // 5: fedstore.v1.TrustDiskResponse
 	(*Empty)(nil),                // 6: fedstore.v1.Empty
-	(*RaftSnapshotChunk)(nil),    // 7: fedstore.v1.RaftSnapshotChunk
+	(*Position)(nil),             // 7: fedstore.v1.Position
+	(*RaftSnapshotChunk)(nil),    // 8: fedstore.v1.RaftSnapshotChunk
 }
 var file_fedstore_v1_replica_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.ReplicaStatus.groups:type_name -> fedstore.v1.ReplicaGroupStatus
 	2, // 1: fedstore.v1.ReplicaAdministration.GetReplicaStatus:input_type -> fedstore.v1.ReplicaStatusRequest
 	6, // 2: fedstore.v1.ReplicaAdministration.TrustDisk:input_type -> fedstore.v1.Empty
 	3, // 3: fedstore.v1.ReplicaAdministration.BackUp:input_type -> fedstore.v1.BackUpRequest
-	1, // 4: fedstore.v1.ReplicaAdministration.GetReplicaStatus:output_type -> fedstore.v1.ReplicaStatus
-	5, // 5: fedstore.v1.ReplicaAdministration.TrustDisk:output_type -> fedstore.v1.TrustDiskResponse
-	7, // 6: fedstore.v1.ReplicaAdministration.BackUp:output_type -> fedstore.v1.RaftSnapshotChunk
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
+	7, // 4: fedstore.v1.ReplicaAdministration.RecordExport:input_type -> fedstore.v1.Position
+	1, // 5: fedstore.v1.ReplicaAdministration.GetReplicaStatus:output_type -> fedstore.v1.ReplicaStatus
+	5, // 6: fedstore.v1.ReplicaAdministration.TrustDisk:output_type -> fedstore.v1.TrustDiskResponse
+	8, // 7: fedstore.v1.ReplicaAdministration.BackUp:output_type -> fedstore.v1.RaftSnapshotChunk
+	6, // 8: fedstore.v1.ReplicaAdministration.RecordExport:output_type -> fedstore.v1.Empty
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name

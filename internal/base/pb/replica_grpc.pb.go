@@ -22,6 +22,7 @@ const (
 	ReplicaAdministration_GetReplicaStatus_FullMethodName = "/fedstore.v1.ReplicaAdministration/GetReplicaStatus"
 	ReplicaAdministration_TrustDisk_FullMethodName        = "/fedstore.v1.ReplicaAdministration/TrustDisk"
 	ReplicaAdministration_BackUp_FullMethodName           = "/fedstore.v1.ReplicaAdministration/BackUp"
+	ReplicaAdministration_RecordExport_FullMethodName     = "/fedstore.v1.ReplicaAdministration/RecordExport"
 )
 
 // ReplicaAdministrationClient is the client API for ReplicaAdministration service.
@@ -36,6 +37,8 @@ type ReplicaAdministrationClient interface {
 	TrustDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TrustDiskResponse, error)
 	// BackUp streams a snapshot of each group, in order.
 	BackUp(ctx context.Context, in *BackUpRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RaftSnapshotChunk], error)
+	// RecordExport states that the caller has stored a backup of the durability group at this position.
+	RecordExport(ctx context.Context, in *Position, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type replicaAdministrationClient struct {
@@ -85,6 +88,16 @@ func (c *replicaAdministrationClient) BackUp(ctx context.Context, in *BackUpRequ
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ReplicaAdministration_BackUpClient = grpc.ServerStreamingClient[RaftSnapshotChunk]
 
+func (c *replicaAdministrationClient) RecordExport(ctx context.Context, in *Position, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, ReplicaAdministration_RecordExport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReplicaAdministrationServer is the server API for ReplicaAdministration service.
 // All implementations must embed UnimplementedReplicaAdministrationServer
 // for forward compatibility.
@@ -97,6 +110,8 @@ type ReplicaAdministrationServer interface {
 	TrustDisk(context.Context, *Empty) (*TrustDiskResponse, error)
 	// BackUp streams a snapshot of each group, in order.
 	BackUp(*BackUpRequest, grpc.ServerStreamingServer[RaftSnapshotChunk]) error
+	// RecordExport states that the caller has stored a backup of the durability group at this position.
+	RecordExport(context.Context, *Position) (*Empty, error)
 	mustEmbedUnimplementedReplicaAdministrationServer()
 }
 
@@ -115,6 +130,9 @@ func (UnimplementedReplicaAdministrationServer) TrustDisk(context.Context, *Empt
 }
 func (UnimplementedReplicaAdministrationServer) BackUp(*BackUpRequest, grpc.ServerStreamingServer[RaftSnapshotChunk]) error {
 	return status.Error(codes.Unimplemented, "method BackUp not implemented")
+}
+func (UnimplementedReplicaAdministrationServer) RecordExport(context.Context, *Position) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordExport not implemented")
 }
 func (UnimplementedReplicaAdministrationServer) mustEmbedUnimplementedReplicaAdministrationServer() {}
 func (UnimplementedReplicaAdministrationServer) testEmbeddedByValue()                               {}
@@ -184,6 +202,24 @@ func _ReplicaAdministration_BackUp_Handler(srv interface{}, stream grpc.ServerSt
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ReplicaAdministration_BackUpServer = grpc.ServerStreamingServer[RaftSnapshotChunk]
 
+func _ReplicaAdministration_RecordExport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Position)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaAdministrationServer).RecordExport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ReplicaAdministration_RecordExport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaAdministrationServer).RecordExport(ctx, req.(*Position))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ReplicaAdministration_ServiceDesc is the grpc.ServiceDesc for ReplicaAdministration service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -198,6 +234,10 @@ var ReplicaAdministration_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TrustDisk",
 			Handler:    _ReplicaAdministration_TrustDisk_Handler,
+		},
+		{
+			MethodName: "RecordExport",
+			Handler:    _ReplicaAdministration_RecordExport_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -252,6 +252,58 @@ func (x *StoredStripes) GetDiskIds() []uint64 {
 	return nil
 }
 
+type CheckKeptGroupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StripeId      uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	GroupIndex    uint32                 `protobuf:"varint,2,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckKeptGroupRequest) Reset() {
+	*x = CheckKeptGroupRequest{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckKeptGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckKeptGroupRequest) ProtoMessage() {}
+
+func (x *CheckKeptGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckKeptGroupRequest.ProtoReflect.Descriptor instead.
+func (*CheckKeptGroupRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CheckKeptGroupRequest) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
+func (x *CheckKeptGroupRequest) GetGroupIndex() uint32 {
+	if x != nil {
+		return x.GroupIndex
+	}
+	return 0
+}
+
 type CheckHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the latest history on which the caller relies.
@@ -262,7 +314,7 @@ type CheckHistoryRequest struct {
 
 func (x *CheckHistoryRequest) Reset() {
 	*x = CheckHistoryRequest{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +326,7 @@ func (x *CheckHistoryRequest) String() string {
 func (*CheckHistoryRequest) ProtoMessage() {}
 
 func (x *CheckHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +339,7 @@ func (x *CheckHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CheckHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckHistoryRequest) GetLogIndex() uint64 {
@@ -307,7 +359,7 @@ type CheckHistoryResponse struct {
 
 func (x *CheckHistoryResponse) Reset() {
 	*x = CheckHistoryResponse{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +371,7 @@ func (x *CheckHistoryResponse) String() string {
 func (*CheckHistoryResponse) ProtoMessage() {}
 
 func (x *CheckHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +384,7 @@ func (x *CheckHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHistoryResponse.ProtoReflect.Descriptor instead.
 func (*CheckHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckHistoryResponse) GetReplacement() *Directory {
@@ -353,7 +405,7 @@ type AgentRegistrations struct {
 
 func (x *AgentRegistrations) Reset() {
 	*x = AgentRegistrations{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +417,7 @@ func (x *AgentRegistrations) String() string {
 func (*AgentRegistrations) ProtoMessage() {}
 
 func (x *AgentRegistrations) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +430,7 @@ func (x *AgentRegistrations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRegistrations.ProtoReflect.Descriptor instead.
 func (*AgentRegistrations) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AgentRegistrations) GetRegistrations() map[string]*AgentRegistrations_Registration {
@@ -398,7 +450,7 @@ type AgentNarrowings struct {
 
 func (x *AgentNarrowings) Reset() {
 	*x = AgentNarrowings{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +462,7 @@ func (x *AgentNarrowings) String() string {
 func (*AgentNarrowings) ProtoMessage() {}
 
 func (x *AgentNarrowings) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +475,7 @@ func (x *AgentNarrowings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentNarrowings.ProtoReflect.Descriptor instead.
 func (*AgentNarrowings) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AgentNarrowings) GetNarrowings() []*AgentNarrowings_Narrowing {
@@ -444,7 +496,7 @@ type AgentRegistrations_Registration struct {
 
 func (x *AgentRegistrations_Registration) Reset() {
 	*x = AgentRegistrations_Registration{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +508,7 @@ func (x *AgentRegistrations_Registration) String() string {
 func (*AgentRegistrations_Registration) ProtoMessage() {}
 
 func (x *AgentRegistrations_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +521,7 @@ func (x *AgentRegistrations_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRegistrations_Registration.ProtoReflect.Descriptor instead.
 func (*AgentRegistrations_Registration) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{6, 0}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *AgentRegistrations_Registration) GetCollection() *Collection {
@@ -498,7 +550,7 @@ type AgentNarrowings_Narrowing struct {
 
 func (x *AgentNarrowings_Narrowing) Reset() {
 	*x = AgentNarrowings_Narrowing{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +562,7 @@ func (x *AgentNarrowings_Narrowing) String() string {
 func (*AgentNarrowings_Narrowing) ProtoMessage() {}
 
 func (x *AgentNarrowings_Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +575,7 @@ func (x *AgentNarrowings_Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentNarrowings_Narrowing.ProtoReflect.Descriptor instead.
 func (*AgentNarrowings_Narrowing) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{7, 0}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *AgentNarrowings_Narrowing) GetRegion() string {
@@ -567,7 +619,11 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\rStoredStripes\x12\x1d\n" +
 	"\n" +
 	"stripe_ids\x18\x01 \x03(\x04R\tstripeIds\x12\x19\n" +
-	"\bdisk_ids\x18\x02 \x03(\x04R\adiskIds\"2\n" +
+	"\bdisk_ids\x18\x02 \x03(\x04R\adiskIds\"U\n" +
+	"\x15CheckKeptGroupRequest\x12\x1b\n" +
+	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
+	"\vgroup_index\x18\x02 \x01(\rR\n" +
+	"groupIndex\"2\n" +
 	"\x13CheckHistoryRequest\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\"P\n" +
 	"\x14CheckHistoryResponse\x128\n" +
@@ -594,9 +650,10 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\x12GetCachedDirectory\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory2\xb1\x01\n" +
 	"\x0eReplicaWitness\x12[\n" +
 	"\x11GetReplicaExtract\x12\".fedstore.v1.ReplicaExtractRequest\x1a .fedstore.v1.ReplicaExtractChunk0\x01\x12B\n" +
-	"\x0fGetNewestBackup\x12\x12.fedstore.v1.Empty\x1a\x1b.fedstore.v1.ArchivedBackup2V\n" +
+	"\x0fGetNewestBackup\x12\x12.fedstore.v1.Empty\x1a\x1b.fedstore.v1.ArchivedBackup2\xa0\x01\n" +
 	"\rStripeWitness\x12E\n" +
-	"\x11ListStoredStripes\x12\x12.fedstore.v1.Empty\x1a\x1a.fedstore.v1.StoredStripes0\x012`\n" +
+	"\x11ListStoredStripes\x12\x12.fedstore.v1.Empty\x1a\x1a.fedstore.v1.StoredStripes0\x01\x12H\n" +
+	"\x0eCheckKeptGroup\x12\".fedstore.v1.CheckKeptGroupRequest\x1a\x12.fedstore.v1.Empty2`\n" +
 	"\tHistories\x12S\n" +
 	"\fCheckHistory\x12 .fedstore.v1.CheckHistoryRequest\x1a!.fedstore.v1.CheckHistoryResponseB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
@@ -612,41 +669,44 @@ func file_fedstore_v1_restore_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_restore_proto_rawDescData
 }
 
-var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fedstore_v1_restore_proto_goTypes = []any{
 	(*ReplicaExtractRequest)(nil),           // 0: fedstore.v1.ReplicaExtractRequest
 	(*ReplicaExtractChunk)(nil),             // 1: fedstore.v1.ReplicaExtractChunk
 	(*ArchivedBackup)(nil),                  // 2: fedstore.v1.ArchivedBackup
 	(*StoredStripes)(nil),                   // 3: fedstore.v1.StoredStripes
-	(*CheckHistoryRequest)(nil),             // 4: fedstore.v1.CheckHistoryRequest
-	(*CheckHistoryResponse)(nil),            // 5: fedstore.v1.CheckHistoryResponse
-	(*AgentRegistrations)(nil),              // 6: fedstore.v1.AgentRegistrations
-	(*AgentNarrowings)(nil),                 // 7: fedstore.v1.AgentNarrowings
-	(*AgentRegistrations_Registration)(nil), // 8: fedstore.v1.AgentRegistrations.Registration
-	nil,                                     // 9: fedstore.v1.AgentRegistrations.RegistrationsEntry
-	(*AgentNarrowings_Narrowing)(nil),       // 10: fedstore.v1.AgentNarrowings.Narrowing
-	(*Directory)(nil),                       // 11: fedstore.v1.Directory
-	(*Collection)(nil),                      // 12: fedstore.v1.Collection
-	(*Empty)(nil),                           // 13: fedstore.v1.Empty
+	(*CheckKeptGroupRequest)(nil),           // 4: fedstore.v1.CheckKeptGroupRequest
+	(*CheckHistoryRequest)(nil),             // 5: fedstore.v1.CheckHistoryRequest
+	(*CheckHistoryResponse)(nil),            // 6: fedstore.v1.CheckHistoryResponse
+	(*AgentRegistrations)(nil),              // 7: fedstore.v1.AgentRegistrations
+	(*AgentNarrowings)(nil),                 // 8: fedstore.v1.AgentNarrowings
+	(*AgentRegistrations_Registration)(nil), // 9: fedstore.v1.AgentRegistrations.Registration
+	nil,                                     // 10: fedstore.v1.AgentRegistrations.RegistrationsEntry
+	(*AgentNarrowings_Narrowing)(nil),       // 11: fedstore.v1.AgentNarrowings.Narrowing
+	(*Directory)(nil),                       // 12: fedstore.v1.Directory
+	(*Collection)(nil),                      // 13: fedstore.v1.Collection
+	(*Empty)(nil),                           // 14: fedstore.v1.Empty
 }
 var file_fedstore_v1_restore_proto_depIdxs = []int32{
-	11, // 0: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.Directory
-	9,  // 1: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
-	10, // 2: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
-	12, // 3: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
-	8,  // 4: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
-	13, // 5: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
+	12, // 0: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.Directory
+	10, // 1: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
+	11, // 2: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
+	13, // 3: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
+	9,  // 4: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
+	14, // 5: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
 	0,  // 6: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
-	13, // 7: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
-	13, // 8: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
-	4,  // 9: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
-	11, // 10: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
-	1,  // 11: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
-	2,  // 12: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
-	3,  // 13: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
-	5,  // 14: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
+	14, // 7: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
+	14, // 8: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
+	4,  // 9: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
+	5,  // 10: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
+	12, // 11: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
+	1,  // 12: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
+	2,  // 13: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
+	3,  // 14: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
+	14, // 15: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
+	6,  // 16: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -666,7 +726,7 @@ func file_fedstore_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_restore_proto_rawDesc), len(file_fedstore_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

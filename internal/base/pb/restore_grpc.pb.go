@@ -274,6 +274,7 @@ var ReplicaWitness_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	StripeWitness_ListStoredStripes_FullMethodName = "/fedstore.v1.StripeWitness/ListStoredStripes"
+	StripeWitness_CheckKeptGroup_FullMethodName    = "/fedstore.v1.StripeWitness/CheckKeptGroup"
 )
 
 // StripeWitnessClient is the client API for StripeWitness service.
@@ -283,6 +284,8 @@ const (
 // StripeWitness is served by stores.
 type StripeWitnessClient interface {
 	ListStoredStripes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoredStripes], error)
+	// CheckKeptGroup, for stores, fails if this one must keep fragments of another group of the stripe.
+	CheckKeptGroup(ctx context.Context, in *CheckKeptGroupRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type stripeWitnessClient struct {
@@ -312,6 +315,16 @@ func (c *stripeWitnessClient) ListStoredStripes(ctx context.Context, in *Empty, 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type StripeWitness_ListStoredStripesClient = grpc.ServerStreamingClient[StoredStripes]
 
+func (c *stripeWitnessClient) CheckKeptGroup(ctx context.Context, in *CheckKeptGroupRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, StripeWitness_CheckKeptGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StripeWitnessServer is the server API for StripeWitness service.
 // All implementations must embed UnimplementedStripeWitnessServer
 // for forward compatibility.
@@ -319,6 +332,8 @@ type StripeWitness_ListStoredStripesClient = grpc.ServerStreamingClient[StoredSt
 // StripeWitness is served by stores.
 type StripeWitnessServer interface {
 	ListStoredStripes(*Empty, grpc.ServerStreamingServer[StoredStripes]) error
+	// CheckKeptGroup, for stores, fails if this one must keep fragments of another group of the stripe.
+	CheckKeptGroup(context.Context, *CheckKeptGroupRequest) (*Empty, error)
 	mustEmbedUnimplementedStripeWitnessServer()
 }
 
@@ -331,6 +346,9 @@ type UnimplementedStripeWitnessServer struct{}
 
 func (UnimplementedStripeWitnessServer) ListStoredStripes(*Empty, grpc.ServerStreamingServer[StoredStripes]) error {
 	return status.Error(codes.Unimplemented, "method ListStoredStripes not implemented")
+}
+func (UnimplementedStripeWitnessServer) CheckKeptGroup(context.Context, *CheckKeptGroupRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckKeptGroup not implemented")
 }
 func (UnimplementedStripeWitnessServer) mustEmbedUnimplementedStripeWitnessServer() {}
 func (UnimplementedStripeWitnessServer) testEmbeddedByValue()                       {}
@@ -364,13 +382,36 @@ func _StripeWitness_ListStoredStripes_Handler(srv interface{}, stream grpc.Serve
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type StripeWitness_ListStoredStripesServer = grpc.ServerStreamingServer[StoredStripes]
 
+func _StripeWitness_CheckKeptGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckKeptGroupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StripeWitnessServer).CheckKeptGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StripeWitness_CheckKeptGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StripeWitnessServer).CheckKeptGroup(ctx, req.(*CheckKeptGroupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StripeWitness_ServiceDesc is the grpc.ServiceDesc for StripeWitness service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var StripeWitness_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "fedstore.v1.StripeWitness",
 	HandlerType: (*StripeWitnessServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "CheckKeptGroup",
+			Handler:    _StripeWitness_CheckKeptGroup_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "ListStoredStripes",

@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/server/core/backup"
 )
@@ -50,6 +51,11 @@ func (s session) backUp(ctx context.Context, request *pb.BackUpRequest, path str
 	if err != nil {
 		return err
 	}
+	if !request.AllowStale {
+		if err := s.recordExport(ctx, states[raftgroup.Durability].GetIndex()); err != nil {
+			return fmt.Errorf("%q is written, but compactions may not keep its stripes: %w", path, err)
+		}
+	}
 	result := struct {
 		Time time.Time `json:"time"`
 		Size int64     `json:"size"`
@@ -59,6 +65,17 @@ func (s session) backUp(ctx context.Context, request *pb.BackUpRequest, path str
 		text += "; it may lack what followed " + result.Time.Format(time.RFC3339)
 	}
 	return s.PrintResult(result, text)
+}
+
+// recordExport follows the write of the file, because it ends the retention for the previous backup.
+func (s session) recordExport(ctx context.Context, logIndex uint64) error {
+	ctx, cancel := s.WithTimeout(ctx)
+	defer cancel()
+	_, err := s.core.RecordExport(ctx, &pb.Position{Group: raftgroup.Durability, Index: logIndex})
+	if errcode.IsUnimplemented(err) {
+		return nil
+	}
+	return s.describeError(err)
 }
 
 func (s session) receiveBackup(ctx context.Context, request *pb.BackUpRequest, send func(*pb.RaftSnapshotChunk) error) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/config"
@@ -106,11 +107,14 @@ type restoration struct {
 	backupIndexes backup.Indexes
 	// The access group leaves these for the later groups.
 	untaggedProjectIDs []uint64
+	projects           []*pb.Project
 	updatedProjects    []updatedProject
 
 	BackupTime    time.Time              `json:"backup_time"`
 	RevokedGrants []sharing.RevokedGrant `json:"revoked_grants"`
 	CarriedOver   []string               `json:"carried_over"`
+	// IncompleteProjects lack items, because an index shard of the backup is stale.
+	IncompleteProjects []string `json:"incomplete_projects"`
 }
 
 func newRestoreCommand(environment *command.Environment) *cobra.Command {
@@ -127,7 +131,7 @@ answer. Later revocations, expulsions, withdrawals, exclusions and regions are t
 nodes. Other later changes are lost. Every grant is revoked and listed, and every pending release is
 cancelled. Fragments written after the backup are kept, but owners must run 'protect' again.`,
 	}, func(ctx context.Context, stopped stoppedCore, arguments []string) error {
-		result := &restoration{core: stopped, options: options, CarriedOver: []string{}}
+		result := &restoration{core: stopped, options: options, CarriedOver: []string{}, IncompleteProjects: []string{}}
 		restore := func(header *pb.BackupHeader, receive func() (*pb.RaftSnapshotChunk, error)) error {
 			return result.restoreChunks(ctx, header, receive)
 		}
@@ -169,6 +173,9 @@ func (r *restoration) restoreChunks(
 				r.backupIndexes[group] = backupIndex
 				return r.adaptDurability(ctx, tx, entry)
 			default:
+				if err := r.completeShard(ctx, &pb.Position{Group: group, Index: backupIndex}, tx); err != nil {
+					return err
+				}
 				return r.adaptShard(ctx, group, tx, entry)
 			}
 		})
@@ -223,6 +230,9 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 			r.updatedProjects = append(r.updatedProjects, updatedProject{project, later})
 		}
 	}
+	if r.projects, err = sharing.ListProjects(tx, func(*pb.Project) bool { return true }); err != nil {
+		return err
+	}
 	revoked, err := sharing.PrepareRestore(tx, entry)
 	r.RevokedGrants = append([]sharing.RevokedGrant{}, revoked...)
 	return errors.Join(err, membership.PrepareRestore(tx, entry, r.core.Config.Site), keyepoch.PrepareRestore(tx, entry))
@@ -246,7 +256,12 @@ func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry k
 			r.CarriedOver = append(r.CarriedOver, fmt.Sprintf("narrowed paths: %d", ruleCount))
 		}
 	}
-	return durability.PrepareRestore(tx, entry, r.backupIndexes[raftgroup.Durability])
+	// The backup predates the record of its own export.
+	export, err := durability.NewExportCommand(tx, entry.Index, r.core.Trust.GetDirectory().GetRetentionPeriodNs())
+	if err == nil && entry.Version >= version.Fenced {
+		_, err = durability.ApplyCommands(tx, entry, export)
+	}
+	return errors.Join(err, durability.PrepareRestore(tx, entry, r.backupIndexes[raftgroup.Durability]))
 }
 
 func (r *restoration) formatText() string {
@@ -260,6 +275,10 @@ func (r *restoration) formatText() string {
 	text.WriteString("pending releases are cancelled: no copy is deleted until its owner repeats " +
 		"'unprotect' or 'snapshot prune'\n")
 	text.WriteString("tell owners to run 'protect' again for what they saved after the backup\n")
+	if len(r.IncompleteProjects) > 0 {
+		fmt.Fprintf(&text, "projects that lack files, and must be created anew if frozen or tagged: %q\n",
+			r.IncompleteProjects)
+	}
 	fmt.Fprintf(&text, "changes taken from surviving nodes: %d\n", len(r.CarriedOver))
 	for _, change := range r.CarriedOver {
 		text.WriteString("  " + names.EscapeText(change) + "\n")

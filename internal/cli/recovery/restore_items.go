@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -17,6 +18,44 @@ import (
 type updatedProject struct {
 	*sharing.UpdatedProject
 	source *replica
+}
+
+// completeShard adds the items that the backup's projects have published, and that its shard at position lacks.
+func (r *restoration) completeShard(ctx context.Context, position *pb.Position, tx kv.Writer) error {
+	for _, project := range r.projects {
+		for _, required := range project.Positions {
+			if required.Group != position.Group || required.Index <= position.Index {
+				continue
+			}
+			switch items := r.findItems(ctx, project, required); {
+			case items != nil:
+				if err := kv.ScanRange(items, nil, nil, tx.Set); err != nil {
+					return err
+				}
+			case !r.options.allowsDataLoss:
+				return errcode.New(errcode.Conflict, "the backup was not restored: its group %s lacks files of project %q: "+
+					"restore another core's backup, or lose them with --allow-data-loss",
+					raftgroup.Format(position.Group), project.Name)
+			case !slices.Contains(r.IncompleteProjects, project.Name):
+				r.IncompleteProjects = append(r.IncompleteProjects, project.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// findItems returns the items of project in a surviving replica that has reached required, or nil.
+func (r *restoration) findItems(ctx context.Context, project *pb.Project, required *pb.Position) kv.Reader {
+	request := &pb.ReplicaExtractRequest{Group: required.Group, ProjectId: project.Id}
+	for _, w := range r.witnesses {
+		if w.replica == nil {
+			continue
+		}
+		if items, err := w.replica.readExtract(ctx, request); err == nil && items.Index >= required.Index {
+			return items
+		}
+	}
+	return nil
 }
 
 // adaptShard hides the project items that a later addition or update has replaced or dropped.

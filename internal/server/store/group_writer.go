@@ -64,6 +64,9 @@ func newLazyGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, l
 	}
 	// Every removal is durable before another position of the stripe is written.
 	err := refuseKeptGroup(disks, view, location.groupIndex)
+	if err == nil && view.refuseSiblingGroups != nil {
+		err = view.refuseSiblingGroups(ctx, location.groupIndex)
+	}
 	if err == nil {
 		err = removeDeadFilesDurably(disks, view)
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/server/store/rebuild"
 )
@@ -43,6 +44,7 @@ type server struct {
 	credentials *identity.Credentials
 	address     string
 	trust       *identity.Trust
+	dialer      *transport.Dialer
 	durability  pb.DurabilityClient
 	catalog     pb.CatalogClient
 	repair      pb.RepairClient
@@ -99,7 +101,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 		corrections: correctionQueue{stripeIDs: make(chan uint64, maxQueuedCorrectionCount)},
 		configPath:  runtime.Config.Path, metrics: newMetrics(runtime.Metrics),
 	}
-	s.trust = runtime.Trust
+	s.trust, s.dialer = runtime.Trust, runtime.Dialer
 	s.fetcher = rebuild.NewFetcher(runtime.Principal.Site, runtime.Dialer, runtime.Trust, s.limiter)
 	s.history = loadHistoryGuard(runtime.State, runtime.Logger)
 	if runtime.Trust.IsAbandoned(s.history.state.FirstIndex) {

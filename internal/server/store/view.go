@@ -35,6 +35,8 @@ type stripeView struct {
 	// getAgreed returns a view, no older than this one, on which the cores agree. Only such a view
 	// justifies the removal of a fragment, because one replica may have diverged.
 	getAgreed func() (*stripeView, error)
+	// refuseSiblingGroups is nil unless another store of the site may keep a group of the stripe.
+	refuseSiblingGroups func(ctx context.Context, groupIndex int) error
 }
 
 func isStoreOf(principal principal.Principal, group *pb.Group) bool {
@@ -93,6 +95,11 @@ func (s *server) requestView(ctx context.Context, request *pb.GetStripeRequest) 
 	}
 	s.raiseMinLogIndex(response.GetLogIndex())
 	view := &stripeView{stripeID: stripeID, logIndex: response.GetLogIndex(), stripe: response.GetStripe(), writer: response.GetWriter(), restores: response.GetRestores()}
+	if len(response.SiblingStores) > 0 {
+		view.refuseSiblingGroups = func(ctx context.Context, groupIndex int) error {
+			return s.refuseSiblingGroups(ctx, response.SiblingStores, stripeID, groupIndex)
+		}
+	}
 	var groupIndexes []uint32
 	for groupIndex, group := range view.stripe.GetGroups() {
 		if isStoreOf(s.principal, group) {

@@ -82,25 +82,25 @@ func (s *service) BackUp(request *pb.BackUpRequest, stream pb.ReplicaAdministrat
 		}
 	}
 	s.runtime.Logger.Info("backing up the metadata", "administrator", caller.GetAddress())
-	logIndex := s.replica.GetAppliedIndex(raftgroup.Durability)
-	if err := s.replica.BackUp(stream.Send); err != nil || request.GetAllowStale() {
-		return err
-	}
-	return s.recordExport(stream.Context(), logIndex)
+	return s.replica.BackUp(stream.Send)
 }
 
-// recordExport makes compactions keep the stripes of a backup that includes logIndex.
-func (s *service) recordExport(ctx context.Context, logIndex uint64) error {
+// RecordExport makes compactions keep the stripes of the backup.
+func (s *service) RecordExport(ctx context.Context, position *pb.Position) (*pb.Empty, error) {
+	if _, err := s.requireOwnAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	logIndex := min(position.Index, s.replica.GetAppliedIndex(raftgroup.Durability))
 	activeVersion := s.replica.GetVersion(raftgroup.Durability)
 	if activeVersion < version.Fenced {
-		return nil
+		return &pb.Empty{}, nil
 	}
 	command, err := durability.NewExportCommand(s.replica.GetReader(raftgroup.Durability), logIndex,
 		s.runtime.Trust.GetDirectory().GetRetentionPeriodNs())
 	if err != nil {
-		return err
+		return &pb.Empty{}, err
 	}
 	command.FormatVersion = durability.GetFormatVersion(activeVersion)
 	_, err = s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: command})
-	return err
+	return &pb.Empty{}, err
 }

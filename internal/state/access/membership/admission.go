@@ -249,6 +249,9 @@ func (t *transaction) saveAdmission(admission *pb.SiteAdmission) (*pb.SiteAdmiss
 		}
 		admission.Admitted = true
 		t.addSite(admission.Candidate)
+		if err := t.restoreRevocations(FindSite(t.directory, admission.Candidate.Name)); err != nil {
+			return nil, err
+		}
 		if _, err := t.saveDirectory(); err != nil {
 			return nil, err
 		}

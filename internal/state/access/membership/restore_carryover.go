@@ -62,7 +62,7 @@ func CarryOver(tx kv.Writer, directories []*pb.Directory, laterStates []kv.Reade
 			}
 		}
 	}
-	return c.changes, kv.SetMessage(tx, []byte(directoryKey), directory)
+	return c.changes, cmp.Or(c.saveLaterSites(directories), kv.SetMessage(tx, []byte(directoryKey), directory))
 }
 
 func (c *carryOver) addChange(format string, arguments ...any) {

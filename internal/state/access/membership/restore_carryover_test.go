@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"crypto/ed25519"
 	"math"
 	"testing"
 
@@ -81,4 +82,29 @@ func TestRestoreTakesUsersAndAgentsFromALaterReplica(t *testing.T) {
 	restored, err := membership.GetPublisher(backup, "b", "laptop")
 	require.NoError(t, err)
 	require.Equal(t, publisher.Id, restored.Id)
+}
+
+func TestReadmittedSiteKeepsItsRevocations(t *testing.T) {
+	m := newMachine(t, 2)
+	candidate, later := membershiptest.CompleteSite(&pb.Site{Name: "later"}), m.getDirectory()
+	joined := proto.CloneOf(candidate)
+	joined.Revocations = []*pb.CredentialRevocation{{Role: "admin", Name: "admin", MinGeneration: 5}}
+	joined.DisabledUsers = []string{"ada"}
+	later.Version, later.Sites = later.Version+10, append(later.Sites, joined)
+	_, err := membership.CarryOver(m.state, []*pb.Directory{later}, nil)
+	require.NoError(t, err)
+
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	require.Zero(t, m.inviteSite("site01", "later", key))
+	require.Zero(t, m.joinSite(candidate, key))
+	admission := &pb.SiteAdmission{}
+	_, err = kv.GetMessage(m.state, []byte("malater"), admission)
+	require.NoError(t, err)
+	m.entry.Version, admission.DeclaredVersion = version.Fenced, version.Fenced
+	require.NoError(t, kv.SetMessage(m.state, []byte("malater"), admission))
+	require.Zero(t, m.approveSite("site02", "later"))
+	for role, name := range map[principal.Role]string{principal.RoleAdmin: "admin", principal.RoleUser: "ada"} {
+		subject := principal.Principal{Site: "later", Role: role, Name: name, Generation: 4}
+		require.Equal(t, errcode.Denied, errcode.Get(membership.VerifyNotRevoked(m.state, subject)))
+	}
 }

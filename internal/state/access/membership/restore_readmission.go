@@ -1,0 +1,50 @@
+package membership
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
+)
+
+// A site that joined after a restored backup is admitted again with the same authority, so its earlier
+// certificates become valid again.
+
+const laterSitePrefix = "mL" // + site: Site
+
+// saveLaterSites records the sites of directories, which are ordered newest first, that the backup lacks.
+func (c *carryOver) saveLaterSites(directories []*pb.Directory) error {
+	for _, directory := range slices.Backward(directories) {
+		for _, site := range directory.Sites {
+			if FindSite(c.directory, site.Name) != nil {
+				continue
+			}
+			site = proto.CloneOf(site)
+			// The site's users are added anew, and enabled.
+			for _, name := range site.DisabledUsers {
+				site.Revocations = append(slices.DeleteFunc(site.Revocations, func(other *pb.CredentialRevocation) bool {
+					return other.Role == string(principal.RoleUser) && other.Name == name
+				}), &pb.CredentialRevocation{Role: string(principal.RoleUser), Name: name, MinGeneration: directory.Version + 1})
+			}
+			if err := kv.SetMessage(c, []byte(laterSitePrefix+site.Name), site); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// restoreRevocations gives site, which has just been admitted, the revocations that it had before a restore.
+func (t *transaction) restoreRevocations(site *pb.Site) error {
+	earlier := &pb.Site{}
+	found, err := kv.GetMessage(t, []byte(laterSitePrefix+site.Name), earlier)
+	if found && t.entry.Version >= version.Fenced && bytes.Equal(earlier.CaCertificate, site.CaCertificate) {
+		site.Revocations = earlier.Revocations
+	}
+	return err
+}

@@ -1,0 +1,63 @@
+package restore_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+func TestSiteReturnsFromAMistakenRestore(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFederation(t, 5, 2), t.Context()
+	f.saveCollection("data")
+	fragments := f.listFragments()
+	fragmentPath := fragments[len(fragments)-1]
+	site, _, _ := strings.Cut(strings.TrimPrefix(fragmentPath, filepath.Join(f.Directory, "sites")+"/"), "/")
+	resetCore := func() {
+		require.NoError(t, f.KillTarget(ctx, site+"-core"))
+		f.RunAsAdmin(t, site, "core", "reset", "--config", f.getConfigPath(site, "core"))
+	}
+	waitForSuccess := func(profile string, arguments ...string) {
+		simtest.WaitUntil(t, func() error {
+			_, err := f.RunCommand(ctx, profile, append(arguments, "--timeout", "5s")...)
+			return err
+		})
+	}
+	backup := f.takeBackup()
+	require.NoError(t, f.ReplacePartitions([]string{site}))
+	resetCore()
+	f.RunAsAdmin(t, site, "core", "restore", backup, "--config", f.getConfigPath(site, "core"),
+		"--without-site", "site01,site02,site03,site04,site05", "--allow-unknown-restrictions")
+	require.NoError(t, f.StartTarget(ctx, site+"-core"))
+	waitForSuccess(f.GetUserProfile(site), "project", "create", "mistaken")
+	require.NoError(t, os.Remove(fragmentPath))
+	simtest.WaitUntil(t, func() error {
+		// The check fails, but makes the store rebuild the fragment under the restored history.
+		_, _ = f.RunCommand(ctx, f.GetAdminProfile(site), "fsck", "--site", site, "--timeout", "5s")
+		_, err := os.Stat(fragmentPath)
+		return err
+	})
+
+	resetCore()
+	require.NoError(t, f.HealPartitions())
+	require.NoError(t, f.StartTarget(ctx, site+"-core"))
+	waitForSuccess(f.GetUserProfile(site), "ls")
+	require.NoError(t, os.Remove(fragmentPath))
+	waitForSuccess(f.GetAdminProfile(site), "fsck", "--site", site)
+	require.FileExists(t, fragmentPath)
+
+	waitForSuccess(filepath.Join(t.TempDir(), "admin"),
+		"site", "create-admin", "--config", f.getConfigPath(site, "gateway"), "--revoke-others")
+	simtest.WaitUntil(t, func() error {
+		if result, _ := f.RunCommand(ctx, f.GetAdminProfile(site), "core", "status"); result.ExitCode != 3 {
+			return errors.New("the core has not denied the revoked administrator")
+		}
+		return nil
+	})
+}
