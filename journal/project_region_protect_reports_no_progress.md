@@ -12,13 +12,8 @@ With the default timeout, 250,000 files and round trips of 60 ms, it fails after
 
 **Runs.** 3 of 3; 1 control passed.
 
-**Probable cause.** internal/server/agent/region.go:209 (`runStep`) commits one region rule per file, in sequential
-batches of 512, and never raises `workCount`. It runs before the first upload, and again to confirm. Inferred from
-the code and the control.
+**Cause.** The agent commits the rules of a project in batches of 512 paths, and counted none as work.
 
-**Same mistake elsewhere.** `narrowLinkTargets` and their confirmation (internal/server/agent/protect_snapshot.go)
-make up to 256 sequential narrowings without progress (not run).
+**Fix.** Each batch counts. They are still sequential.
 
-**Status: open.** No fix has been tried yet. Suggested: count each batch as work, and pipeline the batches.
-
-**Test.** `test/reproductions/hang/project_region_protect_reports_no_progress.py`, an expected failure.
+**Test.** `TestEachBatchOfRulesCountsAsWork`, and the script of this name in `test/reproductions`.

@@ -12,13 +12,13 @@ names a new object. `protect survey:patients` runs without the flag.
 
 **Runs.** 2 of 2; 1 of 1 control passed.
 
-**Probable cause.** internal/server/agent/protect_snapshot.go:235 (`narrowLinkTargets`) gives targets a rule only if
-the request has a region; it ignores the confirmed rule above the link. Inferred from the code, which predicted the
-result. The object's own path is outside `patients`, but the same command saves it as that file's content.
+**Cause.** Targets got a rule only from the `--region` flag, and only if they were outside the protected path.
 
-**Same mistake elsewhere.** `protect survey:` scans the object directory directly, so no link is considered (not
-run).
+**Fix.** After its scan and before any upload, a protect resolves the region of each link, and begins a rule for each
+target that is not yet as narrow. It does so in batches, which also ends an undocumented limit of 256 targets. A
+protect of only the object directory scans no link; the next protect of the link moves that content.
 
-**Status: open.** No fix has been tried yet. Suggested: give a link's target the region of the rules above the link.
+**Cost.** In a collection with rules, each link costs a lookup of its region, and a restricted one is resolved twice.
 
-**Test.** `test/reproductions/placement/region_does_not_bind_later_link_target.py`, an expected failure.
+**Test.** `TestRegions/link_targets_follow_the_rules_of_their_links`, and the script of this name in
+`test/reproductions`.

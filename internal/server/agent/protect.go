@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -25,6 +26,8 @@ type protectTarget struct {
 	collection *pb.Collection
 	// path is within the requested name, which may be a project.
 	path []byte
+	// links is set for a snapshot.
+	links *linkRegions
 }
 
 // Protect implements pb.AgentServer.
@@ -56,6 +59,12 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 	ctx = protect.WithAttemptObserver(ctx, j.reporter.recordAttempt)
 	isProject := j.request.Name != target.collection.Name
 	defer j.reporter.beginCollection(j.getUpdater(target.collection.Name), isProject)()
+	// A narrowing moves data before the scan.
+	if !isProject && j.request.Region != "" {
+		if err := j.requirePublished(ctx, target.collection.Name); err != nil {
+			return err
+		}
+	}
 	regions, err := j.beginRegionPolicy(ctx, j.request, target.collection, target.path)
 	if err != nil {
 		return err
@@ -71,7 +80,7 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 		err = j.saveWithoutSnapshot(ctx, target, regions)
 	}
 	if err != nil {
-		return err
+		return regions.cancelIfRefused(ctx, err)
 	}
 	return regions.confirmRegions(ctx)
 }
@@ -85,6 +94,20 @@ func (j *protectJob) saveFiles(
 		Runtime: j.runtime, Source: j.source, Collection: target.collection, Purpose: purpose,
 		RetainUntilNanos: j.request.RetainUntilNs, Files: files, Report: j.reporter.beginUploads(),
 	})
+}
+
+// requirePublished asks the core, because the agent may not know of an unpublish yet.
+func (a *agent) requirePublished(ctx context.Context, name string) error {
+	request := &pb.GetNameRequest{Name: name, Consistency: &pb.Consistency{Linearizable: true}}
+	info, err := protect.CallCore(ctx, a.catalog.GetName, request)
+	if slices.ContainsFunc(info.GetCollections(), (*pb.Collection).GetUnpublished) {
+		return newUnpublishedError(name)
+	}
+	return err
+}
+
+func newUnpublishedError(name string) error {
+	return errcode.New(errcode.NotFound, "collection %q is unpublished, so it has nothing to protect", name)
 }
 
 func newOfflineError(path []byte) error {

@@ -59,11 +59,11 @@ func (j *protectJob) scanTarget(
 			return *refusal
 		}
 		if collection.Unpublished {
-			return errcode.New(errcode.NotFound, "collection %q is unpublished, so it has nothing to protect", name)
+			return newUnpublishedError(name)
 		}
 		j.reporter.discardFindings()
 		update := indexUpdate{epoch: current, collection: collection}
-		if err := j.scanInEpoch(ctx, update, string(target.path), compare, visit); err != nil {
+		if err := j.scanInEpoch(ctx, update, target, compare, visit); err != nil {
 			return err
 		}
 		// The core refuses this empty batch after a restore, an unpublish or another process's epoch.
@@ -81,8 +81,10 @@ func (j *protectJob) scanTarget(
 }
 
 func (j *protectJob) scanInEpoch(
-	ctx context.Context, update indexUpdate, path string, compare previewFunc, visit func(*pb.StageScanRequest) error,
+	ctx context.Context, update indexUpdate, target *protectTarget, compare previewFunc,
+	visit func(*pb.StageScanRequest) error,
 ) error {
+	path := string(target.path)
 	u, failed := j.getUpdater(update.collection.Name), &failedPaths{}
 	reportFailure := func(path string, err error) {
 		failed.addPath(path)
@@ -133,6 +135,9 @@ func (j *protectJob) scanInEpoch(
 	if _, err := u.updateIndex(ctx, update); err != nil {
 		return err
 	}
+	if err := target.links.bindLinkTargets(ctx, update, []string{path}); err != nil {
+		return err
+	}
 	if update.observeChanges = nil; preview != nil && len(failed.paths) == 0 {
 		candidates = preview.getCandidates()
 	}
@@ -140,6 +145,12 @@ func (j *protectJob) scanInEpoch(
 		return err
 	}
 	update.targets = map[string]scan.Scope{path: scan.ScopeSubtree}
-	_, err = u.scanLinkTargets(ctx, update, visitPaths, j.reporter.addLinkWarning)
+	visitTargets := func(paths, traversedDirectories []string) error {
+		if err := target.links.bindLinkTargets(ctx, update, paths); err != nil {
+			return err
+		}
+		return visitPaths(paths, traversedDirectories)
+	}
+	_, err = u.scanLinkTargets(ctx, update, visitTargets, j.reporter.addLinkWarning)
 	return err
 }

@@ -31,8 +31,6 @@ const (
 	// stageTimeout bounds the silence of a core. It is below a command's default timeout, so that the
 	// user sees the core's reason.
 	stageTimeout = 45 * time.Second
-	// maxNarrowedTargetCount bounds the link targets that get the requested region one by one.
-	maxNarrowedTargetCount = 256
 )
 
 var errCommitInterrupted = errcode.New(errcode.Unavailable,
@@ -43,12 +41,10 @@ var errStageAborted = errcode.New(errcode.Unavailable, "other commands kept chan
 // snapshotWriter takes one protect of a collection through its stages.
 type snapshotWriter struct {
 	*protectJob
-	target  *protectTarget
-	regions *regionPolicy
-	// targetRegions are those of the link targets outside target, by path, if a region was requested.
-	targetRegions map[string]*regionPolicy
-	snapshots     pb.SnapshotsClient
-	firstStageID  uint64
+	target       *protectTarget
+	regions      *regionPolicy
+	snapshots    pb.SnapshotsClient
+	firstStageID uint64
 	// releasedLinkTargets are the released paths that overlap a scanned link target.
 	releasedLinkTargets map[string]bool
 	// isTargetAbsent is set if the last scan found nothing at the path of target.
@@ -59,20 +55,15 @@ type snapshotWriter struct {
 // aborts its stage, it finishes its uploads and scans again.
 func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, regions *regionPolicy) (err error) {
 	w := &snapshotWriter{
-		protectJob: j, target: target, regions: regions, targetRegions: map[string]*regionPolicy{},
+		protectJob: j, target: target, regions: regions,
 		snapshots: pb.NewSnapshotsClient(j.runtime.Core), releasedLinkTargets: map[string]bool{},
 	}
+	target.links = &linkRegions{policy: regions, regionByTarget: map[string]string{}}
 	err = w.runStage(ctx, 1)
 	for attempt := 2; isSuperseded(err) && attempt <= maxStageAttemptCount; attempt++ {
 		err = w.runStage(ctx, attempt)
 	}
-	for _, policy := range w.targetRegions {
-		if err == nil {
-			err = policy.confirmRegions(ctx)
-		} else {
-			err = policy.cancelIfRefused(ctx, err)
-		}
-	}
+	err = target.links.finishRules(ctx, err)
 	if err == nil && w.isTargetAbsent {
 		return errcode.New(errcode.NotFound, "%w; the new snapshot records its removal", w.newAbsenceError())
 	}
@@ -225,9 +216,6 @@ func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanReq
 			w.findRecord(&pb.FileVersion{CollectionId: w.target.collection.Id, Path: w.target.path}) == nil
 	} else {
 		w.recordReleasedLinkTargets(request)
-		if err := w.narrowLinkTargets(ctx, request.Paths); err != nil {
-			return err
-		}
 	}
 	var pathCount, callPathCount uint64
 	// The comparison of an earlier call has listed its files up to listedPath.
@@ -280,21 +268,6 @@ func (w *snapshotWriter) callStageScan(
 			return err
 		}
 	}
-}
-
-// narrowLinkTargets gives the requested region, if there is one, to the targets of links.
-func (w *snapshotWriter) narrowLinkTargets(ctx context.Context, paths [][]byte) (err error) {
-	for _, path := range paths {
-		if w.request.Region == "" || w.targetRegions[string(path)] != nil || err != nil {
-			continue
-		}
-		if len(w.targetRegions) == maxNarrowedTargetCount {
-			return errcode.New(errcode.Invalid, "the links in %q have over %d targets outside it, such as %q: "+
-				"use --region with a directory that holds both", w.target.path, maxNarrowedTargetCount, path)
-		}
-		w.targetRegions[string(path)], err = w.beginRegionPolicy(ctx, w.request, w.target.collection, path)
-	}
-	return err
 }
 
 func (w *snapshotWriter) commitStage(ctx context.Context, stageID uint64) error {

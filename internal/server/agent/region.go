@@ -29,6 +29,8 @@ type regionPolicy struct {
 	// name is the collection's or a project's, and path is within it.
 	name string
 	path []byte
+	// linkTargets, if set, are paths of the collection that replace name and path.
+	linkTargets [][]byte
 	// requestedRegion may be empty.
 	requestedRegion string
 	isForPublish    bool
@@ -116,7 +118,7 @@ func (p *regionPolicy) saveFiles(ctx context.Context, job protect.Job) error {
 		}
 		return p.resolveRegions(ctx, files, isOutdated)
 	}
-	return p.cancelIfRefused(ctx, protect.RunByRegion(ctx, job))
+	return protect.RunByRegion(ctx, job)
 }
 
 // confirmRegions follows the last upload, and returns nil only if every copy in the target is legal. With
@@ -138,11 +140,13 @@ func (p *regionPolicy) confirmRegions(ctx context.Context) error {
 }
 
 // cancelIfRefused returns err. If that is a refusal, it first drops the request's unconfirmed rules, which
-// would otherwise make later protects fail too. An interrupted narrowing keeps them.
+// would otherwise make later protects fail too. An interrupted narrowing keeps them, and so does a failed
+// cancellation, whose error makes the client repeat the request.
 func (p *regionPolicy) cancelIfRefused(ctx context.Context, err error) error {
 	if errcode.Get(err) == errcode.Placement && p.requestedRegion != "" && p.unruled == nil {
-		if err := p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_CANCEL); err != nil {
-			p.agent.runtime.Logger.Warn("cancelling a refused narrowing failed", "collection", p.collection.Name, "error", err)
+		if cancelErr := p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_CANCEL); cancelErr != nil {
+			return errcode.New(errcode.Unavailable, "%s; region %q stays pending, because its cancellation failed: %s",
+				err.Error(), p.requestedRegion, cancelErr.Error())
 		}
 	}
 	return err
@@ -223,6 +227,7 @@ func (p *regionPolicy) runStep(ctx context.Context, step pb.NarrowingStep) error
 		if err != nil {
 			return err
 		}
+		p.agent.getUpdater(p.collection.Name).workCount.Add(1)
 	}
 	return nil
 }
@@ -279,6 +284,10 @@ func (p *regionPolicy) waitForStep(ctx context.Context, request *pb.NarrowRegion
 // each of its files, because their neighbours are not part of the request.
 func (p *regionPolicy) listRulePaths(ctx context.Context) iter.Seq2[[][]byte, error] {
 	return func(yield func([][]byte, error) bool) {
+		if p.linkTargets != nil {
+			yield(p.linkTargets, nil)
+			return
+		}
 		if p.name == p.collection.Name {
 			yield([][]byte{p.path}, nil)
 			return
