@@ -12,13 +12,16 @@ again.
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** internal/state/durability/wider_blobs.go:68 and wider_data.go:213. A collection has one blob for
-each hash, so the first narrowing moves the other path's data too. Confirmed by the message.
+**Cause.** A collection has one blob for each hash. The first narrowing moved it for both paths, and a blob never
+moves between unrelated regions.
 
-**Same mistake elsewhere.** none found.
+**Fix.** From version 3 on, the core names the copies that share such a blob with other paths. The agent saves them
+again in format 1, as first protects in both regions would have, and the blob stays with the other paths. The stripes
+that the blob has left must still be deleted before the confirmation. Keying blobs by region was rejected as a change
+of the stored format. A version whose original is gone still causes exit code 6, since a compaction cannot convert
+between the formats.
 
-**Status: open.** No fix has been tried yet. Suggested: possible. Key blobs by hash and region, and split one when a
-narrowing covers only some of its paths. Alternatively save the second path as a format 1 copy, as its first
-`protect` would, and drop its trace.
+**Cost.** Each such file is stored again, uncompressed and with the unsalted label of format 1.
 
-**Test.** `test/reproductions/other/duplicate_file_blocks_narrowing.py`, an expected failure.
+**Test.** `TestRegions/a_shared_blob_is_saved_again_in_a_second_region`, and the script of this name in
+`test/reproductions`.

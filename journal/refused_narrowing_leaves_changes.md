@@ -5,11 +5,10 @@
 **Trigger.** `protect --region` exits 6, but its pending rule binds later protects. For an unpublished collection it exits
 3 after it has rewritten the data.
 
-**Cause.** A failed cancellation was only logged. Only refusals of the uploads were followed by one, so a refused link
-target left the rule of its directory. And only the scan, which follows the move, noticed an unpublished collection.
+**Cause.** A failed cancellation was only logged. Only the scan, which follows the move, noticed an unpublished
+collection.
 
-**Fix.** A failed cancellation makes the command unavailable, so the client repeats it or exits 4. Every refusal of a
-protect cancels. The collection is checked first.
+**Fix.** A failed cancellation makes the command unavailable, so the client repeats it or exits 4. The collection is
+checked first.
 
-**Test.** `TestRefusalIsFinalOnlyOnceItsRuleIsCancelled`, `TestRegions/a_refused_link_target_leaves_no_rule` and
-`TestRegions/an_unpublished_collection_is_not_narrowed`.
+**Test.** `TestRefusalIsFinalOnlyOnceItsRuleIsCancelled` and `TestRegions/an_unpublished_collection_is_not_narrowed`.

@@ -101,7 +101,7 @@ func TestRegions(t *testing.T) {
 		{"a narrowing follows shared blobs", testSharedBlobs},
 		{"a replaced blob narrows its other copies", testReplacedBlob},
 		{"equal content in unrelated regions", testUnrelatedRegions},
-		{"a shared blob cannot move into two regions", testSharedBlobInTwoRegions},
+		{"a shared blob is saved again in a second region", testSharedBlobInTwoRegions},
 		{"link targets follow the rules of their links", testLinkTargets},
 		{"a refused link target leaves no rule", testRefusedLinkTarget},
 		{"an unpublished collection is not narrowed", testUnpublishedCollection},
@@ -274,20 +274,27 @@ func testUnrelatedRegions(f fixture) {
 }
 
 func testSharedBlobInTwoRegions(f fixture) {
-	data := []byte("equal content")
-	f.federation.WriteFiles(f.T, "split", map[string][]byte{"n/a": data, "e/a": data})
-	f.publishFiles("split", "neighbour")
+	dataByName := map[string][]byte{"a": []byte("equal content"), "empty": {}, "large": simtest.GenerateBytes(4, 1<<20)}
+	for name, data := range dataByName {
+		f.federation.WriteFiles(f.T, "split", map[string][]byte{"n/" + name: data, "e/" + name: data, "e2/" + name: data})
+	}
+	directory := f.publishFiles("split", "neighbour")
 	f.requireExit(0, "protect", "split:")
-	f.requireExit(0, "protect", "split:n", "--region", "north")
-	message := f.requireExit(6, "protect", "split:e", "--region", "east")
-	require.Contains(f, message, `saved in region "north"`)
-	require.Contains(f, message, "paths with equal content share their data")
-	require.NotContains(f, message, "protect it again")
-	f.requireStoredInRegion("north", "split", "n/a", data)
-	f.requireStoredInRegion("north", "split", "e/a", data)
+	for range 2 {
+		f.requireExit(0, "protect", "split:n", "--region", "north")
+		f.requireExit(0, "protect", "split:e", "--region", "east")
+	}
 
-	f.requireExit(0, "unprotect", "split:e")
-	require.Contains(f, f.requireExit(6, "protect", "split:e", "--region", "east"), "another path still has the same")
+	// Without its original, a version cannot leave the shared blob.
+	require.NoError(f, os.Remove(filepath.Join(directory, "e2", "a")))
+	require.Contains(f, f.requireExit(6, "protect", "split:e2", "--region", "east"), `"e2/a" cannot move`)
+	f.requireExit(0, "unprotect", "split:e2")
+	require.Contains(f, f.requireExit(6, "protect", "split:e2", "--region", "east"), "another path still has the same")
+	for name, data := range dataByName {
+		f.requireStoredInRegion("north", "split", "n/"+name, data)
+		f.requireStoredInRegion("east", "split", "e/"+name, data)
+	}
+	f.federation.RunAsAdmin(f.T, ownerSite, "fsck")
 }
 
 func testPublish(f fixture) {

@@ -439,9 +439,11 @@ type NarrowRegionRequest struct {
 	// If empty, the call changes nothing, and fails if a copy is outside the collection's region.
 	Region string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	// region is to become the collection's.
-	IsForPublish  bool `protobuf:"varint,5,opt,name=is_for_publish,json=isForPublish,proto3" json:"is_for_publish,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsForPublish bool `protobuf:"varint,5,opt,name=is_for_publish,json=isForPublish,proto3" json:"is_for_publish,omitempty"`
+	// The caller handles NarrowRegionResponse.shared_files.
+	CanSaveSharedFiles bool `protobuf:"varint,6,opt,name=can_save_shared_files,json=canSaveSharedFiles,proto3" json:"can_save_shared_files,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NarrowRegionRequest) Reset() {
@@ -509,6 +511,13 @@ func (x *NarrowRegionRequest) GetIsForPublish() bool {
 	return false
 }
 
+func (x *NarrowRegionRequest) GetCanSaveSharedFiles() bool {
+	if x != nil {
+		return x.CanSaveSharedFiles
+	}
+	return false
+}
+
 type NarrowRegionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These sites have yet to confirm a deletion, so the rule is not confirmed.
@@ -516,7 +525,10 @@ type NarrowRegionResponse struct {
 	// Wider stripes hold the data, so the rule is not confirmed until a compaction has moved it.
 	NeedsCompaction bool `protobuf:"varint,160,opt,name=needs_compaction,json=needsCompaction,proto3" json:"needs_compaction,omitempty"`
 	// A compaction has replaced such stripes, which stay until FinishCompaction has had backups taken.
-	NeedsBackups  bool `protobuf:"varint,161,opt,name=needs_backups,json=needsBackups,proto3" json:"needs_backups,omitempty"`
+	NeedsBackups bool `protobuf:"varint,161,opt,name=needs_backups,json=needsBackups,proto3" json:"needs_backups,omitempty"`
+	// These versions share a blob in an unrelated region with other paths. The rule is not confirmed until they have
+	// been saved again in the region, as copies of format 1.
+	SharedFiles   []*FileVersion `protobuf:"bytes,162,rep,name=shared_files,json=sharedFiles,proto3" json:"shared_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +582,13 @@ func (x *NarrowRegionResponse) GetNeedsBackups() bool {
 		return x.NeedsBackups
 	}
 	return false
+}
+
+func (x *NarrowRegionResponse) GetSharedFiles() []*FileVersion {
+	if x != nil {
+		return x.SharedFiles
+	}
+	return nil
 }
 
 type ResolveRegionsRequest struct {
@@ -786,7 +805,7 @@ var File_fedstore_v1_region_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\n" +
-	"\x18fedstore/v1/region.proto\x12\vfedstore.v1\"G\n" +
+	"\x18fedstore/v1/region.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"G\n" +
 	"\x11CollectionRegions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\aregions\x18\x02 \x03(\tR\aregions\"q\n" +
@@ -810,17 +829,19 @@ const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12$\n" +
 	"\x0elast_stripe_id\x18\x05 \x01(\x04R\flastStripeId\x12#\n" +
 	"\rreplaces_rule\x18\x06 \x01(\bR\freplacesRule\"\x19\n" +
-	"\x17SummarizeStripesCommand\"\xbe\x01\n" +
+	"\x17SummarizeStripesCommand\"\xf1\x01\n" +
 	"\x13NarrowRegionRequest\x12.\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1a.fedstore.v1.NarrowingStepR\x04step\x12#\n" +
 	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12$\n" +
-	"\x0eis_for_publish\x18\x05 \x01(\bR\fisForPublish\"\x95\x01\n" +
+	"\x0eis_for_publish\x18\x05 \x01(\bR\fisForPublish\x121\n" +
+	"\x15can_save_shared_files\x18\x06 \x01(\bR\x12canSaveSharedFiles\"\xd3\x01\n" +
 	"\x14NarrowRegionResponse\x12+\n" +
 	"\x11unconfirmed_sites\x18\x01 \x03(\tR\x10unconfirmedSites\x12*\n" +
 	"\x10needs_compaction\x18\xa0\x01 \x01(\bR\x0fneedsCompaction\x12$\n" +
-	"\rneeds_backups\x18\xa1\x01 \x01(\bR\fneedsBackups\"\xe7\x01\n" +
+	"\rneeds_backups\x18\xa1\x01 \x01(\bR\fneedsBackups\x12<\n" +
+	"\fshared_files\x18\xa2\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\vsharedFiles\"\xe7\x01\n" +
 	"\x15ResolveRegionsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12=\n" +
 	"\x05files\x18\x02 \x03(\v2'.fedstore.v1.ResolveRegionsRequest.FileR\x05files\x12\x16\n" +
@@ -871,21 +892,23 @@ var file_fedstore_v1_region_proto_goTypes = []any{
 	(*ResolveRegionsRequest)(nil),      // 9: fedstore.v1.ResolveRegionsRequest
 	(*ResolveRegionsResponse)(nil),     // 10: fedstore.v1.ResolveRegionsResponse
 	(*ResolveRegionsRequest_File)(nil), // 11: fedstore.v1.ResolveRegionsRequest.File
+	(*FileVersion)(nil),                // 12: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_region_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.StripeSummary.paths:type_name -> fedstore.v1.PathRange
 	0,  // 1: fedstore.v1.NarrowRegionCommand.step:type_name -> fedstore.v1.NarrowingStep
 	0,  // 2: fedstore.v1.NarrowRegionRequest.step:type_name -> fedstore.v1.NarrowingStep
-	11, // 3: fedstore.v1.ResolveRegionsRequest.files:type_name -> fedstore.v1.ResolveRegionsRequest.File
-	9,  // 4: fedstore.v1.Regions.ResolveRegions:input_type -> fedstore.v1.ResolveRegionsRequest
-	7,  // 5: fedstore.v1.Regions.NarrowRegion:input_type -> fedstore.v1.NarrowRegionRequest
-	10, // 6: fedstore.v1.Regions.ResolveRegions:output_type -> fedstore.v1.ResolveRegionsResponse
-	8,  // 7: fedstore.v1.Regions.NarrowRegion:output_type -> fedstore.v1.NarrowRegionResponse
-	6,  // [6:8] is the sub-list for method output_type
-	4,  // [4:6] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	12, // 3: fedstore.v1.NarrowRegionResponse.shared_files:type_name -> fedstore.v1.FileVersion
+	11, // 4: fedstore.v1.ResolveRegionsRequest.files:type_name -> fedstore.v1.ResolveRegionsRequest.File
+	9,  // 5: fedstore.v1.Regions.ResolveRegions:input_type -> fedstore.v1.ResolveRegionsRequest
+	7,  // 6: fedstore.v1.Regions.NarrowRegion:input_type -> fedstore.v1.NarrowRegionRequest
+	10, // 7: fedstore.v1.Regions.ResolveRegions:output_type -> fedstore.v1.ResolveRegionsResponse
+	8,  // 8: fedstore.v1.Regions.NarrowRegion:output_type -> fedstore.v1.NarrowRegionResponse
+	7,  // [7:9] is the sub-list for method output_type
+	5,  // [5:7] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_region_proto_init() }
@@ -893,6 +916,7 @@ func file_fedstore_v1_region_proto_init() {
 	if File_fedstore_v1_region_proto != nil {
 		return
 	}
+	file_fedstore_v1_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

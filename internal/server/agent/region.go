@@ -222,6 +222,7 @@ func (p *regionPolicy) runStep(ctx context.Context, step pb.NarrowingStep) error
 		if err == nil {
 			err = p.waitForStep(ctx, &pb.NarrowRegionRequest{
 				Step: step, CollectionId: p.collection.Id, Paths: paths, Region: p.requestedRegion, IsForPublish: p.isForPublish,
+				CanSaveSharedFiles: true,
 			})
 		}
 		if err != nil {
@@ -243,11 +244,15 @@ func (p *regionPolicy) waitForStep(ctx context.Context, request *pb.NarrowRegion
 		defer release()
 	}
 	deletions := p.agent.newDeletionWaiter(p.collection)
+	var lastSharedFiles []*pb.FileVersion
 	for range timing.Repeat(ctx, deletionPollInterval, timing.FixedDelay, timing.Immediately) {
 		response, err := protect.CallCore(ctx, p.core.NarrowRegion, request)
 		switch {
 		case err != nil:
 			return errcode.FromRPC(err)
+		case len(response.SharedFiles) > 0:
+			err = p.saveSharedFiles(ctx, request.Region, response.SharedFiles, lastSharedFiles)
+			lastSharedFiles, deletions.lastProgress = response.SharedFiles, time.Now()
 		case response.NeedsCompaction:
 			job := p.agent.newCompaction(p.collection, &pb.PlanCompactionRequest{Narrowing: request})
 			job.ReportSwitch = func(*pb.CompactProgress) { deletions.lastProgress = time.Now() }

@@ -284,7 +284,7 @@ func (p *CompactionPlanner) selectNarrowStripe() error {
 
 func (p *CompactionPlanner) selectWiderStripes() (err error) {
 	narrowing := p.Request.Narrowing
-	if p.selection, err = p.findMovableData(narrowing.Paths, narrowing.Region, math.MaxUint64); err != nil {
+	if p.selection, err = p.findMovableData(narrowing, narrowing.Paths, math.MaxUint64); err != nil {
 		return err
 	}
 	for _, stripeID := range p.selection.MovableStripeIDs {

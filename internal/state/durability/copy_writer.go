@@ -147,6 +147,9 @@ func (w *copyWriter) hasRequiredRedundancy(durableCopy *pb.DurableCopy) (bool, e
 }
 
 func (w *copyWriter) setContent(durableCopy *pb.DurableCopy, saved copyContent) error {
+	if err := w.leaveSharedBlob(durableCopy, saved); err != nil {
+		return err
+	}
 	if err := w.blobs.detachCopy(durableCopy); err != nil {
 		return err
 	}

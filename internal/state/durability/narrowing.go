@@ -47,7 +47,7 @@ func (r *RegionRules) PlanNarrowing(
 		return nil, nil, err
 	}
 	if len(begin.Paths) > 0 {
-		if err := r.checkBeginning(begin.Paths, required); err != nil {
+		if err := r.checkBeginning(request, begin.Paths); err != nil {
 			return nil, nil, err
 		}
 		return newNarrowingCommands(begin), nil, nil
@@ -56,7 +56,7 @@ func (r *RegionRules) PlanNarrowing(
 		return nil, nil, nil
 	}
 	// A confirmed path is searched too, because a rename or a duplicate may have given it content of a wider stripe.
-	wider, err := r.findMovableData(request.Paths, required, finish.LastStripeId)
+	wider, err := r.findMovableData(request, request.Paths, finish.LastStripeId)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -70,6 +70,9 @@ func (r *RegionRules) PlanNarrowing(
 		})
 	}
 	commands = append(commands, r.newPartSweepCommands(wider.PartHashes, required)...)
+	if len(commands) == 0 && len(wider.SharedFiles) > 0 {
+		return nil, &pb.NarrowRegionResponse{SharedFiles: wider.SharedFiles}, nil
+	}
 	if len(commands) == 0 && len(wider.MovableStripeIDs) > 0 {
 		return nil, &pb.NarrowRegionResponse{NeedsCompaction: true}, nil
 	}
@@ -138,12 +141,12 @@ func (r *RegionRules) checkRequestedRegion(request *pb.NarrowRegionRequest, coll
 }
 
 // checkBeginning refuses a narrowing that cannot succeed, before it disturbs a running upload.
-func (r *RegionRules) checkBeginning(paths [][]byte, required string) error {
-	wider, err := r.findMovableData(paths, required, math.MaxUint64)
+func (r *RegionRules) checkBeginning(request *pb.NarrowRegionRequest, paths [][]byte) error {
+	wider, err := r.findMovableData(request, paths, math.MaxUint64)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(wider.CopyError, wider.PartialError, r.checkRulesBeneath(paths, required))
+	return cmp.Or(wider.CopyError, wider.PartialError, r.checkRulesBeneath(paths, request.Region))
 }
 
 // newPartSweepCommands returns the commands that drop the parts of hashes outside required.

@@ -145,7 +145,7 @@ func (r *RegionRules) ResolveUploadRegion(required string, path, hash []byte) (s
 // checkRulesBeneath fails if a rule beneath one of paths has a region that is neither inside required
 // nor contains it, because no region could then take its files.
 func (r *RegionRules) checkRulesBeneath(paths [][]byte, required string) error {
-	isUnrelated := func(other string) bool { return !r.IsInside(other, required) && !r.IsInside(required, other) }
+	isUnrelated := func(other string) bool { return r.areUnrelated(other, required) }
 	if !slices.ContainsFunc(r.Regions, isUnrelated) {
 		return nil
 	}

@@ -38,12 +38,17 @@ func listTracedStripeIDs(reader kv.Reader, collectionID uint64, hash []byte) (st
 
 // savePathTraces records the stripes of blob for a path that loses its copy. An empty file has no data.
 func (t *transaction) savePathTraces(blob *Blob, path []byte) error {
-	if blob.Size == 0 {
-		return nil
-	}
 	stripeIDs, err := blob.ListStripeIDs(t.tx)
 	if err != nil {
 		return err
+	}
+	return t.saveHolderTraces(blob, path, stripeIDs)
+}
+
+// saveHolderTraces records stripeIDs for path, and the stripes that blob has left.
+func (t *transaction) saveHolderTraces(blob *Blob, path []byte, stripeIDs []uint64) error {
+	if blob.Size == 0 {
+		return nil
 	}
 	tracedIDs, err := listTracedStripeIDs(t.tx, blob.CollectionID, blob.Hash)
 	prefix := append(encodePathTracePrefix(blob.CollectionID, path), 0)

@@ -63,6 +63,9 @@ func (s *widerSearch) examineBlobs(paths [][]byte) error {
 }
 
 func (s *widerSearch) examineBlob(durableCopy *pb.DurableCopy, blob *Blob) (err error) {
+	if s.addSharedFile(durableCopy, blob) {
+		return nil
+	}
 	file := durableCopy.File
 	var stripeIDs, tracedIDs []uint64
 	if !s.IsInside(blob.Region, s.required) {
@@ -146,6 +149,9 @@ func (s *widerSearch) examineRecord(stripe *pb.Stripe, item *pb.PackItem) error 
 	if isPart && err == nil {
 		return s.examinePart(item.File, part)
 	}
-	s.addStripe(stripe, item.File.Path, false)
-	return err
+	isLeft, blobErr := s.isLeftToOtherPaths(stripe, item)
+	if !isLeft {
+		s.addStripe(stripe, item.File.Path, false)
+	}
+	return cmp.Or(err, blobErr)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // WiderData describes the stripes outside a required region that may hold the data of some paths.
-// After a CopyError, or with many MovableStripeIDs, the other fields are incomplete.
+// After a CopyError, or with many MovableStripeIDs or SharedFiles, the other fields are incomplete.
 type WiderData struct {
 	// CopyError names a copy that has not been released, and PartialError a file of which an open
 	// session has committed a part. RemnantError names any other item of a committed stripe.
@@ -22,6 +22,8 @@ type WiderData struct {
 	// move the data, and whether one has replaced a stripe that holds it.
 	MovableStripeIDs  []uint64
 	HasReplacedStripe bool
+	// SharedFiles must be saved again; see addSharedFile.
+	SharedFiles []*pb.FileVersion
 	// PartHashes have parts whose session has ended.
 	PartHashes map[string]bool
 	// Reservations have a path range that overlaps the paths, or await the switch of a compaction.
@@ -72,9 +74,15 @@ func (r *RegionRules) FindWiderData(paths [][]byte, required string, lastStripeI
 	return (&widerSearch{RegionRules: r, required: required}).runSearch(paths, lastStripeID)
 }
 
-// findMovableData is FindWiderData for a narrowing, which can move data out of any region that contains required.
-func (r *RegionRules) findMovableData(paths [][]byte, required string, lastStripeID uint64) (*WiderData, error) {
-	return (&widerSearch{RegionRules: r, required: required, canMove: true}).runSearch(paths, lastStripeID)
+// findMovableData is FindWiderData for a narrowing, which can move data out of any region that contains its own.
+func (r *RegionRules) findMovableData(
+	request *pb.NarrowRegionRequest, paths [][]byte, lastStripeID uint64,
+) (*WiderData, error) {
+	search := &widerSearch{
+		RegionRules: r, required: request.Region, canMove: true, canSaveSharedFiles: request.CanSaveSharedFiles,
+		sharedCountByHash: map[string]uint64{},
+	}
+	return search.runSearch(paths, lastStripeID)
 }
 
 func (s *widerSearch) runSearch(paths [][]byte, lastStripeID uint64) (*WiderData, error) {
@@ -129,6 +137,9 @@ type widerSearch struct {
 	required string
 	canMove  bool
 	found    WiderData
+	// canSaveSharedFiles permits found.SharedFiles, which sharedCountByHash counts.
+	canSaveSharedFiles bool
+	sharedCountByHash  map[string]uint64
 	// findingCount counts the uses of found.MovableStripeIDs.
 	findingCount int
 	// hasTraces is false if the collection has none.
@@ -140,7 +151,7 @@ type widerSearch struct {
 
 func (s *widerSearch) isDone() bool {
 	return s.found.CopyError != nil || s.findingCount >= maxFindingCount ||
-		len(s.found.MovableStripeIDs) >= maxBatchSourceCount
+		len(s.found.MovableStripeIDs) >= maxBatchSourceCount || len(s.found.SharedFiles) >= region.MaxBatchSize
 }
 
 func (s *widerSearch) examineStripe(stripeID uint64, summary *pb.StripeSummary) error {

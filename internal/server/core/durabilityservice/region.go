@@ -139,6 +139,9 @@ func (s *service) NarrowRegion(ctx context.Context, request *pb.NarrowRegionRequ
 		return nil, err
 	}
 	request.Paths = slices.CompactFunc(slices.SortedFunc(slices.Values(request.Paths), slices.Compare), slices.Equal)
+	if s.replica.GetVersion(raftgroup.Durability) < version.Fenced {
+		request.CanSaveSharedFiles = false
+	}
 	for range maxPlanAttempts {
 		commands, response, err := s.planNarrowing(collection, request)
 		if err != nil || len(commands) == 0 {
