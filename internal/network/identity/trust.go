@@ -30,6 +30,8 @@ const (
 type Trust struct {
 	// Clock decides whether a certificate is valid now.
 	Clock Clock
+	// AdaptCachedDirectory, if set before the first Update, returns what is cached of each directory.
+	AdaptCachedDirectory func(*pb.Directory) *pb.Directory
 	// ignoresTime makes Verify accept a certificate outside its validity period.
 	ignoresTime bool
 
@@ -124,7 +126,11 @@ func (t *Trust) Update(directory *pb.Directory) {
 	if isNewer && t.state != nil {
 		t.saveMutex.Lock()
 		defer t.saveMutex.Unlock()
-		_ = SaveDirectory(t.state, t.GetDirectory())
+		cached := t.GetDirectory()
+		if t.AdaptCachedDirectory != nil {
+			cached = t.AdaptCachedDirectory(cached)
+		}
+		_ = SaveDirectory(t.state, cached)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/coreclient"
 	"github.com/fedstore/fedstore/internal/network/identity"
@@ -75,6 +76,12 @@ func Open(configuration *config.Node, logger *slog.Logger) (*Runtime, error) {
 	trust, err := identity.LoadTrust(state)
 	if err != nil {
 		return nil, err
+	}
+	if configuration.Role == principal.RoleAgent {
+		// An agent may go back to an earlier release, which reads the cache.
+		trust.AdaptCachedDirectory = func(directory *pb.Directory) *pb.Directory {
+			return transport.AdaptDirectory(directory, version.Hashed)
+		}
 	}
 	return NewRuntime(configuration, credentials, trust, logger)
 }
