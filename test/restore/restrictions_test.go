@@ -29,7 +29,7 @@ func TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica(t *testing.T) {
 	f.resetCores()
 	f.deleteResetReplicas(owner)
 	f.RunAsAdmin(t, owner, "core", "restore", backup, "--config", f.getConfigPath(owner, "core"),
-		"--allow-unknown-restrictions")
+		"--allow-unknown-restrictions", "--allow-data-loss")
 	f.forEachSite(func(site string) error { return f.StartTarget(ctx, site) })
 
 	f.requireUserDenied("site03")

@@ -33,14 +33,18 @@ func requireNoMajority(witnesses []*witness) error {
 	return nil
 }
 
-// listSilentSites returns the sites that are neither lost nor in ignoredSites, and have not answered in full.
-func listSilentSites(directory *pb.Directory, witnesses []*witness, ignoredSites []string) (sites []string) {
+// listSilentSites returns the sites that are neither lost nor ignored, and have not answered in full. A gateway
+// answers for its stopped core only if another replica is current, or later metadata may be discarded.
+func listSilentSites(directory *pb.Directory, witnesses []*witness, options restoreOptions) (sites []string) {
+	acceptsGateways := options.allowsDataLoss || hasCurrentReplica(witnesses)
 	hasAnswered, hasFailed := map[string]bool{}, map[string]bool{}
 	for _, w := range witnesses {
-		hasAnswered[w.site], hasFailed[w.site] = true, hasFailed[w.site] || w.failure != nil
+		isCore := w.status != nil || w.newestBackup != nil
+		hasAnswered[w.site] = hasAnswered[w.site] || isCore || acceptsGateways
+		hasFailed[w.site] = hasFailed[w.site] || w.failure != nil
 	}
 	for _, site := range directory.GetSites() {
-		isExpected := site.State != pb.SiteState_SITE_STATE_LOST && !slices.Contains(ignoredSites, site.Name)
+		isExpected := site.State != pb.SiteState_SITE_STATE_LOST && !slices.Contains(options.ignoredSites, site.Name)
 		if isExpected && (!hasAnswered[site.Name] || hasFailed[site.Name]) {
 			sites = append(sites, site.Name)
 		}
@@ -212,7 +216,7 @@ func (r *restoration) checkBackup(ctx context.Context, state kv.Reader) error {
 				"or lose their files with --allow-data-loss", count, strings.Join(stores, ", ")))
 		}
 	}
-	if sites := listSilentSites(r.core.Trust.GetDirectory(), r.witnesses, r.options.ignoredSites); len(sites) > 0 {
+	if sites := listSilentSites(r.core.Trust.GetDirectory(), r.witnesses, r.options); len(sites) > 0 {
 		reasons = append(reasons, fmt.Sprintf("sites that may have later metadata do not answer: start their nodes, "+
 			"or pass --without-site %s if they are gone for good", strings.Join(sites, ",")))
 	}

@@ -39,3 +39,12 @@ func TestLaterOwnBackupOfACoreIsNamed(t *testing.T) {
 	require.Equal(t, []string{`the backup "/backups/2" of the core of b`},
 		listBetterSources(witnesses, backup.Indexes{5, 7}))
 }
+
+func TestStoppedCoreIsSilentUnlessAnotherReplicaIsCurrent(t *testing.T) {
+	directory := &pb.Directory{Sites: []*pb.Site{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
+	core := &witness{site: "a", status: &pb.ReplicaStatus{}}
+	witnesses := []*witness{core, {site: "b"}}
+	require.Equal(t, []string{"b", "c"}, listSilentSites(directory, witnesses, restoreOptions{}))
+	core.replica = &replica{}
+	require.Equal(t, []string{"c"}, listSilentSites(directory, witnesses, restoreOptions{}))
+}

@@ -77,6 +77,13 @@ func (c *carryOver) copyIdentity(site, later *pb.Site) {
 		site.Revocations = slices.DeleteFunc(site.Revocations, isNodeRevocation)
 	}
 	site.CoreAddress, site.GatewayAddresses = later.CoreAddress, later.GatewayAddresses
+	if site.Leaving && !later.Leaving && isMember(site) && site.ExpulsionIndex == 0 {
+		c.addChange("site %s has cancelled its leave", site.Name)
+		site.Leaving = false
+		if site.State == pb.SiteState_SITE_STATE_DRAINING {
+			site.State = pb.SiteState_SITE_STATE_UP
+		}
+	}
 	if HasLeft(later) && !HasLeft(site) && !later.Expelled {
 		c.addChange("site %s has left", site.Name)
 		c.retireSite(site)

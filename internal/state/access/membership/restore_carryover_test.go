@@ -108,3 +108,15 @@ func TestReadmittedSiteKeepsItsRevocations(t *testing.T) {
 		require.Equal(t, errcode.Denied, errcode.Get(membership.VerifyNotRevoked(m.state, subject)))
 	}
 }
+
+func TestRestoreDoesNotRepeatACancelledLeave(t *testing.T) {
+	m := newMachine(t, 6)
+	require.Zero(t, m.leaveSite("site06", "site06"))
+	backup := m.state.Clone()
+	require.Zero(t, m.resumeSite("site06", "site06"))
+	_, err := membership.CarryOver(backup, []*pb.Directory{m.getDirectory()}, nil)
+	require.NoError(t, err)
+	m.state = backup
+	require.False(t, m.getSite("site06").Leaving)
+	require.Equal(t, pb.SiteState_SITE_STATE_UP, m.getSite("site06").State)
+}
