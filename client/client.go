@@ -117,7 +117,7 @@ func (t Target) validateFields() error {
 	if t.Tag != "" {
 		return errcode.New(errcode.Invalid, "the operation on %q takes no tag, but has %.80q", t.Name, t.Tag)
 	}
-	return errors.Join(names.ValidateName(t.Name), names.ValidatePrefix([]byte(t.Path)))
+	return errors.Join(names.ValidateName(t.Name), names.ValidateTargetPath([]byte(t.Path)))
 }
 
 // ErrorKind is the cause of an error.

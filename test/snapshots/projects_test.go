@@ -143,3 +143,23 @@ func testCancelledReleaseIsAudited(c *collection) {
 	}
 	require.Equal(c.t, []string{"publish", "protect", "unprotect", "protect"}, actions)
 }
+
+func testLongestPathInAProject(c *collection) {
+	c.publishFiles("README")
+	root, err := os.OpenRoot(c.directory)
+	require.NoError(c.t, err)
+	defer root.Close()
+	directory := strings.Repeat(strings.Repeat("d", 199)+"/", 40)
+	path := directory + strings.Repeat("f", 8192-len(directory))
+	require.NoError(c.t, root.MkdirAll(directory, 0o755))
+	require.NoError(c.t, root.WriteFile(path, []byte(path), 0o644))
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":")
+	projectPath := c.name + "/" + path
+	for _, subcommand := range []string{"stat", "protect", "audit"} {
+		c.runCommand(0, subcommand, c.getProject()+":"+projectPath)
+	}
+	c.requireItem(path, "")
+	c.runCommand(0, "fetch", c.getProject()+":"+projectPath, c.t.TempDir(), "--source", "durable")
+	c.runProjectCommand(0, "remove", projectPath)
+}

@@ -127,9 +127,9 @@ func TestSnapshots(t *testing.T) {
 		"changing": testChangingTree, "subtree": testSubtree, "missing": testMissingEntries, "links": testLinkTargets,
 		"pruned": testPrune, "released": testUnprotect, "concurrent": testConcurrentProtects, "retained": testRetentionRace,
 		"large": testLargeTree, "linked-release": testLinksKeepSnapshotDirectories,
-		"fixed-files":  testSnapshotFilesStayPinned,
-		"repeated-add": testRepeatedAdditionRenewsLinkTargets,
-		"reverted":     testProjectProtectOfARevertedFile, "times": testTimesOfCopies,
+		"fixed-files": testSnapshotFilesStayPinned,
+		"longest":     testLongestPathInAProject, "repeated-add": testRepeatedAdditionRenewsLinkTargets,
+		"reverted": testProjectProtectOfARevertedFile, "times": testTimesOfCopies,
 		"audited": testCancelledReleaseIsAudited,
 	} {
 		t.Run(name, func(t *testing.T) {
