@@ -124,6 +124,7 @@ func (s *server) adoptMisplacedGroup(ctx context.Context, view *stripeView) (isA
 		isOwn := view.current != nil && groupIndex == ownIndex
 		if !isOwn {
 			s.adoption.hasMisplacedGroups.Store(true)
+			s.adoption.needsAnotherPass.Store(true)
 		}
 		// The files of another group block the local rebuild that would find this damage.
 		minCount := int(view.stripe.GetLayout().GetDataFragmentCount())
@@ -243,6 +244,8 @@ func (s *server) syncFragment(stripeID, diskID uint64) error {
 type adoptionTrigger struct {
 	// hasMisplacedGroups is set when a group is found that the manifest places at another store.
 	hasMisplacedGroups atomic.Bool
+	// needsAnotherPass is the same, but each reconciliation clears it. That store may not yet count as down.
+	needsAnotherPass atomic.Bool
 	// hasRestore is set once a core has reported a restore.
 	hasRestore atomic.Bool
 	// The indexes belong to the goroutine that sends the reports.

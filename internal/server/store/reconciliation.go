@@ -93,7 +93,7 @@ func (s *server) runReconciliations(ctx context.Context) {
 		} else if ctx.Err() == nil {
 			s.logger.Warn("the reconciliation is incomplete", "error", err)
 		}
-		if len(s.disks.listConfirmationRequests()) == 0 {
+		if !s.adoption.needsAnotherPass.Swap(false) && len(s.disks.listConfirmationRequests()) == 0 {
 			confirmationDelay = minConfirmationDelay
 		} else if confirmationDelay < interval {
 			interval, confirmationDelay = confirmationDelay, 2*confirmationDelay
