@@ -11,15 +11,14 @@ running during the window. A `site resume` at an unlucky moment moved a group wi
 
 **Runs.** 2 of 2, and 3 of 3 of an earlier form; 1 of 1 control passed.
 
-**Probable cause.** two; the core's log confirms the second. internal/state/durability/readability.go:21 records
-downtime inside a window as an outage. internal/network/coreclient/connection.go:89 sends an away site's heartbeats
-to other cores, so its own core (`markSilentStores`, internal/server/core/durabilityservice/controller.go:121) marks
-the running store down every 10 s, and each mark adds 10 s.
+**Cause.** Downtime inside a window was recorded as an outage. Also, the store of an absent site reports to other
+cores, so its own core marked it down every 10 s.
 
-**Same mistake elsewhere.** any store that reaches only other sites' cores accumulates such outages (inferred). See
-running_store_declared_lost_while_away.
+**Fix.** Under version 3 no outage is recorded while the site is away. Every core records the heartbeats that it
+receives, and a core asks the others before it marks a store down. Preferring the own core during a window was
+rejected: it would not cover a store that cannot reach that core.
 
-**Status: open.** No fix has been tried yet. Suggested: record no outage while the site is away; send heartbeats to
-the own core first, or forward them.
+**Cost.** While another core is silent, a dead store is marked down up to 2 s later.
 
-**Test.** `test/reproductions/other/announced_absence_uses_up_store_grace.py`, an expected failure.
+**Test.** `TestAnnouncedAbsenceDoesNotCountAsDowntimeOfAStore`, `TestStoreThatReportsToAnotherCoreIsNotMarkedDown`,
+and `test/reproductions/other/announced_absence_uses_up_store_grace.py`.

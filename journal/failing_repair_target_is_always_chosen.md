@@ -12,14 +12,17 @@ warning. The control's whole run takes 22 s.
 
 **Runs.** 3 of 3; 1 of 1 control passed.
 
-**Probable cause.** internal/state/repair/pass.go:294 (`selectTarget`) takes the least loaded, emptiest site and
-records no failures. A target that receives nothing stays the emptiest. Inferred from the code and the store's log.
+**Cause.** The scheduler kept no record of failures, and a target that receives nothing stays the emptiest.
 
-**Same mistake elsewhere.** `assignDisks` (internal/state/placement/planner.go) prefers the emptiest spare disk,
-also one without inodes; its random term rescued one small test. A store that refuses a group (`refuseKeptGroup`) is
-chosen again too. Drains use `selectTarget`. Both inferred.
+**Fix.** The leader remembers the targets that it proposed for each group. A group that is unchanged and has no
+pending target has failed at all of them, so no new log command is needed. Stores and disks are chosen in ascending
+order of those failures. After three, `status` warns (`repair_failing`).
 
-**Status: open.** No fix has been tried yet. Suggested: penalize a store or disk after a failed outcome, and warn
-about repeated repair failures.
+That alone was not enough: in the simulation the failing store was often the only legal one with room. A target that
+has failed three times now starts evictions, as a missing one does.
 
-**Test.** `test/reproductions/hang/failing_repair_target_is_always_chosen.py`, an expected failure.
+**Cost.** Each group may fail once at a broken store, and once more after a change of leader. The record is limited to
+16,384 groups.
+
+**Test.** `TestFailedRepairGoesToAnotherTarget`, `TestFailedLocalRepairGoesToAnotherDisk`,
+`TestEveryAcceptedStripeIsRepaired`, and `test/reproductions/hang/failing_repair_target_is_always_chosen.py`.

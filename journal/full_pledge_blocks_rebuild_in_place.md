@@ -12,12 +12,12 @@ warning.
 
 **Runs.** 2 of 2; 1 of 1 control passed.
 
-**Probable cause.** internal/state/placement/replacement.go:22 (`newCandidate`) demands a whole group of free pledge
-from the group's present site too, although `ReserveRepair` needs none there. Inferred from the code.
+**Cause.** The planner applied the conditions for a new site, free pledge and the state `up`, to the present site. It
+also offered the present store for a readable group, which `ReserveRepair` refuses, and that offer prevented
+evictions.
 
-**Same mistake elsewhere.** any group reported as damaged at such a site; a draining site without a target, since
-`newCandidate` also requires the state `up` (inferred).
+**Fix.** For the present site the planner applies the conditions of `ReserveRepair`.
 
-**Status: open.** No fix has been tried yet. Suggested: skip the pledge check for the group's present site.
+**Cost.** None.
 
-**Test.** `test/reproductions/hang/full_pledge_blocks_rebuild_in_place.py`, an expected failure.
+**Test.** `TestRebuildInPlaceNeedsNoFreePledge`, and `test/reproductions/hang/full_pledge_blocks_rebuild_in_place.py`.

@@ -12,13 +12,13 @@ region.
 
 **Runs.** 3 of 3; 1 of 1 control (a fifth site in the region) passed.
 
-**Probable cause.** internal/state/placement/replacement.go:72 restricts a site to the store that held the group,
-even a lost one, and validator.go:139 refuses a second store. Inferred from the code.
+**Cause.** The planner and the validator bound a group at a site to the store that first held it.
 
-**Same mistake elsewhere.** `disk remove` of the lost disks waits for this repair. "Remove a store" has no target
-either, and with spare sites it copies everything across the links (inferred).
+**Fix.** Under version 3 the same group of a committed stripe may be placed at another store of its site, on disks
+that no other placement names. A group whose disks are being removed prefers such a store. A store that has received
+the disks of the group is no target, because it adopts the group.
 
-**Status: open.** No fix has been tried yet. Suggested: allow the same group at another store of its site when the
-first is lost or being emptied.
+**Cost.** It needs federation version 3.
 
-**Test.** `test/reproductions/hang/group_never_moves_to_second_store.py`, an expected failure.
+**Test.** `TestGroupOfALostStoreIsRebuiltAtAnotherStoreOfItsSite`, `TestGroupOfAnEmptiedStoreStaysAtItsSite`, and
+`test/reproductions/hang/group_never_moves_to_second_store.py`.

@@ -10,15 +10,13 @@
 
 **Runs.** 2 of 2; 1 of 1 control passed.
 
-**Probable cause.** an away site's store and administrator use other sites' cores
-(internal/network/coreclient/connection.go:89). Its own core then marks the store down every 10 s
-(internal/server/core/durabilityservice/controller.go:121), and maintenance.go:75 checks heartbeats only at the own
-core. Inferred from the code.
+**Cause.** The store was marked down although it reported to another core, the command checked heartbeats only at the
+own core, and the state machine did not check that the store was down.
 
-**Same mistake elsewhere.** a store that is only unreadable, if another site's core serves the command (inferred).
-See announced_absence_uses_up_store_grace.
+**Fix.** A store counts as reporting if any core has a recent heartbeat, both for marking it down and for the
+declaration. Under version 3 the state machine refuses the declaration of a store that is up again.
 
-**Status: open.** No fix has been tried yet. Suggested: deliver heartbeats to the own core also during a window;
-require that the store stays down for several report intervals.
+**Cost.** The declaration asks the other cores, for up to 2 s.
 
-**Test.** `test/reproductions/other/running_store_declared_lost_while_away.py`, an expected failure.
+**Test.** `TestStoreThatReportsToAnotherCoreIsNotMarkedDown`, `TestLateDeclarationDoesNotLoseAStoreThatReportsAgain`,
+and `test/reproductions/other/running_store_declared_lost_while_away.py`.

@@ -12,12 +12,14 @@ declare-lost`.
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** internal/state/access/membership/site.go:275; only the absent site can end its window (:53).
-Confirmed by the message.
+**Cause.** A silent site stays in the state `away`, and only the state `unreachable` could be declared lost.
 
-**Same mistake elsewhere.** none found. `site expel` was not tried.
+**Fix.** For an absent site, the core that serves `site declare-lost` asks the voters. If a majority cannot reach the
+site, which is the condition for `unreachable`, the command says so and is accepted. A site that answers is still
+refused.
 
-**Status: open.** No fix has been tried yet. Suggested: possible. Accept `declare-lost` for an absent site that is
-silent, if necessary with the approvals of a key threshold. `changeState` already clears the window.
+**Cost.** Any administrator can end the window of a site that is switched off, and so start its repair. The site
+returns with `site resume`. It needs federation version 3.
 
-**Test.** `test/reproductions/hang/site_destroyed_while_away_is_never_repaired.py`, an expected failure.
+**Test.** `TestAbsentSiteCanBeDeclaredLostOnlyIfItIsSilent`, and
+`test/reproductions/hang/site_destroyed_while_away_is_never_repaired.py`.

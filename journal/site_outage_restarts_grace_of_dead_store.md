@@ -12,14 +12,13 @@ the site outages it is rebuilt on time.
 
 **Runs.** 3 of 3; 1 of 1 control passed.
 
-**Probable cause.** internal/state/repair/policy.go:62 measures from `max(store.DownSinceNs, site.StateSinceNs)`,
-and every change of the site's state sets `StateSinceNs`. The store's current outage is not in `store.Outages`, so
-the elapsed time is discarded. Inferred from the code.
+**Cause.** The outage of a store was measured from the last change of the state of its site, in order to omit
+announced absences. The 15 minutes of a stripe without margin restarted in the same way.
 
-**Same mistake elsewhere.** the same line serves unreadable stores, and the 15 minutes for stripes without margin.
-policy.go:59 also restarts those 15 minutes at each brief return of a site (inferred).
+**Fix.** Under version 3 only the end of an announced absence moves `down_since_ns`, and the policy measures from
+that. The site table also keeps the outages of each site, which add up towards the 15 minutes.
 
-**Status: open.** No fix has been tried yet. Suggested: measure from `DownSinceNs`, and subtract only announced
-absences.
+**Cost.** It needs federation version 3.
 
-**Test.** `test/reproductions/hang/site_outage_restarts_grace_of_dead_store.py`, an expected failure.
+**Test.** `TestSiteOutagesDoNotPostponeTheRepairOfADeadStore`, `TestBriefReturnsDoNotPostponeAStripeWithoutMargin`,
+and `test/reproductions/hang/site_outage_restarts_grace_of_dead_store.py`.

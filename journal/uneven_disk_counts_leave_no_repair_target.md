@@ -12,14 +12,13 @@ legal sites are up and empty.
 
 **Runs.** 3 of 3; 1 of 1 control passed.
 
-**Probable cause.** internal/state/placement/planner.go:152 waives the spare sites at `minGroupCount` for every
-local width, and `compareLayouts` then prefers its lower overhead. Inferred from the code and the observed layout.
+**Cause.** The planner waived the spare sites for 2+2 at every local width, and then compared only the overhead.
 
-**Same mistake elsewhere.** reserve.go:20 (`CheckRepairRoom`) and width.go:24 count the pledges of sites with too
-few disks for the layout (inferred). With six sites of 10, 10, 10, 10, 8 and 8 disks, `site leave` makes no progress
-(seen once).
+**Fix.** Layouts are ranked by their spare sites first, counting only sites with enough working disks for a group. The
+room of those sites is checked as in nested_region_leaves_no_repair_room.md.
 
-**Status: open.** No fix has been tried yet. Suggested: rank layouts by spare sites (up to two) before overhead;
-count only sites that can hold the layout.
+**Cost.** A region in which fewer than six sites have many disks uses the local code of its smaller sites. Stripes
+that were already written keep their layout; `status` now says why they have no target.
 
-**Test.** `test/reproductions/hang/uneven_disk_counts_leave_no_repair_target.py`, an expected failure.
+**Test.** `TestUnequalDiskCountsLeaveTargets`, and
+`test/reproductions/hang/uneven_disk_counts_leave_no_repair_target.py`.

@@ -147,8 +147,13 @@ type DurabilityHeader struct {
 	KeyUsages []*KeyUsage `protobuf:"bytes,20,rep,name=key_usages,json=keyUsages,proto3" json:"key_usages,omitempty"`
 	// Since the activation or a restore, a frozen project or a tag may lack its holds. No copy is deleted.
 	AreHoldsIncomplete bool `protobuf:"varint,90,opt,name=are_holds_incomplete,json=areHoldsIncomplete,proto3" json:"are_holds_incomplete,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Sorted by all fields but group_bytes. They omit the stripes of earlier versions with an ID above
+	// last_counted_stripe_id and up to last_uncounted_stripe_id; each reservation adds a batch of those.
+	LayoutUsages          []*LayoutUsage `protobuf:"bytes,190,rep,name=layout_usages,json=layoutUsages,proto3" json:"layout_usages,omitempty"`
+	LastCountedStripeId   uint64         `protobuf:"varint,191,opt,name=last_counted_stripe_id,json=lastCountedStripeId,proto3" json:"last_counted_stripe_id,omitempty"`
+	LastUncountedStripeId uint64         `protobuf:"varint,192,opt,name=last_uncounted_stripe_id,json=lastUncountedStripeId,proto3" json:"last_uncounted_stripe_id,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DurabilityHeader) Reset() {
@@ -272,6 +277,106 @@ func (x *DurabilityHeader) GetAreHoldsIncomplete() bool {
 	return false
 }
 
+func (x *DurabilityHeader) GetLayoutUsages() []*LayoutUsage {
+	if x != nil {
+		return x.LayoutUsages
+	}
+	return nil
+}
+
+func (x *DurabilityHeader) GetLastCountedStripeId() uint64 {
+	if x != nil {
+		return x.LastCountedStripeId
+	}
+	return 0
+}
+
+func (x *DurabilityHeader) GetLastUncountedStripeId() uint64 {
+	if x != nil {
+		return x.LastUncountedStripeId
+	}
+	return 0
+}
+
+// LayoutUsage sums the reserved and committed stripes that have the same regions and layout.
+type LayoutUsage struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Region           string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	CollectionRegion string                 `protobuf:"bytes,2,opt,name=collection_region,json=collectionRegion,proto3" json:"collection_region,omitempty"`
+	// Per group.
+	FragmentCount uint32 `protobuf:"varint,3,opt,name=fragment_count,json=fragmentCount,proto3" json:"fragment_count,omitempty"`
+	GroupCount    uint32 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	// The sum of the sizes of one group of each stripe.
+	GroupBytes    uint64 `protobuf:"varint,5,opt,name=group_bytes,json=groupBytes,proto3" json:"group_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LayoutUsage) Reset() {
+	*x = LayoutUsage{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LayoutUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LayoutUsage) ProtoMessage() {}
+
+func (x *LayoutUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LayoutUsage.ProtoReflect.Descriptor instead.
+func (*LayoutUsage) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LayoutUsage) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *LayoutUsage) GetCollectionRegion() string {
+	if x != nil {
+		return x.CollectionRegion
+	}
+	return ""
+}
+
+func (x *LayoutUsage) GetFragmentCount() uint32 {
+	if x != nil {
+		return x.FragmentCount
+	}
+	return 0
+}
+
+func (x *LayoutUsage) GetGroupCount() uint32 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
+}
+
+func (x *LayoutUsage) GetGroupBytes() uint64 {
+	if x != nil {
+		return x.GroupBytes
+	}
+	return 0
+}
+
 // KeyUsage counts the committed and reserved stripes of one key, and the size of their fragments.
 type KeyUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -284,7 +389,7 @@ type KeyUsage struct {
 
 func (x *KeyUsage) Reset() {
 	*x = KeyUsage{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[1]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +401,7 @@ func (x *KeyUsage) String() string {
 func (*KeyUsage) ProtoMessage() {}
 
 func (x *KeyUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[1]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +414,7 @@ func (x *KeyUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyUsage.ProtoReflect.Descriptor instead.
 func (*KeyUsage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *KeyUsage) GetKeyId() uint64 {
@@ -362,7 +467,7 @@ type StorageDisk struct {
 
 func (x *StorageDisk) Reset() {
 	*x = StorageDisk{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[2]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +479,7 @@ func (x *StorageDisk) String() string {
 func (*StorageDisk) ProtoMessage() {}
 
 func (x *StorageDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[2]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +492,7 @@ func (x *StorageDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageDisk.ProtoReflect.Descriptor instead.
 func (*StorageDisk) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StorageDisk) GetId() uint64 {
@@ -518,7 +623,7 @@ type StorageStore struct {
 
 func (x *StorageStore) Reset() {
 	*x = StorageStore{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +635,7 @@ func (x *StorageStore) String() string {
 func (*StorageStore) ProtoMessage() {}
 
 func (x *StorageStore) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +648,7 @@ func (x *StorageStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageStore.ProtoReflect.Descriptor instead.
 func (*StorageStore) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StorageStore) GetId() uint32 {
@@ -676,7 +781,7 @@ type RepairLoad struct {
 
 func (x *RepairLoad) Reset() {
 	*x = RepairLoad{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +793,7 @@ func (x *RepairLoad) String() string {
 func (*RepairLoad) ProtoMessage() {}
 
 func (x *RepairLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +806,7 @@ func (x *RepairLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLoad.ProtoReflect.Descriptor instead.
 func (*RepairLoad) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RepairLoad) GetGroupCount() uint64 {
@@ -739,13 +844,15 @@ type StorageSite struct {
 	RegionExclusions []*RegionExclusion `protobuf:"bytes,170,rep,name=region_exclusions,json=regionExclusions,proto3" json:"region_exclusions,omitempty"`
 	// Log index of the last entry at which the site, or one of its stores or disks, became usable again.
 	ReturnLogIndex uint64 `protobuf:"varint,171,opt,name=return_log_index,json=returnLogIndex,proto3" json:"return_log_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its recent periods as unreachable that have ended.
+	Outages       []*Outage `protobuf:"bytes,172,rep,name=outages,proto3" json:"outages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StorageSite) Reset() {
 	*x = StorageSite{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +864,7 @@ func (x *StorageSite) String() string {
 func (*StorageSite) ProtoMessage() {}
 
 func (x *StorageSite) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +877,7 @@ func (x *StorageSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageSite.ProtoReflect.Descriptor instead.
 func (*StorageSite) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StorageSite) GetId() uint32 {
@@ -871,6 +978,13 @@ func (x *StorageSite) GetReturnLogIndex() uint64 {
 	return 0
 }
 
+func (x *StorageSite) GetOutages() []*Outage {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
+}
+
 // RegionExclusion keeps a site out of one of its regions for one collection, which relies on that region being
 // inside another that the site is not in.
 type RegionExclusion struct {
@@ -883,7 +997,7 @@ type RegionExclusion struct {
 
 func (x *RegionExclusion) Reset() {
 	*x = RegionExclusion{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1009,7 @@ func (x *RegionExclusion) String() string {
 func (*RegionExclusion) ProtoMessage() {}
 
 func (x *RegionExclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1022,7 @@ func (x *RegionExclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionExclusion.ProtoReflect.Descriptor instead.
 func (*RegionExclusion) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegionExclusion) GetCollectionId() uint64 {
@@ -938,7 +1052,7 @@ type StoredStripe struct {
 
 func (x *StoredStripe) Reset() {
 	*x = StoredStripe{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1064,7 @@ func (x *StoredStripe) String() string {
 func (*StoredStripe) ProtoMessage() {}
 
 func (x *StoredStripe) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1077,7 @@ func (x *StoredStripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredStripe.ProtoReflect.Descriptor instead.
 func (*StoredStripe) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredStripe) GetStripe() *Stripe {
@@ -996,7 +1110,7 @@ type ProtectSession struct {
 
 func (x *ProtectSession) Reset() {
 	*x = ProtectSession{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1122,7 @@ func (x *ProtectSession) String() string {
 func (*ProtectSession) ProtoMessage() {}
 
 func (x *ProtectSession) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1135,7 @@ func (x *ProtectSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectSession.ProtoReflect.Descriptor instead.
 func (*ProtectSession) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProtectSession) GetPublisherId() uint64 {
@@ -1079,7 +1193,7 @@ type SyncSitesCommand struct {
 
 func (x *SyncSitesCommand) Reset() {
 	*x = SyncSitesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1205,7 @@ func (x *SyncSitesCommand) String() string {
 func (*SyncSitesCommand) ProtoMessage() {}
 
 func (x *SyncSitesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1218,7 @@ func (x *SyncSitesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncSitesCommand.ProtoReflect.Descriptor instead.
 func (*SyncSitesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SyncSitesCommand) GetDirectoryVersion() uint64 {
@@ -1142,7 +1256,7 @@ type UpdateStoreCommand struct {
 
 func (x *UpdateStoreCommand) Reset() {
 	*x = UpdateStoreCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1268,7 @@ func (x *UpdateStoreCommand) String() string {
 func (*UpdateStoreCommand) ProtoMessage() {}
 
 func (x *UpdateStoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1281,7 @@ func (x *UpdateStoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStoreCommand.ProtoReflect.Descriptor instead.
 func (*UpdateStoreCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateStoreCommand) GetSite() string {
@@ -1202,7 +1316,7 @@ type ConfirmDeletionsCommand struct {
 
 func (x *ConfirmDeletionsCommand) Reset() {
 	*x = ConfirmDeletionsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1328,7 @@ func (x *ConfirmDeletionsCommand) String() string {
 func (*ConfirmDeletionsCommand) ProtoMessage() {}
 
 func (x *ConfirmDeletionsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1341,7 @@ func (x *ConfirmDeletionsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDeletionsCommand.ProtoReflect.Descriptor instead.
 func (*ConfirmDeletionsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ConfirmDeletionsCommand) GetSite() string {
@@ -1270,7 +1384,7 @@ type ReserveStripesCommand struct {
 
 func (x *ReserveStripesCommand) Reset() {
 	*x = ReserveStripesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1396,7 @@ func (x *ReserveStripesCommand) String() string {
 func (*ReserveStripesCommand) ProtoMessage() {}
 
 func (x *ReserveStripesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1409,7 @@ func (x *ReserveStripesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStripesCommand.ProtoReflect.Descriptor instead.
 func (*ReserveStripesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReserveStripesCommand) GetRequestId() []byte {
@@ -1364,7 +1478,7 @@ type GroupAlternatives struct {
 
 func (x *GroupAlternatives) Reset() {
 	*x = GroupAlternatives{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1490,7 @@ func (x *GroupAlternatives) String() string {
 func (*GroupAlternatives) ProtoMessage() {}
 
 func (x *GroupAlternatives) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1503,7 @@ func (x *GroupAlternatives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAlternatives.ProtoReflect.Descriptor instead.
 func (*GroupAlternatives) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupAlternatives) GetGroups() []*Group {
@@ -1411,7 +1525,7 @@ type ReassignGroupsCommand struct {
 
 func (x *ReassignGroupsCommand) Reset() {
 	*x = ReassignGroupsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1537,7 @@ func (x *ReassignGroupsCommand) String() string {
 func (*ReassignGroupsCommand) ProtoMessage() {}
 
 func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1550,7 @@ func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassignGroupsCommand.ProtoReflect.Descriptor instead.
 func (*ReassignGroupsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReassignGroupsCommand) GetRequestId() []byte {
@@ -1480,7 +1594,7 @@ type CommitStripeCommand struct {
 
 func (x *CommitStripeCommand) Reset() {
 	*x = CommitStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1606,7 @@ func (x *CommitStripeCommand) String() string {
 func (*CommitStripeCommand) ProtoMessage() {}
 
 func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1619,7 @@ func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStripeCommand.ProtoReflect.Descriptor instead.
 func (*CommitStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitStripeCommand) GetStripeId() uint64 {
@@ -1566,7 +1680,7 @@ type AbortStripeCommand struct {
 
 func (x *AbortStripeCommand) Reset() {
 	*x = AbortStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1692,7 @@ func (x *AbortStripeCommand) String() string {
 func (*AbortStripeCommand) ProtoMessage() {}
 
 func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1705,7 @@ func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStripeCommand.ProtoReflect.Descriptor instead.
 func (*AbortStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AbortStripeCommand) GetStripeId() uint64 {
@@ -1609,7 +1723,7 @@ type RenewSessionCommand struct {
 
 func (x *RenewSessionCommand) Reset() {
 	*x = RenewSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1735,7 @@ func (x *RenewSessionCommand) String() string {
 func (*RenewSessionCommand) ProtoMessage() {}
 
 func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1748,7 @@ func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionCommand.ProtoReflect.Descriptor instead.
 func (*RenewSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
 }
 
 type EndSessionCommand struct {
@@ -1647,7 +1761,7 @@ type EndSessionCommand struct {
 
 func (x *EndSessionCommand) Reset() {
 	*x = EndSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1773,7 @@ func (x *EndSessionCommand) String() string {
 func (*EndSessionCommand) ProtoMessage() {}
 
 func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1786,7 @@ func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionCommand.ProtoReflect.Descriptor instead.
 func (*EndSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EndSessionCommand) GetExpiredRenewalIndex() uint64 {
@@ -1694,7 +1808,7 @@ type RepairProposal struct {
 
 func (x *RepairProposal) Reset() {
 	*x = RepairProposal{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1820,7 @@ func (x *RepairProposal) String() string {
 func (*RepairProposal) ProtoMessage() {}
 
 func (x *RepairProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1833,7 @@ func (x *RepairProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairProposal.ProtoReflect.Descriptor instead.
 func (*RepairProposal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RepairProposal) GetStripeId() uint64 {
@@ -1746,7 +1860,7 @@ type ReserveRepairsCommand struct {
 
 func (x *ReserveRepairsCommand) Reset() {
 	*x = ReserveRepairsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1872,7 @@ func (x *ReserveRepairsCommand) String() string {
 func (*ReserveRepairsCommand) ProtoMessage() {}
 
 func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1885,7 @@ func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRepairsCommand.ProtoReflect.Descriptor instead.
 func (*ReserveRepairsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReserveRepairsCommand) GetProposals() []*RepairProposal {
@@ -1796,7 +1910,7 @@ type RepairResult struct {
 
 func (x *RepairResult) Reset() {
 	*x = RepairResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1922,7 @@ func (x *RepairResult) String() string {
 func (*RepairResult) ProtoMessage() {}
 
 func (x *RepairResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1935,7 @@ func (x *RepairResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairResult.ProtoReflect.Descriptor instead.
 func (*RepairResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RepairResult) GetStripeId() uint64 {
@@ -1869,7 +1983,7 @@ type FinishRepairsCommand struct {
 
 func (x *FinishRepairsCommand) Reset() {
 	*x = FinishRepairsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1995,7 @@ func (x *FinishRepairsCommand) String() string {
 func (*FinishRepairsCommand) ProtoMessage() {}
 
 func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2008,7 @@ func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRepairsCommand.ProtoReflect.Descriptor instead.
 func (*FinishRepairsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FinishRepairsCommand) GetOutcomes() []*RepairResult {
@@ -1915,7 +2029,7 @@ type ReportDamageCommand struct {
 
 func (x *ReportDamageCommand) Reset() {
 	*x = ReportDamageCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2041,7 @@ func (x *ReportDamageCommand) String() string {
 func (*ReportDamageCommand) ProtoMessage() {}
 
 func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2054,7 @@ func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageCommand.ProtoReflect.Descriptor instead.
 func (*ReportDamageCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReportDamageCommand) GetSite() string {
@@ -1975,7 +2089,7 @@ type AdoptGroupCommand struct {
 
 func (x *AdoptGroupCommand) Reset() {
 	*x = AdoptGroupCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2101,7 @@ func (x *AdoptGroupCommand) String() string {
 func (*AdoptGroupCommand) ProtoMessage() {}
 
 func (x *AdoptGroupCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2114,7 @@ func (x *AdoptGroupCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptGroupCommand.ProtoReflect.Descriptor instead.
 func (*AdoptGroupCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdoptGroupCommand) GetSite() string {
@@ -2038,7 +2152,7 @@ type ApprovalRule struct {
 
 func (x *ApprovalRule) Reset() {
 	*x = ApprovalRule{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2164,7 @@ func (x *ApprovalRule) String() string {
 func (*ApprovalRule) ProtoMessage() {}
 
 func (x *ApprovalRule) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2177,7 @@ func (x *ApprovalRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRule.ProtoReflect.Descriptor instead.
 func (*ApprovalRule) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ApprovalRule) GetEligibleSites() []string {
@@ -2106,7 +2220,7 @@ type ApproveReleaseCommand struct {
 
 func (x *ApproveReleaseCommand) Reset() {
 	*x = ApproveReleaseCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2232,7 @@ func (x *ApproveReleaseCommand) String() string {
 func (*ApproveReleaseCommand) ProtoMessage() {}
 
 func (x *ApproveReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2245,7 @@ func (x *ApproveReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ApproveReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{26}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ApproveReleaseCommand) GetRestoreLogIndex() uint64 {
@@ -2168,7 +2282,7 @@ type ChangeDiskCommand struct {
 
 func (x *ChangeDiskCommand) Reset() {
 	*x = ChangeDiskCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2294,7 @@ func (x *ChangeDiskCommand) String() string {
 func (*ChangeDiskCommand) ProtoMessage() {}
 
 func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2307,7 @@ func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDiskCommand.ProtoReflect.Descriptor instead.
 func (*ChangeDiskCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{27}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeDiskCommand) GetSite() string {
@@ -2243,7 +2357,7 @@ type UpdateCopiesCommand struct {
 
 func (x *UpdateCopiesCommand) Reset() {
 	*x = UpdateCopiesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2369,7 @@ func (x *UpdateCopiesCommand) String() string {
 func (*UpdateCopiesCommand) ProtoMessage() {}
 
 func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2382,7 @@ func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopiesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateCopiesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{28}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UpdateCopiesCommand) GetAction() CopyAction {
@@ -2360,7 +2474,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2486,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2499,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{29}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -2806,7 +2920,7 @@ type DurabilityResult struct {
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2932,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2945,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{30}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -2908,7 +3022,7 @@ var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\xe5\x04\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\xa7\x06\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -2924,7 +3038,18 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\brestores\x18\v \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\x124\n" +
 	"\n" +
 	"key_usages\x18\x14 \x03(\v2\x15.fedstore.v1.KeyUsageR\tkeyUsages\x120\n" +
-	"\x14are_holds_incomplete\x18Z \x01(\bR\x12areHoldsIncomplete\"g\n" +
+	"\x14are_holds_incomplete\x18Z \x01(\bR\x12areHoldsIncomplete\x12D\n" +
+	"\rlayout_usages\x18\xbe\x01 \x03(\v2\x18.fedstore.v1.LayoutUsageB\x04\x88\xb5\x18\x03R\flayoutUsages\x12:\n" +
+	"\x16last_counted_stripe_id\x18\xbf\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x13lastCountedStripeId\x12>\n" +
+	"\x18last_uncounted_stripe_id\x18\xc0\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x15lastUncountedStripeId\"\xbb\x01\n" +
+	"\vLayoutUsage\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12+\n" +
+	"\x11collection_region\x18\x02 \x01(\tR\x10collectionRegion\x12%\n" +
+	"\x0efragment_count\x18\x03 \x01(\rR\rfragmentCount\x12\x1f\n" +
+	"\vgroup_count\x18\x04 \x01(\rR\n" +
+	"groupCount\x12\x1f\n" +
+	"\vgroup_bytes\x18\x05 \x01(\x04R\n" +
+	"groupBytes\"g\n" +
 	"\bKeyUsage\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12!\n" +
 	"\fstripe_count\x18\x02 \x01(\x04R\vstripeCount\x12!\n" +
@@ -2974,7 +3099,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"RepairLoad\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xd6\x04\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x8c\x05\n" +
 	"\vStorageSite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2991,7 +3116,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0freleasing_bytes\x18\v \x01(\x04R\x0ereleasingBytes\x121\n" +
 	"\x15link_bytes_per_second\x18\f \x01(\x04R\x12linkBytesPerSecond\x12P\n" +
 	"\x11region_exclusions\x18\xaa\x01 \x03(\v2\x1c.fedstore.v1.RegionExclusionB\x04\x88\xb5\x18\x03R\x10regionExclusions\x12/\n" +
-	"\x10return_log_index\x18\xab\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x0ereturnLogIndex\"N\n" +
+	"\x10return_log_index\x18\xab\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x0ereturnLogIndex\x124\n" +
+	"\aoutages\x18\xac\x01 \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x03R\aoutages\"N\n" +
 	"\x0fRegionExclusion\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\"V\n" +
@@ -3182,137 +3308,140 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                      // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                      // 1: fedstore.v1.CopyAction
 	(*DurabilityHeader)(nil),             // 2: fedstore.v1.DurabilityHeader
-	(*KeyUsage)(nil),                     // 3: fedstore.v1.KeyUsage
-	(*StorageDisk)(nil),                  // 4: fedstore.v1.StorageDisk
-	(*StorageStore)(nil),                 // 5: fedstore.v1.StorageStore
-	(*RepairLoad)(nil),                   // 6: fedstore.v1.RepairLoad
-	(*StorageSite)(nil),                  // 7: fedstore.v1.StorageSite
-	(*RegionExclusion)(nil),              // 8: fedstore.v1.RegionExclusion
-	(*StoredStripe)(nil),                 // 9: fedstore.v1.StoredStripe
-	(*ProtectSession)(nil),               // 10: fedstore.v1.ProtectSession
-	(*SyncSitesCommand)(nil),             // 11: fedstore.v1.SyncSitesCommand
-	(*UpdateStoreCommand)(nil),           // 12: fedstore.v1.UpdateStoreCommand
-	(*ConfirmDeletionsCommand)(nil),      // 13: fedstore.v1.ConfirmDeletionsCommand
-	(*ReserveStripesCommand)(nil),        // 14: fedstore.v1.ReserveStripesCommand
-	(*GroupAlternatives)(nil),            // 15: fedstore.v1.GroupAlternatives
-	(*ReassignGroupsCommand)(nil),        // 16: fedstore.v1.ReassignGroupsCommand
-	(*CommitStripeCommand)(nil),          // 17: fedstore.v1.CommitStripeCommand
-	(*AbortStripeCommand)(nil),           // 18: fedstore.v1.AbortStripeCommand
-	(*RenewSessionCommand)(nil),          // 19: fedstore.v1.RenewSessionCommand
-	(*EndSessionCommand)(nil),            // 20: fedstore.v1.EndSessionCommand
-	(*RepairProposal)(nil),               // 21: fedstore.v1.RepairProposal
-	(*ReserveRepairsCommand)(nil),        // 22: fedstore.v1.ReserveRepairsCommand
-	(*RepairResult)(nil),                 // 23: fedstore.v1.RepairResult
-	(*FinishRepairsCommand)(nil),         // 24: fedstore.v1.FinishRepairsCommand
-	(*ReportDamageCommand)(nil),          // 25: fedstore.v1.ReportDamageCommand
-	(*AdoptGroupCommand)(nil),            // 26: fedstore.v1.AdoptGroupCommand
-	(*ApprovalRule)(nil),                 // 27: fedstore.v1.ApprovalRule
-	(*ApproveReleaseCommand)(nil),        // 28: fedstore.v1.ApproveReleaseCommand
-	(*ChangeDiskCommand)(nil),            // 29: fedstore.v1.ChangeDiskCommand
-	(*UpdateCopiesCommand)(nil),          // 30: fedstore.v1.UpdateCopiesCommand
-	(*DurabilityCommand)(nil),            // 31: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),             // 32: fedstore.v1.DurabilityResult
-	nil,                                  // 33: fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
-	nil,                                  // 34: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	nil,                                  // 35: fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	(*MetadataRestore)(nil),              // 36: fedstore.v1.MetadataRestore
-	(*Outage)(nil),                       // 37: fedstore.v1.Outage
-	(SiteState)(0),                       // 38: fedstore.v1.SiteState
-	(*Stripe)(nil),                       // 39: fedstore.v1.Stripe
-	(SessionPurpose)(0),                  // 40: fedstore.v1.SessionPurpose
-	(*FragmentDeletion)(nil),             // 41: fedstore.v1.FragmentDeletion
-	(*PathRange)(nil),                    // 42: fedstore.v1.PathRange
-	(*Group)(nil),                        // 43: fedstore.v1.Group
-	(*GroupPlacement)(nil),               // 44: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),         // 45: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),                 // 46: fedstore.v1.DamagedGroup
-	(*AdoptGroupRequest)(nil),            // 47: fedstore.v1.AdoptGroupRequest
-	(*FileVersion)(nil),                  // 48: fedstore.v1.FileVersion
-	(*PathRelease)(nil),                  // 49: fedstore.v1.PathRelease
-	(*SnapshotCommand)(nil),              // 50: fedstore.v1.SnapshotCommand
-	(*NarrowRegionCommand)(nil),          // 51: fedstore.v1.NarrowRegionCommand
-	(*SummarizeStripesCommand)(nil),      // 52: fedstore.v1.SummarizeStripesCommand
-	(*HoldCommand)(nil),                  // 53: fedstore.v1.HoldCommand
-	(*LinkCopiesCommand)(nil),            // 54: fedstore.v1.LinkCopiesCommand
-	(*SwitchStripesCommand)(nil),         // 55: fedstore.v1.SwitchStripesCommand
-	(*ClearGarbageMarksCommand)(nil),     // 56: fedstore.v1.ClearGarbageMarksCommand
-	(*DeleteReplacedStripesCommand)(nil), // 57: fedstore.v1.DeleteReplacedStripesCommand
-	(*SnapshotResult)(nil),               // 58: fedstore.v1.SnapshotResult
-	(*HoldSet)(nil),                      // 59: fedstore.v1.HoldSet
+	(*LayoutUsage)(nil),                  // 3: fedstore.v1.LayoutUsage
+	(*KeyUsage)(nil),                     // 4: fedstore.v1.KeyUsage
+	(*StorageDisk)(nil),                  // 5: fedstore.v1.StorageDisk
+	(*StorageStore)(nil),                 // 6: fedstore.v1.StorageStore
+	(*RepairLoad)(nil),                   // 7: fedstore.v1.RepairLoad
+	(*StorageSite)(nil),                  // 8: fedstore.v1.StorageSite
+	(*RegionExclusion)(nil),              // 9: fedstore.v1.RegionExclusion
+	(*StoredStripe)(nil),                 // 10: fedstore.v1.StoredStripe
+	(*ProtectSession)(nil),               // 11: fedstore.v1.ProtectSession
+	(*SyncSitesCommand)(nil),             // 12: fedstore.v1.SyncSitesCommand
+	(*UpdateStoreCommand)(nil),           // 13: fedstore.v1.UpdateStoreCommand
+	(*ConfirmDeletionsCommand)(nil),      // 14: fedstore.v1.ConfirmDeletionsCommand
+	(*ReserveStripesCommand)(nil),        // 15: fedstore.v1.ReserveStripesCommand
+	(*GroupAlternatives)(nil),            // 16: fedstore.v1.GroupAlternatives
+	(*ReassignGroupsCommand)(nil),        // 17: fedstore.v1.ReassignGroupsCommand
+	(*CommitStripeCommand)(nil),          // 18: fedstore.v1.CommitStripeCommand
+	(*AbortStripeCommand)(nil),           // 19: fedstore.v1.AbortStripeCommand
+	(*RenewSessionCommand)(nil),          // 20: fedstore.v1.RenewSessionCommand
+	(*EndSessionCommand)(nil),            // 21: fedstore.v1.EndSessionCommand
+	(*RepairProposal)(nil),               // 22: fedstore.v1.RepairProposal
+	(*ReserveRepairsCommand)(nil),        // 23: fedstore.v1.ReserveRepairsCommand
+	(*RepairResult)(nil),                 // 24: fedstore.v1.RepairResult
+	(*FinishRepairsCommand)(nil),         // 25: fedstore.v1.FinishRepairsCommand
+	(*ReportDamageCommand)(nil),          // 26: fedstore.v1.ReportDamageCommand
+	(*AdoptGroupCommand)(nil),            // 27: fedstore.v1.AdoptGroupCommand
+	(*ApprovalRule)(nil),                 // 28: fedstore.v1.ApprovalRule
+	(*ApproveReleaseCommand)(nil),        // 29: fedstore.v1.ApproveReleaseCommand
+	(*ChangeDiskCommand)(nil),            // 30: fedstore.v1.ChangeDiskCommand
+	(*UpdateCopiesCommand)(nil),          // 31: fedstore.v1.UpdateCopiesCommand
+	(*DurabilityCommand)(nil),            // 32: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),             // 33: fedstore.v1.DurabilityResult
+	nil,                                  // 34: fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	nil,                                  // 35: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	nil,                                  // 36: fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	(*MetadataRestore)(nil),              // 37: fedstore.v1.MetadataRestore
+	(*Outage)(nil),                       // 38: fedstore.v1.Outage
+	(SiteState)(0),                       // 39: fedstore.v1.SiteState
+	(*Stripe)(nil),                       // 40: fedstore.v1.Stripe
+	(SessionPurpose)(0),                  // 41: fedstore.v1.SessionPurpose
+	(*FragmentDeletion)(nil),             // 42: fedstore.v1.FragmentDeletion
+	(*PathRange)(nil),                    // 43: fedstore.v1.PathRange
+	(*Group)(nil),                        // 44: fedstore.v1.Group
+	(*GroupPlacement)(nil),               // 45: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),         // 46: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),                 // 47: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),            // 48: fedstore.v1.AdoptGroupRequest
+	(*FileVersion)(nil),                  // 49: fedstore.v1.FileVersion
+	(*PathRelease)(nil),                  // 50: fedstore.v1.PathRelease
+	(*SnapshotCommand)(nil),              // 51: fedstore.v1.SnapshotCommand
+	(*NarrowRegionCommand)(nil),          // 52: fedstore.v1.NarrowRegionCommand
+	(*SummarizeStripesCommand)(nil),      // 53: fedstore.v1.SummarizeStripesCommand
+	(*HoldCommand)(nil),                  // 54: fedstore.v1.HoldCommand
+	(*LinkCopiesCommand)(nil),            // 55: fedstore.v1.LinkCopiesCommand
+	(*SwitchStripesCommand)(nil),         // 56: fedstore.v1.SwitchStripesCommand
+	(*ClearGarbageMarksCommand)(nil),     // 57: fedstore.v1.ClearGarbageMarksCommand
+	(*DeleteReplacedStripesCommand)(nil), // 58: fedstore.v1.DeleteReplacedStripesCommand
+	(*SnapshotResult)(nil),               // 59: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                      // 60: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	36, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
-	3,  // 1: fedstore.v1.DurabilityHeader.key_usages:type_name -> fedstore.v1.KeyUsage
-	4,  // 2: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
-	4,  // 3: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
-	6,  // 4: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
-	6,  // 5: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	37, // 6: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
-	38, // 7: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
-	5,  // 8: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	8,  // 9: fedstore.v1.StorageSite.region_exclusions:type_name -> fedstore.v1.RegionExclusion
-	39, // 10: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
-	40, // 11: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
-	7,  // 12: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
-	5,  // 13: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	41, // 14: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	39, // 15: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	15, // 16: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	40, // 17: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
-	42, // 18: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
-	43, // 19: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	44, // 20: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	45, // 21: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	44, // 22: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	21, // 23: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	23, // 24: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	46, // 25: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	47, // 26: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
-	33, // 27: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
-	27, // 28: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
-	0,  // 29: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 30: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	48, // 31: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	49, // 32: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
-	11, // 33: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	12, // 34: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	13, // 35: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	14, // 36: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	16, // 37: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	17, // 38: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	18, // 39: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	19, // 40: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	20, // 41: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	22, // 42: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	24, // 43: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	25, // 44: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	29, // 45: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	30, // 46: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	26, // 47: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	28, // 48: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
-	50, // 49: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
-	51, // 50: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
-	52, // 51: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
-	53, // 52: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
-	54, // 53: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
-	55, // 54: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
-	56, // 55: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
-	57, // 56: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
-	39, // 57: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	34, // 58: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	58, // 59: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	35, // 60: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	59, // 61: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	37, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	4,  // 1: fedstore.v1.DurabilityHeader.key_usages:type_name -> fedstore.v1.KeyUsage
+	3,  // 2: fedstore.v1.DurabilityHeader.layout_usages:type_name -> fedstore.v1.LayoutUsage
+	5,  // 3: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
+	5,  // 4: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
+	7,  // 5: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
+	7,  // 6: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
+	38, // 7: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
+	39, // 8: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	6,  // 9: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
+	9,  // 10: fedstore.v1.StorageSite.region_exclusions:type_name -> fedstore.v1.RegionExclusion
+	38, // 11: fedstore.v1.StorageSite.outages:type_name -> fedstore.v1.Outage
+	40, // 12: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	41, // 13: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
+	8,  // 14: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
+	6,  // 15: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
+	42, // 16: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	40, // 17: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	16, // 18: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
+	41, // 19: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
+	43, // 20: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
+	44, // 21: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	45, // 22: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	46, // 23: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	45, // 24: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	22, // 25: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	24, // 26: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	47, // 27: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	48, // 28: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	34, // 29: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	28, // 30: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
+	0,  // 31: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 32: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	49, // 33: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	50, // 34: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
+	12, // 35: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	13, // 36: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	14, // 37: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	15, // 38: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	17, // 39: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	18, // 40: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	19, // 41: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	20, // 42: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	21, // 43: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	23, // 44: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	25, // 45: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	26, // 46: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	30, // 47: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	31, // 48: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	27, // 49: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	29, // 50: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
+	51, // 51: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
+	52, // 52: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
+	53, // 53: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
+	54, // 54: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
+	55, // 55: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
+	56, // 56: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
+	57, // 57: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
+	58, // 58: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
+	40, // 59: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	35, // 60: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	59, // 61: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	36, // 62: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	60, // 63: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -3331,8 +3460,8 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_region_proto_init()
 	file_fedstore_v1_repair_proto_init()
 	file_fedstore_v1_snapshot_proto_init()
-	file_fedstore_v1_durability_state_proto_msgTypes[10].OneofWrappers = []any{}
-	file_fedstore_v1_durability_state_proto_msgTypes[29].OneofWrappers = []any{
+	file_fedstore_v1_durability_state_proto_msgTypes[11].OneofWrappers = []any{}
+	file_fedstore_v1_durability_state_proto_msgTypes[30].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -3364,7 +3493,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

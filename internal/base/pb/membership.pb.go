@@ -57,8 +57,12 @@ type MembershipCommand struct {
 	DeclaredVersion uint32 `protobuf:"varint,21,opt,name=declared_version,json=declaredVersion,proto3" json:"declared_version,omitempty"`
 	// For complete_leave: the version of the directory for which the proposer checked the site's fragments, or 0.
 	CheckedDirectoryVersion uint64 `protobuf:"varint,60,opt,name=checked_directory_version,json=checkedDirectoryVersion,proto3" json:"checked_directory_version,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// For declare_site_lost: a majority of the voters cannot reach the site, which is away.
+	IsSiteSilent bool `protobuf:"varint,70,opt,name=is_site_silent,json=isSiteSilent,proto3" json:"is_site_silent,omitempty"`
+	// For book_absence: the sites with groups that are unavailable and not yet rebuilt.
+	UnrepairedSites []string `protobuf:"bytes,71,rep,name=unrepaired_sites,json=unrepairedSites,proto3" json:"unrepaired_sites,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MembershipCommand) Reset() {
@@ -313,6 +317,20 @@ func (x *MembershipCommand) GetCheckedDirectoryVersion() uint64 {
 		return x.CheckedDirectoryVersion
 	}
 	return 0
+}
+
+func (x *MembershipCommand) GetIsSiteSilent() bool {
+	if x != nil {
+		return x.IsSiteSilent
+	}
+	return false
+}
+
+func (x *MembershipCommand) GetUnrepairedSites() []string {
+	if x != nil {
+		return x.UnrepairedSites
+	}
+	return nil
 }
 
 type isMembershipCommand_Command interface {
@@ -1910,7 +1928,7 @@ var File_fedstore_v1_membership_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/instance.proto\x1a\x19fedstore/v1/options.proto\"\xb3\r\n" +
+	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/instance.proto\x1a\x19fedstore/v1/options.proto\"\x90\x0e\n" +
 	"\x11MembershipCommand\x12\x1d\n" +
 	"\n" +
 	"actor_site\x18\x01 \x01(\tR\tactorSite\x12E\n" +
@@ -1945,7 +1963,9 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\rregister_node\x18* \x01(\v2 .fedstore.v1.RegisterNodeRequestB\x04\x88\xb5\x18\x02H\x00R\fregisterNode\x12*\n" +
 	"\x05actor\x18\x13 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12/\n" +
 	"\x10declared_version\x18\x15 \x01(\rB\x04\x88\xb5\x18\x02R\x0fdeclaredVersion\x12@\n" +
-	"\x19checked_directory_version\x18< \x01(\x04B\x04\x88\xb5\x18\x03R\x17checkedDirectoryVersionB\t\n" +
+	"\x19checked_directory_version\x18< \x01(\x04B\x04\x88\xb5\x18\x03R\x17checkedDirectoryVersion\x12*\n" +
+	"\x0eis_site_silent\x18F \x01(\bB\x04\x88\xb5\x18\x03R\fisSiteSilent\x12/\n" +
+	"\x10unrepaired_sites\x18G \x03(\tB\x04\x88\xb5\x18\x03R\x0funrepairedSitesB\t\n" +
 	"\acommand\"V\n" +
 	"\x16ActivateVersionCommand\x12<\n" +
 	"\x1aexpected_directory_version\x18\x01 \x01(\x04R\x18expectedDirectoryVersion\"\xc2\x01\n" +

@@ -93,10 +93,12 @@ func (x *ProbeResult) GetSuccessAgeNs() int64 {
 }
 
 type ProbeResults struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*ProbeResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*ProbeResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// By store ID: the time since the last heartbeat that this core has received, if that is recent.
+	HeartbeatAgesNs map[uint32]int64 `protobuf:"bytes,2,rep,name=heartbeat_ages_ns,json=heartbeatAgesNs,proto3" json:"heartbeat_ages_ns,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProbeResults) Reset() {
@@ -132,6 +134,13 @@ func (*ProbeResults) Descriptor() ([]byte, []int) {
 func (x *ProbeResults) GetResults() []*ProbeResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *ProbeResults) GetHeartbeatAgesNs() map[uint32]int64 {
+	if x != nil {
+		return x.HeartbeatAgesNs
 	}
 	return nil
 }
@@ -353,9 +362,13 @@ const file_fedstore_v1_reachability_proto_rawDesc = "" +
 	"\n" +
 	"is_failing\x18\x03 \x01(\bR\tisFailing\x12)\n" +
 	"\x0esuccess_age_ns\x18\x04 \x01(\x03H\x00R\fsuccessAgeNs\x88\x01\x01B\x11\n" +
-	"\x0f_success_age_ns\"B\n" +
+	"\x0f_success_age_ns\"\xe2\x01\n" +
 	"\fProbeResults\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.fedstore.v1.ProbeResultR\aresults\"U\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.fedstore.v1.ProbeResultR\aresults\x12Z\n" +
+	"\x11heartbeat_ages_ns\x18\x02 \x03(\v2..fedstore.v1.ProbeResults.HeartbeatAgesNsEntryR\x0fheartbeatAgesNs\x1aB\n" +
+	"\x14HeartbeatAgesNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"U\n" +
 	"\vReachReport\x12#\n" +
 	"\rreached_sites\x18\x01 \x03(\tR\freachedSites\x12!\n" +
 	"\fsilent_sites\x18\x02 \x03(\tR\vsilentSites\"\x96\x01\n" +
@@ -389,7 +402,7 @@ func file_fedstore_v1_reachability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_reachability_proto_rawDescData
 }
 
-var file_fedstore_v1_reachability_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fedstore_v1_reachability_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fedstore_v1_reachability_proto_goTypes = []any{
 	(*ProbeResult)(nil),          // 0: fedstore.v1.ProbeResult
 	(*ProbeResults)(nil),         // 1: fedstore.v1.ProbeResults
@@ -397,25 +410,27 @@ var file_fedstore_v1_reachability_proto_goTypes = []any{
 	(*CoreAddresses)(nil),        // 3: fedstore.v1.CoreAddresses
 	(*CheckAddressRequest)(nil),  // 4: fedstore.v1.CheckAddressRequest
 	(*CheckAddressResponse)(nil), // 5: fedstore.v1.CheckAddressResponse
-	nil,                          // 6: fedstore.v1.CoreAddresses.AddressesEntry
-	(*Empty)(nil),                // 7: fedstore.v1.Empty
+	nil,                          // 6: fedstore.v1.ProbeResults.HeartbeatAgesNsEntry
+	nil,                          // 7: fedstore.v1.CoreAddresses.AddressesEntry
+	(*Empty)(nil),                // 8: fedstore.v1.Empty
 }
 var file_fedstore_v1_reachability_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.ProbeResults.results:type_name -> fedstore.v1.ProbeResult
-	6, // 1: fedstore.v1.CoreAddresses.addresses:type_name -> fedstore.v1.CoreAddresses.AddressesEntry
-	7, // 2: fedstore.v1.StoreProbes.ListProbeResults:input_type -> fedstore.v1.Empty
-	7, // 3: fedstore.v1.Reachability.GetReachReport:input_type -> fedstore.v1.Empty
-	4, // 4: fedstore.v1.Reachability.CheckAddress:input_type -> fedstore.v1.CheckAddressRequest
-	3, // 5: fedstore.v1.Reachability.ExchangeAddresses:input_type -> fedstore.v1.CoreAddresses
-	1, // 6: fedstore.v1.StoreProbes.ListProbeResults:output_type -> fedstore.v1.ProbeResults
-	2, // 7: fedstore.v1.Reachability.GetReachReport:output_type -> fedstore.v1.ReachReport
-	5, // 8: fedstore.v1.Reachability.CheckAddress:output_type -> fedstore.v1.CheckAddressResponse
-	3, // 9: fedstore.v1.Reachability.ExchangeAddresses:output_type -> fedstore.v1.CoreAddresses
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 1: fedstore.v1.ProbeResults.heartbeat_ages_ns:type_name -> fedstore.v1.ProbeResults.HeartbeatAgesNsEntry
+	7, // 2: fedstore.v1.CoreAddresses.addresses:type_name -> fedstore.v1.CoreAddresses.AddressesEntry
+	8, // 3: fedstore.v1.StoreProbes.ListProbeResults:input_type -> fedstore.v1.Empty
+	8, // 4: fedstore.v1.Reachability.GetReachReport:input_type -> fedstore.v1.Empty
+	4, // 5: fedstore.v1.Reachability.CheckAddress:input_type -> fedstore.v1.CheckAddressRequest
+	3, // 6: fedstore.v1.Reachability.ExchangeAddresses:input_type -> fedstore.v1.CoreAddresses
+	1, // 7: fedstore.v1.StoreProbes.ListProbeResults:output_type -> fedstore.v1.ProbeResults
+	2, // 8: fedstore.v1.Reachability.GetReachReport:output_type -> fedstore.v1.ReachReport
+	5, // 9: fedstore.v1.Reachability.CheckAddress:output_type -> fedstore.v1.CheckAddressResponse
+	3, // 10: fedstore.v1.Reachability.ExchangeAddresses:output_type -> fedstore.v1.CoreAddresses
+	7, // [7:11] is the sub-list for method output_type
+	3, // [3:7] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_reachability_proto_init() }
@@ -431,7 +446,7 @@ func file_fedstore_v1_reachability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_reachability_proto_rawDesc), len(file_fedstore_v1_reachability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

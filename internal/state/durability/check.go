@@ -97,7 +97,7 @@ func clearCounters(table *SiteTable) *SiteTable {
 		}
 		sites = append(sites, site)
 	}
-	return placement.NewTable(sites)
+	return table.WithSites(sites)
 }
 
 func (c *Checker) checkStripe(stripe *pb.Stripe) error {

@@ -55,6 +55,9 @@ func (t *transaction) deleteStripe(stripe *pb.Stripe) error {
 	if err := t.abortRepairs(stripe, fragmentBytes); err != nil {
 		return err
 	}
+	if err := t.addLayoutUsage(stripe, -1); err != nil {
+		return err
+	}
 	if err := addKeyUsage(t.header, stripe, -1); err != nil {
 		return err
 	}

@@ -48,6 +48,12 @@ func stampHeader(tx kv.Writer, entry kv.LogEntry) error {
 	}
 	// An activation can skip versions, so the previous format selects the migrations.
 	needsHashedMigration := header.FormatVersion < GetFormatVersion(version.Hashed)
+	if header.FormatVersion < GetFormatVersion(version.Fenced) && entry.Version >= version.Fenced {
+		header.LastUncountedStripeId = header.LastStripeId
+		if err := countEarlierStripes(tx, header); err != nil {
+			return err
+		}
+	}
 	header.FormatVersion, header.AreHoldsIncomplete = GetFormatVersion(entry.Version), true
 	if needsHashedMigration && header.LastStripeId > 0 {
 		if err := tx.Set(encodeKey(prefixSummary), appendNumbers(nil, 0)); err != nil {
@@ -158,6 +164,7 @@ func beginTransaction(tx kv.Writer, entry kv.LogEntry) (*transaction, error) {
 	if err != nil {
 		return nil, err
 	}
+	table.IsFenced, table.Usages = entry.Version >= version.Fenced, header.LayoutUsages
 	return &transaction{tx: tx, entry: entry, header: header, table: table, changedSites: map[string]bool{}, result: &pb.DurabilityResult{}}, nil
 }
 

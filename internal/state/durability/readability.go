@@ -13,14 +13,36 @@ import (
 // maxSampleScanCount bounds the index entries that one pass of SampleStripe visits.
 const maxSampleScanCount = 64
 
-func (t *transaction) setStoreDown(store *pb.StorageStore, isDown bool) {
+func (t *transaction) setStoreDown(site *pb.StorageSite, store *pb.StorageStore, isDown bool) {
+	isAnnounced := t.table.IsFenced && site.State == pb.SiteState_SITE_STATE_AWAY
 	if isDown && !store.Down {
 		store.DownSinceNs = t.entry.TimeNanos
-	} else if !isDown && store.Down && t.entry.Version >= version.Hashed {
-		gracePeriod := time.Duration(t.header.RepairGracePeriodNs)
-		store.Outages = downtime.RecordOutage(store.Outages, store.DownSinceNs, t.entry.TimeNanos, gracePeriod)
+	} else if !isDown && store.Down && t.entry.Version >= version.Hashed && !isAnnounced {
+		store.Outages = t.appendOutage(store.Outages, store.DownSinceNs, t.entry.TimeNanos)
 	}
 	store.Down = isDown
+}
+
+func (t *transaction) appendOutage(outages []*pb.Outage, noticedNanos, endNanos int64) []*pb.Outage {
+	return downtime.RecordOutage(outages, noticedNanos, endNanos, time.Duration(t.header.RepairGracePeriodNs))
+}
+
+// recordDowntime accounts for the change of site from previousState to the state of update. An announced absence
+// interrupts the outage of a store, and no other change does.
+func (t *transaction) recordDowntime(site *pb.StorageSite, previousState pb.SiteState, update *pb.StorageSite) {
+	if !t.table.IsFenced || previousState == update.State {
+		return
+	}
+	if previousState == pb.SiteState_SITE_STATE_UNREACHABLE {
+		site.Outages = t.appendOutage(site.Outages, site.StateSinceNs, update.StateSinceNs)
+	}
+	for _, store := range site.Stores {
+		if store.Down && update.State == pb.SiteState_SITE_STATE_AWAY {
+			store.Outages = t.appendOutage(store.Outages, store.DownSinceNs, t.entry.TimeNanos)
+		} else if store.Down && previousState == pb.SiteState_SITE_STATE_AWAY {
+			store.DownSinceNs = t.entry.TimeNanos
+		}
+	}
 }
 
 // setStoreUnreadable records the result of the probes. A store that is readable again stays down
@@ -33,7 +55,7 @@ func (t *transaction) setStoreUnreadable(site *pb.StorageSite, store *pb.Storage
 	}
 	t.changedSites[site.Name] = true
 	store.Unreadable = command.GetUnreadable()
-	t.setStoreDown(store, store.Down || store.Unreadable)
+	t.setStoreDown(site, store, store.Down || store.Unreadable)
 	return nil
 }
 

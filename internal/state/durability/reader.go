@@ -43,7 +43,9 @@ func LoadSiteTable(reader kv.Reader) (*SiteTable, error) {
 			return nil, err
 		}
 	}
-	return placement.NewTable(sites), nil
+	table := placement.NewTable(sites)
+	table.IsFenced, table.Usages = header.FormatVersion >= GetFormatVersion(version.Fenced), header.LayoutUsages
+	return table, nil
 }
 
 // GetCopy returns the durable copy of a file version, or nil if there is none.

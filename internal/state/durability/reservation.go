@@ -121,10 +121,17 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 		if err == nil && t.entry.Version >= version.Hashed {
 			err = placement.CheckRepairRoom(t.table, stripes[i])
 		}
+		if err == nil {
+			err = t.addLayoutUsage(stripes[i], 1)
+		}
 		if err != nil {
 			return err
 		}
 	}
+	if err := countEarlierStripes(t.tx, t.header); err != nil {
+		return err
+	}
+	t.table.Usages = t.header.LayoutUsages
 
 	for _, stripe := range stripes {
 		if err := t.saveSummary(stripe, command.Paths); err != nil {

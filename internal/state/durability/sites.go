@@ -34,10 +34,10 @@ func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
 		return nil
 	}
 	t.header.DirectoryVersion, t.header.RepairGracePeriodNs = command.DirectoryVersion, command.RepairGracePeriodNs
-	wasOnline := map[string]bool{}
+	wasOnline, previousStates := map[string]bool{}, map[string]pb.SiteState{}
 	// A site that left the directory stays in the table, because manifests may name it.
 	for _, site := range t.table.Sites {
-		wasOnline[site.Name] = placement.IsOnline(site.State)
+		wasOnline[site.Name], previousStates[site.Name] = placement.IsOnline(site.State), site.State
 		site.State = pb.SiteState_SITE_STATE_LOST
 		t.changedSites[site.Name] = true
 	}
@@ -51,12 +51,13 @@ func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
 			if err := t.addRegionExclusions(site); err != nil {
 				return err
 			}
-			t.table = placement.NewTable(append(t.table.Sites, site))
+			t.table = t.table.WithSites(append(t.table.Sites, site))
 			t.header.SiteIds = append(t.header.SiteIds, site.Id)
 		}
 		if placement.IsOnline(update.State) && !wasOnline[site.Name] {
 			t.recordReturn(site)
 		}
+		t.recordDowntime(site, previousStates[site.Name], update)
 		site.Regions, site.PledgeBytes, site.State = update.Regions, update.PledgeBytes, update.State
 		site.StateSinceNs, site.RepairBytesPerSecond, site.LinkBytesPerSecond = update.StateSinceNs, update.RepairBytesPerSecond, update.LinkBytesPerSecond
 		t.changedSites[site.Name] = true
@@ -89,9 +90,12 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 		store = &pb.StorageStore{Id: t.header.LastStoreId, Name: update.Name}
 		site.Stores = append(site.Stores, store)
 	}
+	if t.table.IsFenced && !update.Down && placement.IsStoreLost(update) && !store.Down && store.Address != "" {
+		return errcode.New(errcode.Conflict, "store %s@%s reports again, so it cannot be declared lost", store.Name, site.Name)
+	}
 	t.changedSites[site.Name] = true
 	wasDown := store.Down
-	t.setStoreDown(store, update.Down || store.Unreadable)
+	t.setStoreDown(site, store, update.Down || store.Unreadable)
 	if update.Down {
 		return nil
 	}

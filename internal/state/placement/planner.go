@@ -30,6 +30,11 @@ type Planner struct {
 	OwnerSite string
 	// AvoidSites, worst first, get a group only when the layout needs them.
 	AvoidSites []string
+	// IsExcluded, if set, selects the sites that get no group.
+	IsExcluded func(site string) bool
+	// FailedTargets are the placements at which the repair of the group being planned has failed. The more
+	// often a store or disk occurs in them, the later it is chosen.
+	FailedTargets []*pb.Group
 }
 
 // candidate is a store that can take one group.
@@ -49,9 +54,9 @@ func compareCandidates(a, b candidate) int {
 }
 
 // PlanStripe sets the layout and the groups of stripe, whose regions and payload size are given,
-// and charges them to the table. It chooses the layout with the least overhead that the partners
-// can hold, counted in disk blocks for a small payload with CountsAllocatedBytes. After an error the
-// table must be discarded.
+// and charges them to the table. Among the layouts with the most spare sites, it chooses the one with the least
+// overhead that the partners can hold, counted in disk blocks for a small payload with CountsAllocatedBytes.
+// After an error the table must be discarded.
 func (p *Planner) PlanStripe(stripe *pb.Stripe) error {
 	_, err := p.planStripe(stripe)
 	return err
@@ -70,6 +75,9 @@ func (p *Planner) planStripe(stripe *pb.Stripe) (layoutChoice, error) {
 		}
 		if choice.layout != nil && (best.layout == nil || compareLayouts(choice, best) < 0) {
 			best = choice
+		}
+		if best.spareCount < spareSiteCount || best.roomPenalty > 0 {
+			continue
 		}
 		if count := len(best.candidates); count == maxGroupCount || count == groupCountLimit && best.candidates[count-1].penalty == 0 {
 			break // fewer fragments per group can only cost more
@@ -93,7 +101,9 @@ func (p *Planner) planStripe(stripe *pb.Stripe) (layoutChoice, error) {
 	if err := ReserveStripe(p.Table, stripe); err != nil {
 		return best, err
 	}
-	return best, CheckRepairRoom(p.Table, stripe)
+	err := CheckRepairRoom(p.Table, stripe)
+	p.Table.Usages = AddLayoutUsage(p.Table.Usages, stripe, best.fragmentBytes, 1)
+	return best, err
 }
 
 func (p *Planner) planGroup(target candidate, choice layoutChoice) *pb.Group {
@@ -109,6 +119,10 @@ type layoutChoice struct {
 	candidates    []candidate
 	// unselected are the other candidates, best first.
 	unselected []candidate
+	// spareCount is the number of further sites that repair could use, up to spareSiteCount.
+	spareCount int
+	// roomPenalty is 1 if checkLayoutRoom refuses the layout, and otherwise 0.
+	roomPenalty int
 }
 
 // newLayoutChoice returns a choice that has no candidates yet.
@@ -132,7 +146,8 @@ func compareLayouts(a, b layoutChoice) int {
 		groups, fragments := float64(choice.layout.DataGroupCount), float64(choice.layout.DataFragmentCount)
 		return (groups + ParityGroupCount) / groups * (fragments + 1) / fragments
 	}
-	return cmp.Or(cmp.Compare(a.getPenalty(), b.getPenalty()), cmp.Compare(getOverhead(a), getOverhead(b)))
+	return cmp.Or(cmp.Compare(b.spareCount, a.spareCount), cmp.Compare(a.roomPenalty, b.roomPenalty),
+		cmp.Compare(a.getPenalty(), b.getPenalty()), cmp.Compare(getOverhead(a), getOverhead(b)))
 }
 
 // selectWidestLayout returns the widest layout with dataFragmentCount that leaves spare sites,
@@ -142,7 +157,7 @@ func compareLayouts(a, b layoutChoice) int {
 func (p *Planner) selectWidestLayout(stripe *pb.Stripe, groupCountLimit, dataFragmentCount int) (layoutChoice, error) {
 	var widest layoutChoice
 	for groupCount := groupCountLimit; groupCount >= minGroupCount; groupCount-- {
-		if widest.layout != nil && groupCount < minFastGroupCount {
+		if widest.layout != nil && widest.roomPenalty == 0 && groupCount < minFastGroupCount {
 			break
 		}
 		choice, err := newLayoutChoice(stripe, groupCount, dataFragmentCount)
@@ -150,15 +165,29 @@ func (p *Planner) selectWidestLayout(stripe *pb.Stripe, groupCountLimit, dataFra
 			return layoutChoice{}, err
 		}
 		if p.selectCandidates(stripe, &choice) && (len(choice.unselected) >= spareSiteCount || groupCount == minGroupCount) {
-			if choice.candidates[groupCount-1].delaySeconds == 0 {
+			usage := newLayoutUsage(stripe, choice.layout, choice.fragmentBytes)
+			choice.spareCount = spareSiteCount
+			if groupCount == minGroupCount {
+				choice.spareCount = min(countTargetSites(p.Table, stripe, usage)-groupCount, spareSiteCount)
+			}
+			if checkLayoutRoom(p.Table, usage) != nil {
+				choice.roomPenalty = 1
+			} else if choice.candidates[groupCount-1].delaySeconds == 0 {
 				return choice, nil
 			}
-			if widest.layout == nil {
+			if widest.layout == nil || choice.roomPenalty < widest.roomPenalty {
 				widest = choice
 			}
 		}
 	}
 	return widest, nil
+}
+
+// countTargetSites returns the number of sites that have the disks and a significant pledge for the groups of
+// stripe. It includes those that are only down or full at present, because a layout outlasts that.
+func countTargetSites(table *Table, stripe *pb.Stripe, usage *pb.LayoutUsage) int {
+	rooms := slices.DeleteFunc(listSiteRooms(table), func(room siteRoom) bool { return !isInRegion(room.site, stripe) })
+	return len(newDemand(usage, rooms).significantIndexes)
 }
 
 // selectCandidates sets the candidates of choice, and reports whether each of its groups has one.
@@ -214,6 +243,10 @@ func (p *Planner) newCandidate(stripe *pb.Stripe, site *pb.StorageSite, store *p
 	if site.State != pb.SiteState_SITE_STATE_UP || !isInRegion(site, stripe) || getFreeBytes(site) < groupBytes {
 		return candidate{}, false
 	}
+	return p.rankCandidate(site, store, groupBytes), true
+}
+
+func (p *Planner) rankCandidate(site *pb.StorageSite, store *pb.StorageStore, groupBytes uint64) candidate {
 	result := candidate{site: site, store: store, score: p.getScore(site.UsedBytes, groupBytes, site.PledgeBytes)}
 	if site.Name == p.OwnerSite {
 		result.penalty++
@@ -221,7 +254,7 @@ func (p *Planner) newCandidate(stripe *pb.Stripe, site *pb.StorageSite, store *p
 	if position := slices.Index(p.AvoidSites, site.Name); position >= 0 {
 		result.penalty += 2 * (len(p.AvoidSites) - position)
 	}
-	return result, true
+	return result
 }
 
 // getScore returns the used fraction of capacityBytes after adding between one and three times
@@ -235,35 +268,45 @@ func selectStore(site *pb.StorageSite, diskCount int, fragmentBytes uint64) *pb.
 	var best *pb.StorageStore
 	var bestFraction float64
 	for _, store := range site.Stores {
-		usableCount, usedBytes, capacityBytes := 0, 0.0, 0.0
-		for _, disk := range store.Disks {
-			if canStore(disk, fragmentBytes) {
-				usableCount++
-				usedBytes += float64(disk.UsedBytes)
-				capacityBytes += float64(disk.CapacityBytes)
-			}
-		}
-		if !store.Down && usableCount >= diskCount && (best == nil || usedBytes/capacityBytes < bestFraction) {
-			best, bestFraction = store, usedBytes/capacityBytes
+		usableCount, usedFraction := measureStore(store, fragmentBytes)
+		if !store.Down && usableCount >= diskCount && (best == nil || usedFraction < bestFraction) {
+			best, bestFraction = store, usedFraction
 		}
 	}
 	return best
+}
+
+// measureStore returns the number of disks of store that can take fragmentBytes, and how full they are.
+func measureStore(store *pb.StorageStore, fragmentBytes uint64) (usableCount int, usedFraction float64) {
+	var usedBytes, capacityBytes float64
+	for _, disk := range store.Disks {
+		if canStore(disk, fragmentBytes) {
+			usableCount++
+			usedBytes += float64(disk.UsedBytes)
+			capacityBytes += float64(disk.CapacityBytes)
+		}
+	}
+	return usableCount, usedBytes / max(capacityBytes, 1)
 }
 
 // assignDisks replaces the zeros in diskIDs with the least full usable disks of store that are in
 // neither diskIDs nor excludedIDs. It reports whether there were enough.
 func (p *Planner) assignDisks(store *pb.StorageStore, diskIDs, excludedIDs []uint64, fragmentBytes uint64) bool {
 	type scoredDisk struct {
-		id    uint64
-		score float64
+		id           uint64
+		failureCount int
+		score        float64
 	}
 	disks := make([]scoredDisk, 0, len(store.Disks))
 	for _, disk := range store.Disks {
 		if canStore(disk, fragmentBytes) && !slices.Contains(diskIDs, disk.Id) && !slices.Contains(excludedIDs, disk.Id) {
-			disks = append(disks, scoredDisk{disk.Id, p.getScore(disk.UsedBytes, fragmentBytes, disk.CapacityBytes)})
+			score := p.getScore(disk.UsedBytes, fragmentBytes, disk.CapacityBytes)
+			disks = append(disks, scoredDisk{disk.Id, p.countDiskFailures(disk.Id), score})
 		}
 	}
-	slices.SortFunc(disks, func(a, b scoredDisk) int { return cmp.Compare(a.score, b.score) })
+	slices.SortFunc(disks, func(a, b scoredDisk) int {
+		return cmp.Or(cmp.Compare(a.failureCount, b.failureCount), cmp.Compare(a.score, b.score))
+	})
 	for i := range diskIDs {
 		if diskIDs[i] == 0 {
 			if len(disks) == 0 {

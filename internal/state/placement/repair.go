@@ -62,10 +62,11 @@ func ReserveRepair(table *Table, stripe *pb.Stripe, pending *pb.GroupPlacement, 
 	}
 	current, target := stripe.Groups[pending.GroupIndex], pending.Group
 	isLocal, isSameSite := pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL, target.Site == current.Site
-	if isLocal != (target.Generation == current.Generation) || isLocal && (!isSameSite || HasSameDisks(current, target)) {
+	isSameStore := isSameSite && target.Store == current.Store
+	if isLocal != (target.Generation == current.Generation) || isLocal && (!isSameStore || HasSameDisks(current, target)) {
 		return newRefusal("a repair of group %d of stripe %d must keep its generation exactly if it moves fragments inside their store", pending.GroupIndex, stripe.Id)
 	}
-	if isSameSite && !isLocal && table.IsReadable(current) {
+	if isSameStore && !isLocal && table.IsReadable(current) {
 		return newRefusal("group %d of stripe %d is readable at site %q, so it is not rebuilt there", pending.GroupIndex, stripe.Id, current.Site)
 	}
 	if pending.Method == pb.RepairMethod_REPAIR_METHOD_REGENERATE && table.GetSite(pending.OwnerSite) == nil {

@@ -1,32 +1,40 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
+// failurePenalty ranks a store at which a repair has failed behind the owner's site and the present store.
+const failurePenalty = 3
+
 // ListReplacements returns the legal new placements of one group of stripe, one per site, fastest
-// and least full first. It omits sites of last resort, such as the present one, unless there is no other. It
-// does not charge the table.
+// and least full first. It omits targets of last resort, such as the present store or one in FailedTargets,
+// unless there is no other. It does not charge the table.
 func (p *Planner) ListReplacements(stripe *pb.Stripe, groupIndex int, fragmentBytes uint64) []*pb.Group {
 	var replacements []candidate
 	diskIDsBySite := map[*pb.StorageSite][]uint64{}
 	placements := listPlacements(stripe, p.Table)
 	fragmentCount := int(stripe.Layout.DataFragmentCount) + 1
 	for _, site := range p.Table.Sites {
-		store, diskIDs, excludedIDs := selectReplacementStore(site, placements, groupIndex, fragmentBytes)
-		if store == nil || store.Down {
-			continue
+		stores := listLegalStores(p.Table, stripe, site, placements, groupIndex)
+		slices.SortStableFunc(stores, func(a, b *pb.StorageStore) int {
+			_, fractionA := measureStore(a, fragmentBytes)
+			_, fractionB := measureStore(b, fragmentBytes)
+			return cmp.Or(p.CountStoreFailures(site.Name, a.Name)-p.CountStoreFailures(site.Name, b.Name),
+				cmp.Compare(fractionA, fractionB))
+		})
+		for _, store := range stores {
+			diskIDs, excludedIDs := listHeldDisks(site, store, placements, fragmentBytes)
+			target, ok := p.newReplacement(stripe, groupIndex, site, store, fragmentBytes*uint64(fragmentCount))
+			if ok && p.assignDisks(store, diskIDs, excludedIDs, fragmentBytes) {
+				target.penalty += failurePenalty * p.CountStoreFailures(site.Name, store.Name)
+				replacements, diskIDsBySite[site] = append(replacements, target), diskIDs
+				break
+			}
 		}
-		target, ok := p.newCandidate(stripe, site, store, fragmentBytes*uint64(fragmentCount))
-		if !ok || !p.assignDisks(store, diskIDs, excludedIDs, fragmentBytes) {
-			continue
-		}
-		if site.Name == stripe.Groups[groupIndex].Site {
-			target.penalty++
-		}
-		replacements, diskIDsBySite[site] = append(replacements, target), diskIDs
 	}
 	p.estimateDelays(replacements, fragmentBytes*uint64(fragmentCount-1), len(stripe.Groups))
 	slices.SortFunc(replacements, compareCandidates)
@@ -39,12 +47,60 @@ func (p *Planner) ListReplacements(stripe *pb.Stripe, groupIndex int, fragmentBy
 	return groups
 }
 
+// newReplacement reports false if store cannot take the group, whatever its disks.
+func (p *Planner) newReplacement(
+	stripe *pb.Stripe, groupIndex int, site *pb.StorageSite, store *pb.StorageStore, groupBytes uint64,
+) (target candidate, ok bool) {
+	current := stripe.Groups[groupIndex]
+	switch {
+	case !IsStoreOnline(site, store), p.IsExcluded != nil && p.IsExcluded(site.Name):
+	case site.Name != current.Site:
+		return p.newCandidate(stripe, site, store, groupBytes)
+	case stripe.State != pb.StripeState_STRIPE_STATE_COMMITTED:
+		target, ok = p.newCandidate(stripe, site, store, groupBytes)
+		target.penalty++
+	case store.Name != current.Store && CountFailedDisks(store, current) <= 1:
+		// The disks of the group have moved to store, which is about to adopt it.
+	case !p.Table.IsReadable(current):
+		// A repair inside a site needs no pledge.
+		target, ok = p.rankCandidate(site, store, groupBytes), true
+		target.penalty++
+	case store.Name != current.Store && !hasLeft(site) && site.UsedBytes-site.ReleasingBytes <= site.PledgeBytes:
+		// A group that only has to leave some disks uses no link if it moves to another store of its site.
+		target = p.rankCandidate(site, store, groupBytes)
+		target.penalty = -1
+		ok = slices.ContainsFunc(current.Fragments, func(fragment *pb.Fragment) bool {
+			return !isWorking(GetDisk(getStore(site, current.Store), fragment.DiskId))
+		})
+	}
+	return target, ok
+}
+
+// CountStoreFailures returns the number of FailedTargets at a store.
+func (p *Planner) CountStoreFailures(siteName, storeName string) (count int) {
+	for _, target := range p.FailedTargets {
+		if target.Site == siteName && target.Store == storeName {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *Planner) countDiskFailures(diskID uint64) (count int) {
+	for _, target := range p.FailedTargets {
+		if slices.ContainsFunc(target.Fragments, func(fragment *pb.Fragment) bool { return fragment.DiskId == diskID }) {
+			count++
+		}
+	}
+	return count
+}
+
 // PlanLocalMove returns one group of stripe with its fragments on failed and evacuating disks moved
 // to other disks of its store, or nil if there are too few. It does not charge the table.
 func (p *Planner) PlanLocalMove(stripe *pb.Stripe, groupIndex int, fragmentBytes uint64) *pb.Group {
 	current := stripe.Groups[groupIndex]
 	target := candidate{site: p.Table.GetSite(current.Site), store: p.Table.GetStore(current.Site, current.Store)}
-	_, _, excludedIDs := selectReplacementStore(target.site, listPlacements(stripe, p.Table), groupIndex, fragmentBytes)
+	_, excludedIDs := listHeldDisks(target.site, target.store, listPlacements(stripe, p.Table), fragmentBytes)
 	diskIDs := make([]uint64, len(current.Fragments))
 	for i, fragment := range current.Fragments {
 		if disk := GetDisk(target.store, fragment.DiskId); !disk.GetFailed() && !disk.GetEvacuating() {
@@ -57,30 +113,46 @@ func (p *Planner) PlanLocalMove(stripe *pb.Stripe, groupIndex int, fragmentBytes
 	return newGroup(target, diskIDs)
 }
 
-// selectReplacementStore returns the store of site that may take the group, or nil. If the site may
-// hold bytes of the same group, diskIDs keeps each fragment on its disk where that is usable, and
-// excludedIDs lists the disks that cannot take another fragment.
-func selectReplacementStore(site *pb.StorageSite, placements []groupPlacement, groupIndex int, fragmentBytes uint64) (store *pb.StorageStore, diskIDs, excludedIDs []uint64) {
+// listLegalStores returns the stores of site at which Validate accepts the group, given suitable disks.
+func listLegalStores(
+	table *Table, stripe *pb.Stripe, site *pb.StorageSite, placements []groupPlacement, groupIndex int,
+) []*pb.StorageStore {
+	stores := slices.Clone(site.Stores)
+	for _, placement := range placements {
+		switch {
+		case placement.group.Site != site.Name:
+		case placement.groupIndex != groupIndex:
+			return nil
+		case !mayChangeStore(table, stripe):
+			stores = slices.DeleteFunc(stores, func(store *pb.StorageStore) bool { return store.Name != placement.group.Store })
+		}
+	}
+	return stores
+}
+
+// mayChangeStore reports whether a group of stripe may have placements in several stores of one site.
+func mayChangeStore(table *Table, stripe *pb.Stripe) bool {
+	return table.IsFenced && stripe.State == pb.StripeState_STRIPE_STATE_COMMITTED
+}
+
+// listHeldDisks serves a site that may hold bytes of the same group. diskIDs keeps each fragment on its
+// disk of store where that is usable, and excludedIDs lists the disks that cannot take another fragment.
+func listHeldDisks(site *pb.StorageSite, store *pb.StorageStore, placements []groupPlacement, fragmentBytes uint64,
+) (diskIDs, excludedIDs []uint64) {
 	diskIDs = make([]uint64, len(placements[0].group.Fragments))
 	for _, placement := range placements {
 		if placement.group.Site != site.Name {
 			continue
 		}
-		if placement.groupIndex != groupIndex {
-			return nil, nil, nil
-		}
-		store = getStore(site, placement.group.Store)
 		for i, fragment := range placement.group.Fragments {
 			excludedIDs = append(excludedIDs, fragment.DiskId)
-			if disk := GetDisk(store, fragment.DiskId); diskIDs[i] == 0 && disk != nil && canStore(disk, fragmentBytes) {
+			disk := GetDisk(store, fragment.DiskId)
+			if diskIDs[i] == 0 && placement.group.Store == store.Name && disk != nil && canStore(disk, fragmentBytes) {
 				diskIDs[i] = disk.Id
 			}
 		}
 	}
-	if store == nil {
-		store = selectStore(site, len(diskIDs), fragmentBytes)
-	}
-	return store, diskIDs, excludedIDs
+	return diskIDs, excludedIDs
 }
 
 // PlanReassignment returns a new placement for one group of a reserved stripe, and moves the

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+
 	"github.com/dustin/go-humanize"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -22,9 +24,17 @@ func CheckRepairRoom(table *Table, stripe *pb.Stripe) error {
 		return nil
 	}
 	fragmentBytes, err := GetFragmentBytes(stripe)
-	capacities := listCapacities(table, stripe)
-	if err != nil || len(capacities) <= minGroupCount {
+	if err != nil {
 		return err
+	}
+	usage := newLayoutUsage(stripe, stripe.Layout, fragmentBytes)
+	return cmp.Or(checkRegionRoom(table, stripe, fragmentBytes), checkLayoutRoom(table, usage))
+}
+
+func checkRegionRoom(table *Table, stripe *pb.Stripe, fragmentBytes uint64) error {
+	capacities := listCapacities(table, stripe)
+	if len(capacities) <= minGroupCount {
+		return nil
 	}
 	var usedBytes float64
 	for _, site := range table.Sites {

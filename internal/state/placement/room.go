@@ -22,21 +22,21 @@ func ListFullStores(table *Table, stripe *pb.Stripe, groupIndex int, fragmentByt
 		if current := stripe.Groups[groupIndex]; current.Site == site.Name && table.IsReadable(current) {
 			continue // The group is to leave this site.
 		}
-		store, diskIDs, _ := selectReplacementStore(site, placements, groupIndex, 0)
-		usableCount := 0
-		for _, disk := range store.GetDisks() {
-			if canStore(disk, 0) && disk.CapacityBytes >= fragmentBytes {
-				usableCount++
+		requiredBytes := groupBytes
+		if freeBytes := getFreeBytes(site); freeBytes < groupBytes {
+			requiredBytes -= freeBytes
+		}
+		for _, store := range listLegalStores(table, stripe, site, placements, groupIndex) {
+			usableCount := 0
+			for _, disk := range store.Disks {
+				if canStore(disk, 0) && disk.CapacityBytes >= fragmentBytes {
+					usableCount++
+				}
+			}
+			if !store.Down && usableCount >= len(stripe.Groups[groupIndex].Fragments) {
+				stores = append(stores, FullStore{Site: site, Store: store, requiredBytes: requiredBytes})
 			}
 		}
-		if store == nil || store.Down || usableCount < len(diskIDs) {
-			continue
-		}
-		full := FullStore{Site: site, Store: store, requiredBytes: groupBytes}
-		if freeBytes := getFreeBytes(site); freeBytes < groupBytes {
-			full.requiredBytes -= freeBytes
-		}
-		stores = append(stores, full)
 	}
 	return stores
 }

@@ -35,7 +35,8 @@ func (p *Planner) selectSmallLayout(stripe *pb.Stripe, widest layoutChoice) (lay
 	})
 	for _, choice := range choices {
 		if p.selectCandidates(stripe, &choice) && len(choice.unselected) >= min(spareSiteCount, len(widest.unselected)) &&
-			choice.getPenalty() <= widest.getPenalty() && choice.getDelaySeconds() <= widest.getDelaySeconds() {
+			choice.getPenalty() <= widest.getPenalty() && choice.getDelaySeconds() <= widest.getDelaySeconds() &&
+			checkLayoutRoom(p.Table, newLayoutUsage(stripe, choice.layout, choice.fragmentBytes)) == nil {
 			return choice, nil
 		}
 	}

@@ -18,6 +18,10 @@ type Table struct {
 	sitesByName map[string]*pb.StorageSite
 	// MayUseRepairRoom admits stripes that leave too little room to repair the loss of two sites.
 	MayUseRepairRoom bool
+	// IsFenced selects the rules of version.Fenced.
+	IsFenced bool
+	// Usages is pb.DurabilityHeader.LayoutUsages.
+	Usages []*pb.LayoutUsage
 }
 
 // NewTable returns a table that refers to sites without copying them.
@@ -27,6 +31,13 @@ func NewTable(sites []*pb.StorageSite) *Table {
 		table.sitesByName[site.Name] = site
 	}
 	return table
+}
+
+// WithSites returns a copy of t that refers to sites.
+func (t *Table) WithSites(sites []*pb.StorageSite) *Table {
+	table := *t
+	table.Sites, table.sitesByName = sites, NewTable(sites).sitesByName
+	return &table
 }
 
 // GetSite returns the named site, or nil.

@@ -74,7 +74,7 @@ func Validate(stripe *pb.Stripe, table *Table) error {
 		}
 		for _, other := range placements[:i] {
 			if !other.retired && other.group.Site == placement.group.Site {
-				if err := validateSharedSite(stripe, other, placement); err != nil {
+				if err := validateSharedSite(table, stripe, other, placement); err != nil {
 					return err
 				}
 			}
@@ -132,11 +132,11 @@ func validateGroup(stripe *pb.Stripe, placement groupPlacement, table *Table) er
 	return nil
 }
 
-// validateSharedSite accepts two placements at one site only if they are the same group in the same
-// store, and no disk holds different fragments of it.
-func validateSharedSite(stripe *pb.Stripe, live, other groupPlacement) error {
-	site := live.group.Site
-	if live.groupIndex != other.groupIndex || live.group.Store != other.group.Store {
+// validateSharedSite accepts two placements at one site only if they are the same group, in the same store
+// unless mayChangeStore, and no disk holds different fragments of it or belongs to both stores.
+func validateSharedSite(table *Table, stripe *pb.Stripe, live, other groupPlacement) error {
+	site, isOtherStore := live.group.Site, live.group.Store != other.group.Store
+	if live.groupIndex != other.groupIndex || isOtherStore && !mayChangeStore(table, stripe) {
 		if other.retired {
 			return newRefusal("site %q has not confirmed the deletion of group %d of stripe %d", site, other.groupIndex, stripe.Id)
 		}
@@ -146,7 +146,7 @@ func validateSharedSite(stripe *pb.Stripe, live, other groupPlacement) error {
 	deletionPending := other.retired && live.group.Generation < other.logIndex
 	for i, fragment := range live.group.Fragments {
 		for j, otherFragment := range other.group.Fragments {
-			if fragment.DiskId == otherFragment.DiskId && (i != j || deletionPending) {
+			if fragment.DiskId == otherFragment.DiskId && (i != j || deletionPending || isOtherStore) {
 				return newRefusal("disk %d of site %q may still hold fragment %d of group %d of stripe %d", fragment.DiskId, site, j, other.groupIndex, stripe.Id)
 			}
 		}

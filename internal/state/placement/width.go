@@ -11,20 +11,36 @@ import (
 const minCapacityShare = 0.9
 
 // GetCapacity returns the pledge of site, or the size of its disks if that is less.
-func GetCapacity(site *pb.StorageSite) (capacityBytes uint64) {
+func GetCapacity(site *pb.StorageSite) uint64 {
+	return sumCapacity(site, func(*pb.StorageDisk) bool { return true })
+}
+
+// sumCapacity is GetCapacity for the disks that satisfy matches.
+func sumCapacity(site *pb.StorageSite, matches func(*pb.StorageDisk) bool) (capacityBytes uint64) {
 	for _, store := range site.Stores {
 		for _, disk := range store.Disks {
-			capacityBytes += min(disk.CapacityBytes, site.PledgeBytes-capacityBytes)
+			if matches(disk) {
+				capacityBytes += min(disk.CapacityBytes, site.PledgeBytes-capacityBytes)
+			}
 		}
 	}
 	return capacityBytes
 }
 
+func isWorking(disk *pb.StorageDisk) bool { return !disk.GetFailed() && !disk.GetEvacuating() }
+
+func hasLeft(site *pb.StorageSite) bool {
+	return site.State == pb.SiteState_SITE_STATE_LOST || site.State == pb.SiteState_SITE_STATE_DRAINING
+}
+
 // listCapacities returns, in ascending order, the capacities of the sites that remain in the region of stripe.
 func listCapacities(table *Table, stripe *pb.Stripe) (capacities []float64) {
 	for _, site := range table.Sites {
-		hasLeft := site.State == pb.SiteState_SITE_STATE_LOST || site.State == pb.SiteState_SITE_STATE_DRAINING
-		if isInRegion(site, stripe) && !hasLeft {
+		switch {
+		case !isInRegion(site, stripe) || hasLeft(site):
+		case table.IsFenced:
+			capacities = append(capacities, float64(sumCapacity(site, isWorking)))
+		default:
 			capacities = append(capacities, float64(GetCapacity(site)))
 		}
 	}

@@ -12,12 +12,34 @@ import (
 // An eviction copies a group of a healthy stripe from a full site to one with room, so that the full site
 // can take a lost or leaving group for which every site with room is illegal. See journal/repair-room.md.
 
+// maxEvictionDepth is the number of evictions that may precede one, each making room for the next.
+const maxEvictionDepth = 2
+
+// evictionOrder lists the sites that have had to evict. An evicted group goes only to a later or unlisted site,
+// so evictions cannot cycle.
+type evictionOrder []string
+
+func (o *evictionOrder) addSite(site string) {
+	if !slices.Contains(*o, site) {
+		*o = append(*o, site)
+	}
+}
+
+// mayMove requires that sourceSite is listed.
+func (o *evictionOrder) mayMove(sourceSite, targetSite string) bool {
+	return !slices.Contains((*o)[:slices.Index(*o, sourceSite)+1], targetSite)
+}
+
 // scheduleEvictions makes room for a group with no target, and reports whether its repair must wait for that.
 func (p *pass) scheduleEvictions(job *job, groupIndex int) (isBlocked bool, err error) {
 	if p.evictionCursors == nil {
 		return false, nil
 	}
 	stores := placement.ListFullStores(p.table, job.stripe, groupIndex, job.fragmentBytes)
+	stores = slices.DeleteFunc(stores, func(full placement.FullStore) bool {
+		return p.hasFailedAt(full.Site.Name, full.Store.Name) ||
+			p.evictionDepth > 0 && !p.evictingSites.mayMove(job.stripe.Groups[groupIndex].Site, full.Site.Name)
+	})
 	if slices.ContainsFunc(stores, placement.FullStore.IsRoomPending) {
 		return true, nil
 	}
@@ -33,6 +55,7 @@ func (p *pass) scheduleEvictions(job *job, groupIndex int) (isBlocked bool, err 
 // evictFromStore advances the cursor of full until enough of its groups are leaving. It reports false if
 // the store has no more groups to offer in this scan.
 func (p *pass) evictFromStore(full placement.FullStore) (isBlocked bool, err error) {
+	p.evictingSites.addSite(full.Site.Name)
 	storeID := full.Store.Id
 	include := func(_ *pb.StorageSite, store *pb.StorageStore) bool { return store == full.Store }
 	visit := func(stripeID uint64, groups []durability.IndexedGroup) (err error) {
@@ -44,7 +67,11 @@ func (p *pass) evictFromStore(full placement.FullStore) (isBlocked bool, err err
 			}
 		}
 		if !isBlocked {
-			p.evictionCursors[storeID], isBlocked = stripeID, full.IsRoomPending()
+			// The cursor stays before the last eviction, so that a failed one is repeated at another target.
+			isBlocked = full.IsRoomPending()
+			if !isBlocked || !p.history.hasFewAttempts(groupKey{stripeID, groups[0].GetGroupIndex()}) {
+				p.evictionCursors[storeID] = stripeID
+			}
 		}
 		if isBlocked {
 			return kv.ErrStopScan
@@ -68,12 +95,22 @@ func (p *pass) evictGroup(stripeID uint64, groupIndex int) (isBlocked bool, err 
 		return false, nil
 	}
 	sourceSite := job.stripe.Groups[groupIndex].Site
-	for _, target := range p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
-		if target.Site == sourceSite || p.evictingSites[target.Site] {
-			continue
+	p.selectGroup(job, groupIndex)
+	planner := p.planner
+	planner.IsExcluded = func(site string) bool { return !p.evictingSites.mayMove(sourceSite, site) }
+	targets := planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes)
+	// Each scan goes one step deeper, so that no group moves for which a shorter chain exists.
+	if p.evictionDepth < min(p.scanCount-1, maxEvictionDepth) &&
+		(len(targets) == 0 || p.hasFailedAt(targets[0].Site, targets[0].Store)) {
+		p.evictionDepth++
+		isBlocked, err = p.scheduleEvictions(job, groupIndex)
+		p.evictionDepth--
+		if isBlocked || err != nil || p.changedStripes[stripeID] != nil {
+			return isBlocked, err
 		}
+	}
+	for _, target := range targets {
 		if isBlocked = p.scheduleCopy(job, groupIndex, target); len(job.placements) > 0 {
-			p.evictingSites[sourceSite] = true
 			p.addProposal(job)
 			break
 		}

@@ -44,8 +44,14 @@ type pass struct {
 	// candidateCounts has, by store ID, the number of groups for which a store was a legal target.
 	candidateCounts map[uint32]uint64
 	// evictingSites is that of the scheduler, and evictionCursors that of the scan being advanced.
-	evictingSites   map[string]bool
+	evictingSites   *evictionOrder
 	evictionCursors map[uint32]uint64
+	// scanCount is that of the scan being advanced, and evictionDepth counts the evictions that wait for this one.
+	scanCount, evictionDepth int
+	// history is that of the scheduler; level and obstacles are those of the scan being advanced.
+	history   attemptHistory
+	level     priority
+	obstacles *obstacles
 }
 
 func newPass(input Input, random *rand.Rand) (*pass, error) {
@@ -65,7 +71,7 @@ func newPass(input Input, random *rand.Rand) (*pass, error) {
 		}
 	}
 	return &pass{
-		policy: policy{nowNanos: input.NowNanos, gracePeriod: time.Duration(header.RepairGracePeriodNs)},
+		policy: newPolicy(table, header, input.NowNanos),
 		input:  input, header: header, table: table, planner: placement.Planner{Table: table, Random: random},
 		changedStripes: map[uint64]*pb.Stripe{},
 	}, nil
@@ -106,6 +112,9 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durabili
 	job, err := p.loadJob(stripeID)
 	if err != nil {
 		return false, err
+	}
+	for _, groupIndex := range groupIndexes {
+		p.history.visitGroup(level, job.stripe, groupIndex)
 	}
 	groupIndexes = slices.DeleteFunc(groupIndexes, func(groupIndex int) bool { return placement.GetPendingGroup(job.stripe, uint32(groupIndex)) != nil })
 	switch level {
@@ -185,6 +194,7 @@ func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
 	proposed.Group.Generation = generation
 	job.placements = append(job.placements, proposed)
 	p.changedStripes[job.stripe.Id] = job.stripe
+	p.history.recordTarget(p.level, job.stripe, int(pending.GroupIndex), pending.Group)
 	return true
 }
 
@@ -206,11 +216,11 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 	var supplierGroupIndex uint32
 	for _, groupIndex := range groupIndexes {
 		target, load := p.selectTarget(job, groupIndex)
-		if target == nil {
-			isWaiting, err := p.scheduleRoom(job, groupIndex)
-			if err != nil {
-				return false, err
-			}
+		isWaiting, err := p.scheduleRoom(job, groupIndex, target)
+		if err != nil {
+			return false, err
+		}
+		if isWaiting || target == nil {
 			isBlocked = isBlocked || isWaiting
 			continue
 		}
@@ -232,28 +242,34 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool, _ error) {
 	for _, groupIndex := range groupIndexes {
 		source := p.table.GetSite(job.stripe.Groups[groupIndex].Site)
-		if source.State != pb.SiteState_SITE_STATE_DRAINING && !isOverPledge(source) && p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes) != nil {
+		p.selectGroup(job, groupIndex)
+		mayStay := source.State != pb.SiteState_SITE_STATE_DRAINING && !isOverPledge(source) && !p.hasFailedLocally(source)
+		if mayStay && p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes) != nil {
 			continue // a spare disk takes the fragment, at no cost to the links
 		}
-		if target, _ := p.selectTarget(job, groupIndex); target != nil {
-			isBlocked = p.scheduleCopy(job, groupIndex, target) || isBlocked
-			continue
-		}
-		isWaiting, err := p.scheduleRoom(job, groupIndex)
+		target, _ := p.selectTarget(job, groupIndex)
+		isWaiting, err := p.scheduleRoom(job, groupIndex, target)
 		if err != nil {
 			return false, err
 		}
-		isBlocked = isBlocked || isWaiting
+		isBlocked = isWaiting || target != nil && p.scheduleCopy(job, groupIndex, target) || isBlocked
 	}
 	return isBlocked, nil
 }
 
-// scheduleRoom serves a group with no target, and reports whether the group must wait for that.
-func (p *pass) scheduleRoom(job *job, groupIndex int) (isBlocked bool, _ error) {
-	if p.scheduleExchange(job, groupIndex) {
+// scheduleRoom serves a group whose best target is nil or keeps failing, and reports whether it must wait for that.
+func (p *pass) scheduleRoom(job *job, groupIndex int, target *pb.Group) (isBlocked bool, _ error) {
+	if target != nil && !p.hasFailedAt(target.Site, target.Store) {
+		return false, nil
+	}
+	if target == nil && p.scheduleExchange(job, groupIndex) {
 		return true, nil
 	}
-	return p.scheduleEvictions(job, groupIndex)
+	isBlocked, err := p.scheduleEvictions(job, groupIndex)
+	if target == nil && !isBlocked && p.evictionCursors != nil && len(job.stripe.PendingGroups) == 0 {
+		p.reportMissingTarget(job, groupIndex)
+	}
+	return isBlocked, err
 }
 
 // scheduleExchange frees a site for a group with no legal target. A later scan uses that site.
@@ -276,6 +292,7 @@ func (p *pass) scheduleCopy(job *job, groupIndex int, target *pb.Group) (isBlock
 
 func (p *pass) scheduleLocalMoves(job *job, groupIndexes []int) (isBlocked bool) {
 	for _, groupIndex := range groupIndexes {
+		p.selectGroup(job, groupIndex)
 		target := p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes)
 		if target == nil {
 			continue
@@ -292,6 +309,7 @@ func (p *pass) scheduleLocalMoves(job *job, groupIndexes []int) (isBlocked bool)
 // selectTarget returns the legal target whose window is least full, and that fraction, or nil. Among
 // equally busy ones it prefers the one that is legal for the fewest of the remaining stripes.
 func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad float64) {
+	p.selectGroup(job, groupIndex)
 	current, bestCount := job.stripe.Groups[groupIndex], uint64(0)
 	source := p.table.GetStore(current.Site, current.Store)
 	for _, store := range p.table.GetSite(p.planner.OwnerSite).GetStores() {

@@ -34,6 +34,11 @@ const (
 type policy struct {
 	nowNanos    int64
 	gracePeriod time.Duration
+	isFenced    bool
+}
+
+func newPolicy(table *durability.SiteTable, header *pb.DurabilityHeader, nowNanos int64) policy {
+	return policy{nowNanos: nowNanos, gracePeriod: time.Duration(header.RepairGracePeriodNs), isFenced: table.IsFenced}
 }
 
 func (p policy) hasElapsed(sinceNanos int64, duration time.Duration) bool {
@@ -45,22 +50,28 @@ func (p policy) isOverdue(site *pb.StorageSite, store *pb.StorageStore, margin i
 	if placement.IsStoreLost(store) {
 		return true
 	}
-	delay := p.gracePeriod
-	if margin <= 0 {
-		delay = min(delay, maxUrgentDelay)
-	}
-	switch site.State {
-	case pb.SiteState_SITE_STATE_LOST:
+	switch {
+	case site.State == pb.SiteState_SITE_STATE_LOST:
 		return true
-	case pb.SiteState_SITE_STATE_AWAY:
+	case site.State == pb.SiteState_SITE_STATE_AWAY:
 		return false
-	case pb.SiteState_SITE_STATE_UNREACHABLE:
-		// The end of the grace period shows as the state LOST.
-		return margin <= 0 && p.hasElapsed(site.StateSinceNs, delay)
-	default:
-		delay = min(delay, downtime.GetRemainingGrace(store.Outages, store.DownSinceNs, p.gracePeriod))
-		return store.Down && p.hasElapsed(max(store.DownSinceNs, site.StateSinceNs), delay)
+	case site.State == pb.SiteState_SITE_STATE_UNREACHABLE && margin <= 0 &&
+		p.hasBeenDownFor(site.Outages, site.StateSinceNs, p.getUrgentDelay()):
+		return true // The end of the site's grace period shows as the state LOST.
 	}
+	sinceNanos := store.DownSinceNs
+	if !p.isFenced {
+		sinceNanos = max(sinceNanos, site.StateSinceNs) // DownSinceNs may precede the end of an announced absence.
+	}
+	return store.Down && (p.hasBeenDownFor(store.Outages, sinceNanos, p.gracePeriod) ||
+		margin <= 0 && p.hasBeenDownFor(store.Outages, sinceNanos, p.getUrgentDelay()))
+}
+
+func (p policy) getUrgentDelay() time.Duration { return min(p.gracePeriod, maxUrgentDelay) }
+
+// hasBeenDownFor reports whether the recent outages, and the one that runs since sinceNanos, add up to delay.
+func (p policy) hasBeenDownFor(outages []*pb.Outage, sinceNanos int64, delay time.Duration) bool {
+	return p.hasElapsed(sinceNanos, downtime.GetRemainingGrace(outages, sinceNanos, delay))
 }
 
 func isOverPledge(site *pb.StorageSite) bool {
@@ -129,7 +140,7 @@ func mayNeedLocalMove(site *pb.StorageSite, store *pb.StorageStore) bool {
 // CountRemainingBytes estimates from counters the fragment bytes that repair has yet to write. It
 // omits damaged groups, and those of sites that it is still waiting for.
 func CountRemainingBytes(table *durability.SiteTable, header *pb.DurabilityHeader, nowNanos int64) uint64 {
-	p := policy{nowNanos: nowNanos, gracePeriod: time.Duration(header.RepairGracePeriodNs)}
+	p := newPolicy(table, header, nowNanos)
 	var remainingBytes uint64
 	for _, site := range table.Sites {
 		var siteBytes uint64

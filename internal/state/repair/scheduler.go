@@ -59,11 +59,13 @@ type Scheduler struct {
 	conditions string
 	// candidateCounts is that of the passes, since conditions changed.
 	candidateCounts map[uint32]uint64
-	// evictingSites have evicted a group, and take no evicted one, so evictions cannot cycle. The set is
-	// cleared when conditions change, or stripeCount falls, since either may have made room there.
-	evictingSites map[string]bool
-	stripeCount   uint64
-	scans         [priorityCount]scan
+	// evictingSites is cleared when conditions change, or stripeCount falls, since either may have made room
+	// there. It is also cleared when the remaining bytes fall below minRemainingBytes, which cannot go on forever.
+	evictingSites     evictionOrder
+	minRemainingBytes uint64
+	stripeCount       uint64
+	scans             [priorityCount]scan
+	history           attemptHistory
 	// No repair inside a site is reserved between these times. The first covers a clock that is set back.
 	lastLocalBatchNanos, nextLocalBatchNanos int64
 }
@@ -77,13 +79,19 @@ type scan struct {
 	// evictionCursors has, by store ID, the last stripe that was considered for eviction. It is nil in
 	// the first scan, so that the rebuilds that have a target never wait for an eviction.
 	evictionCursors map[uint32]uint64
+	// scanCount is the number of complete scans.
+	scanCount int
+	// found belongs to the running scan, and reported to the last complete one.
+	found, reported obstacles
 }
 
 // segment is the range (startAfter, lastID] of stripe IDs that remains to be visited.
 type segment struct{ startAfter, lastID uint64 }
 
 // NewScheduler returns a scheduler whose choices depend only on random and its inputs.
-func NewScheduler(random *rand.Rand) *Scheduler { return &Scheduler{random: random} }
+func NewScheduler(random *rand.Rand) *Scheduler {
+	return &Scheduler{random: random, history: attemptHistory{}}
+}
 
 // RestartScans makes the next pass start over, as it must if a plan was not applied.
 func (s *Scheduler) RestartScans() { s.scans = [priorityCount]scan{} }
@@ -144,15 +152,18 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 		plan.HasMore = true
 	}
 	conditions := p.describeConditions()
-	if conditions != s.conditions || p.header.CommittedStripeCount < s.stripeCount {
-		s.evictingSites = map[string]bool{}
+	remainingBytes := CountRemainingBytes(p.table, p.header, p.nowNanos)
+	isBetweenScans := !slices.ContainsFunc(s.scans[:], func(current scan) bool { return len(current.segments) > 0 })
+	if conditions != s.conditions || p.header.CommittedStripeCount < s.stripeCount ||
+		isBetweenScans && remainingBytes < s.minRemainingBytes {
+		s.evictingSites, s.minRemainingBytes = nil, remainingBytes
 	}
 	s.stripeCount = p.header.CommittedStripeCount
 	if conditions != s.conditions || len(aborts) > 0 {
 		s.conditions, s.candidateCounts = conditions, map[uint32]uint64{}
 		s.RestartScans()
 	}
-	p.candidateCounts, p.evictingSites = s.candidateCounts, s.evictingSites
+	p.candidateCounts, p.evictingSites, p.history = s.candidateCounts, &s.evictingSites, s.history
 	for level := range priorityCount {
 		// A scan that is still searching may find stripes that should go before those of the next.
 		if plan.HasMore && level != priorityLocal {
@@ -236,16 +247,18 @@ func (p *pass) listAborts() (aborts []*pb.RepairResult, err error) {
 func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 	stores := p.selectStores(level)
 	if len(stores) == 0 {
-		s.segments = nil
+		s.segments, s.reported = nil, obstacles{}
+		p.history.endScan(level)
 		return false, nil
 	}
 	if len(s.segments) == 0 {
 		if p.nowNanos < s.nextStartNanos {
 			return false, nil
 		}
-		s.segments, s.cost = splitStripeIDs(p.header), 0
+		s.segments, s.cost, s.found = splitStripeIDs(p.header), 0, obstacles{}
 	}
-	p.cost, p.evictionCursors = 0, s.evictionCursors
+	p.cost, p.evictionCursors, p.level, p.obstacles = 0, s.evictionCursors, level, &s.found
+	p.scanCount = s.scanCount
 	defer func() { s.cost += p.cost }()
 	// Decoding costs k times the traffic of regeneration, so it gets only what regeneration leaves.
 	for _, p.mayDecodeInstead = range p.getDecodingRounds(level) {
@@ -270,7 +283,9 @@ func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 		}
 	}
 	if len(s.segments) == 0 {
-		s.evictionCursors = map[uint32]uint64{}
+		s.evictionCursors, s.reported = map[uint32]uint64{}, s.found
+		s.scanCount++
+		p.history.endScan(level)
 		s.delay = min(max(2*s.delay, minScanDelay), maxScanDelay)
 		s.nextStartNanos = p.nowNanos + int64(s.delay) + (s.cost+p.cost)*delayPerCostNs
 	}

@@ -88,12 +88,14 @@ func (f *fixture) runPass(elapsed time.Duration) (tasks []task) {
 	}
 	table := f.loadTable()
 	for _, site := range table.Sites {
-		_, err := durability.ScanRepairs(f.Reader, site.Stores[0], nil, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
-			unreadableCount := len(slices.DeleteFunc(slices.Clone(stripe.Groups), table.IsReadable))
-			tasks = append(tasks, task{pending, stripe.Id, stripe.Groups[pending.GroupIndex].Site, unreadableCount})
-			return nil
-		})
-		require.NoError(f.t, err)
+		for _, store := range site.Stores {
+			_, err := durability.ScanRepairs(f.Reader, store, nil, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
+				unreadableCount := len(slices.DeleteFunc(slices.Clone(stripe.Groups), table.IsReadable))
+				tasks = append(tasks, task{pending, stripe.Id, stripe.Groups[pending.GroupIndex].Site, unreadableCount})
+				return nil
+			})
+			require.NoError(f.t, err)
+		}
 	}
 	return tasks
 }

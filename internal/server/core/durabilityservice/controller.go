@@ -121,12 +121,12 @@ func (c *controller) markSilentStores(ctx context.Context, table *durability.Sit
 	}
 	for _, store := range table.GetSite(c.site).GetStores() {
 		// A leader of version 1 would wait for the grace period if a lost store were marked down.
-		if store.Down || placement.IsStoreLost(store) || now.Sub(c.heartbeats.getLastHeartbeat(store.Name)) < storeTimeout {
+		if store.Down || placement.IsStoreLost(store) || c.isStoreReporting(ctx, table, store, now) {
 			continue
 		}
 		c.logger.Warn("store stopped reporting", "store", store.Name, "timeout", storeTimeout)
-		// A store that reports through another core marks itself up again; this limits the flapping.
-		c.heartbeats.recordHeartbeat(store.Name)
+		// A store that reports to a core of an earlier release marks itself up again; this limits the flapping.
+		c.remoteHeartbeats.recordHeartbeat(store.Id, time.Now())
 		if err := c.updateStore(ctx, c.site, &pb.StorageStore{Name: store.Name, Down: true}); err != nil {
 			return err
 		}

@@ -39,11 +39,13 @@ func (c *controller) completeExpulsions(ctx context.Context, state snapshot) err
 	return nil
 }
 
-func (s *service) listExpulsionWarnings() []*pb.Warning {
-	if warnings := s.expulsionWarnings.Load(); warnings != nil {
-		return *warnings
+func (s *service) listLeaderWarnings() (warnings []*pb.Warning) {
+	for _, stored := range []*[]*pb.Warning{s.expulsionWarnings.Load(), s.repairWarnings.Load()} {
+		if stored != nil {
+			warnings = append(warnings, *stored...)
+		}
 	}
-	return nil
+	return warnings
 }
 
 // findExpulsionBlocker describes what depends on site, or returns "".

@@ -97,18 +97,17 @@ func (s *service) DeclareStoreLost(ctx context.Context, request *pb.DeclareStore
 		}
 		state.Close()
 		// A store that other sites cannot read is down too, but its next report would undo the declaration.
-		isReporting := caller.Site == s.site && time.Since(s.heartbeats.getLastHeartbeat(request.Name)) < storeTimeout
 		switch store := state.table.GetStore(caller.Site, request.Name); {
 		case store == nil:
 			return nil, errcode.New(errcode.NotFound, "site %s has no store %.80q; 'fedstore disk list' shows the names",
 				caller.Site, request.Name)
 		case placement.IsStoreLost(store):
 			return &pb.Empty{}, nil
-		case store.Down && !isReporting:
+		case store.Down && !s.isStoreReporting(ctx, state.table, store, time.Now()):
 			return &pb.Empty{}, s.updateStore(ctx, caller.Site, &pb.StorageStore{Name: store.Name, PublicKey: store.PublicKey})
 		case time.Since(start) > 3*storeTimeout:
 			return nil, errcode.New(errcode.Conflict,
-				"store %s@%s is not down; only one that has stopped reporting to its site's core can be declared lost",
+				"store %s@%s is not down; only one that has stopped reporting can be declared lost",
 				store.Name, caller.Site)
 		}
 	}

@@ -76,6 +76,8 @@ type prober struct {
 	warnings  []*pb.Warning
 	// emptySince holds when this core first saw that a site, which is not up, holds no fragment.
 	emptySince map[string]time.Time
+	// heartbeats has the reports that this core has received.
+	heartbeats heartbeatTable
 }
 
 func getProbeInterval(siteCount, siteStoreCount int) time.Duration {
@@ -209,7 +211,7 @@ func (p *prober) ListProbeResults(ctx context.Context, _ *pb.Empty) (*pb.ProbeRe
 func (p *prober) getResults() *pb.ProbeResults {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	response := &pb.ProbeResults{}
+	response := &pb.ProbeResults{HeartbeatAgesNs: p.heartbeats.getAges()}
 	for key, history := range p.histories {
 		result := &pb.ProbeResult{StoreId: key.storeID, Address: key.address, IsFailing: history.isFailing}
 		if history.firstFailureStart.IsZero() && !history.lastStart.IsZero() {

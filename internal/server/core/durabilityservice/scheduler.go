@@ -14,7 +14,11 @@ import (
 // runScheduler plans repairs while this core leads the durability group.
 func (s *service) runScheduler(ctx context.Context) {
 	scheduler := repair.NewScheduler(newRandom())
-	planPass := func() (repair.Plan, error) { return s.planRepairs(scheduler) }
+	planPass := func() (repair.Plan, error) {
+		plan, err := s.planRepairs(scheduler)
+		s.repairWarnings.Store(new(scheduler.ListWarnings()))
+		return plan, err
+	}
 	applyCommand := func(command *pb.DurabilityCommand) error {
 		ctx, cancel := context.WithTimeout(ctx, passTimeout)
 		defer cancel()
@@ -31,6 +35,7 @@ func (s *service) runScheduler(ctx context.Context) {
 			}
 		}
 		scheduler.RestartScans()
+		s.repairWarnings.Store(nil)
 		delay = repair.IdlePassInterval
 	}
 }

@@ -43,7 +43,6 @@ type service struct {
 	replica      *consensus.Node
 	keyMonitor   *keyservice.Monitor
 	logger       *slog.Logger
-	heartbeats   heartbeatTable
 	counts       countCache
 	trust        *identity.Trust
 	auditLog     *audit.Log
@@ -52,8 +51,10 @@ type service struct {
 	drainTargets drainTargets
 	budgets      budgetTable
 	repairRate   rateMeter
-	// expulsionWarnings is set on the leader.
-	expulsionWarnings atomic.Pointer[[]*pb.Warning]
+	// remoteHeartbeats has the reports that other cores have received.
+	remoteHeartbeats heartbeatTable
+	// expulsionWarnings and repairWarnings are set on the leader.
+	expulsionWarnings, repairWarnings atomic.Pointer[[]*pb.Warning]
 	// addReleases completes a status with the releases of the sites.
 	addReleases func(*pb.FederationStatus)
 	// requestBackup is backup.Schedule.RequestPosition of this core.
@@ -89,7 +90,7 @@ func registerService(runtime *node.Runtime, replica *consensus.Node, keyMonitor 
 	s := &service{site: runtime.Principal.Site, replica: replica, keyMonitor: keyMonitor, logger: runtime.Logger,
 		trust: runtime.Trust, auditLog: auditLog, dialer: runtime.Dialer}
 	runtime.AddCollector(s.collectMetrics)
-	runtime.AddWarnings(s.listExpulsionWarnings)
+	runtime.AddWarnings(s.listLeaderWarnings)
 	runtime.AddWarnings(s.prober.listWarnings)
 	pb.RegisterStoreProbesServer(runtime.Server, &s.prober)
 	pb.RegisterBlobsServer(runtime.Server, s)

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -26,27 +25,6 @@ const (
 	// maxReportTextSize bounds an address or a path; it is PATH_MAX.
 	maxReportTextSize = 4096
 )
-
-// heartbeatTable records when each store of this core's site last reported.
-type heartbeatTable struct {
-	mutex      sync.Mutex
-	lastByName map[string]time.Time
-}
-
-func (h *heartbeatTable) recordHeartbeat(store string) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.lastByName == nil {
-		h.lastByName = map[string]time.Time{}
-	}
-	h.lastByName[store] = time.Now()
-}
-
-func (h *heartbeatTable) getLastHeartbeat(store string) time.Time {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.lastByName[store]
-}
 
 // ReportStore implements pb.DurabilityServer. A report reaches the log only if it changes the table.
 func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreRequest) (*pb.ReportStoreResponse, error) {
@@ -70,9 +48,7 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 	if err := s.checkStoreAddress(ctx, caller, known, request.Address); err != nil {
 		return nil, err
 	}
-	if caller.Site == s.site {
-		s.heartbeats.recordHeartbeat(caller.Name)
-	}
+	s.prober.heartbeats.recordHeartbeat(known.GetId(), time.Now())
 	update := newStoreUpdate(caller.Name, known, request)
 	if s.replica.GetVersion(raftgroup.Durability) >= version.Hashed {
 		update.InstanceEpoch = transport.GetInstanceEpoch(ctx)
@@ -105,6 +81,7 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 			return nil, err
 		}
 		known = table.GetStore(caller.Site, caller.Name)
+		s.prober.heartbeats.recordHeartbeat(known.GetId(), time.Now()) // A new store had no ID above.
 	}
 	response.InstanceEpoch, response.UnconfirmedLogIndexes = update.InstanceEpoch, map[uint64]uint64{}
 	for _, disk := range known.GetDisks() {

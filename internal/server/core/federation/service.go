@@ -20,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
 const (
@@ -241,6 +242,7 @@ func (s *service) DeclareSiteLost(ctx context.Context, request *pb.SiteRequest) 
 	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
 		return nil, err
 	}
+	command := &pb.MembershipCommand{Command: &pb.MembershipCommand_DeclareSiteLost{DeclareSiteLost: request}}
 	start := time.Now()
 	for range timing.Repeat(ctx, detectorInterval/4, timing.Immediately, timing.FixedDelay) {
 		if time.Since(start) >= 3*unreachableTimeout {
@@ -248,12 +250,17 @@ func (s *service) DeclareSiteLost(ctx context.Context, request *pb.SiteRequest) 
 		}
 		site := s.runtime.Trust.GetSite(request.Site)
 		isPresent := site.GetState() == pb.SiteState_SITE_STATE_UP || site.GetState() == pb.SiteState_SITE_STATE_DRAINING
-		if site == nil || !isPresent || site.Name == s.runtime.Principal.Site ||
+		isAway := site.GetState() == pb.SiteState_SITE_STATE_AWAY && s.replica.GetVersion(raftgroup.Access) >= version.Fenced
+		if site == nil || !isPresent && !isAway || site.Name == s.runtime.Principal.Site ||
 			s.replica.GetPeers()[site.Name].LastAnswered.After(start) {
 			break
 		}
+		if isAway && s.isSiteSilent(ctx, site) {
+			command.IsSiteSilent = true
+			break
+		}
 	}
-	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_DeclareSiteLost{DeclareSiteLost: request}}, &pb.Directory{})
+	return proposeAs(ctx, s, principal.RoleAdmin, command, &pb.Directory{})
 }
 
 func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest) (*pb.Directory, error) {
@@ -282,7 +289,15 @@ func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest)
 }
 
 func (s *service) BookAbsence(ctx context.Context, request *pb.BookAbsenceRequest) (*pb.Directory, error) {
-	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{BookAbsence: request}}, &pb.Directory{})
+	command := &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{BookAbsence: request}}
+	if s.replica.GetVersion(raftgroup.Access) >= version.Fenced {
+		table, err := durability.LoadSiteTable(s.replica.GetReader(raftgroup.Durability))
+		if err != nil {
+			return nil, err
+		}
+		command.UnrepairedSites = listUnrepairedSites(table)
+	}
+	return proposeAs(ctx, s, principal.RoleAdmin, command, &pb.Directory{})
 }
 
 func (s *service) ResumeSite(ctx context.Context, request *pb.SiteRequest) (*pb.Directory, error) {

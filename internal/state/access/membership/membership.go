@@ -127,6 +127,7 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 		return nil, err
 	}
 	checkedVersion := command.GetCheckedDirectoryVersion()
+	isSiteSilent, unrepairedSites := command.GetIsSiteSilent(), command.GetUnrepairedSites()
 	switch command := command.GetCommand().(type) {
 	case *pb.MembershipCommand_ClaimEpoch:
 		return t.claimEpoch(actor, command.ClaimEpoch)
@@ -141,13 +142,13 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 	case *pb.MembershipCommand_UpdateSite:
 		return t.updateSite(command.UpdateSite)
 	case *pb.MembershipCommand_BookAbsence:
-		return t.bookAbsence(command.BookAbsence)
+		return t.bookAbsence(command.BookAbsence, unrepairedSites)
 	case *pb.MembershipCommand_ResumeSite:
 		return t.resumeSite(command.ResumeSite.GetSite())
 	case *pb.MembershipCommand_LeaveSite:
 		return t.leaveSite(command.LeaveSite.GetSite())
 	case *pb.MembershipCommand_DeclareSiteLost:
-		return t.declareSiteLost(command.DeclareSiteLost.GetSite())
+		return t.declareSiteLost(command.DeclareSiteLost.GetSite(), isSiteSilent)
 	case *pb.MembershipCommand_CompleteLeave:
 		return t.completeLeave(command.CompleteLeave.GetSite(), checkedVersion)
 	case *pb.MembershipCommand_SetSiteState:

@@ -115,8 +115,8 @@ func (t *transaction) updateSite(request *pb.UpdateSiteRequest) (*pb.Directory, 
 	return t.saveDirectory()
 }
 
-// bookAbsence counts every site that is unreachable now, or whose window overlaps, as absent.
-func (t *transaction) bookAbsence(request *pb.BookAbsenceRequest) (*pb.Directory, error) {
+// bookAbsence counts every site that is unreachable or unrepaired now, or whose window overlaps, as absent.
+func (t *transaction) bookAbsence(request *pb.BookAbsenceRequest, unrepairedSites []string) (*pb.Directory, error) {
 	site, err := t.getOwnSite(request.Site)
 	if err != nil {
 		return nil, err
@@ -156,6 +156,12 @@ func (t *transaction) bookAbsence(request *pb.BookAbsenceRequest) (*pb.Directory
 	}
 	if len(absent) >= maxAbsentSiteCount {
 		return nil, errcode.New(errcode.Conflict, "site %s cannot be away from %s to %s: sites %v are unreachable or away then", site.Name, formatTime(start), formatTime(end), absent)
+	}
+	unavailable := slices.Compact(slices.Sorted(slices.Values(slices.Concat(absent, unrepairedSites))))
+	unavailable = slices.DeleteFunc(unavailable, func(name string) bool { return name == site.Name })
+	if len(unavailable) >= maxAbsentSiteCount {
+		return nil, errcode.New(errcode.Conflict,
+			"site %s cannot be away: sites %v are absent, or have groups that are not rebuilt yet", site.Name, unavailable)
 	}
 	presentVoters := slices.DeleteFunc(slices.Clone(t.directory.Voters), func(name string) bool { return name == site.Name || slices.Contains(absent, name) })
 	if 2*len(presentVoters) <= len(t.directory.Voters) {
@@ -285,7 +291,7 @@ func (t *transaction) completeLeave(name string, checkedVersion uint64) (*pb.Dir
 	return t.changeState(site, pb.SiteState_SITE_STATE_LOST)
 }
 
-func (t *transaction) declareSiteLost(name string) (*pb.Directory, error) {
+func (t *transaction) declareSiteLost(name string, isSilent bool) (*pb.Directory, error) {
 	site, err := t.getSite(name)
 	if err == nil {
 		err = t.requireActorIsMember()
@@ -293,7 +299,8 @@ func (t *transaction) declareSiteLost(name string) (*pb.Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	if site.State != pb.SiteState_SITE_STATE_UNREACHABLE && isMember(site) {
+	isAwayAndSilent := site.State == pb.SiteState_SITE_STATE_AWAY && isSilent
+	if site.State != pb.SiteState_SITE_STATE_UNREACHABLE && !isAwayAndSilent && isMember(site) {
 		return nil, errcode.New(errcode.Conflict, "site %s is %s; only an unreachable site can be declared lost", name, FormatState(site.State))
 	}
 	site.Retired = true

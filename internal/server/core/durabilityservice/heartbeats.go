@@ -1,0 +1,68 @@
+package durabilityservice
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// heartbeatTable records, by store ID, when a store is last known to have reported.
+type heartbeatTable struct {
+	mutex     sync.Mutex
+	lastTimes map[uint32]time.Time
+}
+
+func (h *heartbeatTable) recordHeartbeat(storeID uint32, reportTime time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.lastTimes == nil {
+		h.lastTimes = map[uint32]time.Time{}
+	}
+	if reportTime.After(h.lastTimes[storeID]) {
+		h.lastTimes[storeID] = reportTime
+	}
+}
+
+func (h *heartbeatTable) isRecent(storeID uint32, now time.Time) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return now.Sub(h.lastTimes[storeID]) < storeTimeout
+}
+
+// getAges returns pb.ProbeResults.HeartbeatAgesNs.
+func (h *heartbeatTable) getAges() map[uint32]int64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	ages := map[uint32]int64{}
+	for storeID, lastTime := range h.lastTimes {
+		if age := time.Since(lastTime); age < storeTimeout {
+			ages[storeID] = int64(age)
+		}
+	}
+	return ages
+}
+
+// recordTally takes the heartbeats of a tally whose collection began at start.
+func (h *heartbeatTable) recordTally(tally probeTally, start time.Time) {
+	for _, results := range tally {
+		for storeID, age := range results.GetHeartbeatAgesNs() {
+			h.recordHeartbeat(storeID, start.Add(-time.Duration(max(age, 0))))
+		}
+	}
+}
+
+// isStoreReporting reports whether any core has had a heartbeat of store within storeTimeout. A store reports to
+// other sites while its own is away, or while it cannot reach its own core.
+func (s *service) isStoreReporting(
+	ctx context.Context, table *durability.SiteTable, store *pb.StorageStore, now time.Time,
+) bool {
+	if s.prober.heartbeats.isRecent(store.Id, now) || s.remoteHeartbeats.isRecent(store.Id, now) {
+		return true
+	}
+	start := time.Now()
+	s.remoteHeartbeats.recordTally(s.collectProbeResults(ctx, table), start)
+	return s.remoteHeartbeats.isRecent(store.Id, now)
+}

@@ -1,0 +1,47 @@
+package federation
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// isSiteSilent asks the voters whether they reach site, which the directory does not show while it is away.
+func (s *service) isSiteSilent(ctx context.Context, site *pb.Site) bool {
+	ownSite, voters := s.runtime.Principal.Site, s.replica.GetStatus(raftgroup.Access).Voters
+	ownReport := s.reach.getReport(ownSite)
+	if !slices.Contains(ownReport.GetSilentSites(), site.Name) {
+		return false
+	}
+	current := observation{reports: make([]*pb.ReachReport, len(voters))}
+	var requests sync.WaitGroup
+	for i, name := range voters {
+		requests.Go(func() {
+			if voter := s.runtime.Trust.GetSite(name); voter != nil && name != ownSite && name != site.Name {
+				s.fetchReachReport(ctx, voter, ownReport)
+			}
+			current.reports[i] = s.reach.getReport(name)
+		})
+	}
+	requests.Wait()
+	return current.isSilent(site)
+}
+
+// listUnrepairedSites returns the sites that still have groups in a store that is down or lost, or at a lost site.
+func listUnrepairedSites(table *durability.SiteTable) (names []string) {
+	for _, site := range table.Sites {
+		if slices.ContainsFunc(site.Stores, func(store *pb.StorageStore) bool {
+			isDown := store.Down && site.State != pb.SiteState_SITE_STATE_AWAY
+			isLost := site.State == pb.SiteState_SITE_STATE_LOST || placement.IsStoreLost(store)
+			return (isDown || isLost) && durability.GetSharedStripeCount(store, store) > 0
+		}) {
+			names = append(names, site.Name)
+		}
+	}
+	return names
+}

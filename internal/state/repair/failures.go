@@ -1,0 +1,122 @@
+package repair
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+const (
+	// maxHistorySize bounds the groups in an attemptHistory, to about 30 MiB. The others enter in a later scan.
+	maxHistorySize = 16384
+	// maxTargetsPerGroup lets the attempts omit each disk of the widest group in turn, at several stores.
+	maxTargetsPerGroup = 32
+	// minReportedFailureCount is the number of failures of one repair that raises a warning.
+	minReportedFailureCount = 3
+)
+
+type groupKey struct {
+	stripeID   uint64
+	groupIndex int
+}
+
+// attempts lists the targets that were proposed to replace source.
+type attempts struct {
+	source  *pb.Group
+	targets []*pb.Group
+	// level is that of the last scan that visited the group, and isVisited is set until that scan ends.
+	level     priority
+	isVisited bool
+}
+
+// attemptHistory detects failed repairs: a group that is unchanged, and has no pending target, failed at all
+// the targets proposed for it. A new leader starts without it, which costs one more failure.
+type attemptHistory map[groupKey]*attempts
+
+// visitGroup keeps the entry of a group for another scan, and returns its targets.
+func (h attemptHistory) visitGroup(level priority, stripe *pb.Stripe, groupIndex int) []*pb.Group {
+	key, current := groupKey{stripe.Id, groupIndex}, stripe.Groups[groupIndex]
+	entry := h[key]
+	if entry == nil || entry.source.Generation != current.Generation || !placement.HasSameDisks(entry.source, current) {
+		delete(h, key)
+		return nil
+	}
+	entry.level, entry.isVisited = level, true
+	return entry.targets
+}
+
+func (h attemptHistory) recordTarget(level priority, stripe *pb.Stripe, groupIndex int, target *pb.Group) {
+	targets := append(h.visitGroup(level, stripe, groupIndex), target)
+	if len(targets) > 1 || len(h) < maxHistorySize {
+		h[groupKey{stripe.Id, groupIndex}] = &attempts{
+			source: proto.CloneOf(stripe.Groups[groupIndex]), level: level, isVisited: true,
+			targets: targets[max(len(targets)-maxTargetsPerGroup, 0):],
+		}
+	}
+}
+
+// hasFewAttempts reports whether targets were proposed for a group, but it has not failed repeatedly before the last.
+func (h attemptHistory) hasFewAttempts(key groupKey) bool {
+	return h[key] != nil && len(h[key].targets) <= minReportedFailureCount
+}
+
+// endScan drops the groups that the scan of level no longer found.
+func (h attemptHistory) endScan(level priority) {
+	maps.DeleteFunc(h, func(_ groupKey, entry *attempts) bool { return entry.level == level && !entry.isVisited })
+	for _, entry := range h {
+		entry.isVisited = entry.isVisited && entry.level != level
+	}
+}
+
+// obstacles describes one group of a scan that has no target, and one whose repair fails repeatedly.
+type obstacles struct{ missingTarget, repeatedFailure string }
+
+// selectGroup prepares the planner for one group of job, which has no pending target.
+func (p *pass) selectGroup(job *job, groupIndex int) {
+	failed := p.history.visitGroup(p.level, job.stripe, groupIndex)
+	p.planner.FailedTargets = failed
+	if len(failed) >= minReportedFailureCount && p.obstacles.repeatedFailure == "" {
+		last := failed[len(failed)-1]
+		p.obstacles.repeatedFailure = fmt.Sprintf("the repair of group %d of stripe %d has failed at least %d times, "+
+			"last at store %s@%s, whose log has the cause", groupIndex, job.stripe.Id, len(failed), last.Store, last.Site)
+	}
+}
+
+// hasFailedAt reports whether the repair of the selected group has failed repeatedly at a store.
+func (p *pass) hasFailedAt(siteName, storeName string) bool {
+	return p.planner.CountStoreFailures(siteName, storeName) >= minReportedFailureCount
+}
+
+// hasFailedLocally reports whether the repair of the selected group fails repeatedly, and last did so inside site.
+func (p *pass) hasFailedLocally(site *pb.StorageSite) bool {
+	failed := p.planner.FailedTargets
+	return len(failed) >= minReportedFailureCount && failed[len(failed)-1].Site == site.Name
+}
+
+func (p *pass) reportMissingTarget(job *job, groupIndex int) {
+	if p.obstacles.missingTarget == "" {
+		p.obstacles.missingTarget = placement.ExplainMissingTarget(p.table, job.stripe, groupIndex, job.fragmentBytes) +
+			"; add a site, disks or pledged bytes, or replace failed disks"
+	}
+}
+
+// ListWarnings says why groups were not repaired or moved by the last complete scans, the most urgent first.
+func (s *Scheduler) ListWarnings() (warnings []*pb.Warning) {
+	var first obstacles
+	for _, scan := range s.scans {
+		first.missingTarget = cmp.Or(first.missingTarget, scan.reported.missingTarget)
+		first.repeatedFailure = cmp.Or(first.repeatedFailure, scan.reported.repeatedFailure)
+	}
+	if first.missingTarget != "" {
+		warnings = append(warnings, &pb.Warning{Kind: "repair_without_target", Message: first.missingTarget})
+	}
+	if first.repeatedFailure != "" {
+		warnings = append(warnings, &pb.Warning{Kind: "repair_failing", Message: first.repeatedFailure})
+	}
+	return warnings
+}
