@@ -29,3 +29,5 @@ grown past the profile's index.
 passes their index or their `positions-v1` is deleted.
 
 **Test.** `TestWitnessesStopASoleVoterOnOldDisks`, and `test/reproductions/wrong/reverted_founder_forks_history.py`.
+
+`test/reproductions/wrong/reverted_founder_without_witness.py` shows history A, as an expected failure.
