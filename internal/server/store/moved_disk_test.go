@@ -15,7 +15,7 @@ func TestGroupOfAnotherStoreIsExaminedAgainBeforeThePeriodicPass(t *testing.T) {
 	f := newMaintenanceFixture(t)
 	stripe := f.commitStripe(5000, false)
 	f.updateStripe(stripe.Id, func(state *storetest.State, stripe *pb.Stripe) {
-		stripe.Groups[0].Store, state.StripeReadCounts[stripe.Id] = "former", 0
+		stripe.Groups[0].Site, state.StripeReadCounts[stripe.Id] = "former", 0
 	})
 	var reconciling sync.WaitGroup
 	t.Cleanup(reconciling.Wait)
