@@ -10,14 +10,11 @@ runbook step 9 permits. It records `publish --exclude secret --region north`. Th
 **Got.** `ls` lists `secret`, and the collection's region is `valley`. In one run `protect` saved the file and
 `fetch` returned it; its fragments stayed in north, because the region's rule survives.
 
-**Runs.** 4 of 4; 2 controls passed.
+**Cause.** The agent took its own options as the later ones.
 
-**Probable cause.** `repeatRegistrations` (internal/server/agent/restore.go:62) takes any difference to mean that
-its memory is newer than the backup. Here its memory came from the earlier backup. Confirmed by reading.
+**Fix.** It registers the exclusions of both sides and the narrower region.
 
-**Same mistake elsewhere.** none found.
+**Cost.** An exclusion that was removed after the backup returns.
 
-**Status: open.** No fix has been tried yet. Suggested: repeat only options that this process registered for its
-owner, and never drop an exclusion or widen a region automatically.
-
-**Test.** `test/reproductions/access/agent_reverts_options_of_later_backup.py`, an expected failure.
+**Tests.** `TestMergedRegistrationIsAsStrictAsBoth`,
+`test/reproductions/access/agent_reverts_options_of_later_backup.py`.

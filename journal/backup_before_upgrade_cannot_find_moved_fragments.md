@@ -12,14 +12,12 @@ has a later or unknown value of key_id"; `status`: "any 3 of 0 sites"). This las
 h); the runbook does not say to declare them lost. Meanwhile every other guarantee of later versions is off too,
 such as unconfirmed disks.
 
-**Runs.** 1 of 1, and the fallback and the key adoption in a second; 1 of 1 controls passed.
+**Cause.** The activation waited for sites that were gone.
 
-**Probable cause.** consensus.Restore keeps the backup's version; internal/server/core/federation/upgrade.go waits
-for every site that is not lost.
+**Fix.** The restored directory records the version that surviving nodes had reached. If that is the supported one, it
+is activated without waiting.
 
-**Same mistake elsewhere.** a version 2 backup under version 3.
+**Cost.** A federation that had not reached the supported version still waits until the dead sites are declared lost.
 
-**Status: open.** No fix has been tried yet. Suggested: if the restoring core's cached directory has a later active
-version, no older node can exist: activate it without waiting for silent sites.
-
-**Test.** `test/reproductions/hang/backup_before_upgrade_cannot_find_moved_fragments.py`, an expected failure.
+**Tests.** `TestRestoreTakesRestrictionsFromCachedDirectories`,
+`test/reproductions/hang/backup_before_upgrade_cannot_find_moved_fragments.py`.

@@ -9,15 +9,14 @@ the metadata disk with the new backup is emptied. A third core then takes a back
 
 **Got.** `compact` exits 0 and the sources are deleted. Only site03 holds a backup, 25 s after the disk failures.
 
-**Runs.** 3 of 3; 2 controls passed.
+**Cause.** A core reported the position of its newest backup from memory.
 
-**Probable cause.** `RequestPosition` (internal/server/core/backup/request.go:34) answers from `newestLogIndex` in
-memory, and never checks that the file still exists. Confirmed by reading.
+**Fix.** It now opens the file before it answers, and otherwise takes another backup. A leaving site's backup does not
+count. Under version 3, a switch needs targets with the margin of their sources, and a source stays while its target
+has no margin. Writing a backup no longer replaces a file that appears meanwhile.
 
-**Same mistake elsewhere.** a backup that is lost after the deletion is not taken again until the daily one is due;
-not run.
+**Cost.** The check does not read the content of the file.
 
-**Status: open.** No fix has been tried yet. Suggested: keep the path with the index, and reset the index when that
-file is absent.
-
-**Test.** `test/reproductions/loss/compaction_counts_backups_of_failed_disks.py`, an expected failure.
+**Tests.** `TestBackupOnAFailedDiskIsRequestedAgain`, `TestSourcesStayWhileTheirTargetLacksMargin`,
+`TestBackupKeepsAFileThatAppearsWhileItIsWritten`,
+`test/reproductions/loss/compaction_counts_backups_of_failed_disks.py`.

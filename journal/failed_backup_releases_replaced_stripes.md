@@ -9,15 +9,9 @@ its file (a full destination), `compact`; later a restore of the only exported b
 
 **Got.** "the durable copy is lost". The cores' own backups would still have it, if their disks survive.
 
-**Runs.** 3 of 3; 1 of 1 controls passed.
+**Cause.** The core recorded an export when it had sent the last chunk.
 
-**Probable cause.** internal/server/core/administration, BackUp calls recordExport once the last chunk is sent,
-before the client has written, synced and renamed the file.
+**Fix.** The command records it with a second call, after the file is stored. A restore records its own backup.
 
-**Same mistake elsewhere.** the export is recorded after the snapshot, so a restored state does not protect the
-backup that it came from; and every exported backup is behind by that entry (read).
-
-**Status: open.** No fix has been tried yet. Suggested: let the client record the export with a second call, after
-WriteFile has succeeded.
-
-**Test.** `test/reproductions/loss/failed_backup_releases_replaced_stripes.py`, an expected failure.
+**Tests.** `TestOnlyAStoredBackupEndsTheRetentionForThePreviousOne`,
+`test/reproductions/loss/failed_backup_releases_replaced_stripes.py`.

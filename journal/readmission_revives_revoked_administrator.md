@@ -9,13 +9,10 @@
 
 **Got.** it downloads all metadata with `core backup`.
 
-**Runs.** 6 of 6 that finished their set-up; 2 of 2 controls passed.
+**Cause.** An admitted site started without revocations.
 
-**Probable cause.** membership.CarryOver visits only the backup's sites, and addSite starts without revocations.
+**Fix.** The restore records the sites that its backup lacks. Under version 3, an admission with the same authority
+takes their revocations.
 
-**Same mistake elsewhere.** that site's revoked users, agents and nodes (not run).
-
-**Status: open.** No fix has been tried yet. Suggested: carry later sites over whole (they were approved; this also
-spares the readmission), or have `site join` submit the revocations of its cached directory, or use a new authority.
-
-**Test.** `test/reproductions/access/readmission_revives_revoked_administrator.py`, an expected failure.
+**Tests.** `TestReadmittedSiteKeepsItsRevocations`,
+`test/reproductions/access/readmission_revives_revoked_administrator.py`.

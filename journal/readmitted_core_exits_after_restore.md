@@ -12,15 +12,9 @@ disks, `site approve`).
 ID 6, not 1006`. The site stays `unreachable`. A second `core reset` avoids it; neither the message nor the runbook
 says so.
 
-**Runs.** 5 of 5; 2 of 2 controls (another reset before the join) passed.
+**Cause.** The empty replica had recorded the old site ID.
 
-**Probable cause.** step 3's start records the cached site ID in the empty replica.
-internal/state/access/membership/restore.go:37 skips IDs, so the site gets another, and
-internal/consensus/raftstore/identity.go:30 refuses the replica. Confirmed by the message and the control.
+**Fix.** A replica without any group takes the new ID. The error for any other names `core reset`.
 
-**Same mistake elsewhere.** none seen.
-
-**Status: open.** No fix has been tried yet. Suggested: let a replica without any group take the new ID, or have
-`site join` reset it.
-
-**Test.** `test/reproductions/hang/readmitted_core_exits_after_restore.py`, an expected failure.
+**Tests.** `TestOnlyAStoreWithoutGroupsTakesAnotherSiteID`,
+`test/reproductions/hang/readmitted_core_exits_after_restore.py`.

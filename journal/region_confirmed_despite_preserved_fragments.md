@@ -11,15 +11,12 @@ running.
 **Got.** both commands exit 0, with 15 to 18 fragments of those files outside north. In one run, restoring a later
 backup made such fragments usable again.
 
-**Runs.** 4 of 4; 2 controls passed.
+**Cause.** The check of preserved fragments trusted the collection's present region.
 
-**Probable cause.** internal/server/agent/region.go:62 skips the narrowing for an unknown collection.
-internal/state/durability/narrowing.go:78 then skips `addPreservingSites`, because the collection's region is
-already inside the required one. Confirmed by reading.
+**Fix.** That region counts only if the collection had a stripe under it in the backup, since it cannot widen from
+then on.
 
-**Same mistake elsewhere.** a collection that was widened after the backup; not run.
+**Cost.** After a restore, the first `--region` of a new collection exits with code 4 until the release.
 
-**Status: open.** No fix has been tried yet. Suggested: apply that check to every explicit `--region` while a
-restore is unreleased, or document the limit.
-
-**Test.** `test/reproductions/placement/region_confirmed_despite_preserved_fragments.py`, an expected failure.
+**Tests.** `TestRegionThatMayHaveBeenWiderWaitsForPreservedFragments`,
+`test/reproductions/placement/region_confirmed_despite_preserved_fragments.py`.

@@ -9,16 +9,12 @@ is saved under a path with a narrower region. The newest of all cores' backups i
 
 **Got.** `cat` exits 4: "the durable copy is lost". The old stripe was deleted, and no core took another backup.
 
-**Runs.** 3 of 3; 2 controls passed.
+**Cause.** A stripe that lost its last reference in a commit or a link was deleted at once.
 
-**Probable cause.** `createBlob` (internal/state/durability/blob_commit.go:218) replaces the blob for all its
-copies, and `applyReferenceChanges` (internal/state/durability/copies.go:39) deletes the unreferenced stripe at
-once. Only compaction waits for three backups. Confirmed by reading.
+**Fix.** Under version 3 such a stripe is marked as superseded, and waits for three backups like the source of a
+compaction. The mark outlives the commit, because a later release of a neighbour may take the last reference.
 
-**Same mistake elsewhere.** a duplicate of an offline blob (docs/durability.md:103); not run. Protecting the offline
-path itself exits 4 and loses nothing.
+**Cost.** Its space is used for up to an hour. If it lacks margin, the cores take backups at once.
 
-**Status: open.** No fix has been tried yet. Suggested: record a stripe that loses its last reference to a
-replacement as replaced (`W`), and request the backups.
-
-**Test.** `test/reproductions/loss/replaced_blob_is_deleted_without_backup.py`, an expected failure.
+**Tests.** `TestStripeOfAReplacedBlobWaitsForBackups`,
+`test/reproductions/loss/replaced_blob_is_deleted_without_backup.py`.

@@ -10,16 +10,14 @@ runbook.
 **Got.** `core restore` exits 0. Three of three stripes are unreadable, and `fetch` restores nothing: "the durable
 copy is lost".
 
-**Runs.** 2 of 2; 1 of 1 controls passed.
+**Cause.** Nothing recorded exported backups, and a restore asked no store.
 
-**Probable cause.** internal/server/core/durabilityservice/replaced_stripes.go:52 deletes sources once three cores
-hold a later backup; exported and older backups are ignored. Inferred.
+**Fix.** `core restore` lists the stripes of the stores, and refuses a backup whose stripes are gone. Under version 3
+the log records the last export, and merged sources stay for it.
 
-**Same mistake elsewhere.** automatic compaction, and each core's six older backups (not run).
+**Cost.** `compact` exits with code 4 until the next export, for at most 7 days. An erasure, a narrowing or a re-saved
+file does not wait, so an older exported backup can still lose the neighbours of such data. Replaying switches from
+the fragments would close that, and was not tried.
 
-**Status: open.** No fix has been tried yet. Suggested: possible. Record each exported backup's log index, and keep
-sources without garbage until those backups are superseded or seven days old. Erasures and narrowings cannot wait:
-store the switch record with the target's fragments, which a restore already preserves, and replay it. At least,
-`core restore` should refuse a backup older than a deletion that stores report.
-
-**Test.** `test/reproductions/loss/restore_after_compaction_loses_saved_files.py`, an expected failure.
+**Tests.** `TestSourcesStayForTheLastExportedBackup`, `TestDeletedStripeDiffersFromAMovedOne`,
+`test/reproductions/loss/restore_after_compaction_loses_saved_files.py`.

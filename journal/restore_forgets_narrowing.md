@@ -9,14 +9,12 @@
 
 **Got.** exit code 0, with fragments at two sites outside north.
 
-**Runs.** 2 of 2; 1 of 1 controls passed.
+**Cause.** Region rules existed only in the lost entries.
 
-**Probable cause.** internal/state/durability/restore.go:32 treats the backup's rules as current. Inferred.
+**Fix.** The restore copies them from a [surviving replica](restore-witnesses.md). The agent also stores each
+confirmed narrowing, and begins it again before a `protect` in another history.
 
-**Same mistake elsewhere.** repair into the wider region, and `publish --region` (not run).
+**Cost.** One state file for each narrowed collection.
 
-**Status: open.** No fix has been tried yet. Suggested: possible. The agent keeps confirmed rules in its state and
-submits them again before it saves. If it cannot know them, the first `protect` after a restore requires the owner's
-confirmation.
-
-**Test.** `test/reproductions/placement/restore_forgets_narrowing.py`, an expected failure.
+**Tests.** `TestRestoreTakesRegionRulesFromALaterReplica`, `TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica`,
+`test/reproductions/placement/restore_forgets_narrowing.py`.

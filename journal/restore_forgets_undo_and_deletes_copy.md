@@ -9,14 +9,11 @@ retention period (20 s).
 
 **Got.** all 15 fragments are deleted; `cat` exits 3: "was released with unprotect, and has been deleted".
 
-**Runs.** 2 of 2; 1 of 1 controls passed.
+**Cause.** A restore only restarted the timers of releases and prunes.
 
-**Probable cause.** internal/state/durability/restore.go:75 only restarts each release's timer. Inferred.
+**Fix.** It cancels them. That needs no new state, so cores of the previous release apply the same entries afterwards.
 
-**Same mistake elsewhere.** pruned snapshots (restore.go:88), and later holds, tags and `--retain-until` (not run).
+**Cost.** Owners repeat `unprotect` and `snapshot prune`.
 
-**Status: open.** No fix has been tried yet. Suggested: possible for the deletion: suspend every pending release at
-a restore until its owner repeats it, or a key threshold approves, as for preserved fragments. Later holds cannot be
-recovered from a backup that lacks them, unless a surviving replica is merged.
-
-**Test.** `test/reproductions/loss/restore_forgets_undo_and_deletes_copy.py`, an expected failure.
+**Tests.** `TestRestoreDeletesNothingThatTheLostHistoryMayHaveSaved`,
+`TestRestoreKeepsPrunedSnapshotsAndSkipsLostIDs`, `test/reproductions/loss/restore_forgets_undo_and_deletes_copy.py`.

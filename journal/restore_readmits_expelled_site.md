@@ -9,13 +9,10 @@ resets its core.
 
 **Got.** its user reads a durable copy. `status` shows site08 as up and as a key holder.
 
-**Runs.** 2 of 2; 1 of 1 controls passed.
+**Cause.** The restore took the backup's directory as current.
 
-**Probable cause.** internal/state/access/membership/restore.go:18 takes the backup's directory as it is. Inferred.
+**Fix.** It merges expulsions, departures and node revocations from every later [cached
+directory](restore-witnesses.md).
 
-**Same mistake elsewhere.** `site revoke-node` and `site replace-authority` (not run).
-
-**Status: open.** No fix has been tried yet. Suggested: possible. Every node has the later directory in its state
-files, outside the replica. `core restore` can carry over its expulsions and revocations.
-
-**Test.** `test/reproductions/access/restore_readmits_expelled_site.py`, an expected failure.
+**Tests.** `TestRestoreTakesRestrictionsFromCachedDirectories`,
+`test/reproductions/access/restore_readmits_expelled_site.py`.

@@ -8,14 +8,10 @@
 
 **Got.** the second `protect` also prints 2, and the fetch exits 0 with the later content.
 
-**Runs.** 2 of 2; 1 of 1 controls passed.
+**Cause.** The next ID followed the backup's last one.
 
-**Probable cause.** internal/state/durability/snapshot_stage.go:276 uses `LastSnapshotId + 1`; restore.go:42
-advances only stripe IDs. Inferred.
+**Fix.** Under version 3 it also exceeds the restore's log index.
 
-**Same mistake elsewhere.** project item versions in S3 continuation tokens may also repeat (not run).
+**Cost.** IDs have 13 digits after a restore.
 
-**Status: open.** No fix has been tried yet. Suggested: possible. Keep a separate lower bound for new snapshot IDs,
-set to the restore's log index as for stripe and publisher IDs. A lost ID then exits 3.
-
-**Test.** `test/reproductions/wrong/restore_reuses_snapshot_id.py`, an expected failure.
+**Tests.** `TestRestoreKeepsPrunedSnapshotsAndSkipsLostIDs`, `test/reproductions/wrong/restore_reuses_snapshot_id.py`.

@@ -9,15 +9,12 @@ restore, with gateways running.
 
 **Got.** both read their collections with `cat`.
 
-**Runs.** 2 of 2; 1 of 1 controls passed.
+**Cause.** The restore took the backup's users and revocations as current.
 
-**Probable cause.** internal/state/access/membership/restore.go:17 drops tokens, but keeps the backup's users and
-credential state. Inferred.
+**Fix.** It merges those of the [surviving nodes](restore-witnesses.md). Under version 3 the directory lists disabled
+users, so a gateway suffices.
 
-**Same mistake elsewhere.** restore_readmits_expelled_site; `project remove` and withdrawals (not run).
+**Cost.** Each `user disable` changes the directory.
 
-**Status: open.** No fix has been tried yet. Suggested: possible. Fail closed, as for grants: invalidate all user
-credentials at a restore. Less disruptive: each gateway durably records its site's revocations and submits them
-again, and the core refuses that site's users until it has.
-
-**Test.** `test/reproductions/access/restore_revives_revoked_credentials.py`, an expected failure.
+**Tests.** `TestRestoreConsultsTheSurvivingNodes`, `TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica`,
+`test/reproductions/access/restore_revives_revoked_credentials.py`.

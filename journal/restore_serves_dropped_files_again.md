@@ -11,15 +11,12 @@ tag that has it. Restore with a current replica; grant again (step 5).
 surviving nodes: 0", and lists as lost only "sites, projects, additions, holds and releases", so no owner is told to
 repeat anything.
 
-**Runs.** 2 of 2; 1 of 1 controls passed.
+**Cause.** Only removals and transfers were taken from the later state.
 
-**Probable cause.** internal/state/access/sharing/restore_carryover.go, restrictProject copies only "remove" and
-"transfer".
+**Fix.** The restore compares an updated project's items with those of a replica, and hides the dropped and replaced
+ones. It deletes deleted tags, and pins the copies that the project held, since a lost tag may have held them too.
 
-**Same mistake elsewhere.** a version that `project update` or `project add` replaced (a redacted file) returns too
-(not run).
+**Cost.** Owners repeat the update. Pinned copies stay until `unprotect`.
 
-**Status: open.** No fix has been tried yet. Suggested: delete the tags that the later state lacks. Items are in the
-shards, so at least name each project whose items changed after the backup, as one to update before granting.
-
-**Test.** `test/reproductions/access/restore_serves_dropped_files_again.py`, an expected failure.
+**Tests.** `TestResetReplicaIsAWitnessAndASource`, `TestCopiesOfATagThatARestoreDeletesArePinned`,
+`test/reproductions/access/restore_serves_dropped_files_again.py`.

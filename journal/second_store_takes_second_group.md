@@ -10,14 +10,12 @@ store is declared lost.
 
 **Got.** it has six fragment files of the stripe, three of each group, still after 20 s. No data was lost.
 
-**Runs.** 2 of 2; 1 of 1 control (one store) passed.
+**Cause.** A store looked for kept groups only on its own disks.
 
-**Probable cause.** internal/server/store/group_writer.go:96 checks only its own store's disks, and
-internal/state/placement/validator.go:96 does not know kept groups. Inferred from the code.
+**Fix.** After a restore, the target of a repair asks the site's other stores first. Recording kept groups in the
+manifest would have needed a new log command.
 
-**Same mistake elsewhere.** none seen. In the control, the stripe stayed unrepaired for the 25 s observed.
+**Cost.** Such a repair fails at that site while another of its stores is down and not lost.
 
-**Status: open.** No fix has been tried yet. Suggested: record kept groups in the manifest as retired ones, so that
-the planner excludes their whole site.
-
-**Test.** `test/reproductions/placement/second_store_takes_second_group.py`, an expected failure.
+**Tests.** `TestStoreRefusesAGroupWhileItsSiblingKeepsAnother`,
+`test/reproductions/placement/second_store_takes_second_group.py`.

@@ -11,16 +11,13 @@ have both changes.
 **Got.** exit 0, no warning, and `backup_time` is 10 s after both changes. The snapshot is gone, and the disabled
 user works. Step 3 resets the cores that had them.
 
-**Runs.** 3 of 3; 2 controls passed.
+**Cause.** The header had the command's time, and the restore ignored the applied indexes of other cores, and their
+silence.
 
-**Probable cause.** internal/server/core/backup/file.go:39 stamps the command's clock, which
-internal/cli/recovery/restore.go:135 reports. `requireNoMajority` (restore.go:171) receives the other cores' applied
-indexes and ignores them. Confirmed by reading.
+**Fix.** A backup that no majority confirmed has the time of its last log entries. The restore names running cores and
+own backups that are ahead, and sites that do not answer.
 
-**Same mistake elsewhere.** step 1 prefers this backup to newer automatic ones, so it can also predate a compaction;
-not run.
+**Cost.** An administrator needs `--allow-data-loss` or `--without-site` to go on.
 
-**Status: open.** No fix has been tried yet. Suggested: report the log's time. Refuse, without an override flag, if
-a reachable core of that history is ahead, and name it.
-
-**Test.** `test/reproductions/loss/stale_backup_is_dated_now.py`, an expected failure.
+**Tests.** `TestUnconfirmedBackupHasTheTimeOfItsLog`, `TestRestoreConsultsTheSurvivingNodes`,
+`test/reproductions/loss/stale_backup_is_dated_now.py`.

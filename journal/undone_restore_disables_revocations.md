@@ -11,15 +11,12 @@ Later it runs `site create-admin --revoke-others`.
 **Got.** its `core backup` exits 0, with every file name, hash and grant. So did `user list` and `disk list` after a
 restart of the site's nodes (one run). `status` has no warning.
 
-**Runs.** 4 of 4; 2 controls passed.
+**Cause.** The cached directory of the mistaken history had a higher version than any real one.
 
-**Probable cause.** the cached directory outlives `core reset`, with a version 2^40 higher. `Trust.Update`
-(internal/network/identity/trust.go:111) then ignores every directory of the real history. Inferred from reading.
+**Fix.** A core whose history has a majority, and no peer in another, replaces that directory and restarts. Other
+nodes and profiles ask their own site's core, so that they follow their administrator's choice while two histories
+run.
 
-**Same mistake elsewhere.** any node or profile that cached that directory should also miss expulsions, admissions,
-new authorities and addresses; not run. A revoked user's `ls` and `fetch` were refused.
+**Cost.** After any restore, each node makes one small call every 2 s.
 
-**Status: open.** No fix has been tried yet. Suggested: replace the cached directory when the replica's history
-differs from the cache's.
-
-**Test.** `test/reproductions/access/undone_restore_disables_revocations.py`, an expected failure.
+**Tests.** `TestSiteReturnsFromAMistakenRestore`, `test/reproductions/access/undone_restore_disables_revocations.py`.

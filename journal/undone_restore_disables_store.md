@@ -11,17 +11,12 @@ runs; then its core is reset and rejoins. Restarting the store does not help.
 exits 4, so every stripe there has lost a site. No `history_overlap`; `correction_failed` advises repeating `core
 restore` on the healthy federation. If three stores followed the restore, copies would be unreadable (not run).
 
-**Runs.** 2 of 2 (with and without the restart); 1 of 1 controls passed.
+**Cause.** The store's minimum log index and its history record stayed in the mistaken history.
 
-**Probable cause.** before a restart, store.minLogIndex stays at the abandoned history's index ("has applied index
-68, not yet 1305853877077"). After it, internal/server/store/history.go, checkHistory refuses first index 0, and
-updateWarning hides that.
+**Fix.** The store restarts and drops that record when its core reports the restore as undone. The first attempt
+failed, because the core refused the call for lack of an instance epoch. The check covers the store's log positions as
+well as its directory.
 
-**Same mistake elsewhere.** keyholder.watchKeyState ignores states with a lower version; profiles and agents that
-cached the restored directory or log positions (read).
+**Cost.** Fragments that the mistaken history wrote are kept, and no command releases them.
 
-**Status: open.** No fix has been tried yet. Suggested: whatever makes a node's Trust return to the original history
-(undone_restore_disables_revocations) must also reset minLogIndex and the history record, and have the disks
-reconciled; fragments with generations of the abandoned history need care.
-
-**Test.** `test/reproductions/hang/undone_restore_disables_store.py`, an expected failure.
+**Tests.** `TestSiteReturnsFromAMistakenRestore`, `test/reproductions/hang/undone_restore_disables_store.py`.
