@@ -14,13 +14,17 @@ disk.
 **Runs.** 2 of 3; in the other, `status` warned only once the disks were full, which the script now ignores. 2
 controls passed.
 
-**Probable cause.** internal/server/core/audit/audit.go:118 (`Append`) has no quota, compression or expiry, and
+**Cause.** internal/server/core/audit/audit.go:118 (`Append`) has no quota, compression or expiry, and
 shares the disks with the Raft log. internal/server/core/catalog/authorize.go records each origin read's full path.
 Confirmed by the sizes and the core's log.
 
 **Same mistake elsewhere.** the runbook "The metadata disks are full" does not mention `audit/`.
 
-**Status: open.** No fix has been tried yet. Suggested: warn about free space on metadata disks, reserve room for
-Raft, and compress or archive closed segments.
+**Fix.** Package `mirrorlog`, which stores the audit log and the gateway's version log, appends nothing to a disk
+with less than a quarter of its size, or 1 GiB if that is less, free. A core without another disk refuses the read
+as unavailable, and the client turns to another core; a gateway answers 503. The warning `metadata_space` appears
+when the log can grow by less than that reserve or half its own size. No record is deleted. The cost: a site with
+nearly full disks stops serving S3 earlier than before.
 
-**Test.** `test/reproductions/hang/audit_log_fills_metadata_disks.py`, an expected failure.
+**Test.** `TestReadsLeaveTheReserveOfMetadataDisks`, which fails without the fix, and
+`test/reproductions/hang/audit_log_fills_metadata_disks.py`.

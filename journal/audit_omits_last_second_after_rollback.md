@@ -11,13 +11,14 @@ images.
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** internal/server/core/audit/audit.go:159-161 saves the inventory only with a segment's first
+**Cause.** internal/server/core/audit/audit.go:159-161 saves the inventory only with a segment's first
 record, and then every second. Inferred; the control agrees.
 
 **Same mistake elsewhere.** an image of all disks loses records without bound (audit_omits_reads_after_site_image).
 
-**Status: open.** No fix has been tried yet. Suggested: possible. Save an upper bound before serving, or sync the
-inventory with each batch. Cheaper: a core that finds its Raft log rolled back records a gap. A lost site's log
-needs replication to another site.
+**Fix.** Other cores learn the segment's size before the read is served; see audit_omits_reads_after_site_image.md
+for the cost and the remaining window. Syncing the inventory with each batch would not have covered an image of all
+disks.
 
-**Test.** `test/reproductions/wrong/audit_omits_last_second_after_rollback.py`, an expected failure.
+**Test.** `TestSiteOnAnOldImageKnowsThatItsLogsLackRecords`, which fails without the fix, and
+`test/reproductions/wrong/audit_omits_last_second_after_rollback.py`.

@@ -11,17 +11,21 @@ earlier image, the file changes, and `curl -C -` resumes with the same key.
 
 **Runs.** 2 of 2; 1 control passed.
 
-**Probable cause.** internal/server/gateway/s3/versionshard.go:121 treats an absent record as "never sent", and
+**Cause.** internal/server/gateway/s3/versionshard.go:121 treats an absent record as "never sent", and
 credentials.go accepts keys of which the state knows nothing. Inferred from the code. P123's limit, "one state disk
 must survive", can be read to cover this; G2 has no such limit.
 
 **Same mistake elsewhere.** the documented loss of both metadata disks, if the signing key is found on a fragment
 disk. Not run.
 
-**Status: open.** No fix has been tried yet. Suggested: record each key's issue in the version log, and require a
-validator from keys without that record or older than a detected rollback.
+**Fix.** Recording each key's issue would pass the script, but for a key from before the image the gateway's disks
+are the same whether or not the download happened. So each gateway process counts its reports in the size of a file
+beside the version log, and the cores keep that size, as they do for the audit log
+(audit_omits_reads_after_site_image.md, which has the cost and the remaining window). A gateway whose file is
+shorter has lost records, and treats every key that was not issued after the loss as having been sent another
+version of every object. That also covers the loss of both disks. Distrusting all keys at each restart needs no
+witness, but would fail rclone's large downloads after every restart. A gateway that has heard from no other site
+since its start refuses ranges without a validator.
 
-That suggestion would pass the script, but not a key that was issued before the image. For such a key, the gateway's
-disks are the same whether or not the download happened, so a fix needs a witness at another node.
-
-**Test.** `test/reproductions/wrong/gateway_image_mixes_ranges.py`, an expected failure.
+**Test.** `TestSiteOnAnOldImageKnowsThatItsLogsLackRecords`, with keys from before and after the image, which fails
+without the fix, and `test/reproductions/wrong/gateway_image_mixes_ranges.py`.

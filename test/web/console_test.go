@@ -32,21 +32,16 @@ func requestLink(t *testing.T, federation *simtest.Federation, profile string) (
 	return link, baseURL
 }
 
-func TestConsoleInBrowser(t *testing.T) {
-	t.Parallel()
-	program, data := findProgram(t, "chromium", "chromium-browser", "google-chrome"), simtest.GenerateBytes(1, 3<<20)
-	federation := startFederation(t, 5, map[string][]byte{"run 1/résumé+%.bin": data, markupName: nil})
-	federation.RunAsUser(t, ownerSite, "protect", "data:run 1")
-
+func startBrowser(t *testing.T, program string) (_ context.Context, waitForText func(selector, expected string)) {
 	ctx, cancel := context.WithTimeout(t.Context(), simtest.Timeout)
-	defer cancel()
+	t.Cleanup(cancel)
 	ctx, closeBrowser := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program),
 		chromedp.Env("LC_ALL=C.UTF-8"), // In another locale, Chromium alters the names of downloads.
 		chromedp.IgnoreCertErrors)...)
-	defer closeBrowser()
+	t.Cleanup(closeBrowser)
 	ctx, closeTab := chromedp.NewContext(ctx)
-	defer closeTab()
-	waitForText := func(selector, expected string) {
+	t.Cleanup(closeTab)
+	return ctx, func(selector, expected string) {
 		simtest.WaitUntil(t, func() error {
 			actual, err := chromedp.Run(ctx, chromedp.Evaluate[string](fmt.Sprintf("document.querySelector(%q)?.innerText ?? ''", selector)))
 			if err != nil || !strings.Contains(actual, expected) {
@@ -55,6 +50,15 @@ func TestConsoleInBrowser(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+func TestConsoleInBrowser(t *testing.T) {
+	t.Parallel()
+	program, data := findProgram(t, "chromium", "chromium-browser", "google-chrome"), simtest.GenerateBytes(1, 3<<20)
+	federation := startFederation(t, 5, map[string][]byte{"run 1/résumé+%.bin": data, markupName: nil})
+	federation.RunAsUser(t, ownerSite, "protect", "data:run 1")
+
+	ctx, waitForText := startBrowser(t, program)
 
 	link, baseURL := requestLink(t, federation, federation.GetUserProfile(readerSite))
 	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(strings.TrimSuffix(baseURL, "_console"))))

@@ -2,15 +2,12 @@ package web
 
 import (
 	"net/http"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
-	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 func TestS3RefusesToContinueWithAnotherVersion(t *testing.T) {
@@ -58,22 +55,7 @@ func TestS3RevocationDuringAGetIsNotAnAbsentKey(t *testing.T) {
 	federation := startFederation(t, 2, map[string][]byte{"file": []byte("content")})
 	reader := newS3Client(t, federation, readerSite)
 	require.NoError(t, federation.KillTarget(t.Context(), ownerSite+"-agent"))
-	request, statuses := reader.signRequest(t, http.MethodGet, "/study/data/file"), make(chan int, 1)
-	go func() {
-		defer close(statuses)
-		if response, err := reader.http.Do(request); err == nil {
-			statuses <- response.StatusCode
-			_ = response.Body.Close()
-		}
-	}()
-	// The gateway records the version once it has opened the object.
-	pattern := filepath.Join(federation.Directory, "sites", readerSite, "*", "gateway", "s3-versions", "*")
-	simtest.WaitUntil(t, func() error {
-		if paths, _ := filepath.Glob(pattern); len(paths) == 0 {
-			return os.ErrNotExist
-		}
-		return nil
-	})
+	statuses := reader.startGet(t, federation, "/study/data/file")
 	federation.RunAsUser(t, ownerSite, "revoke", "study", sim.GetUser(readerSite))
 	require.NoError(t, federation.StartTarget(t.Context(), ownerSite+"-agent"))
 	require.Equal(t, http.StatusForbidden, <-statuses)

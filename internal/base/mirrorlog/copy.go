@@ -38,6 +38,9 @@ func openCopy(path string, mode OpenMode) (*os.File, error) {
 	if mode == OpenExisting {
 		return os.OpenFile(path, flags, 0)
 	}
+	if err := checkReserve(filepath.Dir(directory)); err != nil {
+		return nil, err
+	}
 	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
@@ -54,6 +57,9 @@ func openCopy(path string, mode OpenMode) (*os.File, error) {
 }
 
 func appendAndSync(file *os.File, data io.Reader) (fs.FileInfo, error) {
+	if err := checkReserve(file.Name()); err != nil {
+		return nil, err
+	}
 	_, writeErr := io.Copy(file, data)
 	info, statErr := file.Stat()
 	if err := errors.Join(writeErr, statErr, file.Sync()); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/statustext"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
@@ -21,7 +22,7 @@ func newSiteListCommand(environment *command.Environment) *cobra.Command {
 			return err
 		}
 		if !status.Current {
-			s.PrintMessage("%s", formatStaleWarning(status))
+			s.PrintMessage("%s", statustext.FormatStaleWarning(status))
 		}
 		if !s.JSON {
 			return s.PrintResult(nil, formatSites(status))

@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/statustext"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/consensus"
@@ -138,9 +139,7 @@ func toRepairJSON(repair *pb.RepairStatus) repairJSON {
 		PendingGroupCount: repair.GetPendingGroupCount(), RemainingBytes: repair.GetRemainingBytes(),
 		RepairedGroupCount: repair.GetRepairedGroupCount(), RepairedBytes: repair.GetRepairedBytes(), BytesPerSecond: repair.GetBytesPerSecond(),
 	}
-	if result.RemainingBytes > 0 && result.BytesPerSecond > 0 {
-		result.EstimatedEnd = time.Unix(time.Now().Unix()+int64(result.RemainingBytes/result.BytesPerSecond)+1, 0).UTC().Format(time.RFC3339)
-	}
+	result.EstimatedEnd = statustext.EstimateRepairEnd(repair)
 	return result
 }
 
@@ -176,14 +175,10 @@ func toStatusJSON(status *pb.FederationStatus) statusJSON {
 	return result
 }
 
-func formatStaleWarning(status *pb.FederationStatus) string {
-	return fmt.Sprintf("The core of %s cannot reach a majority; this is the last state that it knows.", names.EscapeText(status.Site))
-}
-
 func formatStatus(status *pb.FederationStatus) string {
 	var text strings.Builder
 	if !status.Current {
-		text.WriteString(formatStaleWarning(status) + "\n\n")
+		text.WriteString(statustext.FormatStaleWarning(status) + "\n\n")
 	}
 	if len(status.Mismatches) > 0 {
 		fmt.Fprintf(&text, "REPLICAS HAVE DIVERGED. These differ from the core of %s: %s.\n"+
@@ -199,18 +194,13 @@ func formatStatus(status *pb.FederationStatus) string {
 	fmt.Fprintf(&text, "Stripes:        %d saved, %d degraded, %d unreadable, %d reserved\n",
 		stripes.GetTotal(), stripes.GetDegraded(), stripes.GetUnreadable(), stripes.GetReserved())
 	if count := stripes.GetUnconfirmed(); count > 0 {
-		fmt.Fprintf(&text, "Unconfirmed:    %d have a group that counts as unreadable until its disk is reconciled; "+
-			"see 'fedstore disk list'\n", count)
+		fmt.Fprintf(&text, "Unconfirmed:    %s\n", statustext.DescribeUnconfirmed(count))
 	}
 	if margins := stripes.GetByMargin(); len(margins) == 3 && stripes.GetTotal() > 0 {
 		fmt.Fprintf(&text, "Margin:         %d survive two more site losses, %d one, %d none\n", margins[2], margins[1], margins[0])
 	}
-	if repair := toRepairJSON(status.Repair); repair.EstimatedEnd != "" {
-		fmt.Fprintf(&text, "Repair:         %s left at %s/s, until about %s\n", humanize.IBytes(repair.RemainingBytes), humanize.IBytes(repair.BytesPerSecond), repair.EstimatedEnd)
-	} else if repair.PendingGroupCount > 0 {
-		fmt.Fprintf(&text, "Repair:         %d groups in progress, %s left\n", repair.PendingGroupCount, humanize.IBytes(repair.RemainingBytes))
-	} else if repair.RemainingBytes > 0 {
-		fmt.Fprintf(&text, "Repair:         %s left, none in progress; it needs a legal site or a spare disk with free space, or the replacement of a failed disk\n", humanize.IBytes(repair.RemainingBytes))
+	if repair := statustext.DescribeRepair(status); repair != "" {
+		fmt.Fprintf(&text, "Repair:         %s\n", repair)
 	}
 	text.WriteString(formatMaintenance(status.Sites))
 	text.WriteString(formatPreserved(status))
@@ -276,17 +266,9 @@ func formatRelease(site *pb.SiteStatus, activeVersion uint32) string {
 
 // formatWarnings puts the critical ones first.
 func formatWarnings(warnings []*pb.Warning) string {
-	var lines []string
-	for _, warning := range warnings {
-		severity := "Warning"
-		if warning.IsCritical {
-			severity = "CRITICAL"
-		}
-		lines = append(lines, names.EscapeText(fmt.Sprintf("%s (%s): %s", severity, cmp.Or(warning.Node, "federation"), warning.Message)))
-	}
+	lines := statustext.ListWarnings(warnings)
 	if len(lines) == 0 {
 		return ""
 	}
-	slices.Sort(lines)
 	return strings.Join(lines, "\n") + "\n\n"
 }

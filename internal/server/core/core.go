@@ -85,7 +85,9 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	}
 	services := []node.Service{
 		replica.Run, runFederation, runCatalog, backups.Run, keyservice.New(runtime, replica, keyMonitor),
+		logwitness.NewSizeService(runtime),
 	}
+	services = append(services, auditLog.NewServices(runtime)...)
 	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){
 		newDurabilityService, administration.New,
 	} {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -42,6 +43,7 @@ type webAccess struct {
 	clock    *identity.Clock
 	endpoint *pb.WebEndpoint
 	issuer   *s3.Issuer
+	versions *s3.VersionLog
 	buckets  *s3.Handler
 	console  *console.Console
 }
@@ -60,14 +62,20 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.S
 	clients := web.NewClients(authority, func(credentials *identity.Credentials) *profile.Profile {
 		return profile.New(credentials, runtime.Trust, runtime.Dialer.GetProxy())
 	})
-	versions := s3.NewVersionLog(runtime.Config.StateDirectories, access.clock)
-	access.buckets = s3.NewHandler(access.site, access.issuer, clients, versions, access.clock)
-	access.console = console.New(clients, access.isDisabled)
+	access.versions = s3.NewVersionLog(runtime.Config.StateDirectories, access.clock)
+	logServices := access.versions.NewServices(runtime)
+	access.buckets = s3.NewHandler(access.site, access.issuer, clients, access.versions, access.clock)
+	access.console = console.New(clients, access.findUser)
 	pb.RegisterWebAccessServer(runtime.Server, access)
 	connections := transport.NewConnectionQueue(&net.TCPAddr{})
 	runtime.Server.SetWeb(&transport.Web{Config: tlsConfig, AddConnection: connections.Add})
 
 	return func(ctx context.Context) error {
+		var background sync.WaitGroup
+		defer background.Wait()
+		for _, service := range logServices {
+			background.Go(func() { _ = service(ctx) }) // They end only with ctx.
+		}
 		server := &http.Server{
 			Handler: access, BaseContext: func(net.Listener) context.Context { return ctx },
 			ReadHeaderTimeout: webRequestTimeout, IdleTimeout: webRequestTimeout, WriteTimeout: webReplyTimeout, MaxHeaderBytes: maxWebHeaderSize,
@@ -116,18 +124,18 @@ func (a *webAccess) requireOwnPrincipal(ctx context.Context, roles ...principal.
 	if err == nil && peer.Site != a.site {
 		err = errcode.New(errcode.Denied, "the gateway of site %s does not act for %s", a.site, peer)
 	}
-	if err == nil && peer.Role == principal.RoleUser && a.isDisabled(ctx, peer.Name) {
+	if err == nil && peer.Role == principal.RoleUser && a.findUser(ctx, peer.Name).GetDisabled() {
 		err = errcode.New(errcode.Denied, "user %s is disabled", peer.GetAddress())
 	}
 	return peer, err
 }
 
-// isDisabled is false if no majority answers. The core authorizes each use of a key or session anyway.
-func (a *webAccess) isDisabled(ctx context.Context, name string) bool {
+// findUser returns nil if no majority answers. The core authorizes each use of a key or session anyway.
+func (a *webAccess) findUser(ctx context.Context, name string) *pb.User {
 	ctx, cancel := context.WithTimeout(ctx, userCheckTimeout)
 	defer cancel()
 	user, _ := a.core.GetUser(ctx, &pb.GetUserRequest{Name: name})
-	return user.GetDisabled()
+	return user
 }
 
 func (a *webAccess) IssueS3Credentials(ctx context.Context, request *pb.S3CredentialsRequest) (*pb.S3Credentials, error) {
@@ -141,6 +149,9 @@ func (a *webAccess) IssueS3Credentials(ctx context.Context, request *pb.S3Creden
 	}
 	expiry := a.clock.GetTime().Add(lifetime).Truncate(time.Second)
 	accessKeyID, secretKey := a.issuer.IssueKeys(user.Name, user.Generation, expiry)
+	if err := a.versions.RecordIssue(accessKeyID); err != nil {
+		return nil, err
+	}
 	return &pb.S3Credentials{Endpoint: a.endpoint, AccessKeyId: accessKeyID, SecretAccessKey: secretKey, ExpiresNs: expiry.UnixNano()}, nil
 }
 

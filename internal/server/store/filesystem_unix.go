@@ -2,17 +2,9 @@
 
 package store
 
-import (
-	"io/fs"
-
-	"golang.org/x/sys/unix"
-)
+import "github.com/fedstore/fedstore/internal/base/diskspace"
 
 func (osFileSystem) GetUsage(path string) (deviceUsage, error) {
-	var usage unix.Statfs_t
-	if err := unix.Statfs(path, &usage); err != nil {
-		return deviceUsage{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
-	}
-	blockSize := uint64(usage.Bsize)
-	return deviceUsage{usage.Blocks * blockSize, usage.Bavail * blockSize}, nil
+	space, err := diskspace.GetSpace(path)
+	return deviceUsage{space.CapacityBytes, space.FreeBytes}, err
 }

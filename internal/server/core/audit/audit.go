@@ -5,7 +5,7 @@
 // The log is a series of segment files with the same names on every disk. A process never appends
 // to a segment of an earlier process or after a failed write, so a torn record is always the last
 // of its file and needs no recovery. An inventory of the segments, which the site keeps on one more
-// disk, shows when records are lost.
+// disk and reports to the other sites, shows when records are lost.
 package audit
 
 import (
@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/server/node/locallog"
 )
 
 const (
@@ -42,6 +43,7 @@ type batch struct {
 type Log struct {
 	mirror    *mirrorlog.Log
 	inventory *inventory
+	witnesses *locallog.Witnesses
 	logger    *slog.Logger
 	// getUnixNanos dates the records.
 	getUnixNanos func() int64
@@ -128,10 +130,13 @@ func (l *Log) Append(record *pb.AuditRecord) error {
 	var err error
 	joined.data, err = appendRecord(joined.data, record)
 	l.mutex.Unlock()
-	if err != nil {
-		return err
+	if err == nil {
+		err = joined.writeOnce()
 	}
-	return joined.writeOnce()
+	if err == nil {
+		l.witnesses.ReportAppend()
+	}
+	return err
 }
 
 // writeBatch stores the pending batch, which accepts records until the previous one is durable.
@@ -145,7 +150,7 @@ func (l *Log) writeBatch(records *batch) error {
 		return errcode.New(errcode.Unavailable, "the audit log is closed")
 	}
 	createErr := l.rotateSegment(records.firstNanos)
-	if createErr != nil {
+	if createErr != nil && l.segment.GetCopyCount() > 0 {
 		l.logger.Warn("a metadata disk does not accept audit segments", "error", createErr)
 	}
 	l.segmentSize += len(records.data)
@@ -156,7 +161,7 @@ func (l *Log) writeBatch(records *batch) error {
 	if err != nil {
 		l.logger.Warn("the audit log continues without one metadata disk", "error", err)
 	}
-	l.inventory.raiseSize(getSegmentName(l.segmentNanos), l.segmentSize)
+	l.inventory.recordAppend(getSegmentName(l.segmentNanos), l.segmentSize)
 	if l.segmentSize == len(records.data) {
 		_ = l.inventory.saveChanges() // RepairMirror repeats it, and reports a failure.
 	}

@@ -22,6 +22,8 @@ type inventory struct {
 	saveMutex, mutex sync.Mutex
 	sizes            map[string]uint64
 	isChanged        bool
+	// currentName is the segment of the latest append.
+	currentName string
 }
 
 func loadInventory(state *statedir.Store, logger *slog.Logger) *inventory {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
@@ -42,7 +42,8 @@ type Console struct {
 	templates       *template.Template
 	links, sessions tokenTable
 	history         *history
-	isUserDisabled  func(ctx context.Context, name string) bool
+	// findUser reads linearizably, and returns nil if no majority answers.
+	findUser func(ctx context.Context, name string) *pb.User
 }
 
 // page is the data of every template.
@@ -59,10 +60,10 @@ type page struct {
 type pageHandler func(response http.ResponseWriter, request *http.Request, viewer *web.Client) error
 
 // New returns a console that acts through clients.
-func New(clients *web.Clients, isUserDisabled func(ctx context.Context, name string) bool) *Console {
-	c := &Console{clients: clients, history: newHistory(clients), isUserDisabled: isUserDisabled}
+func New(clients *web.Clients, findUser func(ctx context.Context, name string) *pb.User) *Console {
+	c := &Console{clients: clients, history: newHistory(clients), findUser: findUser}
 	c.templates = template.Must(template.New("").Funcs(template.FuncMap{
-		"escapeText": names.EscapeText, "formatBytes": humanize.IBytes, "formatTime": formatTime,
+		"escapeText": names.EscapeText, "escapeName": escapeName, "formatBytes": humanize.IBytes, "formatTime": formatTime,
 		"formatCount": func(count uint64) string { return humanize.Comma(int64(count)) },
 	}).ParseFS(assets, "assets/*.html"))
 	routes := http.NewServeMux()
@@ -72,7 +73,7 @@ func New(clients *web.Clients, isUserDisabled func(ctx context.Context, name str
 	routes.HandleFunc("GET "+PathPrefix+"/sign-in", c.signIn)
 	routes.HandleFunc("POST "+PathPrefix+"/sign-out", c.signOut)
 	for pattern, handler := range map[string]pageHandler{
-		"/{$}": c.showHome, "/sites": c.requireEnabledUser(c.showSites),
+		"/{$}": c.showHome, "/sites": c.showSites,
 		"/browse/{name}": c.showDirectory, "/download/{name}": c.downloadFile,
 	} {
 		routes.Handle("GET "+PathPrefix+pattern, c.requireSession(handler))
@@ -100,7 +101,11 @@ func (c *Console) IssueSignInPath(principal principal.Principal) (path string, e
 }
 
 func (c *Console) signIn(response http.ResponseWriter, request *http.Request) {
-	principal, isValid := c.links.takeToken(request.URL.Query().Get("token"))
+	token := request.URL.Query().Get("token")
+	if _, isValid := c.links.findToken(token); isValid && request.Method == http.MethodHead {
+		return // Link checkers send HEAD, which must leave the link valid.
+	}
+	principal, isValid := c.links.takeToken(token)
 	if !isValid {
 		c.renderPage(response, http.StatusUnauthorized, "sign-in", page{Title: "Sign in", Content: "This link has been used or has expired."})
 		return
@@ -147,17 +152,6 @@ func (c *Console) requireSession(handler pageHandler) http.HandlerFunc {
 			status := web.GetStatusCode(err)
 			c.renderPage(response, status, "error", page{Title: http.StatusText(status), Viewer: principal, Content: err.Error()})
 		}
-	}
-}
-
-// requireEnabledUser is for a page that makes no call that a core could refuse.
-func (c *Console) requireEnabledUser(handler pageHandler) pageHandler {
-	return func(response http.ResponseWriter, request *http.Request, viewer *web.Client) error {
-		subject := viewer.Profile.Principal
-		if subject.Role == principal.RoleUser && c.isUserDisabled(request.Context(), subject.Name) {
-			return errcode.New(errcode.Denied, "user %s is disabled", subject.GetAddress())
-		}
-		return handler(response, request, viewer)
 	}
 }
 

@@ -1,12 +1,18 @@
 package console
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"mime"
 	"net/http"
+	"net/url"
 	"path"
 	"strings"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
@@ -37,6 +43,8 @@ type directoryView struct {
 	Entries   []namedEntry
 	// NextAfter, if set, selects the next page.
 	NextAfter string
+	// Version is that of a project, which the next page must have too.
+	Version client.ProjectVersion
 	// Project is set on the top page of a project.
 	Project *client.Project
 }
@@ -50,7 +58,17 @@ func (c *Console) showDirectory(response http.ResponseWriter, request *http.Requ
 	ctx, after := request.Context(), request.URL.Query().Get("after")
 	view := directoryView{Target: getTarget(request)}
 	lastKey := after
-	options := client.ListOptions{StartAfter: after, KeyOrder: true, Linearizable: true}
+	if text := request.URL.Query().Get("version"); text != "" {
+		if _, err := fmt.Sscanf(text, "%d.%d\n", &view.Version.ProjectID, &view.Version.ItemVersion); err != nil {
+			return errcode.New(errcode.Invalid, "version is %q, expected that of an earlier page", text)
+		}
+	}
+	if after != "" {
+		if err := requireTarget(ctx, viewer, view.Target); err != nil {
+			return err
+		}
+	}
+	options := client.ListOptions{StartAfter: after, KeyOrder: true, Linearizable: true, Version: &view.Version}
 	for entry, err := range viewer.List(ctx, view.Target, options) {
 		if err != nil {
 			return err
@@ -79,16 +97,41 @@ func (c *Console) showDirectory(response http.ResponseWriter, request *http.Requ
 	return nil
 }
 
+// requireTarget fails if target is absent, which a listing with StartAfter does not report.
+func requireTarget(ctx context.Context, viewer *web.Client, target client.Target) error {
+	for _, err := range viewer.List(ctx, target, client.ListOptions{KeyOrder: true, Linearizable: true}) {
+		return err
+	}
+	return nil
+}
+
+// escapeName also escapes backslashes, so that different names never look equal.
+func escapeName(name string) string { return names.EscapeText(strings.ReplaceAll(name, `\`, `\\`)) }
+
+// formatDisposition uses the encoding of RFC 8187 if browsers would decode name as a plain parameter.
+func formatDisposition(name string) string {
+	name = strings.ToValidUTF8(name, "_")
+	if strings.ContainsAny(name, "%=") {
+		return "attachment; filename*=utf-8''" + strings.ReplaceAll(url.QueryEscape(name), "+", "%20")
+	}
+	return mime.FormatMediaType("attachment", map[string]string{"filename": name})
+}
+
 func (c *Console) downloadFile(response http.ResponseWriter, request *http.Request, viewer *web.Client) error {
 	file, err := viewer.OpenFile(request.Context(), getTarget(request), client.OpenOptions{})
 	if err != nil {
 		return err
 	}
 	reply, err := web.PlanReply(response.Header(), request, &file.Entry)
+	if reply.IsPartial && !reply.IsValidated {
+		response.Header().Del("Content-Range")
+		return errors.Join(web.ErrPreconditionFailed,
+			errors.New("a range needs If-Range or If-Match with the file's ETag; download the whole file again"))
+	}
 	if err != nil {
 		return err
 	}
-	response.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": strings.ToValidUTF8(path.Base(file.Path), "_")}))
+	response.Header().Set("Content-Disposition", formatDisposition(path.Base(file.Path)))
 	if request.Method == http.MethodHead {
 		reply.WriteHeader(response)
 	} else if err = viewer.SendFile(request.Context(), response, file, reply); err != nil {

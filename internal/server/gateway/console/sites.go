@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -9,8 +10,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statustext"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
@@ -25,6 +28,7 @@ const (
 type sitesView struct {
 	Sites   []siteRow
 	UpCount int
+	Notices []string
 	// Operations is nil for a researcher.
 	Operations *operationsView
 }
@@ -63,9 +67,6 @@ func (c *Console) showSites(response http.ResponseWriter, request *http.Request,
 		if end := time.Unix(0, site.AwayEndNs); end.After(time.Now()) {
 			row.Maintenance = formatTime(time.Unix(0, site.AwayStartNs)) + " to " + formatTime(end)
 		}
-		if site.State == pb.SiteState_SITE_STATE_UP {
-			view.UpCount++
-		}
 		view.Sites = append(view.Sites, row)
 	}
 	slices.SortFunc(view.Sites, func(a, b siteRow) int { return strings.Compare(a.Name, b.Name) })
@@ -73,7 +74,17 @@ func (c *Console) showSites(response http.ResponseWriter, request *http.Request,
 	if subject.Role == principal.RoleAdmin {
 		if samples := c.history.getSamples(request.Context(), subject); len(samples) > 0 {
 			view.Operations = newOperationsView(samples)
+			view.Notices = listNotices(view.Operations.Status)
 			addSiteDetails(view.Sites, samples)
+		}
+	} else if user := c.findUser(request.Context(), subject.Name); user == nil {
+		view.Notices = []string{"This gateway cannot reach a majority of the cores; this is the last state that it knows."}
+	} else if user.Disabled {
+		return errcode.New(errcode.Denied, "user %s is disabled", subject.GetAddress())
+	}
+	for _, row := range view.Sites {
+		if row.State == membership.FormatState(pb.SiteState_SITE_STATE_UP) {
+			view.UpCount++
 		}
 	}
 	c.renderPage(response, http.StatusOK, "sites", page{Title: "Sites", Viewer: subject, RefreshSeconds: refreshSeconds, Content: view})
@@ -82,7 +93,7 @@ func (c *Console) showSites(response http.ResponseWriter, request *http.Request,
 
 func newOperationsView(samples []sample) *operationsView {
 	status := samples[len(samples)-1].status
-	view := &operationsView{Status: status, RepairSummary: describeRepair(status.GetRepair()), ChartSeconds: int(getChartDuration(samples).Seconds())}
+	view := &operationsView{Status: status, RepairSummary: describeRepair(status), ChartSeconds: int(getChartDuration(samples).Seconds())}
 	var byMargin [3]uint64
 	copy(byMargin[:], status.GetStripes().GetByMargin())
 	view.Margins = []marginRow{
@@ -106,17 +117,34 @@ func newOperationsView(samples []sample) *operationsView {
 	return view
 }
 
-func describeRepair(repair *pb.RepairStatus) string {
-	remaining := humanize.IBytes(repair.GetRemainingBytes())
-	switch {
-	case repair.GetRemainingBytes() == 0:
-		return "Nothing to repair; " + humanize.IBytes(repair.GetRepairedBytes()) + " repaired so far"
-	case repair.GetBytesPerSecond() > 0:
-		end := time.Unix(time.Now().Unix()+int64(repair.RemainingBytes/repair.BytesPerSecond), 0)
-		return fmt.Sprintf("%s left at %s/s, until about %s", remaining, humanize.IBytes(repair.BytesPerSecond), formatTime(end))
-	default:
-		return fmt.Sprintf("%s left; groups in progress: %d", remaining, repair.PendingGroupCount)
+func describeRepair(status *pb.FederationStatus) string {
+	return cmp.Or(statustext.DescribeRepair(status),
+		"Nothing to repair; "+humanize.IBytes(status.GetRepair().GetRepairedBytes())+" repaired so far")
+}
+
+// listNotices returns the problems that `fedstore status` reports. status is nil if no core answered.
+func listNotices(status *pb.FederationStatus) (notices []string) {
+	if status == nil {
+		return []string{"No core answers this gateway; this is the last state that it knows."}
 	}
+	if !status.Current {
+		notices = append(notices, statustext.FormatStaleWarning(status))
+	} else if status.DurableWriteRefusal != "" {
+		notices = append(notices, "Durable writes are refused: "+status.DurableWriteRefusal)
+	}
+	if len(status.Mismatches) > 0 {
+		notices = append(notices, "Replicas have diverged, so no fragment is deleted; run 'fedstore status'.")
+	}
+	if count := status.GetStripes().GetUnreadable(); count > 0 {
+		notices = append(notices, fmt.Sprintf("%d of %d stripes are unreadable.", count, status.Stripes.Total))
+	}
+	if count := status.GetStripes().GetUnconfirmed(); count > 0 {
+		notices = append(notices, "Unconfirmed stripes: "+statustext.DescribeUnconfirmed(count))
+	}
+	for _, blocker := range status.UpgradeBlockers {
+		notices = append(notices, "Upgrade pending: "+blocker)
+	}
+	return append(notices, statustext.ListWarnings(status.Warnings)...)
 }
 
 // addSiteDetails plots all sites on one scale.
@@ -131,7 +159,7 @@ func addSiteDetails(rows []siteRow, samples []sample) {
 		row := &rows[i]
 		for _, storage := range latest.status.GetSites() {
 			if storage.Name == row.Name {
-				row.Storage = storage
+				row.Storage, row.State = storage, membership.FormatState(storage.State)
 			}
 		}
 		if slices.Contains(latest.status.GetVoters(), row.Name) {

@@ -20,6 +20,9 @@ func (c *call) headObject() error {
 	if entry == nil {
 		return cmp.Or(err, c.newNoSuchKeyError())
 	}
+	if entry.Withdrawn {
+		return newError(http.StatusForbidden, "AccessDenied", "%q has been withdrawn from %q", entry.Path, c.target.Name)
+	}
 	reply, err := c.planReply(entry)
 	if err == nil {
 		reply.WriteHeader(c.response)
@@ -38,14 +41,32 @@ func (c *call) getObject() error {
 		return err
 	}
 	err = c.user.SendFile(ctx, c.response, file, reply)
-	if kind := client.GetErrorKind(err); kind != client.KindNotFound && kind != client.KindCorrupt {
-		return err
+	return c.explainReadError(file, err)
+}
+
+// explainReadError looks file up again after a refusal, which a source also gives after a revocation or an update.
+func (c *call) explainReadError(file *client.File, readErr error) error {
+	kind := client.GetErrorKind(readErr)
+	if kind != client.KindNotFound && kind != client.KindCorrupt && kind != client.KindDenied {
+		return readErr
 	}
-	// The object was listed, so it is not absent. A source also answers so after a revocation.
-	if nameErr := c.user.CheckName(ctx, c.target.Name); client.GetErrorKind(nameErr) == client.KindDenied {
-		return nameErr
+	current, err := c.user.FindFile(c.request.Context(), c.target)
+	if current == nil {
+		return cmp.Or(err, c.newNoSuchKeyError())
 	}
-	return newError(http.StatusConflict, "ContentChanged", "%v", err)
+	return classifyRefusal(readErr, file.Hash != current.Hash)
+}
+
+func classifyRefusal(readErr error, isReplaced bool) error {
+	switch {
+	case isReplaced:
+		return newError(http.StatusServiceUnavailable, "ServiceUnavailable",
+			"the object was replaced during this request; try again")
+	case client.GetErrorKind(readErr) == client.KindDenied:
+		return readErr
+	default:
+		return newError(http.StatusConflict, "ContentChanged", "%v", readErr)
+	}
 }
 
 // planReply records the version of every reply, because a client may resume a whole download with a
@@ -91,6 +112,8 @@ func (c *call) mayContinueOtherVersion(entry *client.Entry, reply web.Reply) (bo
 		}
 		sent, err := findVersion(getDayPrefix(c.key))
 		return !sent.hasVersion, err
+	case reply.HasDateCondition && c.versions.mayLackRecords(c.key):
+		return true, nil
 	case c.request.Method == http.MethodGet && strings.Contains(strings.ToLower(c.request.UserAgent()), "botocore"),
 		c.request.Method == http.MethodGet && strings.HasPrefix(c.request.UserAgent(), "aws-cli/"):
 		// These clients repeat a GET whose connection has closed, and write the reply over the first one without

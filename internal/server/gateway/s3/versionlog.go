@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/node/locallog"
 )
 
 const (
@@ -39,6 +40,8 @@ type VersionLog struct {
 	shards []diskShards
 	// prunedDay is the day, since the Unix epoch, on which expired files were last removed.
 	prunedDay atomic.Int64
+	witnesses *locallog.Witnesses
+	losses    lossDetector
 }
 
 // diskShards is the state of the log on one metadata disk.
@@ -89,6 +92,9 @@ func (l *VersionLog) addVersions(
 	copyCount, err := l.mirror.ApplyToDisks(func(diskIndex int, directory string) error {
 		return l.shards[diskIndex].addRecords(filepath.Join(directory, filePrefix), recordsByShard, &isOtherFound)
 	})
+	if copyCount > 0 {
+		l.witnesses.ReportAppend()
+	}
 	return isOtherFound.Load(), requireCopy(copyCount, err)
 }
 

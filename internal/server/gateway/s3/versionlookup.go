@@ -52,6 +52,15 @@ func (h versionHistory) isUnannouncedChange() bool { return h.hasOtherVersion &&
 func (l *VersionLog) findVersion(
 	filePrefix string, key accessKey, bucket string, file client.Entry,
 ) (versionHistory, error) {
+	history, err := l.searchFiles(filePrefix, key, bucket, file)
+	history.hasOtherVersion = history.hasOtherVersion || l.mayLackRecords(key)
+	return history, err
+}
+
+// searchFiles is findVersion for the records that have not been lost.
+func (l *VersionLog) searchFiles(
+	filePrefix string, key accessKey, bucket string, file client.Entry,
+) (versionHistory, error) {
 	record := newVersionRecord(key, bucket, file)
 	var hasVersion, hasOtherVersion atomic.Bool
 	copyCount, err := l.mirror.ApplyToDisks(func(_ int, directory string) error {

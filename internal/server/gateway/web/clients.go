@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
 const (
@@ -148,6 +149,10 @@ func (c *Client) FindFile(ctx context.Context, target client.Target) (*client.En
 func (c *Client) CheckAbsence(ctx context.Context, name string, err error) error {
 	if !isAbsence(err) {
 		return err
+	}
+	// CheckName would miss that a grant has followed err.
+	if sharing.IsHiddenNameError(err, c.GetUser(), name) {
+		return errcode.New(errcode.Denied, "%w", err)
 	}
 	return c.CheckName(ctx, name)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -57,6 +58,12 @@ func (a *Access) RequireProject(role Role) error {
 // NewHiddenNameError returns the one error for a name that is absent or hidden from user.
 func NewHiddenNameError(user, name string) error {
 	return errcode.New(errcode.NotFound, "%q does not exist or is not shared with %s", name, user)
+}
+
+// IsHiddenNameError reports whether err, which may have passed through gRPC, is that of NewHiddenNameError. Only
+// its text distinguishes it from an absent path, in every release. Errors quote paths, so none can imitate it.
+func IsHiddenNameError(err error, user, name string) bool {
+	return errcode.Get(err) == errcode.NotFound && strings.Contains(err.Error(), NewHiddenNameError(user, name).Error())
 }
 
 // GetAccess returns the role of user on name, or the error of NewHiddenNameError.

@@ -1,0 +1,132 @@
+package s3
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/cache"
+	"github.com/fedstore/fedstore/internal/base/mirrorlog"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/server/node/locallog"
+)
+
+const (
+	counterDirectory = "s3-counters"
+	// An empty file with lossSuffix records that a counter was found too low.
+	lossSuffix         = ".lost"
+	maxCachedKeyCount  = 4096
+	spaceCheckInterval = 30 * time.Second
+)
+
+// lossDetector implements locallog.Log for the version log, which has too many files to report. Each process counts
+// its reports in the size of one file on the same disks, so a counter is too low if records have been lost.
+type lossDetector struct {
+	counters    *mirrorlog.Log
+	counterName string
+
+	mutex sync.Mutex
+	// latestLoss is the name of the latest counter that was too low, or "".
+	latestLoss string
+	// lossAtIssue caches the records of RecordIssue, by access key ID.
+	lossAtIssue *cache.Cache[string, string]
+}
+
+// NewServices, called before the first request, returns the services that detect a loss of records and watch the
+// free space of the disks.
+func (l *VersionLog) NewServices(runtime *node.Runtime) []node.Service {
+	l.losses.counters = mirrorlog.New(runtime.Config.StateDirectories, counterDirectory)
+	l.losses.counterName = fmt.Sprintf("%020d", l.clock.GetTime().UnixNano())
+	l.losses.RequireSizes(nil)
+	l.losses.lossAtIssue = cache.New[string, string](maxCachedKeyCount)
+	l.witnesses = locallog.NewWitnesses(runtime, &l.losses)
+	return []node.Service{l.witnesses.Run, locallog.NewSpaceMonitor(runtime, l.mirror, spaceCheckInterval)}
+}
+
+// appendToFile returns the size of the longest durable copy, or 0 if no disk works.
+func (d *lossDetector) appendToFile(name string, data []byte) uint64 {
+	var mutex sync.Mutex
+	var maxSize int64
+	_, _ = d.counters.ApplyToDisks(func(_ int, directory string) error {
+		info, err := mirrorlog.AppendToCopy(filepath.Join(directory, name), mirrorlog.OpenOrCreate, data)
+		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			maxSize = max(maxSize, info.Size())
+		}
+		return err
+	})
+	mutex.Lock()
+	defer mutex.Unlock()
+	return uint64(maxSize)
+}
+
+func (d *lossDetector) TakeSizes() map[string]uint64 {
+	return map[string]uint64{d.counterName: d.appendToFile(d.counterName, []byte{0})}
+}
+
+func (d *lossDetector) RequireSizes(expectedSizes map[string]uint64) {
+	actualSizes, latestLoss := map[string]uint64{}, ""
+	for _, file := range d.counters.ListFiles() {
+		actualSizes[file.Name] = uint64(file.Copies[0].Size)
+		if name, isLoss := strings.CutSuffix(file.Name, lossSuffix); isLoss {
+			latestLoss = name
+		}
+	}
+	for name, expectedSize := range expectedSizes {
+		isCounter := strings.Trim(name, "0123456789") == "" // The name comes from another site.
+		if isCounter && actualSizes[name] < expectedSize && name > latestLoss {
+			latestLoss = name
+			d.appendToFile(name+lossSuffix, nil)
+		}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.latestLoss = max(d.latestLoss, latestLoss)
+}
+
+func (l *VersionLog) getLatestLoss() (string, error) {
+	err := l.witnesses.LoadSizes()
+	l.losses.mutex.Lock()
+	defer l.losses.mutex.Unlock()
+	return l.losses.latestLoss, err
+}
+
+// newIssueEntry stands for the issue of a key after loss. No object has its path.
+func newIssueEntry(loss string) client.Entry { return client.Entry{Path: "\x00issued", Hash: loss} }
+
+// RecordIssue exempts a new key from the earlier losses.
+func (l *VersionLog) RecordIssue(accessKeyID string) error {
+	loss, _ := l.getLatestLoss() // A site without links still issues keys.
+	if loss == "" {
+		return nil
+	}
+	key, _ := decodeAccessKeyID(accessKeyID)
+	_, err := l.recordVersions(key, "", newIssueEntry(loss))
+	return err
+}
+
+// mayLackRecords reports whether key was issued before the latest loss, or that is unknown. The key may then have
+// been sent any version of any object.
+func (l *VersionLog) mayLackRecords(key accessKey) bool {
+	loss, err := l.getLatestLoss()
+	if err != nil || loss == "" {
+		return err != nil
+	}
+	l.losses.mutex.Lock()
+	cached, _ := l.losses.lossAtIssue.Get(key.id)
+	l.losses.mutex.Unlock()
+	if cached == loss {
+		return false
+	}
+	issue, _ := l.searchFiles(getDayPrefix(key), key, "", newIssueEntry(loss))
+	if issue.hasVersion {
+		l.losses.mutex.Lock()
+		defer l.losses.mutex.Unlock()
+		l.losses.lossAtIssue.Set(key.id, loss)
+	}
+	return !issue.hasVersion
+}
