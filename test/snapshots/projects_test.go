@@ -1,6 +1,7 @@
 package snapshots
 
 import (
+	"errors"
 	"os"
 	"strings"
 
@@ -162,4 +163,22 @@ func testLongestPathInAProject(c *collection) {
 	c.requireItem(path, "")
 	c.runCommand(0, "fetch", c.getProject()+":"+projectPath, c.t.TempDir(), "--source", "durable")
 	c.runProjectCommand(0, "remove", projectPath)
+}
+
+// An empty directory and an empty file have one hash, and so have a link and a file with its text.
+func testProjectProtectKeepsItsMetadata(c *collection) {
+	c.publishFiles("run1")
+	require.NoError(c.t, errors.Join(os.Mkdir(c.getPath("done"), 0o755), os.Symlink("run1", c.getPath("latest"))))
+	first := readTree(c.t, c.directory)
+	c.protectPath(0, "")
+	require.NoError(c.t, errors.Join(os.Remove(c.getPath("done")), os.Remove(c.getPath("latest"))))
+	c.WriteFiles(c.t, c.name, map[string][]byte{"done": nil, "latest": []byte("run1")})
+	c.runProjectCommand(0, "create")
+	for _, mode := range []os.FileMode{0o600, 0o640} {
+		require.NoError(c.t, os.Chmod(c.getPath("run1"), mode))
+		c.runProjectCommand(0, "add", ":")
+		c.runCommand(0, "protect", c.getProject()+":")
+		c.requireSnapshot(0, readTree(c.t, c.directory))
+	}
+	c.requireSnapshot(1, first)
 }

@@ -130,7 +130,7 @@ func TestSnapshots(t *testing.T) {
 		"fixed-files": testSnapshotFilesStayPinned,
 		"longest":     testLongestPathInAProject, "repeated-add": testRepeatedAdditionRenewsLinkTargets,
 		"reverted": testProjectProtectOfARevertedFile, "times": testTimesOfCopies,
-		"audited": testCancelledReleaseIsAudited,
+		"retyped": testProjectProtectKeepsItsMetadata, "audited": testCancelledReleaseIsAudited,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

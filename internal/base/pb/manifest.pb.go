@@ -1235,8 +1235,8 @@ type DurableCopy struct {
 	KeepUntilNs int64 `protobuf:"varint,55,opt,name=keep_until_ns,json=keepUntilNs,proto3" json:"keep_until_ns,omitempty"`
 	// A stage has cancelled its release and cleared is_pinned. An undo before this time pins it again.
 	PinRestorableUntilNs int64 `protobuf:"varint,56,opt,name=pin_restorable_until_ns,json=pinRestorableUntilNs,proto3" json:"pin_restorable_until_ns,omitempty"`
-	// The times at which a project's protect saved it although it existed. No snapshot depends on them.
-	PinnedNs []int64 `protobuf:"varint,57,rep,packed,name=pinned_ns,json=pinnedNs,proto3" json:"pinned_ns,omitempty"`
+	// The saves by projects' protects from federation version 3 on, oldest first. No snapshot depends on them.
+	Pins []*CopyPin `protobuf:"bytes,57,rep,name=pins,proto3" json:"pins,omitempty"`
 	// Its content is the blob of its hash, and it has no extents.
 	IsBlob        bool `protobuf:"varint,130,opt,name=is_blob,json=isBlob,proto3" json:"is_blob,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1371,9 +1371,9 @@ func (x *DurableCopy) GetPinRestorableUntilNs() int64 {
 	return 0
 }
 
-func (x *DurableCopy) GetPinnedNs() []int64 {
+func (x *DurableCopy) GetPins() []*CopyPin {
 	if x != nil {
-		return x.PinnedNs
+		return x.Pins
 	}
 	return nil
 }
@@ -1459,6 +1459,60 @@ func (x *GroupAcknowledgement) GetFragments() []*Fragment {
 func (x *GroupAcknowledgement) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+// CopyPin is one save of a DurableCopy by a project's protect.
+type CopyPin struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeNs int64                  `protobuf:"varint,1,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// Only type, mode and mtime_ns, which the key of a copy lacks. Absent if the command had none.
+	File          *FileVersion `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyPin) Reset() {
+	*x = CopyPin{}
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyPin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyPin) ProtoMessage() {}
+
+func (x *CopyPin) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyPin.ProtoReflect.Descriptor instead.
+func (*CopyPin) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CopyPin) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *CopyPin) GetFile() *FileVersion {
+	if x != nil {
+		return x.File
 	}
 	return nil
 }
@@ -1566,7 +1620,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x06ranges\x18\x05 \x03(\v2\x16.fedstore.v1.BlobRangeR\x06ranges\x12&\n" +
 	"\x0fhas_more_ranges\x18\x06 \x01(\bR\rhasMoreRanges\x12\x1d\n" +
 	"\n" +
-	"label_salt\x18\a \x01(\fR\tlabelSalt\"\xd1\x04\n" +
+	"label_salt\x18\a \x01(\fR\tlabelSalt\"\xde\x04\n" +
 	"\vDurableCopy\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12-\n" +
 	"\aextents\x18\x02 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +
@@ -1582,8 +1636,8 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x186 \x01(\x06R\tsessionId\x12\"\n" +
 	"\rkeep_until_ns\x187 \x01(\x03R\vkeepUntilNs\x125\n" +
-	"\x17pin_restorable_until_ns\x188 \x01(\x03R\x14pinRestorableUntilNs\x12\x1b\n" +
-	"\tpinned_ns\x189 \x03(\x03R\bpinnedNs\x12\x18\n" +
+	"\x17pin_restorable_until_ns\x188 \x01(\x03R\x14pinRestorableUntilNs\x12(\n" +
+	"\x04pins\x189 \x03(\v2\x14.fedstore.v1.CopyPinR\x04pins\x12\x18\n" +
 	"\ais_blob\x18\x82\x01 \x01(\bR\x06isBlob\"\xc7\x01\n" +
 	"\x14GroupAcknowledgement\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
@@ -1593,7 +1647,10 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x123\n" +
 	"\tfragments\x18\x04 \x03(\v2\x15.fedstore.v1.FragmentR\tfragments\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature*D\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"P\n" +
+	"\aCopyPin\x12\x17\n" +
+	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12,\n" +
+	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file*D\n" +
 	"\vStripeState\x12\x19\n" +
 	"\x15STRIPE_STATE_RESERVED\x10\x00\x12\x1a\n" +
 	"\x16STRIPE_STATE_COMMITTED\x10\x01*\x93\x01\n" +
@@ -1617,7 +1674,7 @@ func file_fedstore_v1_manifest_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fedstore_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fedstore_v1_manifest_proto_goTypes = []any{
 	(StripeState)(0),             // 0: fedstore.v1.StripeState
 	(RepairMethod)(0),            // 1: fedstore.v1.RepairMethod
@@ -1635,8 +1692,9 @@ var file_fedstore_v1_manifest_proto_goTypes = []any{
 	(*Blob)(nil),                 // 13: fedstore.v1.Blob
 	(*DurableCopy)(nil),          // 14: fedstore.v1.DurableCopy
 	(*GroupAcknowledgement)(nil), // 15: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),          // 16: fedstore.v1.FileVersion
-	(*ByteRange)(nil),            // 17: fedstore.v1.ByteRange
+	(*CopyPin)(nil),              // 16: fedstore.v1.CopyPin
+	(*FileVersion)(nil),          // 17: fedstore.v1.FileVersion
+	(*ByteRange)(nil),            // 18: fedstore.v1.ByteRange
 }
 var file_fedstore_v1_manifest_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.Group.fragments:type_name -> fedstore.v1.Fragment
@@ -1647,24 +1705,26 @@ var file_fedstore_v1_manifest_proto_depIdxs = []int32{
 	6,  // 5: fedstore.v1.Stripe.pending_groups:type_name -> fedstore.v1.GroupPlacement
 	4,  // 6: fedstore.v1.GroupPlacement.group:type_name -> fedstore.v1.Group
 	1,  // 7: fedstore.v1.GroupPlacement.method:type_name -> fedstore.v1.RepairMethod
-	16, // 8: fedstore.v1.PackItem.file:type_name -> fedstore.v1.FileVersion
+	17, // 8: fedstore.v1.PackItem.file:type_name -> fedstore.v1.FileVersion
 	7,  // 9: fedstore.v1.PackItem.extent:type_name -> fedstore.v1.Extent
 	10, // 10: fedstore.v1.PackItem.record:type_name -> fedstore.v1.BlobRecord
 	9,  // 11: fedstore.v1.BlobRecord.pages:type_name -> fedstore.v1.PageRun
 	12, // 12: fedstore.v1.BlobRecord.dropped_ranges:type_name -> fedstore.v1.BlobRange
 	7,  // 13: fedstore.v1.BlobRecord.parts:type_name -> fedstore.v1.Extent
 	11, // 14: fedstore.v1.BlobRecord.moved:type_name -> fedstore.v1.MovedRecord
-	17, // 15: fedstore.v1.MovedRecord.runs:type_name -> fedstore.v1.ByteRange
+	18, // 15: fedstore.v1.MovedRecord.runs:type_name -> fedstore.v1.ByteRange
 	12, // 16: fedstore.v1.Blob.root:type_name -> fedstore.v1.BlobRange
 	12, // 17: fedstore.v1.Blob.ranges:type_name -> fedstore.v1.BlobRange
-	16, // 18: fedstore.v1.DurableCopy.file:type_name -> fedstore.v1.FileVersion
+	17, // 18: fedstore.v1.DurableCopy.file:type_name -> fedstore.v1.FileVersion
 	7,  // 19: fedstore.v1.DurableCopy.extents:type_name -> fedstore.v1.Extent
-	3,  // 20: fedstore.v1.GroupAcknowledgement.fragments:type_name -> fedstore.v1.Fragment
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 20: fedstore.v1.DurableCopy.pins:type_name -> fedstore.v1.CopyPin
+	3,  // 21: fedstore.v1.GroupAcknowledgement.fragments:type_name -> fedstore.v1.Fragment
+	17, // 22: fedstore.v1.CopyPin.file:type_name -> fedstore.v1.FileVersion
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_manifest_proto_init() }
@@ -1680,7 +1740,7 @@ func file_fedstore_v1_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_manifest_proto_rawDesc), len(file_fedstore_v1_manifest_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -257,8 +257,11 @@ type SnapshotStage struct {
 	// Set while it has entries: the time of the sweep that aborts it if it is still idle.
 	SweepDueNs     int64 `protobuf:"varint,7,opt,name=sweep_due_ns,json=sweepDueNs,proto3" json:"sweep_due_ns,omitempty"`
 	LastActivityNs int64 `protobuf:"varint,8,opt,name=last_activity_ns,json=lastActivityNs,proto3" json:"last_activity_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From federation version 3 on, the least and the greatest path of its entries that need a copy.
+	FirstClaimedPath []byte `protobuf:"bytes,20,opt,name=first_claimed_path,json=firstClaimedPath,proto3" json:"first_claimed_path,omitempty"`
+	LastClaimedPath  []byte `protobuf:"bytes,21,opt,name=last_claimed_path,json=lastClaimedPath,proto3" json:"last_claimed_path,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotStage) Reset() {
@@ -345,6 +348,20 @@ func (x *SnapshotStage) GetLastActivityNs() int64 {
 		return x.LastActivityNs
 	}
 	return 0
+}
+
+func (x *SnapshotStage) GetFirstClaimedPath() []byte {
+	if x != nil {
+		return x.FirstClaimedPath
+	}
+	return nil
+}
+
+func (x *SnapshotStage) GetLastClaimedPath() []byte {
+	if x != nil {
+		return x.LastClaimedPath
+	}
+	return nil
 }
 
 // SnapshotState is what the durability group keeps for each collection.
@@ -1620,7 +1637,9 @@ type CommitSnapshotProgress struct {
 	IsAborted bool                   `protobuf:"varint,2,opt,name=is_aborted,json=isAborted,proto3" json:"is_aborted,omitempty"`
 	Position  *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// Entries that this call has recorded as missing.
-	MissingPaths  [][]byte `protobuf:"bytes,4,rep,name=missing_paths,json=missingPaths,proto3" json:"missing_paths,omitempty"`
+	MissingPaths [][]byte `protobuf:"bytes,4,rep,name=missing_paths,json=missingPaths,proto3" json:"missing_paths,omitempty"`
+	// With is_aborted: the files that have lost redundancy since they were staged, and that the next stage saves again.
+	Degraded      *TreeCounts `protobuf:"bytes,20,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1679,6 +1698,13 @@ func (x *CommitSnapshotProgress) GetPosition() *Position {
 func (x *CommitSnapshotProgress) GetMissingPaths() [][]byte {
 	if x != nil {
 		return x.MissingPaths
+	}
+	return nil
+}
+
+func (x *CommitSnapshotProgress) GetDegraded() *TreeCounts {
+	if x != nil {
+		return x.Degraded
 	}
 	return nil
 }
@@ -1869,7 +1895,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x06counts\x18\x05 \x01(\v2\x17.fedstore.v1.TreeCountsR\x06counts\x12&\n" +
 	"\x0fretain_until_ns\x18\x06 \x01(\x03R\rretainUntilNs\x12&\n" +
 	"\x0fdelete_after_ns\x18\a \x01(\x03R\rdeleteAfterNs\x12#\n" +
-	"\rsuperseded_ns\x18\b \x01(\x03R\fsupersededNs\"\x9c\x02\n" +
+	"\rsuperseded_ns\x18\b \x01(\x03R\fsupersededNs\"\xf6\x02\n" +
 	"\rSnapshotStage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1880,7 +1906,9 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\rpending_count\x18\x06 \x01(\x03R\fpendingCount\x12 \n" +
 	"\fsweep_due_ns\x18\a \x01(\x03R\n" +
 	"sweepDueNs\x12(\n" +
-	"\x10last_activity_ns\x18\b \x01(\x03R\x0elastActivityNs\"\xa4\x03\n" +
+	"\x10last_activity_ns\x18\b \x01(\x03R\x0elastActivityNs\x12,\n" +
+	"\x12first_claimed_path\x18\x14 \x01(\fR\x10firstClaimedPath\x12*\n" +
+	"\x11last_claimed_path\x18\x15 \x01(\fR\x0flastClaimedPath\"\xa4\x03\n" +
 	"\rSnapshotState\x12(\n" +
 	"\x10last_snapshot_id\x18\x01 \x01(\x04R\x0elastSnapshotId\x12\"\n" +
 	"\rlast_stage_id\x18\x02 \x01(\x04R\vlastStageId\x129\n" +
@@ -1984,13 +2012,14 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\freused_bytes\x18\xc0\x01 \x01(\x04R\vreusedBytes\"W\n" +
 	"\x15CommitSnapshotRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
-	"\bstage_id\x18\x02 \x01(\x04R\astageId\"\xc2\x01\n" +
+	"\bstage_id\x18\x02 \x01(\x04R\astageId\"\xf7\x01\n" +
 	"\x16CommitSnapshotProgress\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.fedstore.v1.SnapshotR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"is_aborted\x18\x02 \x01(\bR\tisAborted\x121\n" +
 	"\bposition\x18\x03 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12#\n" +
-	"\rmissing_paths\x18\x04 \x03(\fR\fmissingPaths\"6\n" +
+	"\rmissing_paths\x18\x04 \x03(\fR\fmissingPaths\x123\n" +
+	"\bdegraded\x18\x14 \x01(\v2\x17.fedstore.v1.TreeCountsR\bdegraded\"6\n" +
 	"\x14ListSnapshotsRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -2080,24 +2109,25 @@ var file_fedstore_v1_snapshot_proto_depIdxs = []int32{
 	26, // 15: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
 	2,  // 16: fedstore.v1.CommitSnapshotProgress.snapshot:type_name -> fedstore.v1.Snapshot
 	25, // 17: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
-	9,  // 18: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
-	2,  // 19: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
-	25, // 20: fedstore.v1.SnapshotPage.position:type_name -> fedstore.v1.Position
-	6,  // 21: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
-	16, // 22: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
-	19, // 23: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
-	21, // 24: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
-	22, // 25: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
-	7,  // 26: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
-	18, // 27: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
-	20, // 28: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
-	23, // 29: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
-	23, // 30: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
-	26, // [26:31] is the sub-list for method output_type
-	21, // [21:26] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	1,  // 18: fedstore.v1.CommitSnapshotProgress.degraded:type_name -> fedstore.v1.TreeCounts
+	9,  // 19: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
+	2,  // 20: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
+	25, // 21: fedstore.v1.SnapshotPage.position:type_name -> fedstore.v1.Position
+	6,  // 22: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
+	16, // 23: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
+	19, // 24: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
+	21, // 25: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
+	22, // 26: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
+	7,  // 27: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
+	18, // 28: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
+	20, // 29: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
+	23, // 30: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
+	23, // 31: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
+	27, // [27:32] is the sub-list for method output_type
+	22, // [22:27] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_snapshot_proto_init() }

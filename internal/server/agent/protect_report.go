@@ -168,6 +168,9 @@ func (r *protectReporter) addCommit(progress *pb.CommitSnapshotProgress) {
 			r.addFailureLocked(string(path), errcode.New(errcode.Unavailable, "its content was not saved; run protect again"))
 		}
 	}
+	// The next stage counts the degraded files again.
+	r.totals.FileCount -= min(r.totals.FileCount, uint64(progress.GetDegraded().GetFileCount()))
+	r.totals.TotalBytes -= min(r.totals.TotalBytes, uint64(progress.GetDegraded().GetTotalBytes()))
 	if progress.Snapshot != nil {
 		r.totals.SnapshotId, r.totals.Positions = progress.Snapshot.Id, []*pb.Position{progress.Position}
 	}

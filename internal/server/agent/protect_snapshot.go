@@ -36,7 +36,8 @@ const (
 var errCommitInterrupted = errcode.New(errcode.Unavailable,
 	"a core failed during the commit, and the snapshot has missing entries")
 
-var errStageAborted = errcode.New(errcode.Unavailable, "other commands kept changing the collection's snapshots")
+var errStageAborted = errcode.New(errcode.Unavailable,
+	"other commands kept changing the collection's snapshots, or its new copies kept losing sites or disks")
 
 // snapshotWriter takes one protect of a collection through its stages.
 type snapshotWriter struct {
@@ -283,10 +284,10 @@ func (w *snapshotWriter) commitStage(ctx context.Context, stageID uint64) error 
 	}
 	return watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.CommitSnapshotProgress) error {
 		w.reporter.workCount.Add(1)
+		w.reporter.addCommit(progress)
 		if progress.IsAborted {
 			return errStageAborted
 		}
-		w.reporter.addCommit(progress)
 		// An interrupted call may have recorded missing entries without naming them. The next stage saves or names them.
 		if isInterrupted.Load() && progress.Snapshot.GetCounts().GetMissingCount() > 0 {
 			return errCommitInterrupted

@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // The copies of the base, and those that projects' protects have pinned, have no tree entries. Their tree is
@@ -22,6 +23,32 @@ func isInBase(durableCopy *pb.DurableCopy) bool { return !durableCopy.IsAfterBas
 // IsOutsideSnapshots reports whether the base or a project's protect refers to durableCopy.
 func IsOutsideSnapshots(durableCopy *pb.DurableCopy) bool {
 	return isInBase(durableCopy) || durableCopy.IsPinned
+}
+
+// hasMetadata is false for a file that only identifies a copy.
+func hasMetadata(file *pb.FileVersion) bool { return file.Mode != 0 || file.MtimeNs != 0 }
+
+// pinCopy makes a project's protect refer to durableCopy as the content of file. The caller then saves it.
+func (t *transaction) pinCopy(durableCopy *pb.DurableCopy, file *pb.FileVersion) {
+	durableCopy.IsPinned = true
+	if t.entry.Version < version.Fenced {
+		return
+	}
+	pin := &pb.CopyPin{TimeNs: t.entry.TimeNanos}
+	if hasMetadata(file) {
+		pin.File = &pb.FileVersion{Type: file.Type, Mode: file.Mode, MtimeNs: file.MtimeNs}
+	}
+	durableCopy.Pins = append(durableCopy.Pins, pin)
+}
+
+// IsPinnedAs reports whether a project's protect last saved durableCopy, which may be nil, with the type, mode and
+// mtime of file.
+func IsPinnedAs(durableCopy *pb.DurableCopy, file *pb.FileVersion) bool {
+	if !durableCopy.GetIsPinned() {
+		return false
+	}
+	pinned := currentOrder.getFile(durableCopy)
+	return pinned.Type == file.Type && pinned.Mode == file.Mode && pinned.MtimeNs == file.MtimeNs
 }
 
 func encodeTombstonePrefix(collectionID uint64, path []byte) []byte {
@@ -70,6 +97,29 @@ type baseOrder struct {
 	includesPinned bool
 }
 
+var currentOrder = baseOrder{atNanos: math.MaxInt64, includesPinned: true}
+
+// findPin returns the last pin of durableCopy that the order includes, or nil.
+func (o baseOrder) findPin(durableCopy *pb.DurableCopy) *pb.CopyPin {
+	for _, pin := range slices.Backward(durableCopy.Pins) {
+		if o.includesPinned && pin.TimeNs <= o.atNanos {
+			return pin
+		}
+	}
+	return nil
+}
+
+// getFile returns the version of durableCopy with the metadata of its last save.
+func (o baseOrder) getFile(durableCopy *pb.DurableCopy) *pb.FileVersion {
+	pin := o.findPin(durableCopy)
+	if pin.GetFile() == nil || pin.TimeNs < GetProtectTime(durableCopy, o.atNanos) {
+		return durableCopy.File
+	}
+	file := proto.CloneOf(durableCopy.File)
+	file.Type, file.Mode, file.MtimeNs = pin.File.Type, pin.File.Mode, pin.File.MtimeNs
+	return file
+}
+
 // selectLatest returns the copy that was saved last by atNanos, and that time, or nil and math.MinInt64.
 func (o baseOrder) selectLatest(copies []*pb.DurableCopy) (latest *pb.DurableCopy, latestNanos int64) {
 	latestNanos = math.MinInt64
@@ -78,10 +128,8 @@ func (o baseOrder) selectLatest(copies []*pb.DurableCopy) (latest *pb.DurableCop
 			continue
 		}
 		savedNanos := GetProtectTime(durableCopy, o.atNanos)
-		for _, pinnedNanos := range durableCopy.PinnedNs {
-			if o.includesPinned && pinnedNanos <= o.atNanos {
-				savedNanos = max(savedNanos, pinnedNanos)
-			}
+		if pin := o.findPin(durableCopy); pin != nil {
+			savedNanos = max(savedNanos, pin.TimeNs)
 		}
 		if savedNanos > latestNanos {
 			latest, latestNanos = durableCopy, savedNanos
@@ -92,19 +140,20 @@ func (o baseOrder) selectLatest(copies []*pb.DurableCopy) (latest *pb.DurableCop
 
 // SelectLatestCopy returns the one of a path's copies that was last saved outside snapshots, or nil.
 func SelectLatestCopy(copies []*pb.DurableCopy) *pb.DurableCopy {
-	latest, _ := baseOrder{atNanos: math.MaxInt64, includesPinned: true}.selectLatest(copies)
+	latest, _ := currentOrder.selectLatest(copies)
 	return latest
 }
 
 // baseVersion is the latest copy or tombstone of a path.
 type baseVersion struct {
-	// record is nil if the path has none.
+	// record and file are nil if the path has none.
+	file        *pb.FileVersion
 	record      *pb.DurableCopy
 	savedNanos  int64
 	isTombstone bool
 }
 
-func (v baseVersion) isFile() bool { return v.record != nil && !v.record.File.Type.IsDirectory() }
+func (v baseVersion) isFile() bool { return v.file != nil && !v.file.Type.IsDirectory() }
 
 // BaseReader reads the tree of the copies outside snapshots, fastest in ascending order.
 type BaseReader struct {
@@ -153,7 +202,7 @@ func (r *BaseReader) FindFile(path []byte, stageID uint64) (*pb.FileVersion, err
 	if err != nil || !latest.isShownBy(stageID) {
 		return nil, err
 	}
-	return latest.record.File, nil
+	return latest.file, nil
 }
 
 func (v baseVersion) isShownBy(stageID uint64) bool {
@@ -207,6 +256,8 @@ func (r *BaseReader) findLatest(path []byte) (latest baseVersion, _ error) {
 		}
 	}
 	latest.record, latest.savedNanos = r.order.selectLatest(append(copies, tombstones...))
-	latest.isTombstone = slices.Contains(tombstones, latest.record)
+	if latest.record != nil {
+		latest.file, latest.isTombstone = r.order.getFile(latest.record), slices.Contains(tombstones, latest.record)
+	}
 	return latest, nil
 }

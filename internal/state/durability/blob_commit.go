@@ -140,8 +140,9 @@ func (w *copyWriter) planRanges(plan *blobPlan, stripe *pb.Stripe, item *pb.Pack
 	plan.ranges = []*pb.BlobRange{plan.record}
 	dropped := slices.Clone(record.DroppedRanges)
 	for _, part := range plan.parts {
-		// The session's own parts were fully redundant when they committed, as the extents of format 1 are.
-		canReuse, err := w.judge.CanReuse(part.Extent.StripeId, stripe.Region, part.SessionId != w.sessionID)
+		// Before version.Fenced, a part of the session counts as fully redundant, as it was when it committed.
+		needsFullRedundancy := w.judge.checksRedundancy || part.SessionId != w.sessionID
+		canReuse, err := w.judge.CanReuse(part.Extent.StripeId, stripe.Region, needsFullRedundancy)
 		if !canReuse || !bytes.Equal(part.Record.BaseHash, record.BaseHash) {
 			return false, err
 		}

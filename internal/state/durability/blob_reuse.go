@@ -73,6 +73,18 @@ func (j *ReuseJudge) CanReuse(stripeID uint64, region string, needsFullRedundanc
 	return isHealthy && j.IsInside(status.region, region), err
 }
 
+// CanHaveDegradedCopies is false if HasRequiredRedundancy holds for every copy.
+func (j *ReuseJudge) CanHaveDegradedCopies() bool { return j.checksRedundancy }
+
+// HasRequiredRedundancy is false for a degraded copy that a protect would newly report as saved. The
+// tolerance of any other counts from its earlier save.
+func (j *ReuseJudge) HasRequiredRedundancy(state *pb.SnapshotState, durableCopy *pb.DurableCopy) (bool, error) {
+	if !j.checksRedundancy || IsKept(state, durableCopy) {
+		return true, nil
+	}
+	return j.areFullyRedundant(ListCopyStripeIDs(j.reader, durableCopy))
+}
+
 // areFullyRedundant returns listingErr if that is not nil.
 func (j *ReuseJudge) areFullyRedundant(stripeIDs []uint64, listingErr error) (bool, error) {
 	if listingErr != nil {

@@ -320,3 +320,16 @@ func TestRestorableSnapshotHasACopyOfThePath(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected.Id, actual.GetId())
 }
+
+func TestRootIsRefusedIfAPartOfItsOwnSessionIsDegraded(t *testing.T) {
+	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	file := newFile("a", largeSize)
+	degraded, intact, replacement := newPartItem(file, 0), newPartItem(file, 1), newPartItem(file, 0)
+	require.True(t, f.saveRecord(sessionID, wideRegion, degraded))
+	require.True(t, f.saveRecord(sessionID, wideRegion, intact))
+	f.damageGroups(degraded.Extent.StripeId, 1)
+	require.False(t, f.saveRecord(sessionID, wideRegion, newRootItem(file, degraded, intact)))
+	require.Len(t, f.planBlob(file, wideRegion).Parts, 1)
+	require.True(t, f.saveRecord(sessionID, wideRegion, replacement))
+	require.True(t, f.saveRecord(sessionID, wideRegion, newRootItem(file, replacement, intact)))
+}

@@ -115,7 +115,7 @@ func (w *copyWriter) addCopy(file *pb.FileVersion, saved copyContent, isNew bool
 		return w.saveCopy(durableCopy)
 	case pb.SessionPurpose_SESSION_PURPOSE_PROJECT:
 		durableCopy.SessionId, w.claimedPaths = w.sessionID, append(w.claimedPaths, file.Path)
-		w.pinCopy(durableCopy)
+		w.pinCopy(durableCopy, file)
 	default:
 		durableCopy.IsAfterBase, w.state.HasBase = false, true
 	}
@@ -132,18 +132,9 @@ func (w *copyWriter) canKeepContent(existing *pb.DurableCopy, file *pb.FileVersi
 	health, err := w.judge.losses.GetHealth(existing)
 	isUsable := health == CopyReadable || health == CopyOffline && w.entry.Version < version.Hashed
 	if isUsable && err == nil {
-		isUsable, err = w.hasRequiredRedundancy(existing)
+		isUsable, err = w.judge.HasRequiredRedundancy(w.state, existing)
 	}
 	return isUsable && existing.Region == saved.region && existing.File.Size == file.Size, err
-}
-
-// hasRequiredRedundancy is false for a degraded copy that a protect would newly report as saved. The
-// tolerance of any other counts from its earlier save.
-func (w *copyWriter) hasRequiredRedundancy(durableCopy *pb.DurableCopy) (bool, error) {
-	if !w.judge.checksRedundancy || IsKept(w.state, durableCopy) {
-		return true, nil
-	}
-	return w.judge.areFullyRedundant(ListCopyStripeIDs(w.tx, durableCopy))
 }
 
 func (w *copyWriter) setContent(durableCopy *pb.DurableCopy, saved copyContent) error {

@@ -81,7 +81,7 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 			err = t.releaseCopy(durableCopy, command.RetentionPeriodNs)
 		case action == pb.CopyAction_COPY_ACTION_RESTORE && (isReleased || durableCopy.PinRestorableUntilNs != 0),
 			action == pb.CopyAction_COPY_ACTION_RETAIN, isHeld:
-			err = t.keepCopy(durableCopy, command)
+			err = t.keepCopy(durableCopy, file, command)
 		case action == pb.CopyAction_COPY_ACTION_DELETE && isDue && !t.header.AreHoldsIncomplete:
 			t.result.AcceptedCount++
 			if err = errors.Join(blobs.detachCopy(durableCopy), t.cancelRelease(durableCopy)); err == nil {
@@ -99,10 +99,10 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 }
 
 // keepCopy cancels the release of durableCopy, and gives it the retention and the pin that command asks for.
-func (t *transaction) keepCopy(durableCopy *pb.DurableCopy, command *pb.UpdateCopiesCommand) error {
+func (t *transaction) keepCopy(durableCopy *pb.DurableCopy, file *pb.FileVersion, command *pb.UpdateCopiesCommand) error {
 	durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, command.RetainUntilNs)
-	if command.PinsCopies && !durableCopy.IsPinned {
-		t.pinCopy(durableCopy)
+	if command.PinsCopies && (!durableCopy.IsPinned || hasMetadata(file) && !IsPinnedAs(durableCopy, file)) {
+		t.pinCopy(durableCopy, file)
 	}
 	if command.Action == pb.CopyAction_COPY_ACTION_RESTORE && t.entry.Version >= version.Fenced {
 		durableCopy.IsPinned = durableCopy.IsPinned || durableCopy.PinRestorableUntilNs > t.entry.TimeNanos
@@ -115,14 +115,6 @@ func (t *transaction) keepCopy(durableCopy *pb.DurableCopy, command *pb.UpdateCo
 		}
 	}
 	return errors.Join(t.cancelRelease(durableCopy), t.saveCopy(durableCopy))
-}
-
-// pinCopy makes a project's protect refer to durableCopy, which the caller then saves.
-func (t *transaction) pinCopy(durableCopy *pb.DurableCopy) {
-	durableCopy.IsPinned = true
-	if t.entry.Version >= version.Fenced && durableCopy.ProtectedNs != t.entry.TimeNanos {
-		durableCopy.PinnedNs = append(durableCopy.PinnedNs, t.entry.TimeNanos)
-	}
 }
 
 // deleteCopy requires that durableCopy has no content and no release.

@@ -111,6 +111,14 @@ func (u *collectionUpdate) stageEntries(command *pb.StageEntriesCommand) error {
 	if err != nil {
 		return err
 	}
+	for _, path := range w.claimedPaths {
+		if len(stage.FirstClaimedPath) == 0 || bytes.Compare(path, stage.FirstClaimedPath) < 0 {
+			stage.FirstClaimedPath = path
+		}
+		if bytes.Compare(path, stage.LastClaimedPath) > 0 {
+			stage.LastClaimedPath = path
+		}
+	}
 	lastBatchIndex, err := w.overtakeEnclosingReleases()
 	if err == nil && lastBatchIndex > stage.Id {
 		// That batch may have released a copy after the comparison found that it needs no entry.
@@ -162,7 +170,7 @@ func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, collectionRegion s
 			return false, err
 		}
 	}
-	if needsCopy {
+	if needsCopy && w.entry.Version >= version.Fenced {
 		w.claimedPaths = append(w.claimedPaths, bytes.Clone(path))
 	}
 	previous.addCounts(stage.Counts, previousFile, -1)
@@ -206,7 +214,7 @@ func (w *copyWriter) findUsableCopy(file *pb.FileVersion) (_ *pb.DurableCopy, ha
 			return nil, true, err
 		}
 	}
-	if hasRedundancy, err := w.hasRequiredRedundancy(durableCopy); !hasRedundancy {
+	if hasRedundancy, err := w.judge.HasRequiredRedundancy(w.state, durableCopy); !hasRedundancy {
 		return nil, true, err
 	}
 	return durableCopy, true, nil

@@ -199,7 +199,7 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 		if entry := entries[len(entries)-1]; j.query.isForProtect {
 			entry.Durable = entry.Durable &&
 				(fileCopy == latestCopy || entry.Superseded || !durability.IsOutsideSnapshots(fileCopy))
-			entry.IsPinned = fileCopy.GetIsPinned()
+			entry.IsPinned = durability.IsPinnedAs(fileCopy, file)
 			return entries, nil
 		}
 	}

@@ -35,9 +35,13 @@ func (s *service) waitUntilReady(ctx context.Context, check func() error) error 
 	}
 }
 
+func (s *service) wasRecentlyHeard(site string) bool {
+	return time.Since(s.replica.GetPeers()[site].LastHeard) < peerIdleTimeout
+}
+
 // checkLossTolerance returns errcode.Unavailable unless the metadata and the key with keyID would
 // survive the loss of any two more sites. One site whose replica differs counts as down.
-func (s *service) checkLossTolerance(keyID uint64) error {
+func (s *service) checkLossTolerance(keyID uint64, isLive func(site string) bool) error {
 	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
 	if err != nil {
 		return err
@@ -52,7 +56,7 @@ func (s *service) checkLossTolerance(keyID uint64) error {
 		if len(mismatches) > 0 && mismatches[0].Site == site.Name {
 			continue
 		}
-		if placement.IsOnline(site.State) && (site.Name == s.site || time.Since(peers[site.Name].LastHeard) < peerIdleTimeout) {
+		if placement.IsOnline(site.State) && (site.Name == s.site || isLive(site.Name)) {
 			onlineSites = append(onlineSites, site.Name)
 			if site.Name == s.site && s.replica.GetMirrorCount() >= minMirrorCount || peers[site.Name].MirrorCount >= minMirrorCount {
 				mirroredSites = append(mirroredSites, site.Name)

@@ -147,7 +147,10 @@ func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetenti
 		if file.CollectionId != collection.Id {
 			return nil, errcode.New(errcode.Invalid, "files belong to collections %d and %d; expected one", collection.Id, file.CollectionId)
 		}
-		command.Files = append(command.Files, &pb.FileVersion{CollectionId: collection.Id, Path: file.Path, Hash: file.Hash})
+		command.Files = append(command.Files, &pb.FileVersion{
+			CollectionId: collection.Id, Path: file.Path, Hash: file.Hash,
+			Type: file.Type, Mode: file.Mode, MtimeNs: file.MtimeNs,
+		})
 	}
 	if err := s.waitForLossTolerance(ctx); err != nil {
 		return nil, err

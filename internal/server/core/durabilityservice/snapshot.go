@@ -63,6 +63,11 @@ func (s *service) CommitSnapshot(
 	if err := s.prepareCommit(ctx, collection, request.StageId); err != nil {
 		return err
 	}
+	if degraded, err := s.countDegradedClaims(request, stream.Send); err != nil {
+		return err
+	} else if degraded != nil {
+		return stream.Send(&pb.CommitSnapshotProgress{IsAborted: true, Degraded: degraded})
+	}
 	for range maxPlanAttempts {
 		result, logIndex, err := s.proposeSnapshotCommand(ctx, &pb.SnapshotCommand{
 			CollectionId: collection.Id, Command: &pb.SnapshotCommand_CommitStage{CommitStage: request.StageId},
@@ -112,12 +117,12 @@ func (s *service) prepareCommit(ctx context.Context, collection *pb.Collection, 
 
 // waitForLossTolerance precedes each command that saves a file without committing a stripe.
 func (s *service) waitForLossTolerance(ctx context.Context) error {
-	return s.waitUntilReady(ctx, func() error {
+	return s.waitForLivePeers(ctx, func(isLive func(site string) bool) error {
 		key, err := s.getWriteKey()
 		if err != nil {
 			return err
 		}
-		return s.checkLossTolerance(key.KeyId)
+		return s.checkLossTolerance(key.KeyId, isLive)
 	})
 }
 

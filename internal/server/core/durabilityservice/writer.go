@@ -245,7 +245,8 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	if err := s.verifyPackCapsule(ctx, stripe, request.PackCapsule); err != nil {
 		return nil, err
 	}
-	if err := s.waitUntilReady(ctx, func() error { return s.checkLossTolerance(stripe.KeyId) }); err != nil {
+	checkTolerance := func(isLive func(site string) bool) error { return s.checkLossTolerance(stripe.KeyId, isLive) }
+	if err := s.waitForLivePeers(ctx, checkTolerance); err != nil {
 		return nil, err
 	}
 	result, logIndex, err := s.proposeCommit(ctx, publisher, stripe, request)
