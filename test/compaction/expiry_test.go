@@ -125,7 +125,7 @@ func (f fixture) restoreBackup(path string) {
 		f.federation.RunAsAdmin(f.T, site.Name, "core", "reset", "--config", getConfigPath(site.Name))
 	}
 	f.federation.RunAsAdmin(f.T, readerSite, "core", "restore", path, "--config", getConfigPath(readerSite),
-		"--allow-data-loss")
+		"--allow-data-loss", "--allow-unknown-restrictions")
 	for _, site := range topology.Sites {
 		require.NoError(f, f.federation.StartTarget(f.Context(), site.Name+"-core"))
 	}

@@ -85,7 +85,8 @@ func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 	}
 	const silentSites = "site01,site03,site04,site05,site06"
 	require.Contains(t, string(runOffline(t, federation, 1, restorer, "restore", backup).Stderr), "--without-site site0")
-	restored := runOffline(t, federation, 0, restorer, "restore", backup, "--without-site", silentSites)
+	restored := runOffline(t, federation, 0, restorer, "restore", backup, "--without-site", silentSites,
+		"--allow-data-loss", "--allow-unknown-restrictions")
 	require.NoError(t, restored.DecodeJSON(&result))
 	require.Equal(t, []grant{{"study", sim.GetUser(reader)}}, result.RevokedGrants)
 	for _, site := range getSites(t, federation) {

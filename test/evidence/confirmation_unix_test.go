@@ -104,7 +104,8 @@ func (f *federation) restoreBackup(path string, whileStopped func()) {
 		require.NoError(f.t, f.KillTarget(f.t.Context(), site+"-core"))
 		f.RunAsAdmin(f.t, site, "core", "reset", "--config", getConfigPath(site))
 	}
-	f.RunAsAdmin(f.t, owner, "core", "restore", path, "--config", getConfigPath(owner), "--allow-data-loss")
+	f.RunAsAdmin(f.t, owner, "core", "restore", path, "--config", getConfigPath(owner),
+		"--allow-data-loss", "--allow-unknown-restrictions")
 	whileStopped()
 	for _, site := range sites {
 		require.NoError(f.t, f.StartTarget(f.t.Context(), site+"-core"))

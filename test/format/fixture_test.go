@@ -302,7 +302,8 @@ func (f *fixture) checkBackup(t *testing.T) {
 	for _, site := range liveSites {
 		runOffline(site, "core", "reset")
 	}
-	runOffline(readerSite, "core", "restore", filepath.Join(f.Directory, backupFile), "--allow-data-loss")
+	runOffline(readerSite, "core", "restore", filepath.Join(f.Directory, backupFile),
+		"--allow-data-loss", "--allow-unknown-restrictions")
 	startFederation(t, f.Federation, sim.Topology{})
 	f.waitUntilReady(t)
 

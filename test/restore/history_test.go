@@ -47,8 +47,7 @@ func TestRestoringABackupTwiceRepeatsNothing(t *testing.T) {
 	fragments := f.listPositions()
 	require.NoError(t, f.DestroyTarget(t.Context(), "site06"))
 
-	// The voters may still be changing, in which case site03 lacks the newest directory.
-	f.restoreBackup("site03", backup, "--without-site", "site06", "--allow-unknown-restrictions")
+	f.restoreBackup("site03", backup, "site06")
 	f.saveCollection("later")
 	f.waitUntilHealthy(4, fragments)
 	f.waitUntilReadable("original", "later")

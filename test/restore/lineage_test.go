@@ -25,7 +25,8 @@ func (f *federation) checkRestoreWithStoppedCores(staleSites ...string) {
 	for _, site := range restoredSites {
 		f.RunAsAdmin(f.t, site, "core", "reset", "--config", f.getConfigPath(site, "core"))
 	}
-	f.RunAsAdmin(f.t, restorer, "core", "restore", backup, "--config", f.getConfigPath(restorer, "core"))
+	f.RunAsAdmin(f.t, restorer, "core", "restore", backup, "--config", f.getConfigPath(restorer, "core"),
+		"--allow-data-loss", "--allow-unknown-restrictions")
 	for _, site := range restoredSites {
 		require.NoError(f.t, f.StartTarget(ctx, site+"-core"))
 	}

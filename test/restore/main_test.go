@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -101,10 +102,11 @@ func (f *federation) resetCores() {
 }
 
 // restoreBackup resets every core and restores path at restorer. Gateways and stores keep running.
-func (f *federation) restoreBackup(restorer, path string, flags ...string) {
+func (f *federation) restoreBackup(restorer, path string, goneSites ...string) {
 	f.resetCores()
-	arguments := []string{"core", "restore", path, "--config", f.getConfigPath(restorer, "core"), "--allow-data-loss"}
-	f.RunAsAdmin(f.t, restorer, append(arguments, flags...)...)
+	// A directory may commit while the cores are killed, and restorer may lack it.
+	f.RunAsAdmin(f.t, restorer, "core", "restore", path, "--config", f.getConfigPath(restorer, "core"),
+		"--allow-data-loss", "--allow-unknown-restrictions", "--without-site", strings.Join(goneSites, ","))
 	f.forEachSite(func(site string) error { return f.StartTarget(f.t.Context(), site+"-core") })
 }
 

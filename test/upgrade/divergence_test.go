@@ -367,7 +367,7 @@ func (d *divergence) restoreFromDissenter(t *testing.T) {
 	for _, site := range d.listSites() {
 		d.runOffline(t, site, "core", "reset")
 	}
-	d.runOffline(t, d.dissenters[0], "core", "restore", backupPath)
+	d.runOffline(t, d.dissenters[0], "core", "restore", backupPath, "--allow-data-loss", "--allow-unknown-restrictions")
 	require.NoError(t, d.watcher.checkNoDeletion())
 	for _, site := range d.listSites() {
 		d.startNodes(t, d.correct, site, "core")
