@@ -12,12 +12,14 @@ No data is harmed, and the brief permits refused writes during partitions.
 
 **Runs.** 3 of 3; 1 of 1 controls passed.
 
-**Probable cause.** internal/state/placement/planner.go:140-152: `AvoidSites` never costs a group, so the layout
-needs seven sites. Inferred.
+**Cause.** A site that the writer avoided never narrowed the layout, so a group had no reachable substitute.
 
-**Same mistake elsewhere.** compaction uses the same planner (not run).
+**Fix.** After seven failed uploads of a group, the job aborts the stripe and reserves it again with the failing sites
+excluded. The planner narrows the layout to omit them, and ignores the list if fewer than four sites would remain.
 
-**Status: open.** No fix has been tried yet. Suggested: possible. After repeated connection failures, exclude those
-sites instead of avoiding them. Compaction already widens narrow layouts, so a layout is no longer permanent.
+**Cost.** The first stripe waits over 10 s, and the stripes of that job take more space. A compaction or a narrowing
+still fails in this situation.
 
-**Test.** `test/reproductions/hang/protect_fails_although_agent_reaches_enough_sites.py`, an expected failure.
+**Test.** `TestUnreachableStoreWithoutSubstituteNarrowsTheLayout`,
+`TestExcludedSitesNarrowTheLayoutUnlessTooFewRemain`, and
+`test/reproductions/hang/protect_fails_although_agent_reaches_enough_sites.py`.

@@ -428,8 +428,10 @@ type ReserveStripesRequest struct {
 	RetainUntilNs int64    `protobuf:"varint,5,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	PayloadSizes  []uint64 `protobuf:"varint,6,rep,packed,name=payload_sizes,json=payloadSizes,proto3" json:"payload_sizes,omitempty"`
 	// Slow or failing sites, worst first. They are used only when no other placement is legal.
-	AvoidSites []string       `protobuf:"bytes,7,rep,name=avoid_sites,json=avoidSites,proto3" json:"avoid_sites,omitempty"`
-	Purpose    SessionPurpose `protobuf:"varint,50,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
+	AvoidSites []string `protobuf:"bytes,7,rep,name=avoid_sites,json=avoidSites,proto3" json:"avoid_sites,omitempty"`
+	// Sites that the writer cannot upload to. The layout is narrowed to omit them, unless too few would remain.
+	ExcludeSites []string       `protobuf:"bytes,8,rep,name=exclude_sites,json=excludeSites,proto3" json:"exclude_sites,omitempty"`
+	Purpose      SessionPurpose `protobuf:"varint,50,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
 	// The collection's region version under which region was chosen.
 	RegionVersion uint64 `protobuf:"varint,100,opt,name=region_version,json=regionVersion,proto3" json:"region_version,omitempty"`
 	// Covers every item of the stripes.
@@ -517,6 +519,13 @@ func (x *ReserveStripesRequest) GetPayloadSizes() []uint64 {
 func (x *ReserveStripesRequest) GetAvoidSites() []string {
 	if x != nil {
 		return x.AvoidSites
+	}
+	return nil
+}
+
+func (x *ReserveStripesRequest) GetExcludeSites() []string {
+	if x != nil {
+		return x.ExcludeSites
 	}
 	return nil
 }
@@ -2052,7 +2061,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"m\n" +
 	"\x11FragmentDeletions\x12;\n" +
 	"\tdeletions\x18\x01 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xe1\x03\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\x86\x04\n" +
 	"\x15ReserveStripesRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
@@ -2063,7 +2072,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x0fretain_until_ns\x18\x05 \x01(\x03R\rretainUntilNs\x12#\n" +
 	"\rpayload_sizes\x18\x06 \x03(\x04R\fpayloadSizes\x12\x1f\n" +
 	"\vavoid_sites\x18\a \x03(\tR\n" +
-	"avoidSites\x125\n" +
+	"avoidSites\x12#\n" +
+	"\rexclude_sites\x18\b \x03(\tR\fexcludeSites\x125\n" +
 	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\x12%\n" +
 	"\x0eregion_version\x18d \x01(\x04R\rregionVersion\x12,\n" +
 	"\x05paths\x18e \x01(\v2\x16.fedstore.v1.PathRangeR\x05paths\x12&\n" +

@@ -616,7 +616,9 @@ type StorageStore struct {
 	// Most other sites cannot read from it. down is then set too.
 	Unreadable bool `protobuf:"varint,50,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// Its recent periods as down that have ended.
-	Outages       []*Outage `protobuf:"bytes,51,rep,name=outages,proto3" json:"outages,omitempty"`
+	Outages []*Outage `protobuf:"bytes,51,rep,name=outages,proto3" json:"outages,omitempty"`
+	// The same, for the shorter delay of a stripe without margin.
+	UrgentOutages []*Outage `protobuf:"bytes,52,rep,name=urgent_outages,json=urgentOutages,proto3" json:"urgent_outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +772,13 @@ func (x *StorageStore) GetOutages() []*Outage {
 	return nil
 }
 
+func (x *StorageStore) GetUrgentOutages() []*Outage {
+	if x != nil {
+		return x.UrgentOutages
+	}
+	return nil
+}
+
 type RepairLoad struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	GroupCount uint64                 `protobuf:"varint,1,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
@@ -844,8 +853,8 @@ type StorageSite struct {
 	RegionExclusions []*RegionExclusion `protobuf:"bytes,170,rep,name=region_exclusions,json=regionExclusions,proto3" json:"region_exclusions,omitempty"`
 	// Log index of the last entry at which the site, or one of its stores or disks, became usable again.
 	ReturnLogIndex uint64 `protobuf:"varint,171,opt,name=return_log_index,json=returnLogIndex,proto3" json:"return_log_index,omitempty"`
-	// Its recent periods as unreachable that have ended.
-	Outages       []*Outage `protobuf:"bytes,172,rep,name=outages,proto3" json:"outages,omitempty"`
+	// Its recent periods as unreachable that have ended, for the delay of a stripe without margin.
+	UrgentOutages []*Outage `protobuf:"bytes,172,rep,name=urgent_outages,json=urgentOutages,proto3" json:"urgent_outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,9 +987,9 @@ func (x *StorageSite) GetReturnLogIndex() uint64 {
 	return 0
 }
 
-func (x *StorageSite) GetOutages() []*Outage {
+func (x *StorageSite) GetUrgentOutages() []*Outage {
 	if x != nil {
-		return x.Outages
+		return x.UrgentOutages
 	}
 	return nil
 }
@@ -3072,7 +3081,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x15unconfirmed_log_index\x18z \x01(\x04B\x04\x88\xb5\x18\x02R\x13unconfirmedLogIndex\x128\n" +
 	"\x15unconfirmed_stripe_id\x18{ \x01(\x04B\x04\x88\xb5\x18\x02R\x13unconfirmedStripeIdJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\xd8\x05\n" +
+	"\x10\v\"\x9a\x06\n" +
 	"\fStorageStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3094,12 +3103,13 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x182 \x01(\bB\x04\x88\xb5\x18\x02R\n" +
 	"unreadable\x123\n" +
-	"\aoutages\x183 \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x02R\aoutages\"C\n" +
+	"\aoutages\x183 \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x02R\aoutages\x12@\n" +
+	"\x0eurgent_outages\x184 \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x03R\rurgentOutages\"C\n" +
 	"\n" +
 	"RepairLoad\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x8c\x05\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x99\x05\n" +
 	"\vStorageSite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3116,8 +3126,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0freleasing_bytes\x18\v \x01(\x04R\x0ereleasingBytes\x121\n" +
 	"\x15link_bytes_per_second\x18\f \x01(\x04R\x12linkBytesPerSecond\x12P\n" +
 	"\x11region_exclusions\x18\xaa\x01 \x03(\v2\x1c.fedstore.v1.RegionExclusionB\x04\x88\xb5\x18\x03R\x10regionExclusions\x12/\n" +
-	"\x10return_log_index\x18\xab\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x0ereturnLogIndex\x124\n" +
-	"\aoutages\x18\xac\x01 \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x03R\aoutages\"N\n" +
+	"\x10return_log_index\x18\xab\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x0ereturnLogIndex\x12A\n" +
+	"\x0eurgent_outages\x18\xac\x01 \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x03R\rurgentOutages\"N\n" +
 	"\x0fRegionExclusion\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\"V\n" +
@@ -3381,67 +3391,68 @@ var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	7,  // 5: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
 	7,  // 6: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
 	38, // 7: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
-	39, // 8: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
-	6,  // 9: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	9,  // 10: fedstore.v1.StorageSite.region_exclusions:type_name -> fedstore.v1.RegionExclusion
-	38, // 11: fedstore.v1.StorageSite.outages:type_name -> fedstore.v1.Outage
-	40, // 12: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
-	41, // 13: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
-	8,  // 14: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
-	6,  // 15: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	42, // 16: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	40, // 17: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	16, // 18: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	41, // 19: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
-	43, // 20: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
-	44, // 21: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	45, // 22: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	46, // 23: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	45, // 24: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	22, // 25: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	24, // 26: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	47, // 27: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	48, // 28: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
-	34, // 29: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
-	28, // 30: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
-	0,  // 31: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 32: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	49, // 33: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	50, // 34: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
-	12, // 35: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	13, // 36: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	14, // 37: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	15, // 38: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	17, // 39: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	18, // 40: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	19, // 41: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	20, // 42: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	21, // 43: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	23, // 44: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	25, // 45: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	26, // 46: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	30, // 47: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	31, // 48: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	27, // 49: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	29, // 50: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
-	51, // 51: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
-	52, // 52: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
-	53, // 53: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
-	54, // 54: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
-	55, // 55: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
-	56, // 56: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
-	57, // 57: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
-	58, // 58: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
-	40, // 59: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	35, // 60: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	59, // 61: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	36, // 62: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	60, // 63: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	38, // 8: fedstore.v1.StorageStore.urgent_outages:type_name -> fedstore.v1.Outage
+	39, // 9: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	6,  // 10: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
+	9,  // 11: fedstore.v1.StorageSite.region_exclusions:type_name -> fedstore.v1.RegionExclusion
+	38, // 12: fedstore.v1.StorageSite.urgent_outages:type_name -> fedstore.v1.Outage
+	40, // 13: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	41, // 14: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
+	8,  // 15: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
+	6,  // 16: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
+	42, // 17: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	40, // 18: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	16, // 19: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
+	41, // 20: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
+	43, // 21: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
+	44, // 22: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	45, // 23: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	46, // 24: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	45, // 25: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	22, // 26: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	24, // 27: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	47, // 28: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	48, // 29: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	34, // 30: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	28, // 31: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
+	0,  // 32: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 33: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	49, // 34: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	50, // 35: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
+	12, // 36: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	13, // 37: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	14, // 38: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	15, // 39: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	17, // 40: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	18, // 41: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	19, // 42: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	20, // 43: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	21, // 44: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	23, // 45: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	25, // 46: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	26, // 47: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	30, // 48: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	31, // 49: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	27, // 50: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	29, // 51: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
+	51, // 52: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
+	52, // 53: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
+	53, // 54: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
+	54, // 55: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
+	55, // 56: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
+	56, // 57: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
+	57, // 58: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
+	58, // 59: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
+	40, // 60: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	35, // 61: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	59, // 62: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	36, // 63: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	60, // 64: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }

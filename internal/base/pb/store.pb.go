@@ -35,8 +35,10 @@ type ReadGroupRequest struct {
 	// Set by a store instead of name and file: at this durability log index, it is the target of a
 	// pending group of the stripe.
 	RepairLogIndex uint64 `protobuf:"varint,6,opt,name=repair_log_index,json=repairLogIndex,proto3" json:"repair_log_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An agent reads for a regeneration, so the bytes count against the repair budget, as those for a store do.
+	IsRepairTraffic bool `protobuf:"varint,7,opt,name=is_repair_traffic,json=isRepairTraffic,proto3" json:"is_repair_traffic,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadGroupRequest) Reset() {
@@ -111,6 +113,13 @@ func (x *ReadGroupRequest) GetRepairLogIndex() uint64 {
 	return 0
 }
 
+func (x *ReadGroupRequest) GetIsRepairTraffic() bool {
+	if x != nil {
+		return x.IsRepairTraffic
+	}
+	return false
+}
+
 // UploadStatus is the response of GET /v1/uploads/{stripe}, which only the uploader may call.
 type UploadStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -169,7 +178,7 @@ var File_fedstore_v1_store_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/store.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xec\x01\n" +
+	"\x17fedstore/v1/store.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x98\x02\n" +
 	"\x10ReadGroupRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
@@ -177,7 +186,8 @@ const file_fedstore_v1_store_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\v2\x16.fedstore.v1.ByteRangeR\x06ranges\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12,\n" +
 	"\x04file\x18\x05 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12(\n" +
-	"\x10repair_log_index\x18\x06 \x01(\x04R\x0erepairLogIndex\"S\n" +
+	"\x10repair_log_index\x18\x06 \x01(\x04R\x0erepairLogIndex\x12*\n" +
+	"\x11is_repair_traffic\x18\a \x01(\bR\x0fisRepairTraffic\"S\n" +
 	"\fUploadStatus\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

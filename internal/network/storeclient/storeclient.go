@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -67,6 +68,11 @@ func GetUploadStatus(ctx context.Context, dialer *transport.Dialer, group *pb.Gr
 // ReadGroup returns the bytes of request.Ranges, concatenated. The store has checked them against
 // their checksums. If it meets damage beyond its local parity, the response ends with an error.
 func ReadGroup(ctx context.Context, dialer *transport.Dialer, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error) {
+	receivedBytes, isRepairTraffic := ctx.Value(repairTrafficKey{}).(*atomic.Int64)
+	if isRepairTraffic {
+		request = proto.CloneOf(request)
+		request.IsRepairTraffic = true
+	}
 	encoded, err := proto.Marshal(request)
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "encode read of stripe %d: %w", request.GetStripeId(), err)
@@ -74,6 +80,9 @@ func ReadGroup(ctx context.Context, dialer *transport.Dialer, group *pb.Group, r
 	response, err := dialer.DoBulk(ctx, transport.GetStoreTarget(group), http.MethodPost, "/v1/read", bytes.NewReader(encoded), int64(len(encoded)))
 	if err != nil {
 		return nil, fmt.Errorf("read group %d of stripe %d at site %q: %w", request.GetGroupIndex(), request.GetStripeId(), group.GetSite(), err)
+	}
+	if isRepairTraffic {
+		return countedResponse{response, receivedBytes}, nil
 	}
 	return response, nil
 }

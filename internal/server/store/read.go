@@ -48,7 +48,7 @@ func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Reques
 		return err
 	}
 	var pacer *bandwidth.Pacer
-	if peer.Role == principal.RoleStore {
+	if peer.Role == principal.RoleStore || peer.Role == principal.RoleAgent && request.GetIsRepairTraffic() {
 		pacer = bandwidth.NewPacer(s.limiter.WaitToSend, totalSize)
 	}
 	writer.Header().Set("Content-Length", strconv.FormatUint(totalSize, 10))

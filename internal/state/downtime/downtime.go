@@ -12,6 +12,8 @@ import (
 const (
 	// DetectionDelay is the silence that precedes the log's record of an outage.
 	DetectionDelay = 10 * time.Second
+	// MaxUrgentDelay is the longest that a stripe with no margin waits for a site or store.
+	MaxUrgentDelay = 15 * time.Minute
 	// resolution is the number of outages per grace period above which adjacent ones are merged.
 	resolution = 16
 )

@@ -28,7 +28,7 @@ func (t *transaction) adoptGroup(command *pb.AdoptGroupCommand) error {
 	if err := t.checkAdoptionFence(command, stripe.Groups[groupIndex]); err != nil {
 		return err
 	}
-	adopted, err := t.newAdoptedGroup(command, stripe.Groups[groupIndex])
+	adopted, err := t.newAdoptedGroup(command, stripe.Groups[groupIndex], fragmentBytes)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,9 @@ func (t *transaction) checkAdoptionFence(command *pb.AdoptGroupCommand, current 
 
 // newAdoptedGroup returns the placement that command describes. A fragment that the store lacks gets
 // a disk on which it can be rebuilt from local parity, or else a failed one.
-func (t *transaction) newAdoptedGroup(command *pb.AdoptGroupCommand, current *pb.Group) (*pb.Group, error) {
+func (t *transaction) newAdoptedGroup(
+	command *pb.AdoptGroupCommand, current *pb.Group, fragmentBytes uint64,
+) (*pb.Group, error) {
 	store, diskIDs := t.table.GetStore(command.Site, command.Store), slices.Clone(command.Group.DiskIds)
 	isUnusable := func(diskID uint64) bool {
 		disk := placement.GetDisk(store, diskID)
@@ -95,6 +97,10 @@ func (t *transaction) newAdoptedGroup(command *pb.AdoptGroupCommand, current *pb
 	}
 	if missingIndex := slices.Index(diskIDs, 0); missingIndex >= 0 {
 		for _, disk := range store.Disks {
+			if t.table.IsFenced && placement.HasRoom(store, diskIDs[missingIndex], fragmentBytes) &&
+				!placement.HasRoom(store, disk.Id, fragmentBytes) {
+				continue
+			}
 			if !slices.Contains(diskIDs, disk.Id) && (diskIDs[missingIndex] == 0 || !disk.Failed && !disk.Evacuating) {
 				diskIDs[missingIndex] = disk.Id
 			}

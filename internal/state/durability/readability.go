@@ -18,13 +18,24 @@ func (t *transaction) setStoreDown(site *pb.StorageSite, store *pb.StorageStore,
 	if isDown && !store.Down {
 		store.DownSinceNs = t.entry.TimeNanos
 	} else if !isDown && store.Down && t.entry.Version >= version.Hashed && !isAnnounced {
-		store.Outages = t.appendOutage(store.Outages, store.DownSinceNs, t.entry.TimeNanos)
+		t.recordStoreOutage(store)
 	}
 	store.Down = isDown
 }
 
-func (t *transaction) appendOutage(outages []*pb.Outage, noticedNanos, endNanos int64) []*pb.Outage {
-	return downtime.RecordOutage(outages, noticedNanos, endNanos, time.Duration(t.header.RepairGracePeriodNs))
+// recordStoreOutage ends the running outage of store.
+func (t *transaction) recordStoreOutage(store *pb.StorageStore) {
+	gracePeriod := time.Duration(t.header.RepairGracePeriodNs)
+	store.Outages = downtime.RecordOutage(store.Outages, store.DownSinceNs, t.entry.TimeNanos, gracePeriod)
+	if t.table.IsFenced {
+		store.UrgentOutages = t.appendUrgentOutage(store.UrgentOutages, store.DownSinceNs, t.entry.TimeNanos)
+	}
+}
+
+// appendUrgentOutage serves a separate list, because that of the grace period merges outages over an hour apart.
+func (t *transaction) appendUrgentOutage(outages []*pb.Outage, noticedNanos, endNanos int64) []*pb.Outage {
+	delay := min(time.Duration(t.header.RepairGracePeriodNs), downtime.MaxUrgentDelay)
+	return downtime.RecordOutage(outages, noticedNanos, endNanos, delay)
 }
 
 // recordDowntime accounts for the change of site from previousState to the state of update. An announced absence
@@ -34,11 +45,11 @@ func (t *transaction) recordDowntime(site *pb.StorageSite, previousState pb.Site
 		return
 	}
 	if previousState == pb.SiteState_SITE_STATE_UNREACHABLE {
-		site.Outages = t.appendOutage(site.Outages, site.StateSinceNs, update.StateSinceNs)
+		site.UrgentOutages = t.appendUrgentOutage(site.UrgentOutages, site.StateSinceNs, update.StateSinceNs)
 	}
 	for _, store := range site.Stores {
 		if store.Down && update.State == pb.SiteState_SITE_STATE_AWAY {
-			store.Outages = t.appendOutage(store.Outages, store.DownSinceNs, t.entry.TimeNanos)
+			t.recordStoreOutage(store)
 		} else if store.Down && previousState == pb.SiteState_SITE_STATE_AWAY {
 			store.DownSinceNs = t.entry.TimeNanos
 		}

@@ -30,7 +30,8 @@ type Planner struct {
 	OwnerSite string
 	// AvoidSites, worst first, get a group only when the layout needs them.
 	AvoidSites []string
-	// IsExcluded, if set, selects the sites that get no group.
+	// IsExcluded, if set, selects the sites that get no group, unless a new stripe has no layout without them.
+	// They count as spare sites.
 	IsExcluded func(site string) bool
 	// FailedTargets are the placements at which the repair of the group being planned has failed. The more
 	// often a store or disk occurs in them, the later it is chosen.
@@ -82,6 +83,11 @@ func (p *Planner) planStripe(stripe *pb.Stripe) (layoutChoice, error) {
 		if count := len(best.candidates); count == maxGroupCount || count == groupCountLimit && best.candidates[count-1].penalty == 0 {
 			break // fewer fragments per group can only cost more
 		}
+	}
+	if best.layout == nil && p.IsExcluded != nil {
+		unrestricted := *p
+		unrestricted.IsExcluded = nil
+		return unrestricted.planStripe(stripe)
 	}
 	if best.layout == nil {
 		return best, p.explainRefusal(stripe)
@@ -199,10 +205,14 @@ func (p *Planner) selectCandidates(stripe *pb.Stripe, choice *layoutChoice) bool
 	if dataFragmentCount == 1 {
 		requiredDiskCount = 2
 	}
-	var candidates []candidate
+	var candidates, excluded []candidate
 	for _, site := range p.Table.Sites {
 		if store := selectStore(site, requiredDiskCount, fragmentBytes); store != nil {
-			if candidate, ok := p.newCandidate(stripe, site, store, fragmentBytes*uint64(dataFragmentCount+1)); ok {
+			candidate, ok := p.newCandidate(stripe, site, store, fragmentBytes*uint64(dataFragmentCount+1))
+			if ok && p.IsExcluded != nil && p.IsExcluded(site.Name) {
+				candidate.penalty++ // so that it is no alternative
+				excluded = append(excluded, candidate)
+			} else if ok {
 				candidates = append(candidates, candidate)
 			}
 		}
@@ -212,7 +222,7 @@ func (p *Planner) selectCandidates(stripe *pb.Stripe, choice *layoutChoice) bool
 	}
 	p.estimateDelays(candidates, stripe.PayloadSize/uint64(choice.layout.DataGroupCount), groupCount)
 	slices.SortFunc(candidates, compareCandidates)
-	choice.candidates, choice.unselected = candidates[:groupCount], candidates[groupCount:]
+	choice.candidates, choice.unselected = candidates[:groupCount], slices.Concat(candidates[groupCount:], excluded)
 	return true
 }
 

@@ -199,3 +199,9 @@ func getFreeBytes(site *pb.StorageSite) uint64 {
 func canStore(disk *pb.StorageDisk, fragmentBytes uint64) bool {
 	return !disk.Failed && !disk.Full && !disk.Evacuating && disk.UsedBytes+fragmentBytes <= disk.CapacityBytes
 }
+
+// HasRoom reports whether store has a disk with diskID that can take a new fragment of fragmentBytes.
+func HasRoom(store *pb.StorageStore, diskID, fragmentBytes uint64) bool {
+	disk := GetDisk(store, diskID)
+	return disk != nil && canStore(disk, fragmentBytes)
+}

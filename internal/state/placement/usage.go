@@ -100,23 +100,43 @@ func newDemand(usage *pb.LayoutUsage, rooms []siteRoom) demand {
 }
 
 // checkLayoutRoom returns an errcode.Placement error if added, which table.Usages does not include, needs room
-// that the repair of some kind of stripe needs after the loss of its two largest legal sites.
+// that the repair of some kind of stripe needs after the loss of its two largest legal sites, or of the two
+// largest that it shares with another kind.
 func checkLayoutRoom(table *Table, added *pb.LayoutUsage) error {
 	if !table.IsFenced || table.MayUseRepairRoom {
 		return nil
 	}
 	rooms := listSiteRooms(table)
+	maxSiteBytes := 2 * added.GroupBytes
+	for _, usage := range table.Usages {
+		maxSiteBytes += usage.GroupBytes
+	}
+	if len(rooms) == 0 || rooms[0].capacityBytes/2 >= maxSiteBytes {
+		return nil // Every site could hold a group of every stripe.
+	}
 	demands := []demand{newDemand(added, rooms)}
 	for _, usage := range table.Usages {
 		demands = append(demands, newDemand(usage, rooms))
 	}
-	for i, current := range demands {
+	// Stripes without a spare site have no room to keep.
+	var distinct []demand
+	for _, current := range demands {
 		hasSameSites := func(other demand) bool { return slices.Equal(other.legalIndexes, current.legalIndexes) }
-		if !slices.ContainsFunc(demands[:i], hasSameSites) && lacksRoom(rooms, demands, current.legalIndexes) {
-			return newRefusal("too few pledged bytes in region %q: groups of %s would leave too little room to repair "+
-				"the loss of two of the %d sites of region %q that have %d working disks; raise their pledges",
-				added.Region, humanize.IBytes(added.GroupBytes), len(current.legalIndexes), current.Region,
-				current.FragmentCount)
+		if len(current.significantIndexes) > minGroupCount && !slices.ContainsFunc(distinct, hasSameSites) {
+			distinct = append(distinct, current)
+		}
+	}
+	for i, current := range distinct {
+		for _, other := range distinct[:i+1] {
+			sharedIndexes := slices.DeleteFunc(slices.Clone(current.legalIndexes), func(index int) bool {
+				return !slices.Contains(other.legalIndexes, index)
+			})
+			if lacksRoom(rooms, demands, sharedIndexes) {
+				return newRefusal("too few pledged bytes in region %q: groups of %s would leave too little room to repair "+
+					"the loss of two of the %d sites of region %q that have %d working disks; raise their pledges",
+					added.Region, humanize.IBytes(added.GroupBytes), len(current.legalIndexes), current.Region,
+					current.FragmentCount)
+			}
 		}
 	}
 	return nil

@@ -99,6 +99,9 @@ func (p *pass) evictGroup(stripeID uint64, groupIndex int) (isBlocked bool, err 
 	planner := p.planner
 	planner.IsExcluded = func(site string) bool { return !p.evictingSites.mayMove(sourceSite, site) }
 	targets := planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes)
+	targets = slices.DeleteFunc(targets, func(target *pb.Group) bool {
+		return p.getStoreFailureCount(p.table.GetStore(target.Site, target.Store)) >= minReportedFailureCount
+	})
 	// Each scan goes one step deeper, so that no group moves for which a shorter chain exists.
 	if p.evictionDepth < min(p.scanCount-1, maxEvictionDepth) &&
 		(len(targets) == 0 || p.hasFailedAt(targets[0].Site, targets[0].Store)) {

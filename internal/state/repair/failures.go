@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -18,6 +21,8 @@ const (
 	maxTargetsPerGroup = 32
 	// minReportedFailureCount is the number of failures of one repair that raises a warning.
 	minReportedFailureCount = 3
+	// storeFailureLifetime is how long other groups avoid a store at which several have failed.
+	storeFailureLifetime = 15 * time.Minute
 )
 
 type groupKey struct {
@@ -32,6 +37,8 @@ type attempts struct {
 	// level is that of the last scan that visited the group, and isVisited is set until that scan ends.
 	level     priority
 	isVisited bool
+	// isCounted is set once the failure of the first target is in a storeFailures.
+	isCounted bool
 }
 
 // attemptHistory detects failed repairs: a group that is unchanged, and has no pending target, failed at all
@@ -73,13 +80,58 @@ func (h attemptHistory) endScan(level priority) {
 	}
 }
 
+// storeFailures counts the groups whose first attempt failed at a store while it had stripeCount stripes. Later
+// attempts do not count, since they may fail at every store.
+type storeFailures struct {
+	groupCount  int
+	stripeCount uint64
+	lastNanos   int64
+}
+
+func (p *pass) getStoreFailureCount(store *pb.StorageStore) int {
+	failures := p.storeFailures[store.Id]
+	if failures.stripeCount != durability.GetSharedStripeCount(store, store) ||
+		p.hasElapsed(failures.lastNanos, storeFailureLifetime) {
+		return 0
+	}
+	return failures.groupCount
+}
+
+func (p *pass) recordStoreFailure(target *pb.Group) {
+	store := p.table.GetStore(target.Site, target.Store)
+	p.storeFailures[store.Id] = storeFailures{
+		p.getStoreFailureCount(store) + 1, durability.GetSharedStripeCount(store, store), p.nowNanos,
+	}
+}
+
+// listFailingStores returns minReportedFailureCount targets, without disks, for each store at which that many groups
+// have failed. Evictions run one at a time, so they cannot afford a failure for each group.
+func (p *pass) listFailingStores() (targets []*pb.Group) {
+	if len(p.storeFailures) == 0 {
+		return nil
+	}
+	for _, site := range p.table.Sites {
+		for _, store := range site.Stores {
+			if p.getStoreFailureCount(store) >= minReportedFailureCount {
+				target := &pb.Group{Site: site.Name, Store: store.Name}
+				targets = append(targets, slices.Repeat([]*pb.Group{target}, minReportedFailureCount)...)
+			}
+		}
+	}
+	return targets
+}
+
 // obstacles describes one group of a scan that has no target, and one whose repair fails repeatedly.
 type obstacles struct{ missingTarget, repeatedFailure string }
 
 // selectGroup prepares the planner for one group of job, which has no pending target.
 func (p *pass) selectGroup(job *job, groupIndex int) {
 	failed := p.history.visitGroup(p.level, job.stripe, groupIndex)
-	p.planner.FailedTargets = failed
+	if entry := p.history[groupKey{job.stripe.Id, groupIndex}]; len(failed) == 1 && !entry.isCounted {
+		entry.isCounted = true
+		p.recordStoreFailure(failed[0])
+	}
+	p.planner.FailedTargets = append(p.listFailingStores(), failed...)
 	if len(failed) >= minReportedFailureCount && p.obstacles.repeatedFailure == "" {
 		last := failed[len(failed)-1]
 		p.obstacles.repeatedFailure = fmt.Sprintf("the repair of group %d of stripe %d has failed at least %d times, "+
@@ -92,10 +144,10 @@ func (p *pass) hasFailedAt(siteName, storeName string) bool {
 	return p.planner.CountStoreFailures(siteName, storeName) >= minReportedFailureCount
 }
 
-// hasFailedLocally reports whether the repair of the selected group fails repeatedly, and last did so inside site.
-func (p *pass) hasFailedLocally(site *pb.StorageSite) bool {
-	failed := p.planner.FailedTargets
-	return len(failed) >= minReportedFailureCount && failed[len(failed)-1].Site == site.Name
+// hasFailedLocally reports whether the repair of a group fails repeatedly, and last did so inside its site.
+func (p *pass) hasFailedLocally(job *job, groupIndex int) bool {
+	failed := p.history.visitGroup(p.level, job.stripe, groupIndex)
+	return len(failed) >= minReportedFailureCount && failed[len(failed)-1].Site == job.stripe.Groups[groupIndex].Site
 }
 
 func (p *pass) reportMissingTarget(job *job, groupIndex int) {

@@ -48,10 +48,11 @@ type pass struct {
 	evictionCursors map[uint32]uint64
 	// scanCount is that of the scan being advanced, and evictionDepth counts the evictions that wait for this one.
 	scanCount, evictionDepth int
-	// history is that of the scheduler; level and obstacles are those of the scan being advanced.
-	history   attemptHistory
-	level     priority
-	obstacles *obstacles
+	// history and storeFailures are those of the scheduler; level and obstacles are those of the scan being advanced.
+	history       attemptHistory
+	storeFailures map[uint32]storeFailures
+	level         priority
+	obstacles     *obstacles
 }
 
 func newPass(input Input, random *rand.Rand) (*pass, error) {
@@ -243,8 +244,9 @@ func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool, _ er
 	for _, groupIndex := range groupIndexes {
 		source := p.table.GetSite(job.stripe.Groups[groupIndex].Site)
 		p.selectGroup(job, groupIndex)
-		mayStay := source.State != pb.SiteState_SITE_STATE_DRAINING && !isOverPledge(source) && !p.hasFailedLocally(source)
-		if mayStay && p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes) != nil {
+		mayStay := source.State != pb.SiteState_SITE_STATE_DRAINING && !isOverPledge(source)
+		if mayStay && !p.hasFailedLocally(job, groupIndex) &&
+			p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes) != nil {
 			continue // a spare disk takes the fragment, at no cost to the links
 		}
 		target, _ := p.selectTarget(job, groupIndex)

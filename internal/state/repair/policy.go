@@ -14,9 +14,6 @@ import (
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// maxUrgentDelay is the longest that a stripe with no margin waits for an unreachable site.
-const maxUrgentDelay = 15 * time.Minute
-
 // repairAction is what a group requires.
 type repairAction int
 
@@ -56,7 +53,7 @@ func (p policy) isOverdue(site *pb.StorageSite, store *pb.StorageStore, margin i
 	case site.State == pb.SiteState_SITE_STATE_AWAY:
 		return false
 	case site.State == pb.SiteState_SITE_STATE_UNREACHABLE && margin <= 0 &&
-		p.hasBeenDownFor(site.Outages, site.StateSinceNs, p.getUrgentDelay()):
+		p.hasBeenDownFor(site.UrgentOutages, site.StateSinceNs, p.getUrgentDelay()):
 		return true // The end of the site's grace period shows as the state LOST.
 	}
 	sinceNanos := store.DownSinceNs
@@ -64,10 +61,10 @@ func (p policy) isOverdue(site *pb.StorageSite, store *pb.StorageStore, margin i
 		sinceNanos = max(sinceNanos, site.StateSinceNs) // DownSinceNs may precede the end of an announced absence.
 	}
 	return store.Down && (p.hasBeenDownFor(store.Outages, sinceNanos, p.gracePeriod) ||
-		margin <= 0 && p.hasBeenDownFor(store.Outages, sinceNanos, p.getUrgentDelay()))
+		margin <= 0 && p.hasBeenDownFor(store.UrgentOutages, sinceNanos, p.getUrgentDelay()))
 }
 
-func (p policy) getUrgentDelay() time.Duration { return min(p.gracePeriod, maxUrgentDelay) }
+func (p policy) getUrgentDelay() time.Duration { return min(p.gracePeriod, downtime.MaxUrgentDelay) }
 
 // hasBeenDownFor reports whether the recent outages, and the one that runs since sinceNanos, add up to delay.
 func (p policy) hasBeenDownFor(outages []*pb.Outage, sinceNanos int64, delay time.Duration) bool {

@@ -66,6 +66,8 @@ type Scheduler struct {
 	stripeCount       uint64
 	scans             [priorityCount]scan
 	history           attemptHistory
+	// storeFailures is indexed by store ID.
+	storeFailures map[uint32]storeFailures
 	// No repair inside a site is reserved between these times. The first covers a clock that is set back.
 	lastLocalBatchNanos, nextLocalBatchNanos int64
 }
@@ -90,7 +92,7 @@ type segment struct{ startAfter, lastID uint64 }
 
 // NewScheduler returns a scheduler whose choices depend only on random and its inputs.
 func NewScheduler(random *rand.Rand) *Scheduler {
-	return &Scheduler{random: random, history: attemptHistory{}}
+	return &Scheduler{random: random, history: attemptHistory{}, storeFailures: map[uint32]storeFailures{}}
 }
 
 // RestartScans makes the next pass start over, as it must if a plan was not applied.
@@ -161,9 +163,11 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 	s.stripeCount = p.header.CommittedStripeCount
 	if conditions != s.conditions || len(aborts) > 0 {
 		s.conditions, s.candidateCounts = conditions, map[uint32]uint64{}
+		clear(s.storeFailures)
 		s.RestartScans()
 	}
 	p.candidateCounts, p.evictingSites, p.history = s.candidateCounts, &s.evictingSites, s.history
+	p.storeFailures = s.storeFailures
 	for level := range priorityCount {
 		// A scan that is still searching may find stripes that should go before those of the next.
 		if plan.HasMore && level != priorityLocal {

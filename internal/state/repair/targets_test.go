@@ -244,15 +244,20 @@ func TestSiteOutagesDoNotPostponeTheRepairOfADeadStore(t *testing.T) {
 }
 
 func TestBriefReturnsDoNotPostponeAStripeWithoutMargin(t *testing.T) {
-	f, group := newOneStripeFixture(t)
-	f.setHolderState(f.getGroup(1), away)
-	f.setHolderState(group, unreachable)
-	require.Empty(t, f.runPass(10*time.Minute))
-	f.setHolderState(group, up)
-	f.now += time.Minute
-	f.setHolderState(group, unreachable)
-	require.Empty(t, f.runPass(4*time.Minute))
-	require.Len(t, f.runPass(time.Minute), 1)
+	for _, isWholeSite := range []bool{false, true} {
+		f, group := newOneStripeFixture(t)
+		f.setHolderState(f.getGroup(1), away)
+		// The durations alternate between down and up. The first outage has expired when the second begins.
+		for i, minutes := range []int{1, 40, 10, 1, 4} {
+			if isWholeSite {
+				f.setHolderState(group, []pb.SiteState{unreachable, up}[i%2])
+			} else {
+				f.setStoreDown(group.Site, i%2 == 0)
+			}
+			require.Empty(t, f.runPass(time.Duration(minutes)*time.Minute))
+		}
+		require.Len(t, f.runPass(time.Minute), 1)
+	}
 }
 
 func TestAnnouncedAbsenceDoesNotCountAsDowntimeOfAStore(t *testing.T) {
@@ -301,4 +306,19 @@ func TestWideRegionLeavesTheRoomOfARegionInsideIt(t *testing.T) {
 			f.requireRepaired()
 		}
 	}
+}
+
+func TestAdoptionGivesTheMissingFragmentADiskWithRoom(t *testing.T) {
+	f, group := newOneStripeFixture(t)
+	store := f.loadTable().GetStore(group.Site, group.Store)
+	store.Disks = append(store.Disks, &pb.StorageDisk{Id: 1000, CapacityBytes: 1 << 40, Full: true})
+	require.NoError(t, f.UpdateStore(group.Site, store))
+	request := &pb.AdoptGroupRequest{
+		StripeId: 1, Generation: group.Generation, DiskIds: []uint64{0, group.Fragments[1].DiskId, group.Fragments[2].DiskId},
+	}
+	_, err := f.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_AdoptGroup{
+		AdoptGroup: &pb.AdoptGroupCommand{Site: group.Site, Store: group.Store, Group: request},
+	}})
+	require.NoError(t, err)
+	require.False(t, placement.GetDisk(store, f.getGroup(0).Fragments[0].DiskId).Full)
 }

@@ -3,6 +3,7 @@ package protect
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/fetch/stripereader"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
+	"github.com/fedstore/fedstore/internal/network/storeclient"
 )
 
 // maxUnpacedBytes is about how much of a remainder is requested at once, after its budget has been acquired.
@@ -47,7 +49,13 @@ func (s *storedStripeReader) readCiphertext(
 			}
 			return nil
 		}
-		err := s.engine.ReadPayload(ctx, s.opened.scope.collectionName, stripe, ranges[first:end], visitBatch)
+		var receivedBytes atomic.Int64
+		err := s.engine.ReadPayload(storeclient.WithRepairTraffic(ctx, &receivedBytes), s.opened.scope.collectionName,
+			stripe, ranges[first:end], visitBatch)
+		// The read of a store that waits for its budget is hedged.
+		if hedgedBytes := int(receivedBytes.Load()) - int(readBytes); err == nil && hedgedBytes > 0 {
+			err = s.limiter.WaitToReceive(ctx, hedgedBytes)
+		}
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +36,8 @@ type session struct {
 	template *pb.ReserveStripesRequest
 	// sites has the sites to avoid. A slow one's severity is its time for a group divided by that of the
 	// stripe's median site.
-	sites peerhealth.Table
+	sites      peerhealth.Table
+	exclusions siteExclusions
 	// mayBeOpen is set before the first request that opens the session.
 	mayBeOpen atomic.Bool
 }
@@ -76,16 +78,29 @@ func (s *session) reserveStripe(ctx context.Context, plan *stripePlan, regionVer
 		region.ExtendRange(paths, run.file.version.GetPath())
 	}
 	s.mayBeOpen.Store(true)
+	excludedSites := s.exclusions.listSites()
 	response, err := CallCore(ctx, s.durability.ReserveStripes, &pb.ReserveStripesRequest{
 		SessionId: s.template.SessionId, RequestId: []byte(rand.Text()), CollectionId: s.template.CollectionId,
 		Region: s.template.Region, RetainUntilNs: s.template.RetainUntilNs, Purpose: s.template.Purpose,
 		RegionVersion: regionVersion, Paths: paths, FormatVersion: plan.formatVersion,
-		PayloadSizes: []uint64{payloadSize}, AvoidSites: s.sites.ListPenalized(),
+		PayloadSizes: []uint64{payloadSize}, AvoidSites: s.sites.ListPenalized(), ExcludeSites: excludedSites,
 	})
 	if err == nil && (len(response.GetStripes()) != 1 || response.GetStripes()[0].GetPayloadSize() != payloadSize) {
 		return nil, errcode.New(errcode.Other, "the core reserved %d stripes, expected one of %d bytes", len(response.GetStripes()), payloadSize)
 	}
+	if err == nil {
+		s.exclusions.recordStripe(response.GetStripes()[0].GetId(), len(excludedSites))
+	}
 	return response, err
+}
+
+// excludeFailedSites keeps later stripes off the sites whose uploads fail. It reports whether a new reservation
+// may serve better than that of stripeID.
+func (s *session) excludeFailedSites(stripeID uint64) bool {
+	return s.exclusions.addSites(stripeID, slices.DeleteFunc(s.sites.ListPenalized(), func(site string) bool {
+		penalty := s.sites.GetPeer(site).GetPenalty()
+		return penalty == nil || penalty.Severity < peerhealth.Failed
+	}))
 }
 
 // reassignGroup returns the stripe with a new placement of one group. If the request is optional, it

@@ -219,6 +219,10 @@ func verifyAcknowledgement(finished *attempt, acknowledgement *pb.GroupAcknowled
 
 // replaceFailedAttempt has the group placed again, and starts the next attempt.
 func (u *stripeUpload) replaceFailedAttempt(ctx context.Context, failed *attempt, cause error) (*attempt, error) {
+	if failed.number+1 >= exclusionAttemptCount && u.pipeline.session.excludeFailedSites(u.stripeID) {
+		u.pipeline.logger.Warn("replanning a stripe without failing sites", "stripe_id", u.stripeID, "error", cause)
+		return nil, errStripeObsolete
+	}
 	if failed.number+1 >= maxAttemptCount {
 		return nil, errcode.New(errcode.Unavailable, "group %d of stripe %d failed %d times: %w", failed.groupIndex, u.stripeID, failed.number+1, cause)
 	}

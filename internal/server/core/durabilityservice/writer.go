@@ -143,6 +143,7 @@ func planReservation(
 	}
 	collectionRegion := cmp.Or(collection.Region, getDefaultRegion(state.table, publisher.Site))
 	planner := placement.Planner{Table: state.table, Random: newRandom(), OwnerSite: publisher.Site, AvoidSites: request.AvoidSites}
+	planner.IsExcluded = func(site string) bool { return slices.Contains(request.ExcludeSites, site) }
 	for _, payloadSize := range request.PayloadSizes {
 		stripe := &pb.Stripe{
 			FormatVersion: cmp.Or(request.FormatVersion, erasure.FormatVersion),

@@ -1,0 +1,21 @@
+# Evictions stop although a chain of them would make room
+
+**Found by** a review of the documented limits, and then by a seeded simulation of full federations with unequal disk
+counts, second stores, nested regions, a failing store and brief outages.
+
+**Got.** With the other fixes of repair in place, 15 of 200 federations kept degraded stripes.
+
+**Cause.** A site that had evicted a group never took an evicted one, and an eviction whose own targets were full was
+given up. A failing store with room hid the need to evict.
+
+**Fix.** Evicting sites are ordered, and a group may go to any later one, which still rules out cycles. The order is
+cleared whenever repair has progressed. From the third scan on, an eviction may wait for others, up to two deep. That
+left 6 of 400. Repeating a failed eviction at another target left 5: where the failing store was the only target, every
+group was tried there in turn. A store at which three groups have failed therefore gets no evictions for 15 minutes,
+which left 3. Two of those had been admitted wrongly, because the worst pair of losses was not the largest of any one
+kind of stripe; the admission now also checks the sites that two kinds share.
+
+**Still open.** Seed 142 keeps four degraded stripes (`-seed-count 400`), in a federation that was filled until it
+refused writes. Stripes that were written too wide are never re-encoded.
+
+**Test.** `TestEveryAcceptedStripeIsRepaired`.
