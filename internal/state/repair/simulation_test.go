@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
@@ -21,42 +23,54 @@ func TestEveryAcceptedStripeIsRepaired(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 2))
-			f := newRandomFixture(t, random)
-			// An empty store that fails every repair is added after the writes, so it is no part of their reserve.
-			f.addStore(f.Directory.Sites[random.IntN(len(f.Directory.Sites))].Name, "failing", 10)
-			f.isFailing = func(target *pb.Group) bool { return target.Store == "failing" }
-			var flappingNumbers []int
-			for _, siteIndex := range random.Perm(len(f.Directory.Sites))[:2] {
-				switch name := f.Directory.Sites[siteIndex].Name; random.IntN(4) {
-				case 0:
-					f.setState(siteIndex+1, lost)
-				case 1:
-					f.declareStoreLost(name)
-				case 2:
-					f.declareStoreLost(name)
-					f.addStore(name, "replacement", 2+random.IntN(9))
-				default:
-					f.setStoreDown(name, true)
-					flappingNumbers = append(flappingNumbers, siteIndex+1)
-				}
-			}
-			for range 3 {
-				f.now += gracePeriod / 3
-				for _, state := range []pb.SiteState{unreachable, up} {
-					for _, siteNumber := range flappingNumbers {
-						f.setState(siteNumber, state)
-					}
-					f.runRepairs(1)
-				}
-			}
-			if random.IntN(2) == 0 {
-				f.scheduler = repair.NewScheduler(random) // a new leader
-			}
-			f.now += time.Minute
-			f.requireRepaired()
+			simulateFailures(t, seed).requireRepaired()
 		})
 	}
+}
+
+// An expected failure: see journal/evictions_stop_before_room_is_made.md. Remove it once this federation is repaired.
+func TestKnownIssueFullFederationStaysDegraded(t *testing.T) {
+	t.Parallel()
+	f := simulateFailures(t, 142)
+	f.runRepairs(200)
+	require.Positive(t, f.countStripes().Degraded)
+}
+
+func simulateFailures(t *testing.T, seed uint64) *timedFixture {
+	random := rand.New(rand.NewPCG(seed, 2))
+	f := newRandomFixture(t, random)
+	// An empty store that fails every repair is added after the writes, so it is no part of their reserve.
+	f.addStore(f.Directory.Sites[random.IntN(len(f.Directory.Sites))].Name, "failing", 10)
+	f.isFailing = func(target *pb.Group) bool { return target.Store == "failing" }
+	var flappingNumbers []int
+	for _, siteIndex := range random.Perm(len(f.Directory.Sites))[:2] {
+		switch name := f.Directory.Sites[siteIndex].Name; random.IntN(4) {
+		case 0:
+			f.setState(siteIndex+1, lost)
+		case 1:
+			f.declareStoreLost(name)
+		case 2:
+			f.declareStoreLost(name)
+			f.addStore(name, "replacement", 2+random.IntN(9))
+		default:
+			f.setStoreDown(name, true)
+			flappingNumbers = append(flappingNumbers, siteIndex+1)
+		}
+	}
+	for range 3 {
+		f.now += gracePeriod / 3
+		for _, state := range []pb.SiteState{unreachable, up} {
+			for _, siteNumber := range flappingNumbers {
+				f.setState(siteNumber, state)
+			}
+			f.runRepairs(1)
+		}
+	}
+	if random.IntN(2) == 0 {
+		f.scheduler = repair.NewScheduler(random) // a new leader
+	}
+	f.now += time.Minute
+	return f
 }
 
 func newRandomFixture(t *testing.T, random *rand.Rand) *timedFixture {
