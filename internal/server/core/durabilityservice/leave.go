@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 // completeLeaves retires a leaving site that holds no fragment, vote or key share. The table
@@ -66,6 +67,12 @@ func (s *service) checkLeave(ctx context.Context, state snapshot, leavingSite st
 	if err != nil {
 		return err
 	}
+	// No narrowing waits for an expelled site, which must not be able to delay its expulsion.
+	if membership.FindSite(directory, leavingSite).GetExpulsionIndex() == 0 {
+		if err := checkDeletionsConfirmed(state, state.table.GetSite(leavingSite)); err != nil {
+			return err
+		}
+	}
 	emptyDuration := s.prober.getEmptyDuration(leavingSite)
 	err = cmp.Or(checkStoresWereRead(state.table, s.collectProbeResults(ctx, state.table), emptyDuration),
 		s.checkVoteHandedOver(leavingSite), s.checkKeyHolders(directory, leavingSite))
@@ -111,4 +118,20 @@ func (s *service) getLeaveBlocker(ctx context.Context, state snapshot, siteName 
 		return "the departure of " + siteName + " is not recorded yet"
 	}
 	return ""
+}
+
+var errQueuedDeletions = errcode.New(errcode.Unavailable, "the site's stores are still deleting its fragments")
+
+// checkDeletionsConfirmed fails while a running store of site has a queued deletion. Nothing could confirm it after
+// the departure, and narrowings would wait for it.
+func checkDeletionsConfirmed(state snapshot, site *pb.StorageSite) error {
+	for _, store := range site.GetStores() {
+		if !placement.IsStoreOnline(site, store) {
+			continue
+		}
+		if deletions, err := durability.ListStoreDeletions(state, site, store, 1); len(deletions) > 0 || err != nil {
+			return cmp.Or(err, errQueuedDeletions)
+		}
+	}
+	return nil
 }
