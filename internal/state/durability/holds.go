@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // A hold keeps the durable copy of one version, saved or not, for a project that is frozen or has
@@ -195,6 +196,12 @@ func (t *transaction) removeHolds(set *pb.HoldSet, removal *pb.HoldRemoval) erro
 		if durableCopy.GetIsAfterBase() {
 			durableCopy.KeepUntilNs = t.getDeletionTime(removal.RetentionPeriodNs)
 			err = t.saveCopy(durableCopy)
+		}
+		// A release that preceded the hold is still pending.
+		dueNanos := durableCopy.GetDeleteAfterNs()
+		isEarly := dueNanos != 0 && dueNanos < t.getDeletionTime(removal.RetentionPeriodNs)
+		if isEarly && err == nil && t.entry.Version >= version.Fenced {
+			err = cmp.Or(t.cancelRelease(durableCopy), t.releaseCopy(durableCopy, removal.RetentionPeriodNs))
 		}
 		if err := cmp.Or(err, t.deleteKey(encodeHoldKey(set.ProjectId, file.CollectionId, file.Path, file.Hash))); err != nil {
 			return err

@@ -334,6 +334,11 @@ func TestInterruptedProtectResumesForSevenDays(t *testing.T) {
 }
 
 func TestCopyOutlivesItsLastHoldByTheRetentionPeriod(t *testing.T) {
+	t.Run("pruned", func(t *testing.T) { checkRetentionAfterHold(t, false) })
+	t.Run("released before the hold", func(t *testing.T) { checkRetentionAfterHold(t, true) })
+}
+
+func checkRetentionAfterHold(t *testing.T, isReleased bool) {
 	m := newSnapshotModel(t, 1)
 	changeHolds := func(command *pb.HoldCommand) {
 		command.ProjectId = 2
@@ -352,12 +357,17 @@ func TestCopyOutlivesItsLastHoldByTheRetentionPeriod(t *testing.T) {
 		m.stageEntry(p, "a")
 		require.True(t, m.commitProtect(p))
 	}
+	holdDuration := 2 * modelRetention
+	if isReleased {
+		m.releaseCopy("a", 1)
+		holdDuration = modelRetention * 3 / 4
+	}
 	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_OpenAttempt{OpenAttempt: "paper"}})
 	attemptID, files := m.logIndex, []*pb.FileVersion{newModelFile("a", 1)}
 	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_AddHolds{AddHolds: &pb.HoldAddition{AttemptId: attemptID, Files: files}}})
 	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_CloseAttempt{CloseAttempt: &pb.HoldAttemptEnd{AttemptId: attemptID}}})
 	m.pruneSnapshots(1)
-	waitForSweeps(2 * modelRetention)
+	waitForSweeps(holdDuration)
 	removal := &pb.HoldRemoval{Generation: attemptID, Files: files, RetentionPeriodNs: int64(modelRetention)}
 	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_RemoveHolds{RemoveHolds: removal}})
 	waitForSweeps(modelRetention / 2)
