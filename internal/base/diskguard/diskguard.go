@@ -14,11 +14,11 @@ import (
 const (
 	// overdueDelay is the age from which a call is compared with the other disks.
 	overdueDelay = 3 * time.Second
-	// gracePeriod is how long an overdue call may continue after another disk has been seen to work.
-	// A stall of the whole machine thus costs no disk.
-	gracePeriod = 2 * time.Second
+	// An overdue call is abandoned once another disk has worked in minComparisonCount successive comparisons.
+	// Elapsed time alone would also abandon a healthy disk, whenever the process is paused or lacks CPU time.
+	minComparisonCount = 5
 	// comparisonInterval separates the comparisons of one call.
-	comparisonInterval = time.Second
+	comparisonInterval = 500 * time.Millisecond
 )
 
 // ErrHung means that a call was abandoned, and may still take effect, or was not started.
@@ -136,23 +136,23 @@ func runCall[T any](
 	timer := time.NewTimer(overdueDelay)
 	defer timer.Stop()
 	var comparisons chan bool
-	for isDispensable := false; ; {
+	for successCount := 0; ; {
 		select {
 		case finished := <-results:
 			return finished.value, finished.err
 		case <-hungSignal:
 			return zero, g.makeError()
-		case isDispensable = <-comparisons:
-			if isDispensable {
-				timer.Reset(gracePeriod)
+		case isDispensable := <-comparisons:
+			successCount++
+			if !isDispensable {
+				successCount = 0
+			}
+			if successCount == minComparisonCount {
+				g.markHung(hungSignal)
 			} else {
 				timer.Reset(comparisonInterval)
 			}
 		case <-timer.C:
-			if isDispensable {
-				g.markHung(hungSignal)
-				continue
-			}
 			if comparisons == nil {
 				comparisons = make(chan bool, 1)
 				g.addOverdueCount(1)

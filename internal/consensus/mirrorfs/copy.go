@@ -112,6 +112,9 @@ func (f *FS) rebuildMember(root string) (err error) {
 			_ = target.lock.Close()
 		}
 	}()
+	if err := f.waitForTables(root); err != nil {
+		return err
+	}
 	source := f.getMembers()[0]
 	if err := f.salvageTree(source.root, root, isMergeable); err != nil {
 		return err

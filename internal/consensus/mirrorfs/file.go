@@ -202,13 +202,18 @@ const tableBufferSize = 128 << 10
 // tableFile buffers the writes to a new table, which is not read before it is synced or closed.
 type tableFile struct {
 	vfs.File
-	buffer *bufio.Writer
+	buffer       *bufio.Writer
+	markFinished func()
 }
 
 func (f *tableFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
 func (f *tableFile) Sync() error                    { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
 func (f *tableFile) SyncData() error                { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
-func (f *tableFile) Close() error                   { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+
+func (f *tableFile) Close() error {
+	defer f.markFinished()
+	return errors.Join(f.buffer.Flush(), f.File.Close())
+}
 
 // Fd returns a descriptor that is never open. Pebble only compares it with vfs.InvalidFd, for which
 // it would replace each SyncTo, one per 512 KiB, by an fsync.

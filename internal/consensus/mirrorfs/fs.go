@@ -114,7 +114,13 @@ func (f *FS) openForReading(name string, open func(*member) (vfs.File, error)) (
 func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	created, err := f.openForWriting(name, category, func(m *member) (vfs.File, error) { return f.base.Create(f.getPath(m, name), category) })
 	if err == nil && isTable(name) {
-		return &tableFile{File: created, buffer: bufio.NewWriterSize(created, tableBufferSize)}, nil
+		closed := make(chan struct{})
+		f.unfinishedTables.Store(name, closed)
+		markFinished := sync.OnceFunc(func() {
+			f.unfinishedTables.CompareAndDelete(name, closed)
+			close(closed)
+		})
+		return &tableFile{created, bufio.NewWriterSize(created, tableBufferSize), markFinished}, nil
 	}
 	return created, err
 }

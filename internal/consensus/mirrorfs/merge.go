@@ -144,12 +144,12 @@ func (m *merge) readBlock(offset int64, size int) ([]byte, error) {
 	return m.selectPart(offset, parts)
 }
 
-// mergeTable succeeds if every byte of the table is intact in some copy.
-func (m *merge) mergeTable() (err error) {
+// mergeTable succeeds if every byte of the table is intact in some copy, and its footer in one of bases.
+func (m *merge) mergeTable(bases []*fileCopy) (err error) {
 	// Damage that leaves a footer valid sets bits in its padding or lengthens a varint, so the least is first.
 	readFooter := func(c *fileCopy) []byte { return c.readPart(max(c.size-footerSize, 0), footerSize) }
 	compareFooters := func(a, b *fileCopy) int { return bytes.Compare(readFooter(a), readFooter(b)) }
-	for _, m.base = range slices.SortedStableFunc(slices.Values(m.copies), compareFooters) {
+	for _, m.base = range slices.SortedStableFunc(slices.Values(bases), compareFooters) {
 		for _, c := range m.copies {
 			clear(c.patches)
 		}
@@ -311,10 +311,12 @@ func (f *FS) mergeCopies(path, other string, isMirrored bool) error {
 	case err != nil:
 	case isLog(path):
 		err = m.mergeLog(f.base.PathBase(path))
-	case !isMirrored && m.copies[0].size != m.copies[1].size:
+	case !isMirrored && m.copies[0].size < m.copies[1].size:
 		err = errDifferentFiles
+	case !isMirrored && m.copies[0].size > m.copies[1].size:
+		err = m.mergeTable(m.copies[:1]) // other was dropped while the table was being written.
 	default:
-		err = m.mergeTable()
+		err = m.mergeTable(m.copies)
 	}
 	if err == nil && !isMirrored && !m.hasCommonPart {
 		err = errDifferentFiles
@@ -338,5 +340,5 @@ func (f *FS) mergeCopies(path, other string, isMirrored bool) error {
 func (f *FS) isTableIntact(path string) bool {
 	m, err := f.openCopies(path)
 	defer m.closeCopies()
-	return err == nil && m.mergeTable() == nil
+	return err == nil && m.mergeTable(m.copies) == nil
 }

@@ -28,9 +28,13 @@ const (
 	witnessName   = "MIRROR.witness"
 	lockName      = "MIRROR.lock"
 	formatVersion = 1
+	maxLabelSize  = 4 << 10
 	// stampInterval is the age from which a copy of one member is recognized as stale.
 	stampInterval = 30 * time.Second
 )
+
+// errCorruptLabel means that a label file is present and readable, and has invalid content.
+var errCorruptLabel = errors.New("invalid syntax or wrong checksum")
 
 // label marks a complete member.
 type label struct {
@@ -63,6 +67,8 @@ type FS struct {
 	disks         []*disk
 	// failures holds, by root, the last error that kept it out of the mirror.
 	failures sync.Map
+	// unfinishedTables holds, by name, a channel for each table that is being written. Closing the table closes it.
+	unfinishedTables sync.Map
 	// members is never empty and is replaced on a change. Reads use the first.
 	members atomic.Pointer[[]*member]
 	// changeMutex is held for reading by operations that change files, and for writing to add a member.
@@ -81,14 +87,18 @@ func (f *FS) readLabel(root string) (label, error) { return f.readLabelFile(root
 
 func (f *FS) readLabelFile(root, name string) (label, error) {
 	var result label
+	var content []byte
 	file, err := f.base.Open(f.base.PathJoin(root, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return label{}, err
 	} else if err == nil {
-		err = errors.Join(json.NewDecoder(file).Decode(&result), file.Close())
+		content, err = io.ReadAll(io.LimitReader(file, maxLabelSize))
+		err = errors.Join(err, file.Close())
 	}
-	if err == nil && result.Checksum != result.computeChecksum() {
-		err = fmt.Errorf("%+v has the wrong checksum", result)
+	if err == nil && len(content) == 0 {
+		err = io.ErrUnexpectedEOF
+	} else if err == nil && (json.Unmarshal(content, &result) != nil || result.Checksum != result.computeChecksum()) {
+		err = errCorruptLabel
 	}
 	result.Checksum = 0
 	if err != nil {
@@ -193,7 +203,13 @@ func (f *FS) CheckMembers() error {
 func (f *FS) checkMember(m *member) error {
 	f.labelMutex.Lock()
 	defer f.labelMutex.Unlock()
-	return f.verifyLabel(m)
+	err := f.verifyLabel(m)
+	// Corruption, unlike a missing or different label, does not indicate a replaced directory.
+	if errors.Is(err, errCorruptLabel) && slices.Equal(f.getMembers(), []*member{m}) {
+		f.logger.Warn("rewriting the corrupt label of the last metadata disk", "directory", m.root)
+		return f.writeLabel(m.root)
+	}
+	return err
 }
 
 // verifyLabel requires labelMutex.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +24,8 @@ const (
 	maxOpenCompareBytes = 512 << 20
 	compareChunkSize    = 256 << 10
 	scrubBytesPerSecond = 20 << 20
+	// unfinishedTableTimeout bounds the wait of one attempt to rebuild for a table that is being written.
+	unfinishedTableTimeout = time.Minute
 )
 
 // countIntactParts returns the number of intact records at the start of a log or manifest, 1 for an
@@ -135,6 +138,21 @@ func (f *FS) repairFile(source, target string, size int64, remainingBytes *int64
 		err = f.base.Rename(temporary, source)
 	}
 	return markSourceError(err)
+}
+
+// waitForTables returns once every table of which former has a part is complete, and can be verified.
+func (f *FS) waitForTables(former string) error {
+	for name, closed := range f.unfinishedTables.Range {
+		if !f.exists(f.base.PathJoin(former, name.(string))) {
+			continue
+		}
+		select {
+		case <-closed.(chan struct{}):
+		case <-time.After(unfinishedTableTimeout):
+			return fmt.Errorf("table %q is still being written after %v", name, unfinishedTableTimeout)
+		}
+	}
+	return nil
 }
 
 // salvageTree repairs the files of source that isSelected from the copies in former, which is not

@@ -174,13 +174,11 @@ func TestDifferentBadBlocksOnBothDisksAreRepaired(t *testing.T) {
 		},
 		"read": func(t *testing.T, fs *vfs.MemFS) *Store {
 			store := mustOpen(t, fs)
-			waitForCompactions(t, store)
 			damageBothDisks(t, fs, ".sst")
 			return store
 		},
 		"rebuild": func(t *testing.T, fs *vfs.MemFS) *Store {
 			store := mustOpen(t, fs)
-			waitForCompactions(t, store)
 			damageBothDisks(t, fs, ".sst")
 			dropSecondDisk(t, fs)
 			require.NoError(t, store.Mirror.Check())

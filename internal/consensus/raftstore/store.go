@@ -9,6 +9,7 @@ package raftstore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -126,7 +127,7 @@ func MoveAside(options Options, suffix string) (moved []string, err error) {
 		_ = mirror.Close()
 	}
 	for _, root := range addSubdirectory(slices.Concat(options.Directories, options.SpareDirectories)) {
-		if _, statErr := options.FS.Stat(filepath.Join(root, logDirectory)); statErr != nil {
+		if _, statErr := options.FS.Stat(filepath.Join(root, logDirectory)); errors.Is(statErr, fs.ErrNotExist) {
 			err = errors.Join(err, options.FS.RemoveAll(root))
 		} else if renameErr := options.FS.Rename(root, root+suffix); renameErr != nil {
 			err = errors.Join(err, renameErr)

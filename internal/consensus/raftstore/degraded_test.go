@@ -1,0 +1,68 @@
+package raftstore
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestDamagedLabelOfTheLastMemberIsRewritten(t *testing.T) {
+	t.Parallel()
+	fs := newFilledDisks(t)
+	store := mustOpen(t, fs)
+	require.NoError(t, errors.Join(fs.Remove("/disk0/raft/MIRROR"), store.Mirror.CheckMembers()))
+	require.Equal(t, 1, store.Mirror.GetMemberCount())
+	flipBit(t, fs, "/disk1/raft/MIRROR", func(int64) int64 { return 0 })
+	requireEachDiskSuffices(t, fs, store)
+}
+
+func TestDroppedMemberRepairsTheTableThatWasBeingWritten(t *testing.T) {
+	t.Parallel()
+	filled := newFilledDisks(t)
+	expected := readFile(t, filled, findTable(t, filled, "/disk0/raft/index"))
+	synctest.Test(t, func(t *testing.T) {
+		fs := newDisks(t)
+		mirror, err := openMirror(makeOptions(fs))
+		require.NoError(t, err)
+		defer mirror.Close()
+		table, err := mirror.Create("1.sst", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = table.Write(expected[:len(expected)/2])
+		require.NoError(t, errors.Join(err, table.Sync()))
+		damageBothDisks(t, fs, ".sst")
+		require.NoError(t, fs.Remove("/disk1/raft/MIRROR"))
+		checkErrors := make(chan error, 1)
+		go func() { checkErrors <- mirror.Check() }()
+		synctest.Wait()
+
+		_, err = table.Write(expected[len(expected)/2:])
+		require.NoError(t, errors.Join(err, table.Sync(), table.Close(), <-checkErrors))
+		require.Empty(t, mirror.ListFailures())
+		for _, disk := range disks {
+			require.True(t, bytes.Equal(expected, readFile(t, fs, disk+"/raft/1.sst")), disk)
+		}
+	})
+}
+
+func TestMoveAsideKeepsACopyWhoseLogIsUnreadable(t *testing.T) {
+	t.Parallel()
+	fs := newFilledDisks(t)
+	moved, err := MoveAside(makeOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpStat && strings.HasSuffix(operation.Path, "/raft/log") {
+			return syscall.EIO
+		}
+		return nil
+	}))), ".moved")
+	require.NoError(t, err)
+	require.Equal(t, []string{"/disk0/raft.moved", "/disk1/raft.moved"}, moved)
+	for _, root := range moved {
+		require.NotEmpty(t, readFile(t, fs, findTable(t, fs, root+"/index")))
+	}
+}
