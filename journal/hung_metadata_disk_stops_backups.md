@@ -2,21 +2,13 @@
 
 **Found by** an independent test of the documented limits (a model).
 
-**Trigger.** ordinary fault. `backup_interval = "3s"`; a FUSE mount that never answers covers one metadata disk.
+**Symptom.** With a FUSE mount that never answers over one metadata disk, the other disk received no backup in 20
+intervals.
 
-**Expected.** backups continue on the other disk, as with a disk that returns errors.
+**Cause.** The archive listed, wrote and removed backups without `diskguard`.
 
-**Got.** none in 20 intervals. The site is up, and `backup_overdue` gives no cause.
+**Fix.** Each of these calls is guarded, and a backup whose disk hangs starts again on the next disk. A backup is
+synced every 16 MiB, because one long sync would count as a hang.
 
-**Runs.** 2 of 2; 1 of 1 controls passed.
-
-**Probable cause.** internal/server/core/backup/archive.go:50 calls `os.ReadDir` on every disk without `diskguard`,
-from schedule.go:111. Inferred.
-
-**Same mistake elsewhere.** archive.go:108-132; see also hung_metadata_disk_blocks_every_read and
-hung_first_metadata_disk_blocks_key_holder.
-
-**Status: open.** No fix has been tried yet. Suggested: possible. Run each disk's listing and write through
-`diskguard`, and continue with the next disk on `ErrHung`.
-
-**Test.** `test/reproductions/hang/hung_metadata_disk_stops_backups.py`, an expected failure.
+**Tests.** `TestBackupContinuesOnTheOtherDiskWhenOneHangs`,
+`test/reproductions/hang/hung_metadata_disk_stops_backups.py`.

@@ -45,3 +45,14 @@ func TestAppendContinuesWithoutAHungDiskWhoseLateWriteIsHarmless(t *testing.T) {
 		require.Equal(t, "header late next", string(content))
 	}
 }
+
+func TestDropDeletedCopiesDoesNotAccessAHungDisk(t *testing.T) {
+	t.Parallel()
+	log := New([]string{t.TempDir(), t.TempDir()}, "log")
+	writer, err := log.CreateFile("1", []byte("header"))
+	require.NoError(t, err)
+	defer writer.Close()
+	require.ErrorIs(t, log.disks[0].RunCall(func() error { <-t.Context().Done(); return nil }), diskguard.ErrHung)
+	writer.DropDeletedCopies()
+	require.Equal(t, 1, writer.GetCopyCount())
+}

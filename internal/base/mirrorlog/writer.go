@@ -72,7 +72,11 @@ func (w *Writer) DropDeletedCopies() {
 		if file == nil {
 			continue
 		}
-		if _, err := os.Stat(file.Name()); err != nil {
+		err := w.log.disks[diskIndex].RunCall(func() error {
+			_, err := os.Stat(file.Name())
+			return err
+		})
+		if err != nil {
 			w.closeCopy(diskIndex)
 		}
 	}

@@ -53,8 +53,12 @@ func (n *Node) readSpareOwner(spare string) spareOwner {
 
 // findFederationID returns the federation that the state directories name, or else most spares.
 func (n *Node) findFederationID() (federation string) {
+	alternatives := slices.Concat(n.StateDirectories, n.SpareDirectories)
 	for _, directory := range n.StateDirectories {
-		if federation = readFederationID(directory); federation != "" {
+		// A hung directory names no federation.
+		federation, _ = diskguard.CallIn(diskguard.Directory{Path: directory, Alternatives: alternatives},
+			func() (string, error) { return readFederationID(directory), nil })
+		if federation != "" {
 			return federation
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 )
@@ -47,19 +48,37 @@ type archivedFile struct {
 func (a archive) listFiles() (files []archivedFile) {
 	for _, stateDirectory := range a.stateDirectories {
 		directory := filepath.Join(stateDirectory, archiveDirectoryName)
-		entries, _ := os.ReadDir(directory) // a backup that cannot be listed does not count
-		for _, entry := range entries {
-			file, timeText := archivedFile{path: filepath.Join(directory, entry.Name())}, ""
-			_, nameErr := fmt.Sscanf(entry.Name(), nameFormat, &file.sequence, &timeText)
-			parsed, timeErr := time.Parse(timeLayout, timeText)
-			if info, err := entry.Info(); cmp.Or(nameErr, timeErr, err) == nil && file.sequence > 0 && info.Size() > 0 {
-				file.time, file.sizeBytes = parsed, info.Size()
-				files = append(files, file)
-			}
-		}
+		// A backup that cannot be listed does not count.
+		listed, _ := diskguard.CallIn(a.getDisk(directory), func() ([]archivedFile, error) {
+			return listDirectory(directory)
+		})
+		files = append(files, listed...)
 	}
 	slices.SortFunc(files, func(a, b archivedFile) int { return cmp.Compare(a.sequence, b.sequence) })
 	return files
+}
+
+func listDirectory(directory string) (files []archivedFile, _ error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		file, timeText := archivedFile{path: filepath.Join(directory, entry.Name())}, ""
+		_, nameErr := fmt.Sscanf(entry.Name(), nameFormat, &file.sequence, &timeText)
+		parsed, timeErr := time.Parse(timeLayout, timeText)
+		if info, err := entry.Info(); cmp.Or(nameErr, timeErr, err) == nil && file.sequence > 0 && info.Size() > 0 {
+			file.time, file.sizeBytes = parsed, info.Size()
+			files = append(files, file)
+		}
+	}
+	return files, err
+}
+
+// getDisk returns the guard of directory, which is the archive's directory on one disk.
+func (a archive) getDisk(directory string) diskguard.Directory {
+	return diskguard.Directory{Path: filepath.Dir(directory), Alternatives: a.stateDirectories}
+}
+
+func (a archive) removeFile(path string) error {
+	return a.getDisk(filepath.Dir(path)).RunCall(func() error { return os.Remove(path) })
 }
 
 // getNewest returns the zero value if there is no backup.
@@ -81,7 +100,7 @@ func (a archive) addFile(header *pb.BackupHeader, source Source) (path string, e
 		}
 		files := a.listFiles()
 		for _, file := range files[:max(0, len(files)-maxArchivedCount)] {
-			err = errors.Join(err, os.Remove(file.path))
+			err = errors.Join(err, a.removeFile(file.path))
 		}
 		return path, err
 	}
@@ -99,17 +118,18 @@ func (a archive) removeIntermediateFile(interval time.Duration) error {
 	if gap := intermediate.time.Sub(earlier.time); gap < 0 || gap >= interval {
 		return nil
 	}
-	return os.Remove(intermediate.path)
+	return a.removeFile(intermediate.path)
 }
 
 // writeWithinLimits makes room by removing the oldest backups on the disk of path, but never newest.
 func (a archive) writeWithinLimits(path string, header *pb.BackupHeader, source Source, newest archivedFile) error {
 	directory := filepath.Dir(path)
-	if err := prepareDirectory(directory); err != nil {
+	disk := a.getDisk(directory)
+	if err := disk.RunCall(func() error { return prepareDirectory(directory) }); err != nil {
 		return err
 	}
 	for {
-		usage, err := a.getDiskUsage(directory)
+		usage, err := diskguard.CallIn(disk, func() (vfs.DiskUsage, error) { return a.getDiskUsage(directory) })
 		if err != nil {
 			return err
 		}
@@ -123,13 +143,13 @@ func (a archive) writeWithinLimits(path string, header *pb.BackupHeader, source 
 		maxBytes = max(0, min(maxBytes, int64(usage.AvailBytes/freeSpaceDivisor)))
 		canRemove := len(files) > 0 && files[0].path != newest.path
 		if maxBytes >= newest.sizeBytes || !canRemove {
-			if _, err = WriteFile(path, header, source, maxBytes); !errors.Is(err, ErrTooLarge) {
+			if _, err = writeToDisk(disk, path, header, source, maxBytes); !errors.Is(err, ErrTooLarge) {
 				return err
 			} else if !canRemove {
 				return fmt.Errorf("%q has room for %s: %w", directory, humanize.IBytes(uint64(maxBytes)), err)
 			}
 		}
-		if err := os.Remove(files[0].path); err != nil {
+		if err := a.removeFile(files[0].path); err != nil {
 			return err
 		}
 	}

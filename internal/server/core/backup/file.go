@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -28,6 +29,8 @@ const (
 	backupMagic         = "FEDSTORE BACKUP\n"
 	backupFormatVersion = 1
 	temporaryPattern    = ".fedstore-backup-*"
+	// syncIntervalBytes keeps each sync much shorter than that of a disk that counts as hung.
+	syncIntervalBytes = 16 << 20
 )
 
 // Source calls send with each chunk of a backup.
@@ -46,12 +49,38 @@ var ErrTooLarge = errors.New("the backup exceeds its size limit")
 
 // WriteFile stores a backup of at most maxBytes durably at path, which must not exist.
 func WriteFile(path string, header *pb.BackupHeader, source Source, maxBytes int64) (sizeBytes int64, err error) {
-	file, err := os.CreateTemp(filepath.Dir(path), temporaryPattern)
+	return writeToDisk(diskguard.Directory{Path: filepath.Dir(path)}, path, header, source, maxBytes)
+}
+
+// guardedWriter writes to a file on disk, and syncs it after each syncIntervalBytes.
+type guardedWriter struct {
+	disk      diskguard.Directory
+	file      *os.File
+	sizeBytes int64
+}
+
+func (w *guardedWriter) Write(data []byte) (int, error) {
+	data = bytes.Clone(data) // An abandoned call outlives the caller's buffer.
+	isSyncDue := w.sizeBytes%syncIntervalBytes+int64(len(data)) >= syncIntervalBytes
+	count, err := diskguard.CallIn(w.disk, func() (int, error) { return w.file.Write(data) })
+	w.sizeBytes += int64(count)
+	if err == nil && isSyncDue {
+		err = w.disk.RunCall(w.file.Sync)
+	}
+	return count, err
+}
+
+// writeToDisk is WriteFile with the guard of the disk of path.
+func writeToDisk(
+	disk diskguard.Directory, path string, header *pb.BackupHeader, source Source, maxBytes int64,
+) (sizeBytes int64, err error) {
+	file, err := disk.OpenFile(func() (*os.File, error) { return os.CreateTemp(filepath.Dir(path), temporaryPattern) })
 	if err != nil {
 		return 0, errcode.New(errcode.Invalid, "create %q: %w", path, err)
 	}
-	defer os.Remove(file.Name())
-	err = writeContent(file, header, func(send func(*pb.RaftSnapshotChunk) error) error {
+	defer func() { _ = disk.RunCall(func() error { return os.Remove(file.Name()) }) }()
+	writer := &guardedWriter{disk: disk, file: file}
+	err = writeContent(writer, header, func(send func(*pb.RaftSnapshotChunk) error) error {
 		return source(func(chunk *pb.RaftSnapshotChunk) error {
 			if maxBytes -= int64(proto.Size(chunk)); maxBytes < 0 {
 				return ErrTooLarge
@@ -59,14 +88,13 @@ func WriteFile(path string, header *pb.BackupHeader, source Source, maxBytes int
 			return send(chunk)
 		})
 	})
-	sizeBytes, seekErr := file.Seek(0, io.SeekCurrent)
-	if err = errors.Join(err, seekErr, file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(err, disk.RunCall(file.Sync), disk.CloseFile(file)); err != nil {
 		return 0, err
 	}
-	if err := renameExclusively(file.Name(), path); err != nil {
+	if err := disk.RunCall(func() error { return renameExclusively(file.Name(), path) }); err != nil {
 		return 0, err
 	}
-	return sizeBytes, statedir.SyncDirectory(filepath.Dir(path))
+	return writer.sizeBytes, disk.RunCall(func() error { return statedir.SyncDirectory(filepath.Dir(path)) })
 }
 
 // renameExclusively fails if path exists. It reserves the name with an empty file, because removable disks and
