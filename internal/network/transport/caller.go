@@ -133,11 +133,12 @@ func GetUnverifiedCertificate(ctx context.Context) (*identity.Certificate, error
 type establishedCredentials struct{}
 
 func (establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return connection, connection.(*secureConnection).caller, nil
+	return &acknowledgingConnection{Conn: connection}, connection.(*secureConnection).caller, nil
 }
 
 func (c establishedCredentials) ClientHandshake(_ context.Context, _ string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	_, server, err := c.ServerHandshake(connection)
+	connection = &acknowledgingConnection{Conn: connection, remainingSize: clientPrefaceSize}
 	// gRPC would wait a round trip for the server's SETTINGS before its first call. HTTP/2
 	// does not require that, and the real frame then applies as an update.
 	return NewPrefixedConnection(connection, emptySettingsFrame), server, err
