@@ -83,6 +83,8 @@ func NewServer(credentials *identity.Credentials, trust *identity.Trust, logger 
 }
 
 func (s *Server) newRPCServer(limits rpcLimits) *grpc.Server {
+	// A stream lasts as long as its reader needs, so streams have their own budget, and never wait.
+	unaryBudget, streamBudget := newRequestBudget(maxRunningUnaryBytes), newRequestBudget(maxHeldBytes)
 	options := []grpc.ServerOption{
 		grpc.Creds(establishedCredentials{}),
 		grpc.StaticStreamWindowSize(int32(limits.windowSize)),
@@ -103,12 +105,22 @@ func (s *Server) newRPCServer(limits rpcLimits) *grpc.Server {
 			if err := s.admitCall(ctx, info.FullMethod); err != nil {
 				return nil, err
 			}
+			release, err := unaryBudget.admitRequest(ctx, getCaller(ctx).owner, request)
+			if err != nil {
+				return nil, err
+			}
+			defer release()
 			return s.serveUnary(ctx, info.FullMethod, request, handler)
 		}),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
 			defer s.observeCall(info.FullMethod, time.Now(), &err)
 			if err := s.admitCall(stream.Context(), info.FullMethod); err != nil {
 				return err
+			}
+			if !info.IsClientStream {
+				budgeted := &budgetedStream{ServerStream: stream, budget: streamBudget}
+				defer budgeted.releaseRequest()
+				stream = budgeted
 			}
 			return s.serveStream(service, stream, info.FullMethod, handler)
 		}),
