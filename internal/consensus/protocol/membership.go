@@ -24,6 +24,8 @@ const (
 // leadership is a leader's state within one term.
 type leadership struct {
 	heartbeatCount int
+	// acceptedCommands is keyed by the site ID of the proposer.
+	acceptedCommands map[uint32]acceptedCommands
 	// recentCommits holds the commit index at each of the last heartbeats.
 	recentCommits [caughtUpHeartbeats]uint64
 	// recentLastIndexes holds the last index at the same times.

@@ -19,6 +19,8 @@ const (
 	// losses and new terms trigger that at once. The time doubles up to maxRetransmitBackoff times.
 	retransmitTicks      = 40
 	maxRetransmitBackoff = 4
+	// minLinkBytesPerTick, 2 Mbit/s, extends that time by the transmission of the commands.
+	minLinkBytesPerTick = 12_500
 	// leaderlessTimeoutTicks is how long a proposal waits for a group to have a leader.
 	leaderlessTimeoutTicks = 120
 	// minIndexAppendBytes is the size from which index commands do not wait for an earlier append.
@@ -135,6 +137,10 @@ func (g *group) retransmitProposals() {
 	g.isDirty = true
 }
 
+func (p *proposals) getTimeoutTicks() int {
+	return retransmitTicks<<p.backoffCount + p.sentBytes/minLinkBytesPerTick
+}
+
 func (g *group) tickProposals() {
 	state := &g.proposals
 	g.isDirty = g.isDirty || len(state.unappended) > 0
@@ -151,7 +157,7 @@ func (g *group) tickProposals() {
 		g.failProposals(expiredCount, "no majority of the voters has elected a leader")
 	} else if state.sentCount == 0 {
 		state.stalledTicks = 0
-	} else if state.stalledTicks++; state.stalledTicks >= retransmitTicks<<state.backoffCount {
+	} else if state.stalledTicks++; state.stalledTicks >= state.getTimeoutTicks() {
 		state.backoffCount = min(state.backoffCount+1, maxRetransmitBackoff)
 		g.retransmitProposals()
 	}
@@ -192,9 +198,10 @@ func (g *group) transmitProposals() {
 // receiveCommand stamps a command with the time and queues it. A replica that does not
 // lead drops it: its proposer will learn of a new term.
 func (g *group) receiveCommand(command *pb.RaftCommand) {
-	if !g.isLeader() || !g.stampCommand(command) {
+	if !g.isLeader() || !g.stampCommand(command) || !g.leadership.acceptCommand(command) {
 		return
 	}
+	g.omitAppliedBody(command)
 	data := encodeCommand(command)
 	state := &g.proposals
 	state.unappended, g.isDirty = append(state.unappended, &raftpb.Entry{Data: data}), true
@@ -228,13 +235,18 @@ func (g *group) appendCommands() {
 	entries := state.unappended
 	state.hasLargeCommand, state.hasProposerChanged = false, false
 	state.unappended, state.unappendedBytes, state.appendTick = nil, 0, g.replica.tickCount
-	g.stepRaft(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.replica.options.RaftID, Entries: entries})
+	g.isDirty = true
+	err := g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.replica.options.RaftID, Entries: entries})
+	if err != nil {
+		clear(g.leadership.acceptedCommands) // raft has dropped the entries, so their retransmissions are needed.
+	}
 }
 
 // routeOutcome completes a local proposal. The leader also sends outcomes to other proposers,
 // whose own state may lag.
 func (g *group) routeOutcome(outcome *pb.RaftOutcome) {
 	r := g.replica
+	g.leadership.recordOutcome(outcome)
 	if outcome.GetSiteId() == r.siteID {
 		g.receiveOutcome(outcome)
 		return
