@@ -85,6 +85,8 @@ type site struct {
 	server *transporttest.Server
 	// refusedSite names a site whose calls this one refuses from its next start on.
 	refusedSite string
+	// beforeStart, if set, runs once server has its address.
+	beforeStart func()
 }
 
 // startCluster starts siteCount sites, of which the first voterCount are voters.
@@ -121,6 +123,9 @@ func (c *cluster) setVoters(names ...string) {
 func (c *cluster) startSite(index int) {
 	s, trust := c.sites[index], c.federation.Trust
 	s.server = c.federation.NewServer(principal.Principal{Site: s.config.Site, Role: principal.RoleCore, Name: "core"})
+	if s.beforeStart != nil {
+		s.beforeStart()
+	}
 	refusedSite := s.refusedSite
 	s.server.SetCallerCheck(func(_ context.Context, caller principal.Principal, _ string) error {
 		if caller.Site == refusedSite {

@@ -36,6 +36,8 @@ type groupState struct {
 	isLeader       atomic.Bool
 	// isReceiving states that a snapshot is being received.
 	isReceiving atomic.Bool
+	// interruptedSnapshot belongs to the goroutine that replaces it by nil.
+	interruptedSnapshot atomic.Pointer[partialSnapshot]
 	// openReads is the batch that new reads join, or nil. The loop removes it before it starts it.
 	openReads atomic.Pointer[readBatch]
 	// startedReads is used only by the loop.

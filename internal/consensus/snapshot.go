@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -50,11 +51,53 @@ func (n *Node) startSnapshot(ctx context.Context, task protocol.SnapshotTask) {
 	})
 }
 
+// sendSnapshot sends one view of the group's state, in as many streams as interruptions require.
 func (n *Node) sendSnapshot(l *link, header *pb.RaftSnapshotHeader) (err error) {
-	ctx, cancel := context.WithCancel(l.ctx)
+	lane := protocol.GetLane(header.GetGroup())
+	connection := l.lanes[lane].connection
+	if lane == protocol.IndexLane {
+		if connection, err = n.config.Dialer.GetConnection(l.target, snapshotConnectionName); err != nil {
+			return err
+		}
+	}
+	transfer := &snapshotTransfer{client: pb.NewRaftClient(connection), header: header}
+	defer transfer.closeView()
+	header.TransferId = rand.Uint64()
+	var deadline time.Time
+	for hasProgressed := true; ; {
+		err = n.runSnapshotStream(l.ctx, transfer)
+		if transfer.view == nil || !isInterruption(err) {
+			return err
+		}
+		if hasProgressed {
+			deadline = time.Now().Add(snapshotResumeTimeout)
+		}
+		chunkCount := waitForProgress(l.ctx, transfer.client, header, deadline)
+		if chunkCount == 0 {
+			return err
+		}
+		hasProgressed, header.FirstChunkIndex = chunkCount > header.GetFirstChunkIndex(), chunkCount
+	}
+}
+
+// snapshotTransfer is the sender's state of one snapshot.
+type snapshotTransfer struct {
+	client pb.RaftClient
+	header *pb.RaftSnapshotHeader
+	// view is nil until the first stream is open.
+	view *raftstore.View
+}
+
+func (t *snapshotTransfer) closeView() {
+	if t.view != nil {
+		t.view.Close()
+	}
+}
+
+func (n *Node) runSnapshotStream(ctx context.Context, transfer *snapshotTransfer) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	group := header.GetGroup()
-	connection := l.lanes[protocol.GetLane(group)].connection
+	group := transfer.header.GetGroup()
 	if protocol.GetLane(group) == protocol.IndexLane {
 		select {
 		case n.snapshotSlots <- struct{}{}:
@@ -62,31 +105,27 @@ func (n *Node) sendSnapshot(l *link, header *pb.RaftSnapshotHeader) (err error) 
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if connection, err = n.config.Dialer.GetConnection(l.target, snapshotConnectionName); err != nil {
-			return err
-		}
 	}
-	stream, err := pb.NewRaftClient(connection).SendSnapshot(ctx)
+	stream, err := transfer.client.SendSnapshot(ctx)
+	if err == nil && transfer.view == nil {
+		transfer.view, err = n.store.OpenView(group)
+	}
 	if err != nil {
 		return err
 	}
 	// Send returns io.EOF when the receiver has ended the call; its reason follows.
-	if err := n.sendState(ctx, stream, header); err != nil && !errors.Is(err, io.EOF) {
+	if err := n.sendState(ctx, stream, transfer); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	_, err = stream.CloseAndRecv()
 	return err
 }
 
-func (n *Node) sendState(ctx context.Context, stream pb.Raft_SendSnapshotClient, header *pb.RaftSnapshotHeader) error {
-	view, err := n.store.OpenView(header.GetGroup())
-	if err != nil {
-		return err
-	}
-	defer view.Close()
+func (n *Node) sendState(ctx context.Context, stream pb.Raft_SendSnapshotClient, transfer *snapshotTransfer) error {
 	if err := cmp.Or(n.CheckNotDissenting(), n.checkReceiverVersion(stream.Context())); err != nil {
 		return err
 	}
+	view, header := transfer.view, transfer.header
 	return streamView(view, header, func(chunk *pb.RaftSnapshotChunk) error {
 		// The access group is small, and a new replica needs it first.
 		for remaining := len(chunk.GetPairs()); remaining > 0 && header.GetGroup() != raftgroup.Access; remaining -= snapshotBurstBytes {
@@ -98,7 +137,8 @@ func (n *Node) sendState(ctx context.Context, stream pb.Raft_SendSnapshotClient,
 	})
 }
 
-// streamView calls send with header, which it completes, then the pairs of view, then the end.
+// streamView calls send with header, which it completes, then the pairs of view from header.FirstChunkIndex,
+// then the end.
 func streamView(view *raftstore.View, header *pb.RaftSnapshotHeader, send func(*pb.RaftSnapshotChunk) error) error {
 	header.FormatVersion, header.State = protocol.GetVersion(view.State), view.State
 	if err := send(&pb.RaftSnapshotChunk{Header: header}); err != nil {
@@ -107,7 +147,17 @@ func streamView(view *raftstore.View, header *pb.RaftSnapshotHeader, send func(*
 	compress := func(pairs []byte) ([]byte, error) {
 		return protocol.Compress(make([]byte, 0, len(pairs)/2), pairs), nil
 	}
-	if err := runPipeline(view.ScanChunks, compress, func(frame []byte) error { return send(&pb.RaftSnapshotChunk{Pairs: frame}) }); err != nil {
+	produce := func(emit func([]byte) error) error {
+		var chunkCount uint64
+		return view.ScanChunks(func(pairs []byte) error {
+			chunkCount++
+			if chunkCount <= header.GetFirstChunkIndex() {
+				return nil
+			}
+			return emit(pairs)
+		})
+	}
+	if err := runPipeline(produce, compress, func(frame []byte) error { return send(&pb.RaftSnapshotChunk{Pairs: frame}) }); err != nil {
 		return err
 	}
 	return send(&pb.RaftSnapshotChunk{IsLast: true})
@@ -141,15 +191,8 @@ func (s server) SendSnapshot(stream pb.Raft_SendSnapshotServer) error {
 	if n.isStopped() {
 		return errStopped
 	}
-	snapshot := n.store.BeginSnapshot(g.id, header.GetState())
-	err = receiveState(snapshot, func() (*pb.RaftSnapshotChunk, error) {
-		if n.isStopped() {
-			return nil, errStopped
-		}
-		return stream.Recv()
-	})
+	snapshot, err := g.receiveSnapshot(header, stream)
 	if err != nil {
-		snapshot.Discard()
 		return err
 	}
 	// From here the snapshot belongs to the loop. If that stops, the next Open removes its files.

@@ -1600,8 +1600,12 @@ type RaftSnapshotHeader struct {
 	Sender        *CoreBoot              `protobuf:"bytes,4,opt,name=sender,proto3" json:"sender,omitempty"`
 	ReceiverId    uint64                 `protobuf:"varint,5,opt,name=receiver_id,json=receiverId,proto3" json:"receiver_id,omitempty"`
 	State         *RaftAppliedState      `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Random, and equal in all streams that send the same chunks. With 0, the transfer cannot be resumed.
+	TransferId uint64 `protobuf:"fixed64,7,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	// The number of chunks with pairs that earlier streams have delivered.
+	FirstChunkIndex uint64 `protobuf:"varint,8,opt,name=first_chunk_index,json=firstChunkIndex,proto3" json:"first_chunk_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftSnapshotHeader) Reset() {
@@ -1676,6 +1680,65 @@ func (x *RaftSnapshotHeader) GetState() *RaftAppliedState {
 	return nil
 }
 
+func (x *RaftSnapshotHeader) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *RaftSnapshotHeader) GetFirstChunkIndex() uint64 {
+	if x != nil {
+		return x.FirstChunkIndex
+	}
+	return 0
+}
+
+// RaftSnapshotProgress is what a receiver holds of an interrupted transfer.
+type RaftSnapshotProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChunkCount    uint64                 `protobuf:"varint,1,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftSnapshotProgress) Reset() {
+	*x = RaftSnapshotProgress{}
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftSnapshotProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftSnapshotProgress) ProtoMessage() {}
+
+func (x *RaftSnapshotProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftSnapshotProgress.ProtoReflect.Descriptor instead.
+func (*RaftSnapshotProgress) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RaftSnapshotProgress) GetChunkCount() uint64 {
+	if x != nil {
+		return x.ChunkCount
+	}
+	return 0
+}
+
 // RaftSnapshotChunk is one message of a snapshot: the header, then pairs, then the end.
 type RaftSnapshotChunk struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1689,7 +1752,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[18]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1764,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[18]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1777,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaftSnapshotChunk) GetHeader() *RaftSnapshotHeader {
@@ -1754,7 +1817,7 @@ type RaftVoterSetReport struct {
 
 func (x *RaftVoterSetReport) Reset() {
 	*x = RaftVoterSetReport{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[19]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1829,7 @@ func (x *RaftVoterSetReport) String() string {
 func (*RaftVoterSetReport) ProtoMessage() {}
 
 func (x *RaftVoterSetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[19]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1842,7 @@ func (x *RaftVoterSetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftVoterSetReport.ProtoReflect.Descriptor instead.
 func (*RaftVoterSetReport) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaftVoterSetReport) GetHistorySecret() []byte {
@@ -1825,7 +1888,7 @@ type ReplicaMismatch struct {
 
 func (x *ReplicaMismatch) Reset() {
 	*x = ReplicaMismatch{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[20]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1900,7 @@ func (x *ReplicaMismatch) String() string {
 func (*ReplicaMismatch) ProtoMessage() {}
 
 func (x *ReplicaMismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[20]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1913,7 @@ func (x *ReplicaMismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMismatch.ProtoReflect.Descriptor instead.
 func (*ReplicaMismatch) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaMismatch) GetSite() string {
@@ -1890,7 +1953,7 @@ type ReplicaMismatches struct {
 
 func (x *ReplicaMismatches) Reset() {
 	*x = ReplicaMismatches{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[21]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +1965,7 @@ func (x *ReplicaMismatches) String() string {
 func (*ReplicaMismatches) ProtoMessage() {}
 
 func (x *ReplicaMismatches) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[21]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +1978,7 @@ func (x *ReplicaMismatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMismatches.ProtoReflect.Descriptor instead.
 func (*ReplicaMismatches) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaMismatches) GetMismatches() []*ReplicaMismatch {
@@ -1937,7 +2000,7 @@ type RaftHashRequest struct {
 
 func (x *RaftHashRequest) Reset() {
 	*x = RaftHashRequest{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[22]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2012,7 @@ func (x *RaftHashRequest) String() string {
 func (*RaftHashRequest) ProtoMessage() {}
 
 func (x *RaftHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[22]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2025,7 @@ func (x *RaftHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftHashRequest.ProtoReflect.Descriptor instead.
 func (*RaftHashRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaftHashRequest) GetIndexes() []uint64 {
@@ -1993,7 +2056,7 @@ type RaftHash struct {
 
 func (x *RaftHash) Reset() {
 	*x = RaftHash{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[23]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2068,7 @@ func (x *RaftHash) String() string {
 func (*RaftHash) ProtoMessage() {}
 
 func (x *RaftHash) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[23]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2081,7 @@ func (x *RaftHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftHash.ProtoReflect.Descriptor instead.
 func (*RaftHash) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RaftHash) GetIndex() uint64 {
@@ -2056,7 +2119,7 @@ type RaftHashResponse struct {
 
 func (x *RaftHashResponse) Reset() {
 	*x = RaftHashResponse{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[24]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2131,7 @@ func (x *RaftHashResponse) String() string {
 func (*RaftHashResponse) ProtoMessage() {}
 
 func (x *RaftHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[24]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2144,7 @@ func (x *RaftHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftHashResponse.ProtoReflect.Descriptor instead.
 func (*RaftHashResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{24}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RaftHashResponse) GetHashes() []*RaftHash {
@@ -2258,7 +2321,7 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\frunning_hash\x18\n" +
 	" \x01(\x06R\vrunningHash\x12#\n" +
 	"\rdigest_cursor\x18\v \x01(\fR\fdigestCursor\x12(\n" +
-	"\x10digest_end_index\x18\f \x01(\x04R\x0edigestEndIndex\"\xea\x01\n" +
+	"\x10digest_end_index\x18\f \x01(\x04R\x0edigestEndIndex\"\xb7\x02\n" +
 	"\x12RaftSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -2266,7 +2329,13 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x15.fedstore.v1.CoreBootR\x06sender\x12\x1f\n" +
 	"\vreceiver_id\x18\x05 \x01(\x04R\n" +
 	"receiverId\x123\n" +
-	"\x05state\x18\x06 \x01(\v2\x1d.fedstore.v1.RaftAppliedStateR\x05state\"{\n" +
+	"\x05state\x18\x06 \x01(\v2\x1d.fedstore.v1.RaftAppliedStateR\x05state\x12\x1f\n" +
+	"\vtransfer_id\x18\a \x01(\x06R\n" +
+	"transferId\x12*\n" +
+	"\x11first_chunk_index\x18\b \x01(\x04R\x0ffirstChunkIndex\"7\n" +
+	"\x14RaftSnapshotProgress\x12\x1f\n" +
+	"\vchunk_count\x18\x01 \x01(\x04R\n" +
+	"chunkCount\"{\n" +
 	"\x11RaftSnapshotChunk\x127\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fedstore.v1.RaftSnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x17\n" +
@@ -2297,10 +2366,11 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"mismatches\x18\x02 \x03(\v2\x1c.fedstore.v1.ReplicaMismatchR\n" +
 	"mismatches\x12/\n" +
-	"\x13disconnected_groups\x18\x03 \x03(\rR\x12disconnectedGroups2\x9f\x02\n" +
+	"\x13disconnected_groups\x18\x03 \x03(\rR\x12disconnectedGroups2\xfa\x02\n" +
 	"\x04Raft\x12@\n" +
 	"\rSendEnvelopes\x12\x19.fedstore.v1.RaftEnvelope\x1a\x12.fedstore.v1.Empty(\x01\x12D\n" +
-	"\fSendSnapshot\x12\x1e.fedstore.v1.RaftSnapshotChunk\x1a\x12.fedstore.v1.Empty(\x01\x12H\n" +
+	"\fSendSnapshot\x12\x1e.fedstore.v1.RaftSnapshotChunk\x1a\x12.fedstore.v1.Empty(\x01\x12Y\n" +
+	"\x13GetSnapshotProgress\x12\x1f.fedstore.v1.RaftSnapshotHeader\x1a!.fedstore.v1.RaftSnapshotProgress\x12H\n" +
 	"\tGetHashes\x12\x1c.fedstore.v1.RaftHashRequest\x1a\x1d.fedstore.v1.RaftHashResponse\x12E\n" +
 	"\x0eReportVoterSet\x12\x1f.fedstore.v1.RaftVoterSetReport\x1a\x12.fedstore.v1.EmptyB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
@@ -2316,43 +2386,44 @@ func file_fedstore_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_consensus_proto_rawDescData
 }
 
-var file_fedstore_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_fedstore_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_fedstore_v1_consensus_proto_goTypes = []any{
-	(*CoreBoot)(nil),           // 0: fedstore.v1.CoreBoot
-	(*CoreBootTable)(nil),      // 1: fedstore.v1.CoreBootTable
-	(*RaftEntry)(nil),          // 2: fedstore.v1.RaftEntry
-	(*RaftMessage)(nil),        // 3: fedstore.v1.RaftMessage
-	(*RaftCommand)(nil),        // 4: fedstore.v1.RaftCommand
-	(*RaftResult)(nil),         // 5: fedstore.v1.RaftResult
-	(*RaftOutcome)(nil),        // 6: fedstore.v1.RaftOutcome
-	(*RaftVoterSet)(nil),       // 7: fedstore.v1.RaftVoterSet
-	(*RaftMembership)(nil),     // 8: fedstore.v1.RaftMembership
-	(*RaftQuery)(nil),          // 9: fedstore.v1.RaftQuery
-	(*RaftAnswer)(nil),         // 10: fedstore.v1.RaftAnswer
-	(*RaftPull)(nil),           // 11: fedstore.v1.RaftPull
-	(*RaftEnvelope)(nil),       // 12: fedstore.v1.RaftEnvelope
-	(*RaftTermStart)(nil),      // 13: fedstore.v1.RaftTermStart
-	(*RaftLogState)(nil),       // 14: fedstore.v1.RaftLogState
-	(*RaftSession)(nil),        // 15: fedstore.v1.RaftSession
-	(*RaftAppliedState)(nil),   // 16: fedstore.v1.RaftAppliedState
-	(*RaftSnapshotHeader)(nil), // 17: fedstore.v1.RaftSnapshotHeader
-	(*RaftSnapshotChunk)(nil),  // 18: fedstore.v1.RaftSnapshotChunk
-	(*RaftVoterSetReport)(nil), // 19: fedstore.v1.RaftVoterSetReport
-	(*ReplicaMismatch)(nil),    // 20: fedstore.v1.ReplicaMismatch
-	(*ReplicaMismatches)(nil),  // 21: fedstore.v1.ReplicaMismatches
-	(*RaftHashRequest)(nil),    // 22: fedstore.v1.RaftHashRequest
-	(*RaftHash)(nil),           // 23: fedstore.v1.RaftHash
-	(*RaftHashResponse)(nil),   // 24: fedstore.v1.RaftHashResponse
-	(*CommandOrder)(nil),       // 25: fedstore.v1.CommandOrder
-	(*Failure)(nil),            // 26: fedstore.v1.Failure
-	(*Directory)(nil),          // 27: fedstore.v1.Directory
-	(*Empty)(nil),              // 28: fedstore.v1.Empty
+	(*CoreBoot)(nil),             // 0: fedstore.v1.CoreBoot
+	(*CoreBootTable)(nil),        // 1: fedstore.v1.CoreBootTable
+	(*RaftEntry)(nil),            // 2: fedstore.v1.RaftEntry
+	(*RaftMessage)(nil),          // 3: fedstore.v1.RaftMessage
+	(*RaftCommand)(nil),          // 4: fedstore.v1.RaftCommand
+	(*RaftResult)(nil),           // 5: fedstore.v1.RaftResult
+	(*RaftOutcome)(nil),          // 6: fedstore.v1.RaftOutcome
+	(*RaftVoterSet)(nil),         // 7: fedstore.v1.RaftVoterSet
+	(*RaftMembership)(nil),       // 8: fedstore.v1.RaftMembership
+	(*RaftQuery)(nil),            // 9: fedstore.v1.RaftQuery
+	(*RaftAnswer)(nil),           // 10: fedstore.v1.RaftAnswer
+	(*RaftPull)(nil),             // 11: fedstore.v1.RaftPull
+	(*RaftEnvelope)(nil),         // 12: fedstore.v1.RaftEnvelope
+	(*RaftTermStart)(nil),        // 13: fedstore.v1.RaftTermStart
+	(*RaftLogState)(nil),         // 14: fedstore.v1.RaftLogState
+	(*RaftSession)(nil),          // 15: fedstore.v1.RaftSession
+	(*RaftAppliedState)(nil),     // 16: fedstore.v1.RaftAppliedState
+	(*RaftSnapshotHeader)(nil),   // 17: fedstore.v1.RaftSnapshotHeader
+	(*RaftSnapshotProgress)(nil), // 18: fedstore.v1.RaftSnapshotProgress
+	(*RaftSnapshotChunk)(nil),    // 19: fedstore.v1.RaftSnapshotChunk
+	(*RaftVoterSetReport)(nil),   // 20: fedstore.v1.RaftVoterSetReport
+	(*ReplicaMismatch)(nil),      // 21: fedstore.v1.ReplicaMismatch
+	(*ReplicaMismatches)(nil),    // 22: fedstore.v1.ReplicaMismatches
+	(*RaftHashRequest)(nil),      // 23: fedstore.v1.RaftHashRequest
+	(*RaftHash)(nil),             // 24: fedstore.v1.RaftHash
+	(*RaftHashResponse)(nil),     // 25: fedstore.v1.RaftHashResponse
+	(*CommandOrder)(nil),         // 26: fedstore.v1.CommandOrder
+	(*Failure)(nil),              // 27: fedstore.v1.Failure
+	(*Directory)(nil),            // 28: fedstore.v1.Directory
+	(*Empty)(nil),                // 29: fedstore.v1.Empty
 }
 var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.CoreBootTable.boots:type_name -> fedstore.v1.CoreBoot
 	2,  // 1: fedstore.v1.RaftMessage.entries:type_name -> fedstore.v1.RaftEntry
-	25, // 2: fedstore.v1.RaftCommand.order:type_name -> fedstore.v1.CommandOrder
-	26, // 3: fedstore.v1.RaftResult.failure:type_name -> fedstore.v1.Failure
+	26, // 2: fedstore.v1.RaftCommand.order:type_name -> fedstore.v1.CommandOrder
+	27, // 3: fedstore.v1.RaftResult.failure:type_name -> fedstore.v1.Failure
 	5,  // 4: fedstore.v1.RaftOutcome.result:type_name -> fedstore.v1.RaftResult
 	7,  // 5: fedstore.v1.RaftMembership.voter_set:type_name -> fedstore.v1.RaftVoterSet
 	7,  // 6: fedstore.v1.RaftAnswer.applied_voter_set:type_name -> fedstore.v1.RaftVoterSet
@@ -2366,7 +2437,7 @@ var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	10, // 14: fedstore.v1.RaftEnvelope.answers:type_name -> fedstore.v1.RaftAnswer
 	11, // 15: fedstore.v1.RaftEnvelope.pulls:type_name -> fedstore.v1.RaftPull
 	3,  // 16: fedstore.v1.RaftEnvelope.relays:type_name -> fedstore.v1.RaftMessage
-	23, // 17: fedstore.v1.RaftEnvelope.hashes:type_name -> fedstore.v1.RaftHash
+	24, // 17: fedstore.v1.RaftEnvelope.hashes:type_name -> fedstore.v1.RaftHash
 	13, // 18: fedstore.v1.RaftLogState.term_starts:type_name -> fedstore.v1.RaftTermStart
 	7,  // 19: fedstore.v1.RaftLogState.voter_sets:type_name -> fedstore.v1.RaftVoterSet
 	8,  // 20: fedstore.v1.RaftAppliedState.membership:type_name -> fedstore.v1.RaftMembership
@@ -2375,20 +2446,22 @@ var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	16, // 23: fedstore.v1.RaftSnapshotHeader.state:type_name -> fedstore.v1.RaftAppliedState
 	17, // 24: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
 	7,  // 25: fedstore.v1.RaftVoterSetReport.voter_set:type_name -> fedstore.v1.RaftVoterSet
-	27, // 26: fedstore.v1.RaftVoterSetReport.directory:type_name -> fedstore.v1.Directory
-	20, // 27: fedstore.v1.ReplicaMismatches.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	23, // 28: fedstore.v1.RaftHashResponse.hashes:type_name -> fedstore.v1.RaftHash
-	20, // 29: fedstore.v1.RaftHashResponse.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	28, // 26: fedstore.v1.RaftVoterSetReport.directory:type_name -> fedstore.v1.Directory
+	21, // 27: fedstore.v1.ReplicaMismatches.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	24, // 28: fedstore.v1.RaftHashResponse.hashes:type_name -> fedstore.v1.RaftHash
+	21, // 29: fedstore.v1.RaftHashResponse.mismatches:type_name -> fedstore.v1.ReplicaMismatch
 	12, // 30: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
-	18, // 31: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
-	22, // 32: fedstore.v1.Raft.GetHashes:input_type -> fedstore.v1.RaftHashRequest
-	19, // 33: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
-	28, // 34: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
-	28, // 35: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
-	24, // 36: fedstore.v1.Raft.GetHashes:output_type -> fedstore.v1.RaftHashResponse
-	28, // 37: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
-	34, // [34:38] is the sub-list for method output_type
-	30, // [30:34] is the sub-list for method input_type
+	19, // 31: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
+	17, // 32: fedstore.v1.Raft.GetSnapshotProgress:input_type -> fedstore.v1.RaftSnapshotHeader
+	23, // 33: fedstore.v1.Raft.GetHashes:input_type -> fedstore.v1.RaftHashRequest
+	20, // 34: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
+	29, // 35: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
+	29, // 36: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
+	18, // 37: fedstore.v1.Raft.GetSnapshotProgress:output_type -> fedstore.v1.RaftSnapshotProgress
+	25, // 38: fedstore.v1.Raft.GetHashes:output_type -> fedstore.v1.RaftHashResponse
+	29, // 39: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
+	35, // [35:40] is the sub-list for method output_type
+	30, // [30:35] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name
@@ -2408,7 +2481,7 @@ func file_fedstore_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_consensus_proto_rawDesc), len(file_fedstore_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

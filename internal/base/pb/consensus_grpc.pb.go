@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Raft_SendEnvelopes_FullMethodName  = "/fedstore.v1.Raft/SendEnvelopes"
-	Raft_SendSnapshot_FullMethodName   = "/fedstore.v1.Raft/SendSnapshot"
-	Raft_GetHashes_FullMethodName      = "/fedstore.v1.Raft/GetHashes"
-	Raft_ReportVoterSet_FullMethodName = "/fedstore.v1.Raft/ReportVoterSet"
+	Raft_SendEnvelopes_FullMethodName       = "/fedstore.v1.Raft/SendEnvelopes"
+	Raft_SendSnapshot_FullMethodName        = "/fedstore.v1.Raft/SendSnapshot"
+	Raft_GetSnapshotProgress_FullMethodName = "/fedstore.v1.Raft/GetSnapshotProgress"
+	Raft_GetHashes_FullMethodName           = "/fedstore.v1.Raft/GetHashes"
+	Raft_ReportVoterSet_FullMethodName      = "/fedstore.v1.Raft/ReportVoterSet"
 )
 
 // RaftClient is the client API for Raft service.
@@ -33,6 +34,7 @@ const (
 type RaftClient interface {
 	SendEnvelopes(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftEnvelope, Empty], error)
 	SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftSnapshotChunk, Empty], error)
+	GetSnapshotProgress(ctx context.Context, in *RaftSnapshotHeader, opts ...grpc.CallOption) (*RaftSnapshotProgress, error)
 	GetHashes(ctx context.Context, in *RaftHashRequest, opts ...grpc.CallOption) (*RaftHashResponse, error)
 	// Takes no certificate.
 	ReportVoterSet(ctx context.Context, in *RaftVoterSetReport, opts ...grpc.CallOption) (*Empty, error)
@@ -72,6 +74,16 @@ func (c *raftClient) SendSnapshot(ctx context.Context, opts ...grpc.CallOption) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Raft_SendSnapshotClient = grpc.ClientStreamingClient[RaftSnapshotChunk, Empty]
 
+func (c *raftClient) GetSnapshotProgress(ctx context.Context, in *RaftSnapshotHeader, opts ...grpc.CallOption) (*RaftSnapshotProgress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RaftSnapshotProgress)
+	err := c.cc.Invoke(ctx, Raft_GetSnapshotProgress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *raftClient) GetHashes(ctx context.Context, in *RaftHashRequest, opts ...grpc.CallOption) (*RaftHashResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RaftHashResponse)
@@ -100,6 +112,7 @@ func (c *raftClient) ReportVoterSet(ctx context.Context, in *RaftVoterSetReport,
 type RaftServer interface {
 	SendEnvelopes(grpc.ClientStreamingServer[RaftEnvelope, Empty]) error
 	SendSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, Empty]) error
+	GetSnapshotProgress(context.Context, *RaftSnapshotHeader) (*RaftSnapshotProgress, error)
 	GetHashes(context.Context, *RaftHashRequest) (*RaftHashResponse, error)
 	// Takes no certificate.
 	ReportVoterSet(context.Context, *RaftVoterSetReport) (*Empty, error)
@@ -118,6 +131,9 @@ func (UnimplementedRaftServer) SendEnvelopes(grpc.ClientStreamingServer[RaftEnve
 }
 func (UnimplementedRaftServer) SendSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, Empty]) error {
 	return status.Error(codes.Unimplemented, "method SendSnapshot not implemented")
+}
+func (UnimplementedRaftServer) GetSnapshotProgress(context.Context, *RaftSnapshotHeader) (*RaftSnapshotProgress, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSnapshotProgress not implemented")
 }
 func (UnimplementedRaftServer) GetHashes(context.Context, *RaftHashRequest) (*RaftHashResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetHashes not implemented")
@@ -159,6 +175,24 @@ func _Raft_SendSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Raft_SendSnapshotServer = grpc.ClientStreamingServer[RaftSnapshotChunk, Empty]
+
+func _Raft_GetSnapshotProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RaftSnapshotHeader)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RaftServer).GetSnapshotProgress(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Raft_GetSnapshotProgress_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RaftServer).GetSnapshotProgress(ctx, req.(*RaftSnapshotHeader))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Raft_GetHashes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RaftHashRequest)
@@ -203,6 +237,10 @@ var Raft_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "fedstore.v1.Raft",
 	HandlerType: (*RaftServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetSnapshotProgress",
+			Handler:    _Raft_GetSnapshotProgress_Handler,
+		},
 		{
 			MethodName: "GetHashes",
 			Handler:    _Raft_GetHashes_Handler,

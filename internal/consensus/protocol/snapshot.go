@@ -136,7 +136,9 @@ func (g *group) getCompactionIndex() uint64 {
 	}
 	if g.isLeader() && canRetain {
 		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if needed := max(progress.Match, progress.PendingSnapshot); g.replica.isMemberActive(id) && !g.isPulling(id) {
+			// The receiver of an interrupted snapshot needs the entries after it when the transfer resumes.
+			isAwaited := g.replica.isMemberActive(id) || slices.Contains(g.snapshots.sending, id)
+			if needed := max(progress.Match, progress.PendingSnapshot); isAwaited && !g.isPulling(id) {
 				if progress.State == tracker.StateProbe {
 					needed = progress.Next - 1
 				}
