@@ -203,6 +203,7 @@ func (s *server) correctLockedStripe(ctx context.Context, stripeID uint64, scope
 	var damagedIndexes []int
 	var faultyDiskIDs []uint64
 	var verificationError error
+	knownDiskIDs, hasAbsentDisk := s.corrections.getFaultyDisks(stripeID), false
 	for fragmentIndex, failure := range s.verifyGroup(ctx, location) {
 		if isInconclusive(failure) {
 			verificationError = failure
@@ -212,6 +213,10 @@ func (s *server) correctLockedStripe(ctx context.Context, stripeID uint64, scope
 			faultyDiskIDs = append(faultyDiskIDs, diskID)
 		}
 		target, err := s.disks.getWritable(diskID)
+		if err != nil && (isDamage(failure) || failure != nil && slices.Contains(knownDiskIDs, diskID)) {
+			faultyDiskIDs, verificationError = append(faultyDiskIDs, diskID), err
+		}
+		hasAbsentDisk = hasAbsentDisk || errcode.Get(failure) == errcode.Unavailable
 		if err != nil || !isDamage(failure) {
 			continue
 		}
@@ -220,8 +225,12 @@ func (s *server) correctLockedStripe(ctx context.Context, stripeID uint64, scope
 			s.logger.Warn("rebuilding a damaged fragment", "stripe_id", stripeID, "disk_id", diskID, "error", failure)
 			s.metrics.damagedFragments.Inc()
 			damagedIndexes, faultyDiskIDs = append(damagedIndexes, fragmentIndex), append(faultyDiskIDs, diskID)
+		} else if slices.Contains(knownDiskIDs, diskID) {
+			faultyDiskIDs, verificationError = append(faultyDiskIDs, diskID), err
 		} else if isResourceError(err) {
 			verificationError = err
+		} else {
+			hasAbsentDisk = true
 		}
 	}
 	if len(damagedIndexes) > 0 {
@@ -232,6 +241,10 @@ func (s *server) correctLockedStripe(ctx context.Context, stripeID uint64, scope
 		s.corrections.addRetry(stripeID, err)
 		s.corrections.setFaultyDisks(stripeID, faultyDiskIDs)
 		s.disks.withdrawConfirmations(faultyDiskIDs...)
+	}
+	if err == nil && hasAbsentDisk {
+		// The damage that queued the stripe may be on that disk. A conflict is retried without a warning.
+		return errcode.New(errcode.Conflict, "a fragment of stripe %d is on an absent disk", stripeID)
 	}
 	return err
 }

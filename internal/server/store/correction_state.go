@@ -42,6 +42,12 @@ func (q *correctionQueue) setFaultyDisks(stripeID uint64, diskIDs []uint64) {
 	}
 }
 
+func (q *correctionQueue) getFaultyDisks(stripeID uint64) []uint64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.faultyDiskIDs[stripeID]
+}
+
 func (q *correctionQueue) isDiskFaulty(diskID uint64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

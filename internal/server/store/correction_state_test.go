@@ -43,6 +43,13 @@ func TestUncorrectedDamageGivesNoMarginAndSurvivesARestart(t *testing.T) {
 	require.Contains(t, f.listWarningKinds(time.Now()), "correction_failed")
 	require.Equal(t, []bool{true, false, true, true, true}, f.runConfirmation(1))
 	stripeID, _ := s.corrections.pickRetry()
+	require.NoError(t, os.Rename(f.diskPaths[1], f.diskPaths[1]+".absent"))
+	for range 2 { // The first attempt finds the disk absent, and the second knows that.
+		require.Error(t, s.correctStripe(t.Context(), stripeID, correctAll))
+		require.True(t, s.corrections.isDiskFaulty(before[1].Id))
+	}
+	require.NoError(t, os.Rename(f.diskPaths[1]+".absent", f.diskPaths[1]))
+	require.NoError(t, s.disks.checkDisk(s.disks.listAll()[1]))
 	require.NoError(t, s.correctStripe(t.Context(), stripeID, correctAll))
 	require.True(t, maps.Equal(expected, f.takeImage()))
 	require.NotContains(t, f.runConfirmation(2), false)
