@@ -48,6 +48,12 @@ func TestS3RefusesToContinueWithAnotherVersion(t *testing.T) {
 	for _, query := range append([]string{"?max-keys=2"}, laterPages...) {
 		checkStatus(lister, http.StatusOK, query)
 	}
+
+	// A revert is a change too, although each key has been shown the first version.
+	federation.WriteFiles(t, "data", files)
+	federation.RunAsUser(t, ownerSite, "project", "update", "study")
+	checkStatus(reader, http.StatusPreconditionFailed, "/data/retried", userAgent...)
+	checkStatus(lister, http.StatusPreconditionFailed, "/data/listed", userAgent...)
 }
 
 func TestS3RevocationDuringAGetIsNotAnAbsentKey(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 const (
 	// maxKeyCount is the largest page of a listing, as in Amazon S3.
 	maxKeyCount = 1000
-	// minSplitSize is in bytes. Smaller listed objects can be very many, so their records are kept apart.
+	// minSplitSize is in bytes. Smaller listed objects can be very many, so their records are bounded.
 	minSplitSize = 4 << 20
 )
 
@@ -129,11 +129,9 @@ func (c *call) checkMarker(query listQuery, page listPage) error {
 
 // recordPage records the version of each file, from whose size a client may plan its ranges, and of the marker.
 func (c *call) recordPage(query listQuery, page listPage) error {
-	var smallFiles, entries []client.Entry
+	var entries []client.Entry
 	for _, file := range page.files {
-		if file.Size < minSplitSize {
-			smallFiles = append(smallFiles, file)
-		} else {
+		if file.Size >= minSplitSize {
 			entries = append(entries, file)
 		}
 	}
@@ -143,7 +141,7 @@ func (c *call) recordPage(query listQuery, page listPage) error {
 	if _, err := c.versions.recordVersions(c.key, c.target.Name, entries...); err != nil {
 		return err
 	}
-	return c.versions.recordSmallListedFiles(c.key, c.target.Name, smallFiles...)
+	return c.versions.recordListedFiles(c.key, c.target.Name, page.files...)
 }
 
 func (c *call) parseListQuery(isVersion2 bool) (listQuery, error) {

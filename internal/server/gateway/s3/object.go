@@ -81,7 +81,15 @@ func (c *call) planReply(entry *client.Entry) (web.Reply, error) {
 	if planErr != nil && !errors.Is(planErr, web.ErrInvalidRange) {
 		return web.Reply{}, planErr
 	}
-	mayMix, err := c.mayContinueOtherVersion(entry, reply)
+	listed, err := c.versions.findListedVersion(c.key, c.target.Name, *entry)
+	if err != nil {
+		return web.Reply{}, err
+	}
+	mayMix, err := c.mayContinueOtherVersion(entry, reply, listed)
+	// The listing files thereby know the latest version of each object that they have.
+	if err == nil && listed.isUnannouncedChange() {
+		err = c.versions.addListedVersions(c.key, c.target.Name, *entry)
+	}
 	if err != nil {
 		return web.Reply{}, err
 	}
@@ -99,28 +107,27 @@ func (c *call) planReply(entry *client.Entry) (web.Reply, error) {
 }
 
 // mayContinueOtherVersion covers the requests for which the result of recordVersions does not suffice.
-func (c *call) mayContinueOtherVersion(entry *client.Entry, reply web.Reply) (bool, error) {
-	findVersion := func(filePrefix string) (versionHistory, error) {
-		return c.versions.findVersion(filePrefix, c.key, c.target.Name, *entry)
-	}
+func (c *call) mayContinueOtherVersion(entry *client.Entry, reply web.Reply, listed versionHistory) (bool, error) {
+	isListed := listed != versionHistory{}
 	switch {
 	case reply.IsValidated:
 	case reply.IsPartial:
-		listed, err := findVersion(getListingPrefix(c.key))
-		if err != nil || listed != (versionHistory{}) || !c.versions.isListingLogFull(c.key) {
-			return listed.hasOtherVersion, err
+		if isListed || !c.versions.isListingLogFull(c.key) {
+			return listed.hasOtherVersion || c.versions.mayLackRecords(c.key), nil
 		}
-		sent, err := findVersion(getDayPrefix(c.key))
-		return !sent.hasVersion, err
+		sent, err := c.versions.findVersion(getDayPrefix(c.key), c.key, c.target.Name, *entry)
+		return !sent.isLatest || sent.hasOtherVersion, err
 	case reply.HasDateCondition && c.versions.mayLackRecords(c.key):
 		return true, nil
 	case c.request.Method == http.MethodGet && strings.Contains(strings.ToLower(c.request.UserAgent()), "botocore"),
 		c.request.Method == http.MethodGet && strings.HasPrefix(c.request.UserAgent(), "aws-cli/"):
 		// These clients repeat a GET whose connection has closed, and write the reply over the first one without
 		// truncating it. They precede a new download with a HEAD or a listing.
-		sent, sentErr := findVersion(getDayPrefix(c.key))
-		listed, listedErr := findVersion(getListingPrefix(c.key))
-		return sent.isUnannouncedChange() && !listed.hasVersion, cmp.Or(sentErr, listedErr)
+		if isListed {
+			return !listed.isLatest, nil
+		}
+		sent, err := c.versions.findVersion(getDayPrefix(c.key), c.key, c.target.Name, *entry)
+		return sent.isUnannouncedChange(), err
 	}
 	return false, nil
 }

@@ -11,22 +11,35 @@ import (
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 )
 
-// maxListingShardSize bounds the records of one key's listings to about a million small objects, or 32 MiB.
+// maxListingShardSize bounds the records of one key's listings to about a million objects, or 32 MiB.
 const maxListingShardSize = 512 << 10
 
-// getListingPrefix names the files for the small objects in the listings of key. They are the key's own, so that a
+// getListingPrefix names the files for the objects in the listings of key. They are the key's own, so that a
 // huge listing slows no other key's requests.
 func getListingPrefix(key accessKey) string {
 	return fmt.Sprintf("%s.%.8x", getDayPrefix(key), sha256.Sum256([]byte(key.id)))
 }
 
-// recordSmallListedFiles records files unless the listing files of key are full.
-func (l *VersionLog) recordSmallListedFiles(key accessKey, bucket string, files ...client.Entry) error {
+// getListingBucket keeps the records of listings apart from the others in the cache that they share.
+func getListingBucket(bucket string) string { return "\x00" + bucket }
+
+// findListedVersion is searchFiles for the listings of key.
+func (l *VersionLog) findListedVersion(key accessKey, bucket string, file client.Entry) (versionHistory, error) {
+	return l.searchFiles(getListingPrefix(key), key, getListingBucket(bucket), file)
+}
+
+// addListedVersions makes files the latest versions in the listing files of key.
+func (l *VersionLog) addListedVersions(key accessKey, bucket string, files ...client.Entry) error {
+	_, err := l.addVersions(getListingPrefix(key), key, getListingBucket(bucket), files)
+	return err
+}
+
+// recordListedFiles records files unless the listing files of key are full.
+func (l *VersionLog) recordListedFiles(key accessKey, bucket string, files ...client.Entry) error {
 	if len(files) == 0 || l.isListingLogFull(key) {
 		return nil
 	}
-	_, err := l.addVersions(getListingPrefix(key), key, bucket, files)
-	return err
+	return l.addListedVersions(key, bucket, files...)
 }
 
 // isListingLogFull takes the size of the first shard for that of all.
@@ -43,10 +56,10 @@ func (l *VersionLog) isListingLogFull(key accessKey) bool {
 }
 
 // versionHistory is what the log says about one version of an object.
-type versionHistory struct{ hasVersion, hasOtherVersion bool }
+type versionHistory struct{ isLatest, hasOtherVersion bool }
 
-// isUnannouncedChange reports whether the key has been sent only other versions.
-func (h versionHistory) isUnannouncedChange() bool { return h.hasOtherVersion && !h.hasVersion }
+// isUnannouncedChange reports whether the key was last sent another version.
+func (h versionHistory) isUnannouncedChange() bool { return h.hasOtherVersion && !h.isLatest }
 
 // findVersion searches the files with filePrefix, and records nothing. It fails if no disk works.
 func (l *VersionLog) findVersion(
@@ -62,14 +75,14 @@ func (l *VersionLog) searchFiles(
 	filePrefix string, key accessKey, bucket string, file client.Entry,
 ) (versionHistory, error) {
 	record := newVersionRecord(key, bucket, file)
-	var hasVersion, hasOtherVersion atomic.Bool
+	var isLatest, hasOtherVersion atomic.Bool
 	copyCount, err := l.mirror.ApplyToDisks(func(_ int, directory string) error {
 		content, err := readPooledFile(getShardPath(filepath.Join(directory, filePrefix), record.getShardIndex()))
 		defer bufferpool.Put(content)
-		isPresent, isOtherFound := searchRecord(content, record)
-		hasVersion.CompareAndSwap(false, isPresent)
+		isLast, isOtherFound := searchRecord(content, record)
+		isLatest.CompareAndSwap(false, isLast)
 		hasOtherVersion.CompareAndSwap(false, isOtherFound)
 		return err
 	})
-	return versionHistory{hasVersion.Load(), hasOtherVersion.Load()}, requireCopy(copyCount, err)
+	return versionHistory{isLatest.Load(), hasOtherVersion.Load()}, requireCopy(copyCount, err)
 }

@@ -123,10 +123,10 @@ func (l *VersionLog) mayLackRecords(key accessKey) bool {
 		return false
 	}
 	issue, _ := l.searchFiles(getDayPrefix(key), key, "", newIssueEntry(loss))
-	if issue.hasVersion {
+	if issue.isLatest {
 		l.losses.mutex.Lock()
 		defer l.losses.mutex.Unlock()
 		l.losses.lossAtIssue.Set(key.id, loss)
 	}
-	return !issue.hasVersion
+	return !issue.isLatest
 }

@@ -74,8 +74,8 @@ func (s *versionShard) tryAddRecords(path string, records []versionRecord) (hasO
 	defer bufferpool.Put(content)
 	var missing []byte
 	for _, record := range records {
-		isPresent, isOtherFound := searchRecord(content, record)
-		if !isPresent {
+		isLast, isOtherFound := searchRecord(content, record)
+		if !isLast {
 			missing = append(missing, record[:]...)
 		}
 		s.objects.Set(objectDigest(record[:]), cachedObject{record, isOtherFound})
@@ -136,18 +136,15 @@ func readPooledFile(path string) ([]byte, error) {
 	return content[:size], err
 }
 
-// searchRecord reports whether content holds record, and whether it holds its object with anything
-// other than its version.
-func searchRecord(content []byte, record versionRecord) (isPresent, hasOtherVersion bool) {
+// searchRecord reports whether record is the last one of its object in content, and whether content holds that
+// object with anything other than its version.
+func searchRecord(content []byte, record versionRecord) (isLast, hasOtherVersion bool) {
 	for {
 		var isFound bool
 		if _, content, isFound = bytes.Cut(content, record[:digestSize]); !isFound {
-			return isPresent, hasOtherVersion
+			return isLast, hasOtherVersion
 		}
-		if bytes.HasPrefix(content, record[digestSize:]) {
-			isPresent = true
-		} else {
-			hasOtherVersion = true
-		}
+		isLast = bytes.HasPrefix(content, record[digestSize:])
+		hasOtherVersion = hasOtherVersion || !isLast
 	}
 }
