@@ -18,7 +18,7 @@ import (
 // one, when another mount without the recorded files has replaced it, and, where the mount points were lost
 // with the cache, when a directory is empty.
 
-// maxProbedFileCount bounds the search for a recorded file on a mount with a new identity.
+// maxProbedFileCount bounds the search for a recorded file on a mount with a new identity, unless one is absent.
 const maxProbedFileCount = 4096
 
 const confirmationHint = "nothing was deleted from the index; mount the file system, or publish with --confirm-deletions"
@@ -87,14 +87,14 @@ func (s *scanner) checkMountIdentity(path string) error {
 
 // probeRecordedFiles returns errOtherMount if a file beneath path is absent, and none has its recorded size and mtime.
 func (s *scanner) probeRecordedFiles(path string) (result error) {
-	fileCount := 0
+	fileCount, absentDirectory := 0, ""
 	for cached, err := range s.snapshot.ListRecords(dataset.JoinPath(path, "")) {
-		if err != nil || fileCount == maxProbedFileCount {
+		if err != nil || fileCount >= maxProbedFileCount && result == nil {
 			return cmp.Or(err, result)
 		}
 		directoryPath, name := dataset.SplitPath(cached.Path)
 		if cached.Type.IsDirectory() || s.Filter.IsExcluded(cached.Path, false) ||
-			s.Filter.IsSubtreeExcluded(directoryPath) {
+			s.Filter.IsSubtreeExcluded(directoryPath) || directoryPath == absentDirectory && directoryPath != "" {
 			continue
 		}
 		fileCount++
@@ -103,6 +103,8 @@ func (s *scanner) probeRecordedFiles(path string) (result error) {
 		if err == nil {
 			stat, err = directory.GetStat(name)
 			directory.Close()
+		} else if dataset.IsAbsent(err) {
+			absentDirectory = directoryPath
 		}
 		if err == nil && stat.Size == cached.Size && stat.MtimeNanos == cached.MtimeNanos {
 			return nil

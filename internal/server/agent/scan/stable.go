@@ -25,6 +25,8 @@ const (
 	tailSize = 16 << 10
 	// maxTailReadCount bounds the attempts to read them between two changes.
 	maxTailReadCount = 16
+	// maxAppendTickCount bounds the wait for a write call that has begun to extend a file.
+	maxAppendTickCount = 10
 )
 
 var (
@@ -68,6 +70,14 @@ func (f *stableFile) checkStat() error {
 
 func (f *stableFile) getCheckedStat() (dataset.Stat, error) {
 	current, err := f.GetFreshStat()
+	// An append sets the file's times before it extends the file.
+	for range maxAppendTickCount {
+		if err != nil || !f.allowsGrowth || current == f.stat || current.Size != f.stat.Size {
+			break
+		}
+		time.Sleep(fineTick)
+		current, err = f.GetFreshStat()
+	}
 	switch {
 	case err != nil || current == f.stat:
 		return current, err
