@@ -11,6 +11,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
 func TestConcurrentProcessesKeepTheGreatestPositions(t *testing.T) {
@@ -23,7 +24,7 @@ func TestConcurrentProcessesKeepTheGreatestPositions(t *testing.T) {
 	}
 	writers.Wait()
 	require.Equal(t, map[uint32]uint64{0: 50, 3: 100}, newPositionStore(directory).indexes)
-	files, err := os.ReadDir(filepath.Join(directory, positionsDirectory))
+	files, err := os.ReadDir(filepath.Join(directory, profile.PositionsDirectory))
 	require.NoError(t, err)
 	require.Len(t, files, 2)
 }

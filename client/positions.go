@@ -12,10 +12,6 @@ import (
 	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
-// positionsDirectory is the subdirectory of a profile that holds its log positions. Its name has the
-// format's version.
-const positionsDirectory = "positions-v1"
-
 // positionStore holds the log position of the latest write in each Raft group. Lookups send them,
 // so that a replica answers only once it has applied those writes.
 //
@@ -36,7 +32,7 @@ func newPositionStore(profileDirectory string) *positionStore {
 	s := &positionStore{indexes: map[uint32]uint64{}}
 	s.isReadOnly = sync.OnceValue(func() bool { return s.directory != "" && !profile.IsWritable(s.directory) })
 	if profileDirectory != "" {
-		s.directory = filepath.Join(profileDirectory, positionsDirectory)
+		s.directory = filepath.Join(profileDirectory, profile.PositionsDirectory)
 		s.mergeFiles()
 	}
 	return s

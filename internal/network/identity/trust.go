@@ -126,12 +126,16 @@ func (t *Trust) Update(directory *pb.Directory) {
 	if isNewer && t.state != nil {
 		t.saveMutex.Lock()
 		defer t.saveMutex.Unlock()
-		cached := t.GetDirectory()
-		if t.AdaptCachedDirectory != nil {
-			cached = t.AdaptCachedDirectory(cached)
-		}
-		_ = SaveDirectory(t.state, cached)
+		_ = t.cacheDirectory(t.GetDirectory())
 	}
+}
+
+// cacheDirectory requires t.saveMutex.
+func (t *Trust) cacheDirectory(directory *pb.Directory) error {
+	if t.AdaptCachedDirectory != nil {
+		directory = t.AdaptCachedDirectory(directory)
+	}
+	return SaveDirectory(t.state, directory)
 }
 
 // WaitForSite returns the site with name. If it is unknown, it may just have been admitted, so

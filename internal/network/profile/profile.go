@@ -79,6 +79,9 @@ func Create(directory string, settings Settings, credentials *identity.Credentia
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("create profile: %w", err)
 	}
+	if err := removeForeignPositions(directory, federation.GetFederationId()); err != nil {
+		return err
+	}
 	state := statedir.New(directory)
 	if err := errors.Join(credentials.Save(state), identity.SaveDirectory(state, federation)); err != nil {
 		return err
