@@ -42,8 +42,11 @@ type agentCall[Progress any] struct {
 func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
 	ctx = commandorder.BeginCommand(ctx)
 	readContext, cancel := context.WithTimeout(ctx, min(readIndexTimeout, c.options.Timeout))
-	_ = commandorder.GetCommand(ctx).LoadReadIndexes(readContext, pb.NewCommandsClient(c.profile.Core))
+	err := commandorder.GetCommand(ctx).LoadReadIndexes(readContext, pb.NewCommandsClient(c.profile.Core))
 	cancel()
+	if errcode.Get(err) == errcode.Denied {
+		return errcode.FromRPC(err) // The agents of a revoked user are revoked too, and would never answer.
+	}
 	attempt := func(ctx context.Context, failureCount int, clock *watchdog.Clock) error {
 		return a.attemptCall(ctx, c, failureCount, clock)
 	}

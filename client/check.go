@@ -6,8 +6,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -41,9 +44,49 @@ func (c *Client) CheckDirectory(
 	return fileCount, failures.getError(nil)
 }
 
+// CheckExtraFiles fails for each file in directory that is beneath one of target's top-level directories, such as a
+// project's collections, and that target lacks. It needs memory for the paths of target.
+func (c *Client) CheckExtraFiles(
+	ctx context.Context, target Target, directory string, reportFailure func(FileFailure),
+) error {
+	expectedPaths, topNames := map[string]bool{}, map[string]bool{}
+	for entry, err := range c.List(ctx, target, ListOptions{Recursive: true, Linearizable: true}) {
+		if err != nil {
+			return err
+		}
+		topName, _, _ := strings.Cut(entry.Path, "/")
+		expectedPaths[entry.Path], topNames[topName] = true, true
+	}
+	failures := &failureSummary{report: reportFailure}
+	visit := func(path string, entry fs.DirEntry, err error) error {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		if err != nil || entry.IsDir() {
+			return cmp.Or(err, ctx.Err())
+		}
+		path, err = filepath.Rel(directory, path)
+		if err == nil && !expectedPaths[filepath.ToSlash(path)] {
+			failures.addFailure([]byte(filepath.ToSlash(path)), errcode.New(errcode.Corrupt, "%s has no such file", target.Name))
+		}
+		return err
+	}
+	for _, topName := range slices.Sorted(maps.Keys(topNames)) {
+		if err := filepath.WalkDir(filepath.Join(directory, topName), visit); err != nil {
+			return err
+		}
+	}
+	return failures.getError(nil)
+}
+
 func checkFile(ctx context.Context, root *os.Root, entry Entry) error {
 	path := filepath.FromSlash(entry.Path)
-	info, err := root.Stat(path)
+	for parent := filepath.Dir(path); parent != "."; parent = filepath.Dir(parent) {
+		if info, err := root.Lstat(parent); err == nil && !info.IsDir() {
+			return errcode.New(errcode.Corrupt, "%q has mode %s, expected a directory", parent, info.Mode())
+		}
+	}
+	info, err := root.Lstat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return errcode.New(errcode.NotFound, "the file is missing")

@@ -11,7 +11,7 @@
 
 **Runs.** 2 of 2; 1 control passed.
 
-**Probable cause.** internal/fetch/origin.go:193 queues in the agent's window, which admits eight requests and is
+**Cause.** internal/fetch/origin.go:193 queues in the agent's window, which admits eight requests and is
 shared by all of a user's downloads. internal/fetch/job.go:50 counts that wait against each transfer's own progress
 clock. Inferred from the code.
 
@@ -19,7 +19,11 @@ clock. Inferred from the code.
 concurrent calls of one `client.Client` (P128). A later part of a large download should time out too, which closes
 its connection. Not run.
 
-**Status: open.** No fix has been tried yet. Suggested: suspend the timeout while a transfer waits in a window whose
-other shares receive bytes, and size requests by the measured rate.
+**Fix.** While a transfer waits for an agent's window, the window of fragment reads or a slot for a long run, bytes
+that other requests of that window receive count as its progress. The queues are first in, first out, so it is
+admitted in the end, and it still times out if nothing moves. A first attempt counted only complete blocks, and
+failed the test: dozens of requests on a slow link complete none within the timeout. A client with its own read
+timeout can still give up on a long queue.
 
-**Test.** `test/reproductions/hang/slow_downloads_time_out_queued_downloads.py`, an expected failure.
+**Test.** `TestQueuedReadsDoNotTimeOutBehindSlowOnes`, which fails without the fix, and
+`test/reproductions/hang/slow_downloads_time_out_queued_downloads.py`.

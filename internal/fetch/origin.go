@@ -231,6 +231,7 @@ func (t *transfer) acquireShare(ctx context.Context, agent *agentState, weight i
 	if t.bypassesWindows {
 		return nil, ctx.Err()
 	}
+	defer agent.window.WatchProgress(t.progress.ReportProgress)()
 	return agent.window.Acquire(ctx, weight)
 }
 

@@ -66,6 +66,7 @@ func (r *timedReader) Read(buffer []byte) (int, error) {
 	r.stopTimer()
 	if size > 0 {
 		r.agent.receivedSize.Add(int64(size))
+		r.agent.window.ReportActivity()
 		r.transfer.progress.ReportProgress()
 	}
 	return size, err

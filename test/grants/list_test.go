@@ -37,6 +37,15 @@ func checkPipedLists(s *study) {
 	require.Equal(s.t, len(awkwardPaths),
 		decodeFileCount(s.t, s.runAsOwner("project", "check", s.project, output, "--json").Stdout))
 	path := filepath.Join(output, s.collection, "return\r")
+	check, copyPath := []string{"project", "check", s.project, output}, path+".copy"
+	require.NoError(s.t, os.Link(path, copyPath))
+	require.Contains(s.t, string(s.RequireExit(s.t, 5, s.GetUserProfile(owner), check...).Stderr), ".copy")
+	check = append(check, "--allow-extra")
+	s.runAsOwner(check...)
+	require.NoError(s.t, os.Remove(path))
+	require.NoError(s.t, os.Symlink(filepath.Base(copyPath), path))
+	s.RequireExit(s.t, 5, s.GetUserProfile(owner), check...)
+	require.NoError(s.t, os.Rename(copyPath, path))
 	require.NoError(s.t, os.WriteFile(path, []byte("RETURN\r"), 0o600))
 	s.RequireExit(s.t, 5, s.GetUserProfile(owner), "project", "check", s.project, output)
 	require.NoError(s.t, os.Remove(path))

@@ -19,7 +19,7 @@ func TestReadsLeaveTheReserveOfMetadataDisks(t *testing.T) {
 	federation := startFederation(t, 3, map[string][]byte{"file": []byte("content")})
 	var diskPaths []string
 	require.NoError(t, federation.KillTarget(t.Context(), readerSite))
-	for _, disk := range listDisks(t, federation, readerSite) {
+	for _, disk := range getSite(t, federation, readerSite).Disks {
 		if disk.Holds == sim.HoldsMetadata {
 			simtest.MoveToTmpfs(t, disk.Path, diskSize)
 			diskPaths = append(diskPaths, disk.Path)

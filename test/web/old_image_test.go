@@ -13,15 +13,15 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
-func listDisks(t *testing.T, federation *simtest.Federation, site string) (disks []sim.Disk) {
+func getSite(t *testing.T, federation *simtest.Federation, site string) (found sim.SiteStatus) {
 	status, err := federation.GetStatus()
 	require.NoError(t, err)
 	for _, listed := range status.Sites {
 		if listed.Name == site {
-			disks = listed.Disks
+			found = listed
 		}
 	}
-	return disks
+	return found
 }
 
 func TestSiteOnAnOldImageKnowsThatItsLogsLackRecords(t *testing.T) {
@@ -31,7 +31,7 @@ func TestSiteOnAnOldImageKnowsThatItsLogsLackRecords(t *testing.T) {
 	keysBeforeImage, imageRoot := newS3Client(t, federation, readerSite), t.TempDir()
 	restartSite := func(changeDisk func(sim.Disk, string) error) {
 		require.NoError(t, federation.KillTarget(t.Context(), readerSite))
-		for _, disk := range listDisks(t, federation, readerSite) {
+		for _, disk := range getSite(t, federation, readerSite).Disks {
 			require.NoError(t, changeDisk(disk, filepath.Join(imageRoot, disk.ID)))
 		}
 		require.NoError(t, federation.StartTarget(t.Context(), readerSite))

@@ -241,6 +241,15 @@ func (c commands) newFindCommand() *cobra.Command {
 			return c.printListing(ctx, user, target, selected)
 		})
 	flags := find.Flags()
+	find.Args = cobra.MatchAll(find.Args, func(*cobra.Command, []string) error {
+		for _, name := range []string{"name", "hash"} {
+			// An unset shell variable must not select every file.
+			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "" {
+				return errcode.New(errcode.Invalid, "--%s is empty; omit it to match every file", name)
+			}
+		}
+		return nil
+	})
 	flags.StringVar(&conditions.namePattern, "name", "", "`GLOB` for the file name, or for the whole path if it has a slash")
 	flags.Var(&conditions.minSize, "min-size", "least size, such as 4096 or 1GiB")
 	flags.Var(&conditions.newerThan, "newer", "modified after this date")

@@ -3,6 +3,7 @@
 package setup
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -152,6 +153,10 @@ func readToken(subcommand *cobra.Command, flagName string, kind enrollment.Token
 	data, err := io.ReadAll(transform.NewReader(io.LimitReader(source, maxTokenFileSize), unicode.BOMOverride(transform.Nop)))
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "--%s: %w", flagName, err)
+	}
+	if bytes.IndexByte(data, 0) >= 0 {
+		return nil, errcode.New(errcode.Invalid,
+			"--%s %q has NUL bytes, as in UTF-16 without a byte order mark; save it as UTF-8", flagName, path)
 	}
 	var output struct{ Token string }
 	if json.Unmarshal(data, &output) != nil {

@@ -48,6 +48,8 @@ func newCredentialsCommand(environment *command.Environment) *cobra.Command {
 			formatExport("AWS_ENDPOINT_URL", credentials.Endpoint.GetUrl()),
 			formatExport("AWS_ACCESS_KEY_ID", credentials.AccessKeyId),
 			formatExport("AWS_SECRET_ACCESS_KEY", credentials.SecretAccessKey),
+			// Without a region, or in an old one, version 1 of the AWS CLI presigns with Signature Version 2.
+			formatExport("AWS_DEFAULT_REGION", "fedstore"),
 		}
 		if certificatePath != "" {
 			lines = append(lines, formatExport("AWS_CA_BUNDLE", certificatePath))

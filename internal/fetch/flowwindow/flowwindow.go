@@ -8,6 +8,7 @@ package flowwindow
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -32,6 +33,8 @@ type Window struct {
 	// turn is held by the first waiter, which changed wakes.
 	turn, changed chan struct{}
 	options       Options
+	// activityTime is when progressWatchers were last called.
+	activityTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// shareCount omits the shares that are ending.
@@ -43,6 +46,8 @@ type Window struct {
 	// latency is the least recent one. A mean would include the queue that the window itself causes.
 	latency     time.Duration
 	latencyTime time.Time
+	// progressWatchers has the arguments of WatchProgress.
+	progressWatchers map[*func()]struct{}
 }
 
 // Options size a Window.
@@ -59,7 +64,38 @@ type Options struct {
 
 // New returns an empty Window.
 func New(options Options) *Window {
-	return &Window{options: options, turn: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+	return &Window{
+		options: options, turn: make(chan struct{}, 1), changed: make(chan struct{}, 1),
+		progressWatchers: map[*func()]struct{}{},
+	}
+}
+
+// WatchProgress calls reportProgress while any share receives bytes, so that a request in the queue does not time out
+// behind slow ones. reportProgress may be nil, and must not block.
+func (w *Window) WatchProgress(reportProgress func()) (stop func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if reportProgress != nil {
+		w.progressWatchers[&reportProgress] = struct{}{}
+	}
+	return func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		delete(w.progressWatchers, &reportProgress)
+	}
+}
+
+// ReportActivity is called whenever bytes arrive, also those of an incomplete block.
+func (w *Window) ReportActivity() {
+	if last := w.activityTime.Load(); last != nil && time.Since(*last) < rateInterval {
+		return
+	}
+	w.activityTime.Store(new(time.Now()))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for reportProgress := range w.progressWatchers {
+		(*reportProgress)()
+	}
 }
 
 // Share is the part of a Window that one request holds. The methods of a nil Share do nothing.

@@ -206,6 +206,7 @@ func (g *gather) receiveData(read *groupRead) error {
 			offset += size
 			read.progressTime.Store(int64(delay))
 			read.receivedSize.Add(int64(size))
+			g.reader.window.ReportActivity()
 			if g.ReportProgress != nil {
 				g.ReportProgress()
 			}

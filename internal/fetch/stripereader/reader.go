@@ -145,7 +145,13 @@ func (s *stripeRead) acquireLongRun(ctx context.Context) (isAcquired bool) {
 	if s.ReportAdmission != nil {
 		return s.reader.longRuns.TryAcquire(1)
 	}
+	defer s.reader.window.WatchProgress(s.ReportProgress)()
 	return s.reader.longRuns.Acquire(ctx, 1) == nil
+}
+
+func (s *stripeRead) acquireShare(ctx context.Context, next *chunk) (*flowwindow.Share, error) {
+	defer s.reader.window.WatchProgress(s.ReportProgress)()
+	return s.reader.window.Acquire(ctx, int64(next.weight))
 }
 
 // startChunks starts each chunk of a run as soon as the window admits it, until ctx ends.
@@ -154,7 +160,7 @@ func (s *stripeRead) startChunks(ctx context.Context, chunks []*chunk) {
 		var share *flowwindow.Share
 		if !s.BypassesWindow {
 			var err error
-			if share, err = s.reader.window.Acquire(ctx, int64(next.weight)); err != nil {
+			if share, err = s.acquireShare(ctx, next); err != nil {
 				skipSections(next.sections)
 				continue
 			}

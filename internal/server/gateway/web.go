@@ -59,7 +59,7 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.S
 	if access.issuer, err = s3.LoadIssuer(runtime.State); err != nil {
 		return nil, err
 	}
-	clients := web.NewClients(authority, func(credentials *identity.Credentials) *profile.Profile {
+	clients := web.NewClients(runtime.Principal, authority, func(credentials *identity.Credentials) *profile.Profile {
 		return profile.New(credentials, runtime.Trust, runtime.Dialer.GetProxy())
 	})
 	access.versions = s3.NewVersionLog(runtime.Config.StateDirectories, access.clock)

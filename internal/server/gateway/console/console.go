@@ -7,6 +7,7 @@ package console
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"embed"
 	"html/template"
@@ -143,7 +144,7 @@ func (c *Console) requireSession(handler pageHandler) http.HandlerFunc {
 		if err == nil {
 			defer viewer.Release()
 			// Some pages make no call that a core could refuse.
-			err = viewer.VerifyNotRevoked()
+			err = cmp.Or(viewer.VerifyGateway(request.Context()), viewer.VerifyNotRevoked())
 		}
 		if err == nil {
 			err = handler(response, request, viewer)

@@ -99,6 +99,9 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 		return err
 	}
 	defer c.user.Release()
+	if err := c.user.VerifyGateway(request.Context()); err != nil {
+		return err
+	}
 	c.target.Name, c.target.Path, _ = strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
 	switch {
 	case c.target == client.Target{}:

@@ -8,6 +8,7 @@ package web
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -29,12 +30,17 @@ const (
 	clientIdleTimeout = 2 * time.Minute
 	// progressTimeout is below the read timeout of the AWS SDKs, so that they receive the error.
 	progressTimeout = 30 * time.Second
+	// maxDirectoryAge is how long a gateway serves after its core has learned of its revocation.
+	maxDirectoryAge = time.Second
 	// afterAllPaths makes a listing nearly empty.
 	afterAllPaths = "\xff\xff"
 )
 
 // Clients holds one client for each active principal. It is safe for concurrent use.
 type Clients struct {
+	gateway principal.Principal
+	// refreshTime is the start of the latest refresh by VerifyGateway.
+	refreshTime atomic.Pointer[time.Time]
 	authority   *identity.Authority
 	openProfile func(*identity.Credentials) *profile.Profile
 	// The semaphores count the bytes of downloads' buffers.
@@ -60,9 +66,11 @@ type Client struct {
 }
 
 // NewClients returns a pool that certifies principals with authority.
-func NewClients(authority *identity.Authority, openProfile func(*identity.Credentials) *profile.Profile) *Clients {
+func NewClients(
+	gateway principal.Principal, authority *identity.Authority, openProfile func(*identity.Credentials) *profile.Profile,
+) *Clients {
 	return &Clients{
-		authority: authority, openProfile: openProfile, current: map[principal.Principal]*Client{},
+		gateway: gateway, authority: authority, openProfile: openProfile, current: map[principal.Principal]*Client{},
 		reservedMemory: semaphore.NewWeighted(maxReservedMemory), readAheadMemory: semaphore.NewWeighted(maxReadAheadMemory),
 	}
 }
@@ -106,6 +114,19 @@ func (p *Clients) Close() {
 // VerifyNotRevoked returns errcode.Denied if the cached directory revokes the client's principal.
 func (c *Client) VerifyNotRevoked() error {
 	return principal.VerifyNotRevoked(c.Profile.Trust.GetSite(c.Profile.Principal.Site), c.Profile.Principal)
+}
+
+// VerifyGateway returns errcode.Denied if the gateway itself is revoked. The cores cannot tell, because it calls
+// them as the user. It asks for the directory as the user too, since they refuse a revoked gateway.
+func (c *Client) VerifyGateway(ctx context.Context) error {
+	if last := c.pool.refreshTime.Load(); last == nil || time.Since(*last) > maxDirectoryAge {
+		ctx, cancel := context.WithTimeout(ctx, maxDirectoryAge)
+		defer cancel()
+		if start := time.Now(); c.Profile.Core.RefreshDirectory(ctx) == nil {
+			c.pool.refreshTime.Store(&start)
+		}
+	}
+	return principal.VerifyNotRevoked(c.Profile.Trust.GetSite(c.pool.gateway.Site), c.pool.gateway)
 }
 
 // Release ends the use that Acquire began.

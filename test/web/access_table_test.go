@@ -1,0 +1,162 @@
+package web
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+// accessTable has a row for each way of ending the reader's access, and a column for each probe of openInterfaces.
+// "denied" never succeeds and is refused; "fails" never succeeds, but may time out; "kept" is not affected.
+const accessTable = `
+	command             cat     agent   stores  s3      console s3-2    console-2 grant   publish
+	revoke              denied  denied  denied  denied  denied  denied  denied    denied  kept
+	project-remove      denied  denied  denied  denied  denied  denied  denied    kept    kept
+	unpublish           denied  denied  kept    denied  denied  denied  denied    kept    kept
+	transfer            denied  denied  denied  denied  denied  denied  denied    denied  kept
+	disable             denied  denied  denied  denied  denied  denied  denied    denied  denied
+	revoke-credentials  denied  denied  denied  denied  denied  denied  denied    denied  denied
+	revoke-node         kept    kept    kept    kept    kept    denied  denied    kept    kept
+	expel               denied  fails   fails   fails   fails   fails   fails     denied  fails
+	replace-authority   denied  fails   fails   fails   fails   fails   fails     denied  fails`
+
+// unservedTimeout is how long a probe that may time out is given to succeed.
+const unservedTimeout = 3 * time.Second
+
+type accessChange struct {
+	// needsReaderSite is set for a command of the reader's site, which cannot run while that is cut off.
+	needsReaderSite bool
+	// prepareChange returns the function that ends the access.
+	prepareChange func(t *testing.T, f *simtest.Federation) (endAccess func())
+}
+
+func newOwnerChange(arguments ...string) accessChange {
+	return accessChange{false, func(t *testing.T, f *simtest.Federation) func() {
+		return func() { f.RunAsUser(t, ownerSite, arguments...) }
+	}}
+}
+
+func newAdminChange(arguments ...string) accessChange {
+	return accessChange{true, func(t *testing.T, f *simtest.Federation) func() {
+		return func() { f.RunAsAdmin(t, readerSite, arguments...) }
+	}}
+}
+
+func newApprovals(t *testing.T, f *simtest.Federation, arguments ...string) func() {
+	return func() {
+		f.RunAsAdmin(t, ownerSite, arguments...)
+		f.RunAsAdmin(t, "site03", arguments...)
+	}
+}
+
+var accessChanges = map[string]accessChange{
+	"revoke":             newOwnerChange("revoke", "study", sim.GetUser(readerSite)),
+	"project-remove":     newOwnerChange("project", "remove", "study", "data/saved", "data/unsaved"),
+	"unpublish":          newOwnerChange("unpublish", "data"),
+	"disable":            newAdminChange("user", "disable", sim.GetUser(readerSite)),
+	"revoke-credentials": newAdminChange("user", "revoke-credentials", sim.GetUser(readerSite)),
+	"revoke-node": {true, func(t *testing.T, f *simtest.Federation) func() {
+		return func() {
+			f.RunAsAdmin(t, readerSite, "site", "revoke-node", "gateway", "gateway2")
+			time.Sleep(2 * time.Second) // docs/s3.md allows that.
+		}
+	}},
+	"transfer": {true, func(t *testing.T, f *simtest.Federation) func() {
+		f.RunAsUser(t, ownerSite, "transfer", "study", sim.GetUser(readerSite))
+		return func() { f.RunAsUser(t, readerSite, "transfer", "study", sim.GetUser(ownerSite)) }
+	}},
+	"expel": {false, func(t *testing.T, f *simtest.Federation) func() {
+		return newApprovals(t, f, "site", "expel", readerSite)
+	}},
+	"replace-authority": {false, func(t *testing.T, f *simtest.Federation) func() {
+		var request struct {
+			ID string `json:"request_id"`
+		}
+		require.NoError(t, f.RunJSON(t.Context(), f.GetAdminProfile(readerSite), &request,
+			"site", "replace-authority", "--config", getConfigPath(f, readerSite, "gateway")))
+		return newApprovals(t, f, "site", "approve", request.ID)
+	}},
+}
+
+// checkCells runs the probe of each cell concurrently.
+func checkCells(t *testing.T, phase string, probes map[string]accessProbe, cells map[string]string) {
+	var running sync.WaitGroup
+	for column, expected := range cells {
+		running.Go(func() {
+			timeout := simtest.Timeout
+			if expected == "fails" {
+				timeout = unservedTimeout
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			assert.NoError(t, sim.RetryUntilSuccess(ctx, func() error {
+				isRefusal, err := probes[column](ctx)
+				if expected == "kept" {
+					return err
+				}
+				assert.Error(t, err, "%s: %s still has access", phase, column)
+				if isRefusal || expected == "fails" {
+					return nil
+				}
+				return err
+			}), "%s: %s is not %s", phase, column, expected)
+		})
+	}
+	running.Wait()
+}
+
+func TestEveryEndOfAccessHoldsAtEveryInterface(t *testing.T) {
+	t.Parallel()
+	lines := strings.Split(strings.TrimSpace(accessTable), "\n")
+	columns := strings.Fields(lines[0])[1:]
+	require.Len(t, lines[1:], len(accessChanges))
+	for _, line := range lines[1:] {
+		row := strings.Fields(line)
+		t.Run(row[0], func(t *testing.T) {
+			t.Parallel()
+			require.Len(t, row[1:], len(columns))
+			require.Subset(t, []string{"denied", "fails", "kept"}, row[1:])
+			before, after, unserved := map[string]string{}, map[string]string{}, map[string]string{}
+			for i, column := range columns {
+				before[column], after[column] = "kept", row[i+1]
+				if after[column] != "kept" {
+					unserved[column] = "fails"
+				}
+			}
+			f := startFederation(t, 5, map[string][]byte{"saved": []byte("saved"), "unsaved": []byte("unsaved")})
+			f.RunAsUser(t, ownerSite, "protect", "data:saved")
+			f.RunAsUser(t, ownerSite, "grant", "study", sim.GetUser(readerSite), "--role", "manager")
+			probes, change := openInterfaces(t, f), accessChanges[row[0]]
+			require.ElementsMatch(t, columns, slices.Collect(maps.Keys(probes)))
+			endAccess := change.prepareChange(t, f)
+			checkCells(t, "before", probes, before)
+
+			if change.needsReaderSite {
+				endAccess()
+				checkCells(t, "at once", probes, after)
+			}
+			require.NoError(t, f.ReplacePartitions([]string{readerSite}))
+			if !change.needsReaderSite {
+				endAccess()
+			}
+			checkCells(t, "cut off", probes, unserved)
+			require.NoError(t, f.HealPartitions())
+			checkCells(t, "reconnected", probes, after)
+
+			require.NoError(t, f.KillTarget(t.Context(), readerSite))
+			require.NoError(t, f.StartTarget(t.Context(), readerSite))
+			after["console"] = "fails" // A restart ends every session.
+			checkCells(t, "restarted", probes, after)
+		})
+	}
+}
