@@ -8,6 +8,7 @@ import (
 	"path"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/bmatcuk/doublestar/v4"
 	"github.com/spf13/cobra"
@@ -215,13 +216,30 @@ func (f *filter) validateConditions() error {
 	return nil
 }
 
+// firstByteRune begins the 256 private-use code points that stand for bytes.
+const firstByteRune = 0x10ff00
+
+// mapInvalidBytes gives each byte that is not valid UTF-8 its own rune, because doublestar decodes all to U+FFFD.
+func mapInvalidBytes(text string) string {
+	mapped := make([]byte, 0, len(text))
+	for len(text) > 0 {
+		character, size := utf8.DecodeRuneInString(text)
+		if character == utf8.RuneError && size == 1 || character >= firstByteRune {
+			character, size = firstByteRune+rune(text[0]), 1
+		}
+		mapped, text = utf8.AppendRune(mapped, character), text[size:]
+	}
+	return string(mapped)
+}
+
 func (f *filter) matchesEntry(entry client.Entry) bool {
 	if f.namePattern != "" {
 		subject := entry.Path
 		if !strings.Contains(f.namePattern, "/") {
 			subject = path.Base(subject)
 		}
-		if subject != f.namePattern && !doublestar.MatchUnvalidated(f.namePattern, subject) {
+		if subject != f.namePattern &&
+			!doublestar.MatchUnvalidated(mapInvalidBytes(f.namePattern), mapInvalidBytes(subject)) {
 			return false
 		}
 	}

@@ -21,3 +21,14 @@ func TestNamePatternHasTheSyntaxOfAnExclusion(t *testing.T) {
 		require.Equal(t, expected, slices.DeleteFunc(slices.Clone(paths), isOmitted), pattern)
 	}
 }
+
+func TestNamePatternDistinguishesInvalidBytes(t *testing.T) {
+	prefixes := []string{"\xee", "\xef", "\ufffd", "\U0010ffee"}
+	for _, pattern := range prefixes {
+		for _, name := range prefixes {
+			conditions := &filter{namePattern: pattern + "*"}
+			require.Equal(t, pattern == name, conditions.matchesEntry(client.Entry{Path: name + ".csv"}), "%q, %q", pattern, name)
+		}
+	}
+	require.True(t, (&filter{namePattern: "?[\xe0-\xef]"}).matchesEntry(client.Entry{Path: "\xff\xee"}))
+}
