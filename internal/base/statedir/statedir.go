@@ -122,6 +122,9 @@ func (s *Store) Read(name string) ([]byte, error) {
 	defer s.mutex.Unlock()
 	s.updateSpares()
 	newest, generations, err := s.findNewest(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && s.isAbsentDespiteFailure(name) {
+		err = s.wrapReadError(name, fs.ErrNotExist)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -130,6 +133,23 @@ func (s *Store) Read(name string) ([]byte, error) {
 		return nil, s.wrapReadError(name, fs.ErrNotExist)
 	}
 	return s.openRecord(name, newest)
+}
+
+// isAbsentDespiteFailure reports whether name is unreadable in one directory, and absent from all the others, which
+// are mounted. WriteMirrored has then never written it. It requires s.mutex.
+func (s *Store) isAbsentDespiteFailure(name string) bool {
+	failureCount := 0
+	for i, directory := range s.directories {
+		switch _, err := s.readCopy(directory, name); {
+		case err == nil || errors.Is(err, errNewerVersion) || errcode.Get(err) == errcode.Corrupt:
+			return false
+		case !errors.Is(err, fs.ErrNotExist):
+			failureCount++
+		case !s.isPresent(directory) && (i < s.primaryCount || !IsUsableSpare(filepath.Dir(directory))):
+			return false
+		}
+	}
+	return failureCount == 1 && len(s.directories) == max(2, s.primaryCount+len(s.spares))
 }
 
 // Write replaces name in every working directory and syncs it. It fails only if no directory

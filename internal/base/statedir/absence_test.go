@@ -1,0 +1,25 @@
+package statedir
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFileIsAbsentIfAllDirectoriesButOneLackIt(t *testing.T) {
+	directories := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	store := NewWithSpares(directories[:2], directories[2:])
+	require.NoError(t, store.Write("other", []byte("content")))
+	// Reading a directory fails, as any read of a failed disk does.
+	failRead := func(index int) error {
+		require.NoError(t, os.Mkdir(filepath.Join(directories[index], subdirectory, "key"), 0o700))
+		_, err := store.Read("key")
+		require.Error(t, err)
+		return err
+	}
+	require.ErrorIs(t, failRead(0), fs.ErrNotExist)
+	require.NotErrorIs(t, failRead(2), fs.ErrNotExist)
+}
