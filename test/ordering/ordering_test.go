@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -49,11 +50,12 @@ func TestCommandOrder(t *testing.T) {
 		topology.Sites = append(topology.Sites, sim.SiteTopology{Name: fmt.Sprintf("site%02d", i+1), DiskCount: new(3)})
 	}
 	federation := simtest.Start(t, topology)
-	files := map[string][]byte{}
+	files := map[string][]byte{"target": {0}}
 	for i := range directoryCount {
 		files[fmt.Sprintf("run%d/a", i)] = []byte{byte(i + 1)}
 	}
 	root := federation.WriteFiles(t, "survey", files)
+	require.NoError(t, os.Symlink("target", filepath.Join(root, "link")))
 	federation.RunAsUser(t, site, "publish", root, "--name", "survey")
 	federation.RunAsUser(t, site, "protect", "survey:")
 	federation.RunAsUser(t, site, "project", "create", "study")
@@ -86,6 +88,11 @@ func TestCommandOrder(t *testing.T) {
 	change := &pb.ProjectRequest{
 		Project: "study", Paths: []*pb.ProjectPath{{Collection: "survey"}}, Grant: &pb.Grant{User: "bob@site01"},
 	}
+	targetRelease := &pb.UpdateCopiesRequest{Collection: "survey", Path: []byte("target"), Action: release.Action}
+	targetRemoval := &pb.ProjectRequest{
+		Project: "study", Paths: []*pb.ProjectPath{{Collection: "survey", Path: targetRelease.Path}},
+	}
+	addLink := []string{"project", "add", "study", "survey:link"}
 	prune := &pb.PruneSnapshotsRequest{Collection: "survey", Rules: &pb.PruneRules{KeepLastCount: 1}}
 	tag, name := &pb.TagRequest{Project: "study", Tag: "v1"}, &pb.ChangeNameRequest{Name: "survey"}
 	absence := &pb.BookAbsenceRequest{Site: site, DurationNs: 1e12}
@@ -101,6 +108,11 @@ func TestCommandOrder(t *testing.T) {
 		{user, pb.Catalog_UnpublishCollection_FullMethodName, name, []string{"publish", root, "--name", "survey"}},
 		{user, pb.Catalog_StreamRemoveItems_FullMethodName, change, []string{"project", "add", "study", "survey:run1"}},
 		{user, pb.StorageMaintenance_UpdateCopies_FullMethodName, release, []string{"protect", "study:"}},
+		{user, pb.StorageMaintenance_UpdateCopies_FullMethodName, release, []string{"protect", "study:"}}, // All is pinned.
+		{user, pb.StorageMaintenance_UpdateCopies_FullMethodName, targetRelease, []string{"protect", "survey:link"}},
+		{user, pb.Catalog_RemoveItems_FullMethodName, targetRemoval, append(addLink, "--links", "content")},
+		{user, pb.Catalog_RemoveItems_FullMethodName, targetRemoval, addLink}, // The project has the target.
+		{user, pb.Catalog_RemoveItems_FullMethodName, change, []string{"project", "tag", "study", "v0"}},
 		{user, pb.Catalog_RevokeGrant_FullMethodName, change, []string{"grant", "study", "bob@site01"}},
 		{user, pb.Tags_DeleteTag_FullMethodName, tag, []string{"project", "tag", "study", "v1"}},
 		{user, pb.Tags_DeleteTag_FullMethodName, tag, []string{"project", "tag", "study", "v1"}}, // The tag exists.

@@ -8,6 +8,7 @@ package commandorder
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -26,7 +27,8 @@ type Command struct {
 	mutex    sync.Mutex
 	header   *pb.CommandHeader
 	// rejection is the error with which the incoming call of a received command must fail, or nil.
-	rejection error
+	rejection         error
+	linkedCollections []string
 }
 
 type contextKey struct{}
@@ -129,4 +131,21 @@ func (c *Command) GetRejection() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.rejection
+}
+
+// AddLinkedCollection states that the incoming call pins or requires link targets in collection. Its request does
+// not name them, so it marks the whole collection.
+func (c *Command) AddLinkedCollection(collection string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !slices.Contains(c.linkedCollections, collection) {
+		c.linkedCollections = append(c.linkedCollections, collection)
+	}
+}
+
+// ListLinkedCollections returns the distinct arguments of AddLinkedCollection.
+func (c *Command) ListLinkedCollections() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.linkedCollections)
 }

@@ -15,6 +15,8 @@ type Call struct {
 	CollectionID uint64
 	// HasProposed states that this attempt of the call has had a proposal accepted.
 	HasProposed bool
+	// LinkedCollections is the result of Command.ListLinkedCollections.
+	LinkedCollections []string
 }
 
 func getSiteKeys(_ Call, request interface{ GetSite() string }) Keys {
@@ -78,8 +80,12 @@ func getProjectSubtrees(request *pb.ProjectRequest) subtrees {
 }
 
 // getAdditionKeys checks nothing, because read_version fences an addition.
-func getAdditionKeys(_ Call, request *pb.ProjectRequest) Keys {
-	return Keys{Marked: getProjectSubtrees(request).listMarkedKeys("add")}
+func getAdditionKeys(call Call, request *pb.ProjectRequest) Keys {
+	selected := getProjectSubtrees(request)
+	for _, collection := range call.LinkedCollections {
+		selected.paths = append(selected.paths, []byte(collection))
+	}
+	return Keys{Marked: selected.listMarkedKeys("add")}
 }
 
 func getRemovalKeys(_ Call, request *pb.ProjectRequest) Keys {
@@ -87,9 +93,11 @@ func getRemovalKeys(_ Call, request *pb.ProjectRequest) Keys {
 	return Keys{Checked: append(additionKeys, hashObject("tag", request.Project)...)}
 }
 
+// getTagKeys also marks the untagged name, because a removal from that withdraws from every tag.
 func getTagKeys(_ Call, request *pb.HoldProjectRequest) Keys {
 	name := names.JoinTaggedName(request.Project, request.Tag)
-	return Keys{Marked: hashObject("tag", name), Opposed: hashObject("delete tag", name)}
+	marked := slices.Concat(hashObject("tag", name), hashObject("tag", request.Project))
+	return Keys{Marked: marked, Opposed: hashObject("delete tag", name)}
 }
 
 func getTagDeletionKeys(_ Call, request *pb.TagRequest) Keys {
@@ -114,6 +122,11 @@ func getRetentionKeys(_ Call, request *pb.ExtendRetentionRequest) Keys {
 		selected.name, selected.paths = file.CollectionId, append(selected.paths, file.Path)
 	}
 	return getProtectKeys(selected)
+}
+
+// getProtectedPathKeys checks nothing, because the call has no effect but its marks.
+func getProtectedPathKeys(_ Call, request *pb.MarkProtectedPathsRequest) Keys {
+	return Keys{Marked: subtrees{request.CollectionId, request.Paths}.listMarkedKeys("protect")}
 }
 
 func getSnapshotKeys(_ Call, request *pb.CommitSnapshotRequest) Keys {

@@ -71,6 +71,7 @@ var rules = map[string]*Rule{
 	pb.StorageMaintenance_DeclareStoreLost_FullMethodName: newRule(durability, AppliedOnce, getNodeKeys),
 	pb.StorageMaintenance_UpdateCopies_FullMethodName:     newRule(durability, 0, getCopyUpdateKeys),
 	pb.Durability_ExtendRetention_FullMethodName:          newRule(durability, 0, getRetentionKeys),
+	pb.Durability_MarkProtectedPaths_FullMethodName:       newRule(durability, 0, getProtectedPathKeys),
 	pb.Snapshots_OpenStage_FullMethodName:                 newRule(durability, 0, getStageKeys),
 	pb.Snapshots_CommitSnapshot_FullMethodName:            newRule(durability, 0, getSnapshotKeys),
 	pb.Snapshots_PruneSnapshots_FullMethodName:            newRule(durability, 0, getPruneKeys),

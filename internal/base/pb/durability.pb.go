@@ -1021,6 +1021,59 @@ func (x *ExtendRetentionRequest) GetPinsCopies() bool {
 	return false
 }
 
+type MarkProtectedPathsRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// Files and subtrees that a protect is about to compare with their copies.
+	Paths         [][]byte `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkProtectedPathsRequest) Reset() {
+	*x = MarkProtectedPathsRequest{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkProtectedPathsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkProtectedPathsRequest) ProtoMessage() {}
+
+func (x *MarkProtectedPathsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkProtectedPathsRequest.ProtoReflect.Descriptor instead.
+func (*MarkProtectedPathsRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MarkProtectedPathsRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *MarkProtectedPathsRequest) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 type GetStripeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StripeId uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
@@ -1036,7 +1089,7 @@ type GetStripeRequest struct {
 
 func (x *GetStripeRequest) Reset() {
 	*x = GetStripeRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1101,7 @@ func (x *GetStripeRequest) String() string {
 func (*GetStripeRequest) ProtoMessage() {}
 
 func (x *GetStripeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1114,7 @@ func (x *GetStripeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStripeRequest.ProtoReflect.Descriptor instead.
 func (*GetStripeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStripeRequest) GetStripeId() uint64 {
@@ -1110,7 +1163,7 @@ type GetStripeResponse struct {
 
 func (x *GetStripeResponse) Reset() {
 	*x = GetStripeResponse{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1175,7 @@ func (x *GetStripeResponse) String() string {
 func (*GetStripeResponse) ProtoMessage() {}
 
 func (x *GetStripeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1188,7 @@ func (x *GetStripeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStripeResponse.ProtoReflect.Descriptor instead.
 func (*GetStripeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStripeResponse) GetStripe() *Stripe {
@@ -1199,7 +1252,7 @@ type MetadataRestore struct {
 
 func (x *MetadataRestore) Reset() {
 	*x = MetadataRestore{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1264,7 @@ func (x *MetadataRestore) String() string {
 func (*MetadataRestore) ProtoMessage() {}
 
 func (x *MetadataRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1277,7 @@ func (x *MetadataRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataRestore.ProtoReflect.Descriptor instead.
 func (*MetadataRestore) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MetadataRestore) GetBackupLogIndex() uint64 {
@@ -1279,7 +1332,7 @@ type ListStripesRequest struct {
 
 func (x *ListStripesRequest) Reset() {
 	*x = ListStripesRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1344,7 @@ func (x *ListStripesRequest) String() string {
 func (*ListStripesRequest) ProtoMessage() {}
 
 func (x *ListStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1357,7 @@ func (x *ListStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStripesRequest.ProtoReflect.Descriptor instead.
 func (*ListStripesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListStripesRequest) GetStartAfter() uint64 {
@@ -1323,7 +1376,7 @@ type StripePage struct {
 
 func (x *StripePage) Reset() {
 	*x = StripePage{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1388,7 @@ func (x *StripePage) String() string {
 func (*StripePage) ProtoMessage() {}
 
 func (x *StripePage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1401,7 @@ func (x *StripePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripePage.ProtoReflect.Descriptor instead.
 func (*StripePage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StripePage) GetStripes() []*Stripe {
@@ -1376,7 +1429,7 @@ type StripeCounts struct {
 
 func (x *StripeCounts) Reset() {
 	*x = StripeCounts{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1441,7 @@ func (x *StripeCounts) String() string {
 func (*StripeCounts) ProtoMessage() {}
 
 func (x *StripeCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1454,7 @@ func (x *StripeCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeCounts.ProtoReflect.Descriptor instead.
 func (*StripeCounts) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StripeCounts) GetTotal() uint64 {
@@ -1471,7 +1524,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1536,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1549,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -1629,7 +1682,7 @@ type FederationStatus struct {
 
 func (x *FederationStatus) Reset() {
 	*x = FederationStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1694,7 @@ func (x *FederationStatus) String() string {
 func (*FederationStatus) ProtoMessage() {}
 
 func (x *FederationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1707,7 @@ func (x *FederationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FederationStatus.ProtoReflect.Descriptor instead.
 func (*FederationStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FederationStatus) GetSite() string {
@@ -1812,7 +1865,7 @@ type RestoreRelease struct {
 
 func (x *RestoreRelease) Reset() {
 	*x = RestoreRelease{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1877,7 @@ func (x *RestoreRelease) String() string {
 func (*RestoreRelease) ProtoMessage() {}
 
 func (x *RestoreRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1890,7 @@ func (x *RestoreRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRelease.ProtoReflect.Descriptor instead.
 func (*RestoreRelease) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RestoreRelease) GetRestoreId() uint64 {
@@ -1882,7 +1935,7 @@ type PendingDeletions struct {
 
 func (x *PendingDeletions) Reset() {
 	*x = PendingDeletions{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1947,7 @@ func (x *PendingDeletions) String() string {
 func (*PendingDeletions) ProtoMessage() {}
 
 func (x *PendingDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1960,7 @@ func (x *PendingDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDeletions.ProtoReflect.Descriptor instead.
 func (*PendingDeletions) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PendingDeletions) GetFileCount() uint64 {
@@ -1954,7 +2007,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2019,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2032,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RepairStatus) GetPendingGroupCount() uint64 {
@@ -2116,7 +2169,10 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12&\n" +
 	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\x12\x1f\n" +
 	"\vpins_copies\x182 \x01(\bR\n" +
-	"pinsCopies\"\xa5\x01\n" +
+	"pinsCopies\"V\n" +
+	"\x19MarkProtectedPathsRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\fR\x05paths\"\xa5\x01\n" +
 	"\x10GetStripeRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\"\n" +
 	"\rmin_log_index\x18\x02 \x01(\x04R\vminLogIndex\x12#\n" +
@@ -2224,7 +2280,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x120\n" +
 	"\x14repaired_group_count\x18\x03 \x01(\x04R\x12repairedGroupCount\x12%\n" +
 	"\x0erepaired_bytes\x18\x04 \x01(\x04R\rrepairedBytes\x12(\n" +
-	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond2\xe5\a\n" +
+	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond2\xb7\b\n" +
 	"\n" +
 	"Durability\x12P\n" +
 	"\vReportStore\x12\x1f.fedstore.v1.ReportStoreRequest\x1a .fedstore.v1.ReportStoreResponse\x12C\n" +
@@ -2237,7 +2293,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\fRenewSession\x12\x1b.fedstore.v1.SessionRequest\x1a\x12.fedstore.v1.Empty\x12@\n" +
 	"\n" +
 	"EndSession\x12\x1b.fedstore.v1.SessionRequest\x1a\x15.fedstore.v1.Position\x12J\n" +
-	"\x0fExtendRetention\x12#.fedstore.v1.ExtendRetentionRequest\x1a\x12.fedstore.v1.Empty\x12J\n" +
+	"\x0fExtendRetention\x12#.fedstore.v1.ExtendRetentionRequest\x1a\x12.fedstore.v1.Empty\x12P\n" +
+	"\x12MarkProtectedPaths\x12&.fedstore.v1.MarkProtectedPathsRequest\x1a\x12.fedstore.v1.Empty\x12J\n" +
 	"\tGetStripe\x12\x1d.fedstore.v1.GetStripeRequest\x1a\x1e.fedstore.v1.GetStripeResponse\x12I\n" +
 	"\vListStripes\x12\x1f.fedstore.v1.ListStripesRequest\x1a\x17.fedstore.v1.StripePage0\x01\x12H\n" +
 	"\x13GetFederationStatus\x12\x12.fedstore.v1.Empty\x1a\x1d.fedstore.v1.FederationStatusB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
@@ -2254,85 +2311,86 @@ func file_fedstore_v1_durability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_fedstore_v1_durability_proto_goTypes = []any{
-	(*DiskReport)(nil),             // 0: fedstore.v1.DiskReport
-	(*ReportStoreRequest)(nil),     // 1: fedstore.v1.ReportStoreRequest
-	(*ReportStoreResponse)(nil),    // 2: fedstore.v1.ReportStoreResponse
-	(*FragmentDeletion)(nil),       // 3: fedstore.v1.FragmentDeletion
-	(*FragmentDeletions)(nil),      // 4: fedstore.v1.FragmentDeletions
-	(*ReserveStripesRequest)(nil),  // 5: fedstore.v1.ReserveStripesRequest
-	(*ReserveStripesResponse)(nil), // 6: fedstore.v1.ReserveStripesResponse
-	(*ReassignGroupsRequest)(nil),  // 7: fedstore.v1.ReassignGroupsRequest
-	(*CommitStripeRequest)(nil),    // 8: fedstore.v1.CommitStripeRequest
-	(*CommitStripeResponse)(nil),   // 9: fedstore.v1.CommitStripeResponse
-	(*SessionRequest)(nil),         // 10: fedstore.v1.SessionRequest
-	(*AbortStripeRequest)(nil),     // 11: fedstore.v1.AbortStripeRequest
-	(*ExtendRetentionRequest)(nil), // 12: fedstore.v1.ExtendRetentionRequest
-	(*GetStripeRequest)(nil),       // 13: fedstore.v1.GetStripeRequest
-	(*GetStripeResponse)(nil),      // 14: fedstore.v1.GetStripeResponse
-	(*MetadataRestore)(nil),        // 15: fedstore.v1.MetadataRestore
-	(*ListStripesRequest)(nil),     // 16: fedstore.v1.ListStripesRequest
-	(*StripePage)(nil),             // 17: fedstore.v1.StripePage
-	(*StripeCounts)(nil),           // 18: fedstore.v1.StripeCounts
-	(*SiteStatus)(nil),             // 19: fedstore.v1.SiteStatus
-	(*FederationStatus)(nil),       // 20: fedstore.v1.FederationStatus
-	(*RestoreRelease)(nil),         // 21: fedstore.v1.RestoreRelease
-	(*PendingDeletions)(nil),       // 22: fedstore.v1.PendingDeletions
-	(*RepairStatus)(nil),           // 23: fedstore.v1.RepairStatus
-	nil,                            // 24: fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
-	nil,                            // 25: fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	nil,                            // 26: fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
-	nil,                            // 27: fedstore.v1.FederationStatus.LeadersEntry
-	(SessionPurpose)(0),            // 28: fedstore.v1.SessionPurpose
-	(*PathRange)(nil),              // 29: fedstore.v1.PathRange
-	(*Stripe)(nil),                 // 30: fedstore.v1.Stripe
-	(*PackItem)(nil),               // 31: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),   // 32: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),            // 33: fedstore.v1.FileVersion
-	(*Subject)(nil),                // 34: fedstore.v1.Subject
-	(*Group)(nil),                  // 35: fedstore.v1.Group
-	(SiteState)(0),                 // 36: fedstore.v1.SiteState
-	(*MaintenanceTimes)(nil),       // 37: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),              // 38: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),        // 39: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                // 40: fedstore.v1.Warning
-	(*CompactionStatus)(nil),       // 41: fedstore.v1.CompactionStatus
-	(*Empty)(nil),                  // 42: fedstore.v1.Empty
-	(*Position)(nil),               // 43: fedstore.v1.Position
+	(*DiskReport)(nil),                // 0: fedstore.v1.DiskReport
+	(*ReportStoreRequest)(nil),        // 1: fedstore.v1.ReportStoreRequest
+	(*ReportStoreResponse)(nil),       // 2: fedstore.v1.ReportStoreResponse
+	(*FragmentDeletion)(nil),          // 3: fedstore.v1.FragmentDeletion
+	(*FragmentDeletions)(nil),         // 4: fedstore.v1.FragmentDeletions
+	(*ReserveStripesRequest)(nil),     // 5: fedstore.v1.ReserveStripesRequest
+	(*ReserveStripesResponse)(nil),    // 6: fedstore.v1.ReserveStripesResponse
+	(*ReassignGroupsRequest)(nil),     // 7: fedstore.v1.ReassignGroupsRequest
+	(*CommitStripeRequest)(nil),       // 8: fedstore.v1.CommitStripeRequest
+	(*CommitStripeResponse)(nil),      // 9: fedstore.v1.CommitStripeResponse
+	(*SessionRequest)(nil),            // 10: fedstore.v1.SessionRequest
+	(*AbortStripeRequest)(nil),        // 11: fedstore.v1.AbortStripeRequest
+	(*ExtendRetentionRequest)(nil),    // 12: fedstore.v1.ExtendRetentionRequest
+	(*MarkProtectedPathsRequest)(nil), // 13: fedstore.v1.MarkProtectedPathsRequest
+	(*GetStripeRequest)(nil),          // 14: fedstore.v1.GetStripeRequest
+	(*GetStripeResponse)(nil),         // 15: fedstore.v1.GetStripeResponse
+	(*MetadataRestore)(nil),           // 16: fedstore.v1.MetadataRestore
+	(*ListStripesRequest)(nil),        // 17: fedstore.v1.ListStripesRequest
+	(*StripePage)(nil),                // 18: fedstore.v1.StripePage
+	(*StripeCounts)(nil),              // 19: fedstore.v1.StripeCounts
+	(*SiteStatus)(nil),                // 20: fedstore.v1.SiteStatus
+	(*FederationStatus)(nil),          // 21: fedstore.v1.FederationStatus
+	(*RestoreRelease)(nil),            // 22: fedstore.v1.RestoreRelease
+	(*PendingDeletions)(nil),          // 23: fedstore.v1.PendingDeletions
+	(*RepairStatus)(nil),              // 24: fedstore.v1.RepairStatus
+	nil,                               // 25: fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
+	nil,                               // 26: fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	nil,                               // 27: fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
+	nil,                               // 28: fedstore.v1.FederationStatus.LeadersEntry
+	(SessionPurpose)(0),               // 29: fedstore.v1.SessionPurpose
+	(*PathRange)(nil),                 // 30: fedstore.v1.PathRange
+	(*Stripe)(nil),                    // 31: fedstore.v1.Stripe
+	(*PackItem)(nil),                  // 32: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),      // 33: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),               // 34: fedstore.v1.FileVersion
+	(*Subject)(nil),                   // 35: fedstore.v1.Subject
+	(*Group)(nil),                     // 36: fedstore.v1.Group
+	(SiteState)(0),                    // 37: fedstore.v1.SiteState
+	(*MaintenanceTimes)(nil),          // 38: fedstore.v1.MaintenanceTimes
+	(*KeyStatus)(nil),                 // 39: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),           // 40: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                   // 41: fedstore.v1.Warning
+	(*CompactionStatus)(nil),          // 42: fedstore.v1.CompactionStatus
+	(*Empty)(nil),                     // 43: fedstore.v1.Empty
+	(*Position)(nil),                  // 44: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
-	24, // 1: fedstore.v1.ReportStoreResponse.unconfirmed_log_indexes:type_name -> fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
+	25, // 1: fedstore.v1.ReportStoreResponse.unconfirmed_log_indexes:type_name -> fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
 	3,  // 2: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
-	28, // 3: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
-	29, // 4: fedstore.v1.ReserveStripesRequest.paths:type_name -> fedstore.v1.PathRange
-	30, // 5: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	31, // 6: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	32, // 7: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	33, // 8: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
-	30, // 9: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	31, // 10: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	34, // 11: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
-	15, // 12: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	35, // 13: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
-	25, // 14: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	26, // 15: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
-	30, // 16: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	36, // 17: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	37, // 18: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	18, // 19: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	19, // 20: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	27, // 21: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	38, // 22: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	23, // 23: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	39, // 24: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	40, // 25: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	22, // 26: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	21, // 27: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
-	41, // 28: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
+	29, // 3: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
+	30, // 4: fedstore.v1.ReserveStripesRequest.paths:type_name -> fedstore.v1.PathRange
+	31, // 5: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	32, // 6: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	33, // 7: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	34, // 8: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
+	31, // 9: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	32, // 10: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	35, // 11: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	16, // 12: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
+	36, // 13: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
+	26, // 14: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	27, // 15: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
+	31, // 16: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	37, // 17: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	38, // 18: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	19, // 19: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	20, // 20: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	28, // 21: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	39, // 22: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	24, // 23: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	40, // 24: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	41, // 25: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	23, // 26: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	22, // 27: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
+	42, // 28: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
 	1,  // 29: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	42, // 30: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	43, // 30: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
 	4,  // 31: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
 	5,  // 32: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
 	7,  // 33: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
@@ -2341,24 +2399,26 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	10, // 36: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
 	10, // 37: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
 	12, // 38: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 39: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 40: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	42, // 41: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 42: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 43: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	42, // 44: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 45: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 46: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 47: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	42, // 48: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	42, // 49: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	43, // 50: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	42, // 51: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 52: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 53: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 54: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	42, // [42:55] is the sub-list for method output_type
-	29, // [29:42] is the sub-list for method input_type
+	13, // 39: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
+	14, // 40: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	17, // 41: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	43, // 42: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 43: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 44: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	43, // 45: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 46: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	15, // 47: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 48: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	43, // 49: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	43, // 50: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	44, // 51: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	43, // 52: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	43, // 53: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
+	15, // 54: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	18, // 55: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	21, // 56: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	43, // [43:57] is the sub-list for method output_type
+	29, // [29:43] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
 	29, // [29:29] is the sub-list for extension extendee
 	0,  // [0:29] is the sub-list for field type_name
@@ -2384,7 +2444,7 @@ func file_fedstore_v1_durability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_proto_rawDesc), len(file_fedstore_v1_durability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

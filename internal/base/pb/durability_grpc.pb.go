@@ -29,6 +29,7 @@ const (
 	Durability_RenewSession_FullMethodName        = "/fedstore.v1.Durability/RenewSession"
 	Durability_EndSession_FullMethodName          = "/fedstore.v1.Durability/EndSession"
 	Durability_ExtendRetention_FullMethodName     = "/fedstore.v1.Durability/ExtendRetention"
+	Durability_MarkProtectedPaths_FullMethodName  = "/fedstore.v1.Durability/MarkProtectedPaths"
 	Durability_GetStripe_FullMethodName           = "/fedstore.v1.Durability/GetStripe"
 	Durability_ListStripes_FullMethodName         = "/fedstore.v1.Durability/ListStripes"
 	Durability_GetFederationStatus_FullMethodName = "/fedstore.v1.Durability/GetFederationStatus"
@@ -54,6 +55,8 @@ type DurabilityClient interface {
 	// EndSession aborts open reservations and releases stripes that no saved file uses.
 	EndSession(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*Position, error)
 	ExtendRetention(ctx context.Context, in *ExtendRetentionRequest, opts ...grpc.CallOption) (*Empty, error)
+	// MarkProtectedPaths changes no copy. It makes the log reject the releases that began before it.
+	MarkProtectedPaths(ctx context.Context, in *MarkProtectedPathsRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetStripe(ctx context.Context, in *GetStripeRequest, opts ...grpc.CallOption) (*GetStripeResponse, error)
 	// The next two calls are for administrators.
 	ListStripes(ctx context.Context, in *ListStripesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StripePage], error)
@@ -168,6 +171,16 @@ func (c *durabilityClient) ExtendRetention(ctx context.Context, in *ExtendRetent
 	return out, nil
 }
 
+func (c *durabilityClient) MarkProtectedPaths(ctx context.Context, in *MarkProtectedPathsRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Durability_MarkProtectedPaths_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *durabilityClient) GetStripe(ctx context.Context, in *GetStripeRequest, opts ...grpc.CallOption) (*GetStripeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetStripeResponse)
@@ -227,6 +240,8 @@ type DurabilityServer interface {
 	// EndSession aborts open reservations and releases stripes that no saved file uses.
 	EndSession(context.Context, *SessionRequest) (*Position, error)
 	ExtendRetention(context.Context, *ExtendRetentionRequest) (*Empty, error)
+	// MarkProtectedPaths changes no copy. It makes the log reject the releases that began before it.
+	MarkProtectedPaths(context.Context, *MarkProtectedPathsRequest) (*Empty, error)
 	GetStripe(context.Context, *GetStripeRequest) (*GetStripeResponse, error)
 	// The next two calls are for administrators.
 	ListStripes(*ListStripesRequest, grpc.ServerStreamingServer[StripePage]) error
@@ -270,6 +285,9 @@ func (UnimplementedDurabilityServer) EndSession(context.Context, *SessionRequest
 }
 func (UnimplementedDurabilityServer) ExtendRetention(context.Context, *ExtendRetentionRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExtendRetention not implemented")
+}
+func (UnimplementedDurabilityServer) MarkProtectedPaths(context.Context, *MarkProtectedPathsRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method MarkProtectedPaths not implemented")
 }
 func (UnimplementedDurabilityServer) GetStripe(context.Context, *GetStripeRequest) (*GetStripeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStripe not implemented")
@@ -481,6 +499,24 @@ func _Durability_ExtendRetention_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Durability_MarkProtectedPaths_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MarkProtectedPathsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DurabilityServer).MarkProtectedPaths(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Durability_MarkProtectedPaths_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DurabilityServer).MarkProtectedPaths(ctx, req.(*MarkProtectedPathsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Durability_GetStripe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetStripeRequest)
 	if err := dec(in); err != nil {
@@ -574,6 +610,10 @@ var Durability_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExtendRetention",
 			Handler:    _Durability_ExtendRetention_Handler,
+		},
+		{
+			MethodName: "MarkProtectedPaths",
+			Handler:    _Durability_MarkProtectedPaths_Handler,
 		},
 		{
 			MethodName: "GetStripe",

@@ -7,7 +7,9 @@ import (
 	"errors"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/agent/protect"
 )
 
 // retentionBatchSize keeps a request with the longest paths near 2 MiB.
@@ -41,10 +43,27 @@ func (j *protectJob) saveWithoutSnapshot(ctx context.Context, target *protectTar
 	return err
 }
 
+// markProtectedPaths keeps an unprotect that timed out earlier from releasing paths later. It must precede the
+// comparison of paths with their copies, which then sees any release that came first.
+func (j *protectJob) markProtectedPaths(ctx context.Context, collectionID uint64, paths ...[]byte) error {
+	request := &pb.MarkProtectedPathsRequest{CollectionId: collectionID, Paths: paths}
+	_, err := protect.CallCore(ctx, pb.NewDurabilityClient(j.runtime.Core).MarkProtectedPaths, request)
+	if errcode.IsUnimplemented(err) {
+		return nil // The core's release predates federation version 3, and so marks.
+	}
+	return err
+}
+
 // saveListedFiles saves the versions that the requested name lists within target, and changes no snapshot.
 func (j *protectJob) saveListedFiles(
 	ctx context.Context, target *protectTarget, regions *regionPolicy, purpose pb.SessionPurpose,
 ) error {
+	if purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT {
+		_, path := names.SplitProjectPath(target.path)
+		if err := j.markProtectedPaths(ctx, target.collection.Id, path); err != nil {
+			return err
+		}
+	}
 	update := &pb.ExtendRetentionRequest{
 		RetainUntilNs: j.request.RetainUntilNs, PinsCopies: purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT,
 	}

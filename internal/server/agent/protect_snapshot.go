@@ -217,6 +217,9 @@ func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanReq
 			w.findRecord(&pb.FileVersion{CollectionId: w.target.collection.Id, Path: w.target.path}) == nil
 	} else {
 		w.recordReleasedLinkTargets(request)
+		if err := w.markProtectedPaths(ctx, request.CollectionId, request.Paths...); err != nil {
+			return err
+		}
 	}
 	var pathCount, callPathCount uint64
 	// The comparison of an earlier call has listed its files up to listedPath.

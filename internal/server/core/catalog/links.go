@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -239,6 +240,9 @@ func (l *linkChecker) checkLink(
 		return l.refuseLink(link,
 			"this version of the symbolic link is "+
 				"no longer at its origin, so its target is unknown: --links keep pins links unchecked")
+	}
+	if command := commandorder.GetCommand(ctx); command != nil && len(resolved.Targets) > 0 {
+		command.AddLinkedCollection(l.collection.Name)
 	}
 	for _, target := range resolved.Targets {
 		if err := names.ValidatePrefix(target); err != nil {

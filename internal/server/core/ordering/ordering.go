@@ -148,6 +148,7 @@ func (a *attempt) getKeys(ctx context.Context) (commandorder.Keys, error) {
 		return commandorder.Keys{}, err
 	}
 	call, request := commandorder.Call{CallerSite: caller.Site, HasProposed: a.hasProposed.Load()}, a.getRequest()
+	call.LinkedCollections = a.command.ListLinkedCollections()
 	if named, hasName := request.(interface{ GetCollection() string }); hasName {
 		// The handler has authorized the call, so the local replica has the collection.
 		call.CollectionID, err = sharing.GetCollectionID(a.replica.GetReader(raftgroup.Access), named.GetCollection())

@@ -76,6 +76,8 @@ var opposedCalls = [][2]call{
 	{{"DeclareStoreLost", &pb.DeclareStoreLostRequest{}}, {"DeclareStoreLost", &pb.DeclareStoreLostRequest{}}},
 	{unprotect, undo}, {undo, unprotect}, {unprotect, protect}, {protect, unprotect},
 	{{"ExtendRetention", &pb.ExtendRetentionRequest{Files: []*pb.FileVersion{{Path: []byte("run1/a")}}}}, unprotect},
+	{unprotect, {"MarkProtectedPaths", &pb.MarkProtectedPathsRequest{Paths: [][]byte{[]byte("run1/a")}}}},
+	{{"RemoveItems", makeItemRequest("a")}, tag},
 	{prune, {"CommitSnapshot", &pb.CommitSnapshotRequest{}}}, {prune, undo}, {undo, prune},
 	{
 		{"NarrowRegion", &pb.NarrowRegionRequest{Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, Paths: [][]byte{nil}}},
