@@ -33,8 +33,9 @@ type Options struct {
 	// Timeout bounds the time that a call spends without progress.
 	Timeout time.Duration
 	// ConfirmRefusals repeats a lookup that the local replica answers with "not found" or "denied"
-	// as a linearizable read. Another user's grant is then visible at once, at the cost of a round
-	// trip to the leader for each refusal.
+	// as a linearizable read. A path that another user has just added is then visible at once, at the
+	// cost of a round trip for each refusal. A new grant is visible without it, because a core confirms
+	// every refusal of a name.
 	ConfirmRefusals bool
 	// ReadAheadMemory, if not nil, bounds the bytes that File.WriteRange calls buffer, and clients can
 	// share it. A call that finds it in use continues with a buffer of MinReadAheadSize.

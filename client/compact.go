@@ -21,8 +21,8 @@ func (r CompactResult) GetFreedBytes() uint64 {
 }
 
 // Compact has the agent of one of the user's collections rewrite its small stripes, and those with bytes whose
-// retention has ended. It returns once the stores have deleted the replaced stripes. Agents do the same by
-// themselves, but later.
+// retention has ended. It returns once no reachable store has a fragment of a replaced stripe; a store that is down
+// deletes its fragments when it returns. Agents do the same by themselves, but later.
 func (c *Client) Compact(ctx context.Context, name string) (result CompactResult, _ error) {
 	if err := names.ValidateName(name); err != nil {
 		return result, err

@@ -51,8 +51,8 @@ type FetchOptions struct {
 	Paths []string
 	// MatchesPath, if set, selects files and symbolic links by their full paths. It must select at least one.
 	MatchesPath func(path string) bool
-	// Overwrite replaces existing entries that differ, a directory with everything in it, and corrects
-	// modes and modification times.
+	// Overwrite replaces existing entries that differ, and corrects modes and modification times. It never
+	// replaces a directory that holds files.
 	Overwrite bool
 	// PreserveModes ignores the umask, which otherwise applies to the entries of a project.
 	PreserveModes bool
