@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the operator's tools (a model).
 
-**Trigger.** plain use, on main at b819ca4. An agent runs this release once under version 3, and then cbb6760 again.
+**Trigger.** plain use, at b819ca4. An agent runs this release once under version 3, and then cbb6760 again.
 
 **Expected.** it works, as an agent of 35c7da3 does.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the operator's tools (a model).
 
-**Trigger.** ordinary fault, on main at 4627aaa. `core backup`, `compact`, a second `core backup` that cannot write
+**Trigger.** ordinary fault, at 4627aaa. `core backup`, `compact`, a second `core backup` that cannot write
 its file (a full destination), `compact`; later a restore of the only exported backup, with --allow-data-loss.
 
 **Expected.** its files are readable, as without the failed run.

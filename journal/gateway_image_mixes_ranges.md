@@ -12,8 +12,8 @@ earlier image, the file changes, and `curl -C -` resumes with the same key.
 **Runs.** 2 of 2; 1 control passed.
 
 **Cause.** internal/server/gateway/s3/versionshard.go:121 treats an absent record as "never sent", and
-credentials.go accepts keys of which the state knows nothing. Inferred from the code. P123's limit, "one state disk
-must survive", can be read to cover this; G2 has no such limit.
+credentials.go accepts keys of which the state knows nothing. Inferred from the code. The documented limit, "one state disk
+must survive", can be read to cover this; the promise about old disks has no such limit.
 
 **Same mistake elsewhere.** the documented loss of both metadata disks, if the signing key is found on a fragment
 disk. Not run.

@@ -14,7 +14,8 @@ as `cp -p` or `rsync -a` can, and publishes. The client sends that date in `If-U
 **Cause.** internal/server/gateway/web/download.go:55 compares with the original's mtime. Inferred from the
 code. Three lines later, `If-Modified-Since` is ignored because "content can change while its mtime does not".
 
-**Same mistake elsewhere.** K11 is probably the listing's form of it. Ranges are protected by the version log.
+**Same mistake elsewhere.** [s3_sync_recipe_keeps_stale_file](s3_sync_recipe_keeps_stale_file.md) is probably the
+listing's form of it. Ranges are protected by the version log.
 
 **Fix.** A request with that header and no entity tag gets 412 once its key has been sent two versions of the
 object.

@@ -13,7 +13,7 @@ MB before rclone reaches it.
 
 **Cause.** internal/server/gateway/s3/list.go:20,80 records listed versions only from 4 MiB, because "no
 common client splits a smaller download". Clients also bound a single range by the listed size. Confirmed by the
-control. docs/s3.md names the threshold, but not this consequence; P123 has no such limit.
+control. docs/s3.md names the threshold, but not this consequence; the promise about ranges has no such limit.
 
 **Same mistake elsewhere.** Apache Arrow, which docs/s3.md recommends, reads by ranges and skips HEAD when it has a
 listed size (`ObjectInputFile::Init` in s3fs.cc). A CSV dataset should be truncated likewise. Read in its source,

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the operator's tools (a model).
 
-**Trigger.** plain use, on main at 7cabc62. The new store starts before the old one is marked as down (10 s), as
+**Trigger.** plain use, at 7cabc62. The new store starts before the old one is marked as down (10 s), as
 with a script or a shared disk shelf.
 
 **Expected.** it serves the groups within seconds.

@@ -8,7 +8,7 @@ The cores reach all.
 **Expected.** a narrower layout; four sites suffice.
 
 **Got.** exit code 4 after about 85 s with `--timeout 40s`: "failed 10 times". `status` says that writes are ready.
-No data is harmed, and the brief permits refused writes during partitions.
+No data is harmed, and the promises permit refused writes during partitions.
 
 **Runs.** 3 of 3; 1 of 1 controls passed.
 

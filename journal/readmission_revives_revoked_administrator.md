@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the operator's tools (a model).
 
-**Trigger.** rare fault, on main at d403819. A site joins after the backup and runs `site create-admin
+**Trigger.** rare fault, at d403819. A site joins after the backup and runs `site create-admin
 --revoke-others`. Restore with a current replica, and repeat the admission, which keeps the site's authority.
 
 **Expected.** the stolen profile stays refused.

@@ -2,7 +2,7 @@
 
 **Found by:** an independent test of the order of commands and of membership changes (a model).
 
-**Promise.** P150, P156. A regression of 8940f43: cbb6760 passes the script.
+**Promise.** The set-up steps work as written. A regression of 8940f43: cbb6760 passes the script.
 
 **Trigger.** Plain use. A user makes changes in a pilot federation. The site runs `init` again, and the user runs
 `login --replace` with the same profile directory.

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the operator's tools (a model).
 
-**Trigger.** the runbook, on main at e7600e8. Backup, `protect`, the other cores stop (their gateways run), `core
+**Trigger.** the runbook, at e7600e8. Backup, `protect`, the other cores stop (their gateways run), `core
 reset`, `core restore`.
 
 **Expected.** the refusal that a running core causes.

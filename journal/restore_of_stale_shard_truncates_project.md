@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the operator's tools (a model).
 
-**Trigger.** the runbook's step 1, on main at d1fd883. One link is cut, between a core and one shard's leader.
+**Trigger.** the runbook's step 1, at d1fd883. One link is cut, between a core and one shard's leader.
 `project add` and `project freeze` succeed. The majority is lost, and that core gives `core backup --allow-stale`.
 Another running survivor has the shard.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the operator's tools (a model).
 
-**Trigger.** on main at e7600e8. After the backup, the owner deletes a file, runs `project update`, and deletes the
+**Trigger.** at e7600e8. After the backup, the owner deletes a file, runs `project update`, and deletes the
 tag that has it. Restore with a current replica; grant again (step 5).
 
 **Expected.** the member cannot read it, as after `project remove`.

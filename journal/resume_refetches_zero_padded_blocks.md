@@ -13,7 +13,7 @@ and traffic.
 **Runs.** 2 of 2; 1 control (padding of 0xff) passed.
 
 **Cause.** inferred. internal/fetch/destination/prepare.go:173 counts a block as present only if its last
-512 bytes are not zero. The comment there accepts that; the manual and P56 state no such limit.
+512 bytes are not zero. The comment there accepts that; the manual states no such limit.
 
 **Same mistake elsewhere.** blocks that became holes should be requested again too (not run).
 

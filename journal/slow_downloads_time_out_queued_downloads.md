@@ -16,7 +16,7 @@ shared by all of a user's downloads. internal/fetch/job.go:50 counts that wait a
 clock. Inferred from the code.
 
 **Same mistake elsewhere.** the single window of fragment reads (internal/fetch/stripereader/reader.go:157), and
-concurrent calls of one `client.Client` (P128). A later part of a large download should time out too, which closes
+concurrent calls of one `client.Client`. A later part of a large download should time out too, which closes
 its connection. Not run.
 
 **Fix.** While a transfer waits for an agent's window, the window of fragment reads or a slot for a long run, bytes

@@ -15,7 +15,7 @@ warnings. After the promised failure, `cat` exits 4 with "two unreadable cells".
 **Cause.** internal/server/store/disk.go:169-171 takes EACCES on the label to say nothing about the disk,
 and so does `probeDisk`. Confirmed by the warning's text.
 
-**Same mistake elsewhere.** same lines as `inaccessible_disk_blocks_whole_store`. P16's limit allows "a warning and
+**Same mistake elsewhere.** same lines as `inaccessible_disk_blocks_whole_store`. The manual allows "a warning and
 no repair" for a lack of permission; here the disk is gone and still gives margin.
 
 **Fix.** A label that may not be read fails the disk; only a lack of space, memory or descriptors still says nothing

@@ -24,7 +24,7 @@ def run_scenario() -> None:
             return federation.run_json("status", site="site01", role="admin")
 
         def fill_region(region: str, data_group_count: int) -> None:
-            """Protect files until exit code 6. All groups have one size, which rules out K35."""
+            """Protect files until exit code 6. All groups have one size, so no eviction has to exchange groups."""
             root = federation.write_files(region, {"empty": b""})
             federation.run_command("publish", root, "--name", region, "--region", region, site="site01")
             for file_count in range(100):

@@ -1,4 +1,4 @@
-"""B20, B21, P2, P3 (K23): a file that is saved after a site's loss survives the loss of two more.
+"""B20, B21, P2, P3: a file that is saved after a site's loss survives the loss of two more.
 
 One of five sites is destroyed, and `protect` starts afterwards. It must be refused, or its copy must be readable after two more losses.
 With --control, `protect` starts 25 s later.
