@@ -58,7 +58,7 @@ func (c *Client) setExclusions(ctx context.Context, request *pb.PublishRequest, 
 // keeps both meanings.
 func resolveExclusion(root, pattern string) ([]string, error) {
 	text, onlyDirectories := strings.CutSuffix(pattern, "/")
-	if !strings.Contains(text, "/") && text != ".." {
+	if isNamePattern(text) {
 		return []string{pattern}, nil
 	}
 	text = expandHome(text)
@@ -88,6 +88,9 @@ func resolveExclusion(root, pattern string) ([]string, error) {
 	return []string{resolved}, nil
 }
 
+// isNamePattern reports whether text, which has no trailing slash, matches a name at any depth.
+func isNamePattern(text string) bool { return !strings.Contains(text, "/") && text != ".." }
+
 func expandHome(path string) string {
 	if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(path, "~/") {
 		return home + path[1:]
@@ -98,13 +101,16 @@ func expandHome(path string) string {
 var globEscaper = strings.NewReplacer(`\`, `\\`, "?", `\?`, "[", `\[`, "]", `\]`, "{", `\{`, "}", `\}`)
 
 // getLiteralPattern returns the pattern that matches only path, if that is beneath root on this machine and would
-// otherwise be read as a glob. A path with an asterisk is always a glob.
+// otherwise be read as a glob. A path with an asterisk is always a glob. A name still matches at any depth.
 func getLiteralPattern(root, path string) string {
 	text := strings.TrimSuffix(path, "/")
 	relativePath, _ := findPathBeneath(root, expandHome(text))
 	escaped := globEscaper.Replace(relativePath)
-	if escaped == relativePath || !strings.Contains(text, "/") || strings.Contains(relativePath, "*") {
+	if escaped == relativePath || strings.Contains(relativePath, "*") {
 		return ""
+	}
+	if isNamePattern(text) {
+		return globEscaper.Replace(path)
 	}
 	return "./" + escaped + path[len(text):]
 }

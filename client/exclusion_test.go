@@ -49,3 +49,14 @@ func TestParentOfALinkedWorkingDirectoryIsThePhysicalOne(t *testing.T) {
 		require.Equal(t, []string{"./private"}, patterns, path)
 	}
 }
+
+func TestExistingNameInTheWorkingDirectoryIsExcludedLiterally(t *testing.T) {
+	root := t.TempDir()
+	t.Chdir(root)
+	require.NoError(t, os.Mkdir("run[1]", 0o755))
+	c := &Client{catalog: &exclusionCatalog{}, options: Options{Timeout: time.Minute}, positions: newPositionStore("")}
+	request := &pb.PublishRequest{Name: "survey", Root: []byte(root)}
+	options := PublishOptions{Excludes: []string{"run[1]", "run[1]/", "run[23]"}}
+	require.NoError(t, c.setExclusions(t.Context(), request, options))
+	require.ElementsMatch(t, []string{`run\[1\]`, `run\[1\]/`, "run[23]"}, request.Excludes)
+}
