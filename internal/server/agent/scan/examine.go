@@ -115,7 +115,7 @@ func (e *examiner) examineChangedPath(path string, old *statcache.Record, stat d
 // needsOnlyInspection selects the records of earlier releases that keep their hash. 35c7da3 compared a ctime of
 // whole seconds with the agent's clock, so such a hash may be stale.
 func (s *scanner) needsOnlyInspection(path string, old *statcache.Record, stat dataset.Stat) bool {
-	return s.isUnchanged(path, old, stat) && getTick(stat) == fineTick
+	return s.isUnchanged(path, old, stat) && (old.IsPartlyInspected || getTick(stat) == fineTick)
 }
 
 func (s *scanner) isUnchanged(path string, old *statcache.Record, stat dataset.Stat) bool {

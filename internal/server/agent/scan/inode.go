@@ -26,7 +26,8 @@ func (s *scanner) findInode(path string, stat dataset.Stat) (*statcache.PathReco
 // canReuseHash reports whether entry proves the content of the file at path, in the entered directory. A file
 // system that numbers its inodes anew at each mount could give the number to a file with the same size and times.
 func (e *examiner) canReuseHash(path string, stat dataset.Stat, entry *statcache.PathRecord) bool {
-	return entry != nil && entry.IsCurrent(stat) && (entry.Path == path || e.directory.HasPersistentInodes())
+	return entry != nil && entry.IsInspected && entry.IsCurrent(stat) &&
+		(entry.Path == path || e.directory.HasPersistentInodes())
 }
 
 // reuseHash indexes path without reading it.

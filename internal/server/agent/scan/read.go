@@ -137,9 +137,10 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 	if e.Mode == ModeVerify && pending.record != nil && descriptor.MayBeOffline() {
 		return nil, errOffline
 	}
+	keepsHash := e.needsOnlyInspection(pending.path, pending.record, pending.stat) && !e.mayHideWrites(pending.stat)
 	// A file with its recorded stat is not recalled from tape as a precaution.
-	if old := pending.record; old != nil && old.IsInspected && old.HasSameStat(pending.stat) &&
-		e.targets[pending.path]&ScopeContent == 0 && descriptor.MayBeOffline() {
+	if old := pending.record; old != nil && (old.IsInspected || old.IsPartlyInspected && !keepsHash) &&
+		old.HasSameStat(pending.stat) && e.targets[pending.path]&ScopeContent == 0 && descriptor.MayBeOffline() {
 		return nil, errOffline
 	}
 	// A greater size may come from a rewrite, so only a file that changes in every attempt counts as growing.
@@ -154,7 +155,7 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 	if err != nil {
 		return nil, err
 	}
-	if e.needsOnlyInspection(pending.path, pending.record, pending.stat) && !e.mayHideWrites(pending.stat) {
+	if keepsHash {
 		record.Hash, err = pending.record.Hash, inspectFirstBlock(file)
 	} else {
 		record.IsTrusted = record.Size == 0 || e.directory.WaitForWrites(descriptor, record.CtimeNanos)

@@ -62,7 +62,7 @@ func (c Collection) StoreInodes(changes []Change) error {
 }
 
 func (r *Record) hasInodeEntry() bool {
-	return r != nil && r.Type == pb.EntryType_ENTRY_TYPE_FILE && r.IsInspected
+	return r != nil && r.Type == pb.EntryType_ENTRY_TYPE_FILE && (r.IsInspected || r.IsPartlyInspected)
 }
 
 // setInode reports whether change has an entry.

@@ -18,6 +18,8 @@ type Record struct {
 	// IsInspected means that the file has been examined for credentials and for Omissions, which earlier
 	// releases did not do in full. With an ACL, Mode then has the permissions of the owning group.
 	IsInspected bool
+	// IsPartlyInspected is set instead for a record of cbb6760, which lacks only flagInspectedEncodings.
+	IsPartlyInspected bool
 }
 
 // A record is stored as hash, type, flags, mode (2 bytes), size, mtime, ctime and inode (8 each).
@@ -90,6 +92,8 @@ func (r *Record) encodeValue() (value [recordSize]byte) {
 	}
 	if r.IsInspected {
 		fields[1] |= flagInspected | flagInspectedEncodings
+	} else if r.IsPartlyInspected {
+		fields[1] |= flagInspected
 	}
 	binary.LittleEndian.PutUint16(fields[2:], uint16(r.Mode))
 	for i, field := range [...]uint64{r.Size, uint64(r.MtimeNanos), uint64(r.CtimeNanos), r.Inode} {
@@ -108,5 +112,5 @@ func decodeRecord(value []byte) (Record, error) {
 		Omissions: dataset.Omissions(fields[1]>>omissionsShift) & storedOmissions,
 		Type:      pb.EntryType(fields[0]), Mode: uint32(order.Uint16(fields[2:])), Size: order.Uint64(fields[4:]),
 		MtimeNanos: int64(order.Uint64(fields[12:])), CtimeNanos: int64(order.Uint64(fields[20:])), Inode: order.Uint64(fields[28:]),
-	}}, nil
+	}, IsPartlyInspected: !isInspected && fields[1]&flagInspected != 0}, nil
 }

@@ -35,6 +35,6 @@ func TestCacheOfAnEarlierReleaseLosesItsRootRecordAndIsInspectedAgain(t *testing
 		require.Nil(t, value, "35c7da3 fails on this key")
 		record, err := collection.GetRecord("token")
 		require.NoError(t, err)
-		require.Equal(t, &Record{IsTrusted: true}, record)
+		require.Equal(t, &Record{IsTrusted: true, IsPartlyInspected: true}, record)
 	})
 }
