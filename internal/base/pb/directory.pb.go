@@ -100,6 +100,8 @@ type Site struct {
 	// The site was declared lost, or has left. Unlike a site whose grace period passed, it stays
 	// LOST when its core comes back, until its administrator resumes it.
 	Retired bool `protobuf:"varint,14,opt,name=retired,proto3" json:"retired,omitempty"`
+	// The site is leaving and was declared lost, but its leave is not complete, so it can still cancel that.
+	IsLeavePending bool `protobuf:"varint,71,opt,name=is_leave_pending,json=isLeavePending,proto3" json:"is_leave_pending,omitempty"`
 	// Declared rate of the site's link in each direction; 0 is unknown.
 	LinkBytesPerSecond uint64 `protobuf:"varint,15,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3" json:"link_bytes_per_second,omitempty"`
 	// At most one for each role and name.
@@ -245,6 +247,13 @@ func (x *Site) GetLeaving() bool {
 func (x *Site) GetRetired() bool {
 	if x != nil {
 		return x.Retired
+	}
+	return false
+}
+
+func (x *Site) GetIsLeavePending() bool {
+	if x != nil {
+		return x.IsLeavePending
 	}
 	return false
 }
@@ -734,7 +743,7 @@ var File_fedstore_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\xff\x06\n" +
+	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\xaf\a\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12%\n" +
@@ -750,7 +759,8 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\raway_start_ns\x18\v \x01(\x03R\vawayStartNs\x12\x1e\n" +
 	"\vaway_end_ns\x18\f \x01(\x03R\tawayEndNs\x12\x18\n" +
 	"\aleaving\x18\r \x01(\bR\aleaving\x12\x18\n" +
-	"\aretired\x18\x0e \x01(\bR\aretired\x121\n" +
+	"\aretired\x18\x0e \x01(\bR\aretired\x12.\n" +
+	"\x10is_leave_pending\x18G \x01(\bB\x04\x88\xb5\x18\x03R\x0eisLeavePending\x121\n" +
 	"\x15link_bytes_per_second\x18\x0f \x01(\x04R\x12linkBytesPerSecond\x12C\n" +
 	"\vrevocations\x18\x10 \x03(\v2!.fedstore.v1.CredentialRevocationR\vrevocations\x12-\n" +
 	"\x0fexpulsion_index\x18< \x01(\x04B\x04\x88\xb5\x18\x02R\x0eexpulsionIndex\x125\n" +

@@ -22,7 +22,7 @@ func (c *controller) completeLeaves(ctx context.Context, state snapshot) error {
 	directory := c.trust.GetDirectory()
 	for _, site := range directory.GetSites() {
 		// checkLeave is last because it calls other cores. `status` gives its error to the site's administrator.
-		if site.Leaving && !site.Retired && isDrained(state.table.GetSite(site.Name)) &&
+		if site.Leaving && !membership.HasLeft(site) && isDrained(state.table.GetSite(site.Name)) &&
 			c.checkKeyHolders(directory, site.Name) == nil && c.checkLeave(ctx, state, site.Name) == nil {
 			return c.completeLeave(ctx, state, site.Name) // state is outdated for any other site.
 		}
@@ -114,7 +114,7 @@ func (s *service) getLeaveBlocker(ctx context.Context, state snapshot, siteName 
 	if err := s.checkLeave(ctx, state, siteName); err != nil {
 		return err.Error()
 	}
-	if !s.trust.GetSite(siteName).GetRetired() {
+	if site := s.trust.GetSite(siteName); !site.GetRetired() || site.GetIsLeavePending() {
 		return "the departure of " + siteName + " is not recorded yet"
 	}
 	return ""

@@ -223,7 +223,9 @@ func (t *transaction) voidApprovals(site *pb.Site) error {
 }
 
 // HasLeft reports whether site has left the federation, as opposed to being lost.
-func HasLeft(site *pb.Site) bool { return site.GetRetired() && site.GetLeaving() }
+func HasLeft(site *pb.Site) bool {
+	return site.GetRetired() && site.GetLeaving() && !site.GetIsLeavePending()
+}
 
 // consumeReturnApprovals returns errcode.Denied unless enough sites have approved the return of site.
 func (t *transaction) consumeReturnApprovals(site *pb.Site) error {
@@ -243,7 +245,7 @@ func (t *transaction) consumeReturnApprovals(site *pb.Site) error {
 // beginExpulsion makes site leave irrevocably. completeLeave then expels it, once nothing depends on it.
 func (t *transaction) beginExpulsion(site *pb.Site, approvals []string) (err error) {
 	site.ExpulsionIndex, site.ExpulsionApprovals = t.entry.Index, approvals
-	site.Leaving, site.AwayStartNs, site.AwayEndNs = true, 0, 0
+	site.Leaving, site.IsLeavePending, site.AwayStartNs, site.AwayEndNs = true, false, 0, 0
 	if err := t.deletePrefix(getMemberKey(approvalPrefix, site.Name, "")); err != nil {
 		return err
 	}

@@ -79,3 +79,34 @@ func TestBookingDoesNotDropAnotherWindow(t *testing.T) {
 	require.Equal(t, errcode.Conflict, bookAbsence(0, 1))
 	require.Zero(t, bookAbsence(721, 4))
 }
+
+func TestLeaveOfASiteThatWasDeclaredLostIsCancelledUntilItIsComplete(t *testing.T) {
+	for _, leavesFirst := range []bool{false, true} {
+		f := newApprovalFixture(t)
+		f.entry.Version = version.Fenced
+		site := f.getSite("g")
+		require.Zero(t, f.applyCommand("a", &pb.MembershipCommand{Command: &pb.MembershipCommand_SetSiteState{
+			SetSiteState: &pb.SetSiteStateCommand{
+				Site: "g", ExpectedState: site.State, ExpectedSinceNs: site.StateSinceNs, State: unreachable,
+			},
+		}}))
+		declareLostAndLeave := func() {
+			if leavesFirst {
+				f.requestLeave("g")
+			}
+			declaration := &pb.MembershipCommand_DeclareSiteLost{DeclareSiteLost: &pb.SiteRequest{Site: "g"}}
+			require.Zero(t, f.applyCommand("a", &pb.MembershipCommand{Command: declaration}))
+			if !leavesFirst {
+				f.requestLeave("g")
+			}
+		}
+		declareLostAndLeave()
+		require.Zero(t, f.resumeSite("g"))
+		require.False(t, f.getSite("g").Leaving)
+
+		declareLostAndLeave()
+		require.Zero(t, f.completeLeave("g", 0))
+		declareLostAndLeave()
+		require.Equal(t, errcode.Denied, f.resumeSite("g"))
+	}
+}

@@ -27,7 +27,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 	if err := requireNotExpelled(site); err != nil {
 		return err
 	}
-	site.Leaving, site.Retired, site.AwayStartNs, site.AwayEndNs = false, false, 0, 0
+	site.Leaving, site.Retired, site.IsLeavePending, site.AwayStartNs, site.AwayEndNs = false, false, false, 0, 0
 	if !slices.Contains(directory.Voters, siteName) {
 		directory.Voters = append([]string{siteName}, directory.Voters[:min(len(directory.Voters), MaxVoterCount-1)]...)
 	}

@@ -96,7 +96,7 @@ func isNodeRevocation(revocation *pb.CredentialRevocation) bool {
 
 func (c *carryOver) retireSite(site *pb.Site) {
 	site.Leaving, site.Retired, site.State = true, true, pb.SiteState_SITE_STATE_LOST
-	site.AwayStartNs, site.AwayEndNs = 0, 0
+	site.IsLeavePending, site.AwayStartNs, site.AwayEndNs = false, 0, 0
 	c.directory.Voters = slices.DeleteFunc(c.directory.Voters, func(name string) bool { return name == site.Name })
 }
 
@@ -104,7 +104,7 @@ func (c *carryOver) copyExpulsion(site, later *pb.Site) {
 	if later.ExpulsionIndex != 0 && site.ExpulsionIndex == 0 {
 		c.addChange("site %s is expelled", site.Name)
 		site.ExpulsionIndex, site.ExpulsionApprovals = later.ExpulsionIndex, later.ExpulsionApprovals
-		site.Leaving, site.AwayStartNs, site.AwayEndNs = true, 0, 0
+		site.Leaving, site.IsLeavePending, site.AwayStartNs, site.AwayEndNs = true, false, 0, 0
 		if isMember(site) && site.State != pb.SiteState_SITE_STATE_UNREACHABLE {
 			site.State = pb.SiteState_SITE_STATE_DRAINING
 		}

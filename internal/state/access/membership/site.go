@@ -196,7 +196,7 @@ func (t *transaction) resumeSite(name string) (*pb.Directory, error) {
 	if !cancelsLeave || !isWindowLater {
 		site.AwayStartNs, site.AwayEndNs = 0, 0
 	}
-	site.Leaving, site.Retired = site.Leaving && !cancelsLeave, false
+	site.Leaving, site.Retired, site.IsLeavePending = site.Leaving && !cancelsLeave, false, false
 	if !isMember(site) {
 		// It counts as present only once the failure detector has heard from it, and has a whole grace period for that.
 		site.State, site.StateSinceNs, site.Outages = pb.SiteState_SITE_STATE_UNREACHABLE, t.entry.TimeNanos, nil
@@ -211,6 +211,7 @@ func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
 		return nil, err
 	}
 	if !isMember(site) && t.entry.Version >= version.Fenced {
+		site.IsLeavePending = site.Retired && !site.Expelled && !HasLeft(site)
 		site.Leaving = true // Until completeLeave, it can return with its fragments and key shares.
 		return t.saveDirectory()
 	}
@@ -287,7 +288,7 @@ func (t *transaction) completeLeave(name string, checkedVersion uint64) (*pb.Dir
 			return nil, err
 		}
 	}
-	site.Retired = true
+	site.Retired, site.IsLeavePending = true, false
 	return t.changeState(site, pb.SiteState_SITE_STATE_LOST)
 }
 
@@ -302,6 +303,9 @@ func (t *transaction) declareSiteLost(name string, isSilent bool) (*pb.Directory
 	isAwayAndSilent := site.State == pb.SiteState_SITE_STATE_AWAY && isSilent
 	if site.State != pb.SiteState_SITE_STATE_UNREACHABLE && !isAwayAndSilent && isMember(site) {
 		return nil, errcode.New(errcode.Conflict, "site %s is %s; only an unreachable site can be declared lost", name, FormatState(site.State))
+	}
+	if t.entry.Version >= version.Fenced {
+		site.IsLeavePending = site.Leaving && site.ExpulsionIndex == 0 && !HasLeft(site)
 	}
 	site.Retired = true
 	return t.changeState(site, pb.SiteState_SITE_STATE_LOST)
