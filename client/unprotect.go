@@ -39,6 +39,7 @@ func (c *Client) Unprotect(ctx context.Context, target Target, options Unprotect
 	ctx = commandorder.BeginCommand(ctx)
 	var result UnprotectResult
 	var failures *failureSummary
+	var restarts watchdog.RestartTracker
 	open := func(ctx context.Context) (pb.StorageMaintenance_UpdateCopiesClient, error) {
 		// Each attempt covers every version, so its failures replace the earlier ones.
 		failures = &failureSummary{report: options.ReportFailure}
@@ -46,6 +47,7 @@ func (c *Client) Unprotect(ctx context.Context, target Target, options Unprotect
 	}
 	err := watchdog.ReadStream(ctx, c.options.Timeout, open, func(progress *pb.UpdateCopiesProgress) error {
 		if progress.GetIsFirst() {
+			restarts.BeginAttempt()
 			failures = &failureSummary{report: options.ReportFailure}
 		}
 		for _, failure := range progress.GetFailures() {
@@ -53,6 +55,10 @@ func (c *Client) Unprotect(ctx context.Context, target Target, options Unprotect
 		}
 		result = UnprotectResult{
 			FileCount: progress.GetFileCount(), TotalBytes: progress.GetTotalBytes(), FailedCount: failures.count, DeleteAfter: fromNanos(progress.GetDeleteAfterNs()),
+		}
+		if restarts.RecordPosition(result.FileCount+result.FailedCount) > c.options.Timeout {
+			return errcode.New(errcode.Unavailable, "no progress for %s: protects of the same files, or failing cores, "+
+				"kept restarting the command, which took effect in part", c.options.Timeout)
 		}
 		return c.positions.recordPositions([]*pb.Position{progress.GetPosition()})
 	})

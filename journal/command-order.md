@@ -43,6 +43,6 @@ undo, add, remove and protect their own directories of one collection and projec
 
 - One round trip to the nearest core per command, and one more commit after a concurrent command on the same object.
 - Marks are never deleted: 17 bytes of key and value per object and per directory above it. A call with over 128 paths
-  marks their common ancestor instead.
+  marks at most 128 of their ancestors instead.
 - A retry that finds its opposite exits 1, where it used to exit 0 and win.
 - Marks need federation version 3. Before that, only the new request IDs apply.

@@ -22,7 +22,9 @@ required.
 **Fix.** A tag also marks the untagged name. An addition that checks a link's targets marks their collection in the
 project, which bounds the marks for any number of links.
 
-**Cost.** A removal that runs beside such a command commits once more.
+`project update` marks the whole project.
+
+**Cost.** A removal that runs beside such a command commits once more. An update that changes nothing commits once.
 
 **Test.** `TestCommandOrder`, `TestLateCallOfEveryOrderedMethodIsRejected` and
 `test/reproductions/wrong/timed_out_removal_withdraws_from_later_tag.py`.

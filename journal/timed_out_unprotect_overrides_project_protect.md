@@ -17,12 +17,12 @@ and `unprotect COLLECTION:a` exits 4. The site's core crashes. `protect PROJECT:
 unpinned or has a shorter retention. Pinned copies and new uploads got no mark
 ([command-order.md](command-order.md)).
 
-**Fix.** Before its linearizable listing, the agent calls `MarkProtectedPaths` for the requested part of each
-collection. A release before that mark shows in the listing, and one after it is stale. Marking each listed file
-would come too late for the listing, and would store a mark per file.
+**Fix.** The agent lists the project's files, passes them to `MarkProtectedPaths`, and only then makes the
+linearizable listing that decides what to save. A release before the mark shows in that listing, and one after it is
+stale. The first fix marked the whole collection instead. Periodic protects of a project would then have kept
+restarting a long `unprotect` of other files.
 
-**Cost.** One commit per collection. A running `unprotect` of other files in that part of the collection starts
-again, or exits 1 if it also changes cores. Only the owner's protect marks, so a project's member cannot hold up a
-release.
+**Cost.** A second listing, and one commit per MiB of paths. Only the owner's protect marks, so a project's member
+cannot hold up a release.
 
 **Test.** `TestCommandOrder` and `test/reproductions/loss/timed_out_unprotect_overrides_project_protect.py`.

@@ -113,6 +113,7 @@ func TestCommandOrder(t *testing.T) {
 		{user, pb.Catalog_RemoveItems_FullMethodName, targetRemoval, append(addLink, "--links", "content")},
 		{user, pb.Catalog_RemoveItems_FullMethodName, targetRemoval, addLink}, // The project has the target.
 		{user, pb.Catalog_RemoveItems_FullMethodName, change, []string{"project", "tag", "study", "v0"}},
+		{user, pb.Catalog_RemoveItems_FullMethodName, change, []string{"project", "update", "study"}},
 		{user, pb.Catalog_RevokeGrant_FullMethodName, change, []string{"grant", "study", "bob@site01"}},
 		{user, pb.Tags_DeleteTag_FullMethodName, tag, []string{"project", "tag", "study", "v1"}},
 		{user, pb.Tags_DeleteTag_FullMethodName, tag, []string{"project", "tag", "study", "v1"}}, // The tag exists.
@@ -123,6 +124,11 @@ func TestCommandOrder(t *testing.T) {
 		federation.RequireExit(t, 0, late.profile, late.laterCommand...)
 		assert.ErrorContains(t, deliver(), "a concurrent command", "%s after %q", late.method, late.laterCommand)
 	}
+
+	otherRelease := &pb.UpdateCopiesRequest{Collection: "survey", Path: []byte("run3"), Action: release.Action}
+	deliver := beginCall(t, user, pb.StorageMaintenance_UpdateCopies_FullMethodName, otherRelease)
+	federation.RunAsUser(t, site, "protect", "study:")
+	assert.NoError(t, deliver(), "the project has no file in run3")
 }
 
 // changeDirectory runs pairs of opposite commands on one directory of the collection and the project.

@@ -28,7 +28,7 @@ var unorderedMethods = map[string]string{
 		SignIn EnrollNode`,
 	"it names a protect session or a stage": `ReserveStripes ReassignGroups CommitStripe AbortStripe RenewSession
 		EndSession LinkCopies SwitchStripes StageScan`,
-	"it names the epoch, generation, version or index that it has read": `UpdateItems StreamUpdateItems PublishChanges
+	"it names the epoch, generation, version or index that it has read": `PublishChanges
 		ClaimEpoch SubmitKeyCommand ReturnSite ApproveRelease ConfirmDeletions FinishRepairs ReportDamage AdoptGroup
 		PlanCompaction FinishCompaction RecordExport GetStorageSites`,
 	"it needs a token or a generation that the opposite command invalidates": `JoinSite RedeemToken RegisterPublisher`,

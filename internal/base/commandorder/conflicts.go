@@ -88,6 +88,13 @@ func getAdditionKeys(call Call, request *pb.ProjectRequest) Keys {
 	return Keys{Marked: selected.listMarkedKeys("add")}
 }
 
+func getItemUpdateKeys(_ Call, request *pb.ProjectRequest) Keys {
+	if request.Mirroring.GetDryRun() {
+		return Keys{}
+	}
+	return Keys{Marked: subtrees{request.Project, [][]byte{nil}}.listMarkedKeys("add")}
+}
+
 func getRemovalKeys(_ Call, request *pb.ProjectRequest) Keys {
 	additionKeys := getProjectSubtrees(request).listCheckedKeys("add")
 	return Keys{Checked: append(additionKeys, hashObject("tag", request.Project)...)}
@@ -147,10 +154,12 @@ func getPruneKeys(call Call, request *pb.PruneSnapshotsRequest) Keys {
 func getCopyUpdateKeys(call Call, request *pb.UpdateCopiesRequest) Keys {
 	selected := subtrees{call.CollectionID, [][]byte{request.Path}}
 	if request.Action == pb.CopyAction_COPY_ACTION_RESTORE {
-		return Keys{
-			Marked: selected.listMarkedKeys("undo"), Checked: hashObject("prune", call.CollectionID),
-			Opposed: selected.listCheckedKeys("release"),
+		keys := Keys{Marked: selected.listMarkedKeys("undo"), Opposed: selected.listCheckedKeys("release")}
+		// Periodic prunes must not restart a long undo. The sweep releases again what a late batch keeps.
+		if !call.HasProposed {
+			keys.Checked = hashObject("prune", call.CollectionID)
 		}
+		return keys
 	}
 	keys := Keys{Marked: selected.listMarkedKeys("release"), Opposed: selected.listCheckedKeys("undo")}
 	// A release that a protect overtakes between two batches starts again. One that may have ended does not.

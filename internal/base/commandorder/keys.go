@@ -13,7 +13,7 @@ const (
 	// maxPathDepth bounds the keys of one path. A deeper path stands for its ancestor at that depth.
 	maxPathDepth = 16
 	// maxMarkedPathCount bounds the marks of one call, which are never deleted. More paths stand for their
-	// common ancestor.
+	// ancestors at the greatest depth that has no more.
 	maxMarkedPathCount = 128
 )
 
@@ -53,19 +53,26 @@ func (s subtrees) listNodeKeys(kind string, path []byte) []uint64 {
 	return keys
 }
 
+// countTruncatedBranches counts the branches that differ within their first nodeCount nodes.
+func countTruncatedBranches(branches [][]uint64, nodeCount int) int {
+	isLastNode := map[uint64]bool{}
+	for _, nodes := range branches {
+		isLastNode[nodes[min(len(nodes), nodeCount)-1]] = true
+	}
+	return len(isLastNode)
+}
+
 func (s subtrees) listMarkedKeys(kind string) (keys []uint64) {
 	var branches [][]uint64
 	for _, path := range s.paths {
-		nodes := s.listNodeKeys(kind, path)
-		if len(branches) == 0 || len(s.paths) <= maxMarkedPathCount {
-			branches = append(branches, nodes)
-		} else {
-			branches[0] = slices.DeleteFunc(branches[0], func(node uint64) bool {
-				return !slices.Contains(nodes, node)
-			})
-		}
+		branches = append(branches, s.listNodeKeys(kind, path))
+	}
+	nodeCount := maxPathDepth + 1
+	for countTruncatedBranches(branches, nodeCount) > maxMarkedPathCount {
+		nodeCount--
 	}
 	for _, nodes := range branches {
+		nodes = nodes[:min(len(nodes), nodeCount)]
 		keys = append(keys, nodes[len(nodes)-1])
 		for _, ancestor := range nodes[:len(nodes)-1] {
 			keys = append(keys, ^ancestor)

@@ -50,3 +50,15 @@ func TestManyPathsMarkTheirCommonAncestor(t *testing.T) {
 	require.True(t, haveCommonKey(marking, subtrees{paths: marking.paths[7:8]}))
 	require.False(t, haveCommonKey(marking, subtrees{paths: [][]byte{[]byte("other")}}))
 }
+
+func TestManyPathsDoNotMarkTheSiblingsOfTheirDirectories(t *testing.T) {
+	var marking subtrees
+	for i := range maxMarkedPathCount {
+		name := strings.Repeat("x", i+1)
+		marking.paths = append(marking.paths, []byte("run1/"+name), []byte("run3/raw/"+name))
+	}
+	for _, path := range marking.paths {
+		require.True(t, haveCommonKey(marking, subtrees{paths: [][]byte{path}}))
+	}
+	require.False(t, haveCommonKey(marking, subtrees{paths: [][]byte{[]byte("run2")}}))
+}

@@ -63,6 +63,8 @@ var rules = map[string]*Rule{
 	pb.Catalog_RevokeGrant_FullMethodName:                 newRule(access, Forwardable|EndsAccess, getGrantKeys),
 	pb.Catalog_AddItems_FullMethodName:                    newRule(access, Forwardable, getAdditionKeys),
 	pb.Catalog_StreamAddItems_FullMethodName:              newRule(access, Forwardable, getAdditionKeys),
+	pb.Catalog_UpdateItems_FullMethodName:                 newRule(access, 0, getItemUpdateKeys),
+	pb.Catalog_StreamUpdateItems_FullMethodName:           newRule(access, 0, getItemUpdateKeys),
 	pb.Catalog_RemoveItems_FullMethodName:                 newRule(access, Forwardable|EndsAccess, getRemovalKeys),
 	pb.Catalog_StreamRemoveItems_FullMethodName:           newRule(access, Forwardable|EndsAccess, getRemovalKeys),
 	pb.Tags_HoldProject_FullMethodName:                    newRule(access, 0, getTagKeys),

@@ -54,13 +54,39 @@ func (j *protectJob) markProtectedPaths(ctx context.Context, collectionID uint64
 	return err
 }
 
+// markListedFiles marks a project's files rather than target, which would restart each unprotect of other files.
+func (j *protectJob) markListedFiles(ctx context.Context, target *protectTarget) error {
+	var paths [][]byte
+	byteCount := 0
+	for entry, err := range j.listEntries(ctx, j.newListRequest(target)) {
+		if errcode.Get(err) == errcode.NotFound {
+			break // The next listing decides whether that is an error.
+		} else if err != nil {
+			return err
+		}
+		j.reporter.workCount.Add(1)
+		_, path := names.SplitProjectPath(entry.Path)
+		paths, byteCount = append(paths, path), byteCount+len(entry.Path)
+		if byteCount >= maxScannedPathBytes {
+			if err := j.markProtectedPaths(ctx, target.collection.Id, paths...); err != nil {
+				return err
+			}
+			paths, byteCount = nil, 0
+		}
+	}
+	return j.markProtectedPaths(ctx, target.collection.Id, paths...)
+}
+
+func (j *protectJob) newListRequest(target *protectTarget) *pb.ListRequest {
+	return &pb.ListRequest{Name: j.request.Name, Path: target.path, IsForProtect: true}
+}
+
 // saveListedFiles saves the versions that the requested name lists within target, and changes no snapshot.
 func (j *protectJob) saveListedFiles(
 	ctx context.Context, target *protectTarget, regions *regionPolicy, purpose pb.SessionPurpose,
 ) error {
 	if purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT {
-		_, path := names.SplitProjectPath(target.path)
-		if err := j.markProtectedPaths(ctx, target.collection.Id, path); err != nil {
+		if err := j.markListedFiles(ctx, target); err != nil {
 			return err
 		}
 	}
@@ -76,7 +102,7 @@ func (j *protectJob) saveListedFiles(
 	}
 	var offlineErr error
 	listUnsavedFiles := func(yield func(*pb.FileVersion, error) bool) {
-		for entry, err := range j.listEntries(ctx, &pb.ListRequest{Name: j.request.Name, Path: target.path, IsForProtect: true}) {
+		for entry, err := range j.listEntries(ctx, j.newListRequest(target)) {
 			// A project still names a collection after all its items have been removed.
 			if errcode.Get(err) == errcode.NotFound && len(j.request.Path) == 0 && len(target.path) > 0 {
 				return

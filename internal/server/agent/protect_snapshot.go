@@ -257,14 +257,20 @@ func (w *snapshotWriter) callStageScan(
 	callCount := 0
 	var isInterrupted atomic.Bool
 	observeAttempt := grpc.OnFinish(func(err error) { isInterrupted.CompareAndSwap(false, err != nil) })
+	// The attempts share a connection, because that remembers which cores have failed.
+	snapshots := pb.NewSnapshotsClient(w.runtime.Core.WithLane(bulkLane))
+	var restarts watchdog.RestartTracker
 	open := func(ctx context.Context) (pb.Snapshots_StageScanClient, error) {
+		restarts.BeginAttempt()
 		beginCall()
 		request.IsRetry, callCount = callCount > 0, callCount+1
-		return pb.NewSnapshotsClient(w.runtime.Core.WithLane(bulkLane)).StageScan(ctx, request, observeAttempt)
+		return snapshots.StageScan(ctx, request, observeAttempt)
 	}
 	for {
 		err := watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.StageScanProgress) error {
-			w.getUpdater(w.target.collection.Name).workCount.Add(1)
+			if restarts.RecordPosition(progress.PathCount) == 0 {
+				w.getUpdater(w.target.collection.Name).workCount.Add(1)
+			}
 			return visit(progress)
 		})
 		// Before a first reply the connection repeats the call by itself, without is_retry.

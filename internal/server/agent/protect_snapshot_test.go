@@ -3,6 +3,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"testing"
@@ -30,6 +31,9 @@ type restartingSnapshots struct {
 // silentStageID selects a first StageScan that fails before any reply.
 const silentStageID = 7
 
+// failingStageID selects a StageScan that always fails after the same reply.
+const failingStageID = 8
+
 var errCoreKilled = errcode.New(errcode.Unavailable, "the core was killed")
 
 func (s *restartingSnapshots) StageScan(request *pb.StageScanRequest, stream pb.Snapshots_StageScanServer) error {
@@ -40,7 +44,7 @@ func (s *restartingSnapshots) StageScan(request *pb.StageScanRequest, stream pb.
 		return nil // The first call has staged the entries.
 	}
 	err := stream.Send(&pb.StageScanProgress{PathCount: 2, UnsavedFiles: []*pb.FileVersion{{Path: []byte("z")}}})
-	if s.scanCount.Add(1) == 1 || err != nil {
+	if s.scanCount.Add(1) == 1 || err != nil || request.StageId == failingStageID {
 		return errCoreKilled
 	}
 	return stream.Send(&pb.StageScanProgress{PathCount: 2, UnsavedFiles: []*pb.FileVersion{{Path: []byte("copy")}}})
@@ -60,6 +64,10 @@ func newWriterWithRestartingCore(t *testing.T) *snapshotWriter {
 	core := federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"})
 	pb.RegisterSnapshotsServer(core.Runtime.Server, &restartingSnapshots{})
 	core.Start()
+	return newWriter(federation)
+}
+
+func newWriter(federation *transporttest.Federation) *snapshotWriter {
 	a := &agent{runtime: federation.NewServer(agentPrincipal).Runtime, updaters: map[string]*updater{}}
 	return &snapshotWriter{
 		protectJob: &protectJob{agent: a, reporter: newProtectReporter(nil)},
@@ -80,6 +88,43 @@ func TestRepeatedStagingListsAFileThatWasFoundUnsavedLate(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{"z", "copy"}, paths)
 	}
+}
+
+func TestStagingThatKeepsFailingStopsCountingAsWork(t *testing.T) {
+	w := newWriterWithRestartingCore(t)
+	var workCounts []uint64
+	request := &pb.StageScanRequest{StageId: failingStageID}
+	err := w.callStageScan(t.Context(), request, func() {}, func(*pb.StageScanProgress) error {
+		if workCounts = append(workCounts, w.getUpdater("").workCount.Load()); len(workCounts) == 6 {
+			return context.Canceled
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, context.Canceled)
+	require.Equal(t, workCounts[4], workCounts[5])
+}
+
+// comparingSnapshots ends each StageScan with err after one reply.
+type comparingSnapshots struct {
+	pb.UnimplementedSnapshotsServer
+	err error
+}
+
+func (s *comparingSnapshots) StageScan(_ *pb.StageScanRequest, stream pb.Snapshots_StageScanServer) error {
+	return cmp.Or(stream.Send(&pb.StageScanProgress{PathCount: 1}), s.err)
+}
+
+func TestStagingFailsOverFromACoreThatRepliesBeforeItFails(t *testing.T) {
+	federation := transporttest.NewFederation(t, site, "other")
+	for coreSite, err := range map[string]error{site: errCoreKilled, "other": nil} {
+		core := federation.NewServer(principal.Principal{Site: coreSite, Role: principal.RoleCore, Name: "core"})
+		pb.RegisterSnapshotsServer(core.Runtime.Server, &comparingSnapshots{err: err})
+		core.Start()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	visit := func(*pb.StageScanProgress) error { return nil }
+	require.NoError(t, newWriter(federation).callStageScan(ctx, &pb.StageScanRequest{}, func() {}, visit))
 }
 
 func TestInterruptedCommitWithMissingEntriesRepeatsTheStage(t *testing.T) {

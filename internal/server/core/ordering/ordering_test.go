@@ -78,6 +78,8 @@ var opposedCalls = [][2]call{
 	{{"ExtendRetention", &pb.ExtendRetentionRequest{Files: []*pb.FileVersion{{Path: []byte("run1/a")}}}}, unprotect},
 	{unprotect, {"MarkProtectedPaths", &pb.MarkProtectedPathsRequest{Paths: [][]byte{[]byte("run1/a")}}}},
 	{{"RemoveItems", makeItemRequest("a")}, tag},
+	{{"RemoveItems", makeItemRequest("a")}, {"UpdateItems", &pb.ProjectRequest{Project: "study"}}},
+	{{"RemoveItems", makeItemRequest("a")}, {"StreamUpdateItems", &pb.ProjectRequest{Project: "study"}}},
 	{prune, {"CommitSnapshot", &pb.CommitSnapshotRequest{}}}, {prune, undo}, {undo, prune},
 	{
 		{"NarrowRegion", &pb.NarrowRegionRequest{Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, Paths: [][]byte{nil}}},
@@ -266,6 +268,12 @@ func TestCommandBetweenTwoBatches(t *testing.T) {
 		require.Equal(t, expected.code, errcode.Get(f.runCommand(unprotect)), between)
 		require.Equal(t, expected.commandCount, f.getCommandCount(), between)
 	}
+}
+
+func TestPruneBetweenTwoBatchesDoesNotRestartAnUndo(t *testing.T) {
+	f := newFixture(t)
+	f.swapHandler(func(propose func() error) error { return errors.Join(propose(), f.runCommand(prune), propose()) })
+	require.NoError(t, f.sendCall(f.beginCommand(), f.direct, undo))
 }
 
 func TestStreamOfGrantsDoesNotBlockARevocation(t *testing.T) {
