@@ -14,7 +14,7 @@ runbook step 9 permits. It records `publish --exclude secret --region north`. Th
 
 **Fix.** It registers the exclusions of both sides and the narrower region.
 
-**Cost.** An exclusion that was removed after the backup returns.
+**Cost.** An exclusion that was removed after the backup returned: see `restore_revives_removed_exclusion.md`.
 
 **Tests.** `TestMergedRegistrationIsAsStrictAsBoth`,
 `test/reproductions/access/agent_reverts_options_of_later_backup.py`.

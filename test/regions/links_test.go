@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 func testLinkTargets(f fixture) {
@@ -58,4 +60,48 @@ func testUnpublishedCollection(f fixture) {
 	f.requireExit(3, "protect", "unpublished:", "--region", "north")
 	actual := f.listStripes()
 	require.Equal(f, stripes[len(stripes)-1].ID, actual[len(actual)-1].ID)
+}
+
+func testLinkToDirectory(f fixture) {
+	directory := f.publishFiles("linked", "n/a", "mixed/e/a", "mixed/old")
+	f.requireExit(0, "protect", "linked:n", "--region", "north")
+	f.requireExit(0, "protect", "linked:mixed/e", "--region", "east")
+	require.NoError(f, os.Symlink("..", filepath.Join(directory, "n", "root")))
+	f.requireExit(0, "protect", "linked:")
+	f.requireRegion("valley", "linked:mixed/old")
+
+	require.NoError(f, os.Symlink("../mixed", filepath.Join(directory, "n", "link")))
+	f.publishFiles("linked", "mixed/new", "public")
+	require.Contains(f, f.requireExit(6, "protect", "linked:"), "n/link")
+	snapshots := simtest.DecodeLines[struct{ ID uint64 }](f.T,
+		f.federation.RunAsUser(f.T, ownerSite, "snapshot", "list", "linked", "--json"))
+	for _, path := range []string{"n/a", "mixed/e/a", "mixed/old", "public"} {
+		f.requireExit(0, "cat", "linked:"+path, "--snapshot", fmt.Sprint(snapshots[len(snapshots)-1].ID))
+	}
+	f.requireRegion("", "linked:mixed/new")
+}
+
+func testTraversedLink(f fixture) {
+	directory := f.publishFiles("alias", "n/a", "e/a", "v2/north", "v2/east", "v2/public")
+	for path, text := range map[string]string{"current": "v2", "n/link": "../current/north", "e/link": "../current/east"} {
+		require.NoError(f, os.Symlink(text, filepath.Join(directory, path)))
+	}
+	f.requireExit(0, "protect", "alias:n", "--region", "north")
+	f.requireExit(0, "protect", "alias:e", "--region", "east")
+	f.requireExit(0, "protect", "alias:")
+	f.requireRegion("north", "alias:v2/north")
+	f.requireRegion("east", "alias:v2/east")
+	f.requireRegion("valley", "alias:v2/public")
+}
+
+func testProjectLinkTargets(f fixture) {
+	directory := f.publishFiles("pinned", "n/a", "objects/linked", "public")
+	f.requireExit(0, "protect", "pinned:n", "--region", "north")
+	require.NoError(f, os.Symlink("../objects/linked", filepath.Join(directory, "n", "link")))
+	f.publishFiles("pinned")
+	f.requireExit(0, "project", "create", "pinning")
+	f.requireExit(0, "project", "add", "pinning", "pinned:")
+	f.requireExit(0, "protect", "pinning:")
+	f.requireRegion("north", "pinned:objects/linked")
+	f.requireRegion("valley", "pinned:public")
 }

@@ -208,9 +208,11 @@ type BeginEpochResponse struct {
 	// The calling agent.
 	Publisher *Publisher `protobuf:"bytes,5,opt,name=publisher,proto3" json:"publisher,omitempty"`
 	// A log index of the current history; 0 from a core before federation version 3.
-	AccessIndex   uint64 `protobuf:"varint,6,opt,name=access_index,json=accessIndex,proto3" json:"access_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AccessIndex uint64 `protobuf:"varint,6,opt,name=access_index,json=accessIndex,proto3" json:"access_index,omitempty"`
+	// By collection name, the log index of the last registration that changed it.
+	RegistrationIndexes map[string]uint64 `protobuf:"bytes,7,rep,name=registration_indexes,json=registrationIndexes,proto3" json:"registration_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BeginEpochResponse) Reset() {
@@ -283,6 +285,13 @@ func (x *BeginEpochResponse) GetAccessIndex() uint64 {
 		return x.AccessIndex
 	}
 	return 0
+}
+
+func (x *BeginEpochResponse) GetRegistrationIndexes() map[string]uint64 {
+	if x != nil {
+		return x.RegistrationIndexes
+	}
+	return nil
 }
 
 // ChangeBatch applies only as the next (epoch, sequence); sequences start at 1 in each epoch.
@@ -445,14 +454,18 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\acreated\x18\x03 \x01(\bR\acreated\"2\n" +
 	"\x11BeginEpochRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\fR\trequestId\"\x98\x02\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\"\xcd\x03\n" +
 	"\x12BeginEpochResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12(\n" +
 	"\x10last_batch_epoch\x18\x03 \x01(\x04R\x0elastBatchEpoch\x12.\n" +
 	"\x13last_batch_sequence\x18\x04 \x01(\x04R\x11lastBatchSequence\x124\n" +
 	"\tpublisher\x18\x05 \x01(\v2\x16.fedstore.v1.PublisherR\tpublisher\x12!\n" +
-	"\faccess_index\x18\x06 \x01(\x04R\vaccessIndex\"\xf0\x01\n" +
+	"\faccess_index\x18\x06 \x01(\x04R\vaccessIndex\x12k\n" +
+	"\x14registration_indexes\x18\a \x03(\v28.fedstore.v1.BeginEpochResponse.RegistrationIndexesEntryR\x13registrationIndexes\x1aF\n" +
+	"\x18RegistrationIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf0\x01\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -483,7 +496,7 @@ func file_fedstore_v1_publishing_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_publishing_proto_rawDescData
 }
 
-var file_fedstore_v1_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fedstore_v1_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fedstore_v1_publishing_proto_goTypes = []any{
 	(*RegisterCollectionRequest)(nil),  // 0: fedstore.v1.RegisterCollectionRequest
 	(*RegisterCollectionResponse)(nil), // 1: fedstore.v1.RegisterCollectionResponse
@@ -491,29 +504,31 @@ var file_fedstore_v1_publishing_proto_goTypes = []any{
 	(*BeginEpochResponse)(nil),         // 3: fedstore.v1.BeginEpochResponse
 	(*ChangeBatch)(nil),                // 4: fedstore.v1.ChangeBatch
 	(*ChangeAcknowledgement)(nil),      // 5: fedstore.v1.ChangeAcknowledgement
-	(*Collection)(nil),                 // 6: fedstore.v1.Collection
-	(*Position)(nil),                   // 7: fedstore.v1.Position
-	(*Publisher)(nil),                  // 8: fedstore.v1.Publisher
-	(*FileVersion)(nil),                // 9: fedstore.v1.FileVersion
+	nil,                                // 6: fedstore.v1.BeginEpochResponse.RegistrationIndexesEntry
+	(*Collection)(nil),                 // 7: fedstore.v1.Collection
+	(*Position)(nil),                   // 8: fedstore.v1.Position
+	(*Publisher)(nil),                  // 9: fedstore.v1.Publisher
+	(*FileVersion)(nil),                // 10: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_publishing_proto_depIdxs = []int32{
-	6, // 0: fedstore.v1.RegisterCollectionResponse.collection:type_name -> fedstore.v1.Collection
-	7, // 1: fedstore.v1.RegisterCollectionResponse.position:type_name -> fedstore.v1.Position
-	6, // 2: fedstore.v1.BeginEpochResponse.collections:type_name -> fedstore.v1.Collection
-	8, // 3: fedstore.v1.BeginEpochResponse.publisher:type_name -> fedstore.v1.Publisher
-	9, // 4: fedstore.v1.ChangeBatch.files:type_name -> fedstore.v1.FileVersion
-	7, // 5: fedstore.v1.ChangeAcknowledgement.position:type_name -> fedstore.v1.Position
-	0, // 6: fedstore.v1.Publishing.RegisterCollection:input_type -> fedstore.v1.RegisterCollectionRequest
-	2, // 7: fedstore.v1.Publishing.BeginEpoch:input_type -> fedstore.v1.BeginEpochRequest
-	4, // 8: fedstore.v1.Publishing.PublishChanges:input_type -> fedstore.v1.ChangeBatch
-	1, // 9: fedstore.v1.Publishing.RegisterCollection:output_type -> fedstore.v1.RegisterCollectionResponse
-	3, // 10: fedstore.v1.Publishing.BeginEpoch:output_type -> fedstore.v1.BeginEpochResponse
-	5, // 11: fedstore.v1.Publishing.PublishChanges:output_type -> fedstore.v1.ChangeAcknowledgement
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7,  // 0: fedstore.v1.RegisterCollectionResponse.collection:type_name -> fedstore.v1.Collection
+	8,  // 1: fedstore.v1.RegisterCollectionResponse.position:type_name -> fedstore.v1.Position
+	7,  // 2: fedstore.v1.BeginEpochResponse.collections:type_name -> fedstore.v1.Collection
+	9,  // 3: fedstore.v1.BeginEpochResponse.publisher:type_name -> fedstore.v1.Publisher
+	6,  // 4: fedstore.v1.BeginEpochResponse.registration_indexes:type_name -> fedstore.v1.BeginEpochResponse.RegistrationIndexesEntry
+	10, // 5: fedstore.v1.ChangeBatch.files:type_name -> fedstore.v1.FileVersion
+	8,  // 6: fedstore.v1.ChangeAcknowledgement.position:type_name -> fedstore.v1.Position
+	0,  // 7: fedstore.v1.Publishing.RegisterCollection:input_type -> fedstore.v1.RegisterCollectionRequest
+	2,  // 8: fedstore.v1.Publishing.BeginEpoch:input_type -> fedstore.v1.BeginEpochRequest
+	4,  // 9: fedstore.v1.Publishing.PublishChanges:input_type -> fedstore.v1.ChangeBatch
+	1,  // 10: fedstore.v1.Publishing.RegisterCollection:output_type -> fedstore.v1.RegisterCollectionResponse
+	3,  // 11: fedstore.v1.Publishing.BeginEpoch:output_type -> fedstore.v1.BeginEpochResponse
+	5,  // 12: fedstore.v1.Publishing.PublishChanges:output_type -> fedstore.v1.ChangeAcknowledgement
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_publishing_proto_init() }
@@ -531,7 +546,7 @@ func file_fedstore_v1_publishing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_publishing_proto_rawDesc), len(file_fedstore_v1_publishing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -48,6 +48,8 @@ type resolvedLink struct {
 	readErr error
 	// traversedDirectories are those that the chain enters and leaves again with "..".
 	traversedDirectories []string
+	// traversedLinks are the targets that the chain passes through, as a directory of a longer path.
+	traversedLinks []string
 }
 
 // scanLinkTargets follows updateIndex(update) within runExclusive. It scans what the symbolic links within
@@ -279,6 +281,9 @@ func (r *linkResolver) resolveLink(link *resolvedLink) {
 		hopCount++
 		if path != link.path && !slices.Contains(link.targets, path) {
 			link.targets = append(link.targets, path)
+		}
+		if slices.ContainsFunc(components, func(name string) bool { return name != "" && name != "." }) {
+			link.traversedLinks = append(link.traversedLinks, path)
 		}
 		var textComponents []string
 		current, textComponents = r.expandText(current, string(text))

@@ -71,7 +71,9 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 	}
 	switch hasSnapshots := version.Decode(j.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed; {
 	case isProject && hasSnapshots:
-		err = j.saveListedFiles(ctx, target, regions, pb.SessionPurpose_SESSION_PURPOSE_PROJECT)
+		if err = j.bindProjectLinks(ctx, regions); err == nil {
+			err = j.saveListedFiles(ctx, target, regions, pb.SessionPurpose_SESSION_PURPOSE_PROJECT)
+		}
 	case isProject:
 		err = j.saveListedFiles(ctx, target, regions, pb.SessionPurpose_SESSION_PURPOSE_BASE)
 	case hasSnapshots:
@@ -90,6 +92,7 @@ func (j *protectJob) saveFiles(
 	ctx context.Context, target *protectTarget, regions *regionPolicy, purpose pb.SessionPurpose,
 	files iter.Seq2[*pb.FileVersion, error],
 ) error {
+	files = regions.omitRefusedFiles(files, j.reporter.addFailure)
 	return regions.saveFiles(ctx, protect.Job{
 		Runtime: j.runtime, Source: j.source, Collection: target.collection, Purpose: purpose,
 		RetainUntilNanos: j.request.RetainUntilNs, Files: files, Report: j.reporter.beginUploads(),

@@ -37,7 +37,8 @@ type regionPolicy struct {
 	// loadRules sets rules or unruled, once.
 	loadRules func() error
 	// unruled is set if the federation has no region rules yet.
-	unruled *unruledPolicy
+	unruled  *unruledPolicy
+	refusals *regionRefusals
 
 	mutex sync.Mutex
 	// rules is the response with the highest log index.
@@ -75,7 +76,7 @@ func (a *agent) narrowCollection(
 }
 
 func (p *regionPolicy) beginNarrowing(ctx context.Context) error {
-	p.core = pb.NewRegionsClient(p.agent.runtime.Core)
+	p.core, p.refusals = pb.NewRegionsClient(p.agent.runtime.Core), &regionRefusals{}
 	p.loadRules = sync.OnceValue(func() error {
 		rules, err := p.requestRegions(ctx, nil, 0)
 		if err == nil && !p.isForPublish {

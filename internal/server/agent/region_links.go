@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -29,13 +30,53 @@ func (l *linkRegions) bindLinkTargets(ctx context.Context, update indexUpdate, p
 	switch err := p.loadRules(); {
 	case err != nil:
 		return err
-	case p.requestedRegion == "" && (p.unruled != nil || p.getRules().UniformRegion != ""):
+	case p.requestedRegion == "" && (p.unruled != nil || p.getRules().UniformRegion != "" && p.refusals.isEmpty()):
 		return nil
 	case p.unruled != nil:
 		return errcode.New(errcode.Unavailable, "link targets need region rules, which the cores are still preparing")
 	}
-	u := p.agent.getUpdater(p.collection.Name)
-	job, release, err := u.prepareJob(ctx, update)
+	return l.bindSubtrees(ctx, update, paths)
+}
+
+// bindProjectLinks precedes the uploads of a project. The requested region covers all of them, so it binds only the
+// targets of links in narrower regions, and confirms no rule.
+func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) error {
+	if err := p.loadRules(); err != nil || p.unruled != nil || p.getRules().UniformRegion != "" && p.refusals.isEmpty() {
+		return err
+	}
+	var linkPaths []string
+	hasUnsavedFile := false
+	for entry, err := range j.listEntries(ctx, &pb.ListRequest{Name: p.name, Path: p.path, IsForProtect: true}) {
+		if errcode.Get(err) == errcode.NotFound {
+			break // The listing for the uploads decides whether that is an error.
+		} else if err != nil {
+			return err
+		}
+		j.reporter.workCount.Add(1)
+		hasUnsavedFile = hasUnsavedFile || !entry.Durable
+		if entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
+			linkPaths = append(linkPaths, string(entry.File.Path))
+		}
+	}
+	if !hasUnsavedFile || len(linkPaths) == 0 {
+		return nil
+	}
+	l := &linkRegions{regionByTarget: map[string]string{}, policy: &regionPolicy{
+		agent: p.agent, core: p.core, collection: p.collection, rules: p.getRules(), refusals: p.refusals,
+	}}
+	if monitor := j.getMonitor(p.collection.Name); monitor != nil {
+		monitor.interruptRound()
+	}
+	return j.getUpdater(p.collection.Name).runExclusive(ctx, func(current *epoch) error {
+		job := scan.Job{Counts: &scan.Counts{}, ReportFailure: j.reporter.addFailure}
+		update := indexUpdate{epoch: current, collection: j.findCollection(p.collection.Name), job: job}
+		return l.bindSubtrees(ctx, update, linkPaths)
+	})
+}
+
+// bindSubtrees binds the targets of the indexed links within paths. It runs within runExclusive.
+func (l *linkRegions) bindSubtrees(ctx context.Context, update indexUpdate, paths []string) error {
+	job, release, err := l.policy.agent.getUpdater(l.policy.collection.Name).prepareJob(ctx, update)
 	if err != nil {
 		return err
 	}
@@ -56,16 +97,19 @@ func (l *linkRegions) bindLinkTargets(ctx context.Context, update indexUpdate, p
 	return err
 }
 
-// bindBatch returns the targets of the links at linkPaths that have got a rule.
+// bindBatch returns the targets of the links at linkPaths that have got a rule or a refusal.
 func (l *linkRegions) bindBatch(ctx context.Context, job scan.Job, linkPaths []string) (boundPaths []string, _ error) {
 	p := l.policy
-	regions, err := l.resolvePaths(ctx, p.requestedRegion, linkPaths)
+	regions, err := l.resolvePaths(ctx, "", linkPaths)
 	if err != nil {
 		return nil, err
 	}
 	regionByLink := map[string]string{}
 	for i, path := range linkPaths {
-		if p.requestedRegion != "" || regions[i] != p.collection.Region {
+		switch {
+		case l.isRequested(path) && p.agent.isRegionInside(p.requestedRegion, regions[i]):
+			regionByLink[path] = p.requestedRegion
+		case regions[i] != p.collection.Region || p.refusals.findRefusal([]byte(path)) != nil:
 			regionByLink[path] = regions[i]
 		}
 	}
@@ -76,34 +120,84 @@ func (l *linkRegions) bindBatch(ctx context.Context, job scan.Job, linkPaths []s
 	}
 	targetsByRegion := map[string][]string{}
 	for _, link := range links {
-		targetsByRegion[regionByLink[link.path]] = append(targetsByRegion[regionByLink[link.path]], link.targets...)
+		linkRegion, refusal := regionByLink[link.path], p.refusals.findRefusal([]byte(link.path))
+		for _, target := range link.targets {
+			switch {
+			// A rule on a traversed link would restrict the whole directory that it leads to.
+			case slices.Contains(link.traversedLinks, target):
+			// The owner has restricted only a part of the link's ancestor, so only a request narrows all of it.
+			case names.IsWithin([]byte(link.path), []byte(target)):
+				if l.isRequested(link.path) {
+					targetsByRegion[p.requestedRegion] = append(targetsByRegion[p.requestedRegion], target)
+				}
+			case refusal == nil:
+				targetsByRegion[linkRegion] = append(targetsByRegion[linkRegion], target)
+			case p.refusals.addRefusal(target, refusal):
+				boundPaths = append(boundPaths, target)
+			}
+		}
 	}
 	for _, linkRegion := range slices.Sorted(maps.Keys(targetsByRegion)) {
 		targets := slices.Compact(slices.Sorted(slices.Values(targetsByRegion[linkRegion])))
-		bound, err := l.bindOrFailTargets(ctx, job, linkRegion, targets)
+		errorByTarget := map[string]error{}
+		bound, err := l.bindOrFailTargets(ctx, errorByTarget, linkRegion, targets)
 		if err != nil {
 			return nil, err
 		}
 		boundPaths = append(boundPaths, bound...)
+		for _, link := range links {
+			if regionByLink[link.path] == linkRegion {
+				boundPaths = append(boundPaths, l.failIfRefused(job, link, linkRegion, errorByTarget)...)
+			}
+		}
 	}
 	return boundPaths, nil
 }
 
-// bindOrFailTargets is beginRules, except that without a requested region a refused target is only a failure of job.
+// isRequested reports whether a region was requested for path, or for a link that leads to it.
+func (l *linkRegions) isRequested(path string) bool {
+	for ancestor := range names.WalkAncestors([]byte(path)) {
+		if bytes.Equal(ancestor, l.policy.path) || l.regionByTarget[string(ancestor)] != "" {
+			return l.policy.requestedRegion != ""
+		}
+	}
+	return false
+}
+
+// failIfRefused fails link if errorByTarget has one of its targets, and returns those that are newly refused.
+func (l *linkRegions) failIfRefused(
+	job scan.Job, link resolvedLink, linkRegion string, errorByTarget map[string]error,
+) (refusedPaths []string) {
+	var refusal error
+	for _, target := range link.targets {
+		if err := errorByTarget[target]; err != nil {
+			refusal = errcode.New(errcode.Placement, "symbolic link %q in region %q leads to %q: %w",
+				link.path, linkRegion, target, err)
+			if l.policy.refusals.addRefusal(target, refusal) {
+				refusedPaths = append(refusedPaths, target)
+			}
+		}
+	}
+	if refusal != nil {
+		job.ReportFailure(link.path, refusal)
+	}
+	return refusedPaths
+}
+
+// bindOrFailTargets is beginRules, except that without a requested region a refused target is added to errorByTarget.
 func (l *linkRegions) bindOrFailTargets(
-	ctx context.Context, job scan.Job, linkRegion string, targets []string,
+	ctx context.Context, errorByTarget map[string]error, linkRegion string, targets []string,
 ) ([]string, error) {
 	boundPaths, err := l.beginRules(ctx, linkRegion, targets)
 	if errcode.Get(err) != errcode.Placement || l.policy.requestedRegion != "" {
 		return boundPaths, err
 	}
 	if len(targets) == 1 {
-		job.ReportFailure(targets[0],
-			errcode.New(errcode.Placement, "a symbolic link in region %q leads here: %w", linkRegion, err))
+		errorByTarget[targets[0]] = err
 		return nil, nil
 	}
 	for half := range slices.Chunk(targets, (len(targets)+1)/2) {
-		bound, err := l.bindOrFailTargets(ctx, job, linkRegion, half)
+		bound, err := l.bindOrFailTargets(ctx, errorByTarget, linkRegion, half)
 		if err != nil {
 			return nil, err
 		}

@@ -122,13 +122,16 @@ func (a *agent) repeatRegistrations(ctx context.Context, response *pb.BeginEpoch
 		}
 		isRestored = true
 		merged := mergeRegistrations(current[name], known.Collection, a.isRegionInside)
+		orderErr := dropRemovedExclusions(merged, current[name], response.RegistrationIndexes[name], known)
 		isOwn := merged.Owner == response.GetPublisher().GetOwner()
-		if proto.Equal(merged, current[name]) || current[name] == nil && (merged.Unpublished || !isOwn) {
+		if orderErr == nil && proto.Equal(merged, current[name]) || current[name] == nil && (merged.Unpublished || !isOwn) {
 			continue
 		}
 		var registered *pb.RegisterCollectionResponse
 		err := errcode.New(errcode.Conflict, "it was unpublished or transferred after the backup")
-		if !merged.Unpublished && isOwn {
+		if orderErr != nil {
+			err = orderErr
+		} else if !merged.Unpublished && isOwn {
 			registered, err = a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{
 				Name: name, Root: merged.Root, Excludes: merged.Excludes, Region: merged.Region,
 			})
@@ -168,4 +171,28 @@ func mergeRegistrations(restored, known *pb.Collection, isInside func(inner, out
 		merged.Region = known.Region
 	}
 	return merged
+}
+
+// dropRemovedExclusions deletes from merged, the result of mergeRegistrations, the exclusions that the owner removed
+// after the registration of restored at restoredIndex. It fails if an exclusion may have been removed, but the log
+// indexes do not prove it. restoredIndex is 0 if it is unknown.
+func dropRemovedExclusions(
+	merged, restored *pb.Collection, restoredIndex uint64, known *pb.AgentRegistrations_Registration,
+) error {
+	if restored == nil || restored.Incarnation > known.Collection.Incarnation {
+		return nil
+	}
+	later := known.Collection
+	if restoredIndex > known.LogIndex {
+		later = restored
+	}
+	removed := names.MergeExclusions(nil, merged.Excludes, later.Excludes)
+	switch {
+	case len(removed) == 0:
+	case later == known.Collection && restoredIndex != 0 && raftgroup.IsSameHistory(restoredIndex, known.LogIndex):
+		merged.Excludes = names.MergeExclusions(merged.Excludes, nil, removed)
+	default:
+		return errcode.New(errcode.Conflict, "exclusions %q may have been removed, and stay without --remove-exclude", removed)
+	}
+	return nil
 }

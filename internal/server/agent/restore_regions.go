@@ -38,6 +38,7 @@ func (p *regionPolicy) recordNarrowing(ctx context.Context) error {
 
 // repeatNarrowings begins again the narrowings that were confirmed in another history than that of p.rules. Every
 // protect does so until the owner confirms them again, because a rule that has only begun can be cancelled.
+// The paths of a refused one are added to p.refusals.
 func (p *regionPolicy) repeatNarrowings(ctx context.Context) error {
 	record, hasRepeated := &pb.AgentNarrowings{}, false
 	if err := p.agent.readRecord(p.getNarrowingsFileName(), record); err != nil {
@@ -51,12 +52,20 @@ func (p *regionPolicy) repeatNarrowings(ctx context.Context) error {
 		for paths := range slices.Chunk(narrowing.Paths, region.MaxBatchSize) {
 			_, err := protect.CallCore(ctx, p.core.NarrowRegion, &pb.NarrowRegionRequest{
 				Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, CollectionId: p.collection.Id, Paths: paths, Region: narrowing.Region,
+				CanSaveSharedFiles: true,
 			})
-			if err != nil {
-				return errcode.New(errcode.Get(err), "repeat the narrowing to region %q after a restore: %w",
-					narrowing.Region, errcode.FromRPC(err))
+			if err == nil {
+				hasRepeated = true
+				continue
 			}
-			hasRepeated = true
+			err = errcode.New(errcode.Get(err), "repeat the narrowing to region %q after a restore: %w",
+				narrowing.Region, errcode.FromRPC(err))
+			if errcode.Get(err) != errcode.Placement {
+				return err
+			}
+			for _, path := range paths {
+				p.refusals.addRefusal(string(path), err)
+			}
 		}
 	}
 	if !hasRepeated {

@@ -66,6 +66,14 @@ func (s *server) BeginEpoch(ctx context.Context, message *pb.BeginEpochRequest) 
 	if err != nil {
 		return nil, err
 	}
+	registrationIndexes := map[string]uint64{}
+	for _, collection := range collections {
+		index, err := sharing.GetRegistrationIndex(s.replica.GetReader(raftgroup.Access), collection.Id)
+		if err != nil {
+			return nil, err
+		}
+		registrationIndexes[collection.Name] = index
+	}
 	committed, err := future.Wait(ctx)
 	if err != nil {
 		return nil, err
@@ -77,5 +85,6 @@ func (s *server) BeginEpoch(ctx context.Context, message *pb.BeginEpochRequest) 
 	return &pb.BeginEpochResponse{
 		Publisher: publisher, Collections: collections, AccessIndex: s.replica.GetAppliedIndex(raftgroup.Access),
 		Epoch: state.Epoch, LastBatchEpoch: state.LastBatchEpoch, LastBatchSequence: state.LastBatchSequence,
+		RegistrationIndexes: registrationIndexes,
 	}, nil
 }

@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"cmp"
+	"encoding/binary"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -67,4 +68,18 @@ func appendOmittedPaths(
 	}
 	record.OmittedPathCount = 0
 	return nil
+}
+
+// GetRegistrationIndex returns the log index of the last registration that changed a collection, or 0.
+func GetRegistrationIndex(reader kv.Reader, collectionID uint64) (logIndex uint64, err error) {
+	prefix := makeKey(tableHistory, collectionID)
+	err = kv.ScanPrefix(reader, prefix, func(key, value []byte) error {
+		record := &pb.AuditRecord{}
+		err := decodeValue(key, value, record)
+		if record.Action == "publish" {
+			logIndex = binary.BigEndian.Uint64(key[len(prefix):])
+		}
+		return err
+	})
+	return logIndex, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/region"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
@@ -33,8 +34,8 @@ type CarriedChanges struct {
 }
 
 // CarryOver gives the state in tx, backed up at backupIndex, the removals, withdrawals, transfers, exclusions,
-// regions, unpublications and deletions of tags of later, an access state that is ahead of it. It makes no file
-// readable that was not. It follows membership.CarryOver, and is called for the oldest state first.
+// regions, unpublications and deletions of tags of later, an access state that is ahead of it. It makes no indexed
+// file readable that was not. It follows membership.CarryOver, and is called for the oldest state first.
 func CarryOver(tx kv.Writer, backupIndex uint64, later kv.Reader) (*CarriedChanges, error) {
 	directory, err := membership.GetDirectory(tx)
 	if err != nil {
@@ -104,7 +105,16 @@ func (c *carryOver) restrictCollection(later *pb.Collection) error {
 		return err
 	}
 	previous := proto.CloneOf(collection)
-	collection.Excludes = names.MergeExclusions(collection.Excludes, later.Excludes, nil)
+	registrationIndex, err := GetRegistrationIndex(c.later, later.Id)
+	if err != nil {
+		return err
+	}
+	if raftgroup.IsSameHistory(registrationIndex, c.backupIndex) {
+		collection.Excludes = later.Excludes
+	} else {
+		// Another history may stem from an earlier backup, and so lack exclusions that nobody has removed.
+		collection.Excludes = names.MergeExclusions(collection.Excludes, later.Excludes, nil)
+	}
 	if !region.IsInside(c.sites, collection.Region, later.Region) {
 		collection.Region = later.Region
 	}

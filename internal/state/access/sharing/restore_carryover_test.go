@@ -110,3 +110,22 @@ func TestRestoreKeepsTheNarrowerRegionOfACollection(t *testing.T) {
 		require.Equal(t, "north", collection.Region)
 	}
 }
+
+func TestRestoreRemovesAnExclusionOnlyWithinOneHistory(t *testing.T) {
+	for indexGap, expected := range map[uint64][]string{0: {"secret"}, 1 << 40: {"raw", "secret"}} {
+		f := newFixture(t)
+		setExclusion := func(pattern string) {
+			registration := newRegistration("owner-agent", "/data", "")
+			registration.GetRegisterCollection().Excludes = []string{pattern}
+			f.requireCode(errcode.OK, owner, "data", registration)
+		}
+		setExclusion("raw")
+		f.restoreAfter(func() {
+			f.entry.Index += indexGap
+			setExclusion("secret")
+		})
+		collection, err := GetCollection(f.state, f.collection.Id)
+		require.NoError(t, err)
+		require.Equal(t, expected, collection.Excludes)
+	}
+}

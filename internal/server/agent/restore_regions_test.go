@@ -1,0 +1,64 @@
+package agent
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/dev/transporttest"
+)
+
+// restoredRegionsClient is a core that lacks region "gone", and whose paths share a blob.
+type restoredRegionsClient struct{}
+
+func (restoredRegionsClient) NarrowRegion(
+	_ context.Context, request *pb.NarrowRegionRequest, _ ...grpc.CallOption,
+) (*pb.NarrowRegionResponse, error) {
+	if request.Region == "gone" || !request.CanSaveSharedFiles {
+		return nil, errcode.New(errcode.Placement, "region %q is refused", request.Region)
+	}
+	return &pb.NarrowRegionResponse{}, nil
+}
+
+func (restoredRegionsClient) ResolveRegions(
+	context.Context, *pb.ResolveRegionsRequest, ...grpc.CallOption,
+) (*pb.ResolveRegionsResponse, error) {
+	return &pb.ResolveRegionsResponse{SupportsRules: true, LogIndex: 1 << 40}, nil
+}
+
+func TestRefusedRepetitionFailsOnlyItsOwnFiles(t *testing.T) {
+	runtime := transporttest.NewFederation(t, site).NewServer(agentPrincipal).Runtime
+	policy := &regionPolicy{
+		agent: &agent{runtime: runtime}, core: restoredRegionsClient{}, refusals: &regionRefusals{},
+		collection: &pb.Collection{Name: collectionName, Region: transporttest.Region},
+	}
+	record := &pb.AgentNarrowings{}
+	require.NoError(t, policy.agent.updateRecord(policy.getNarrowingsFileName(), record, func() {
+		record.Narrowings = []*pb.AgentNarrowings_Narrowing{
+			{Region: "gone", Paths: [][]byte{[]byte("g")}}, {Region: "east", Paths: [][]byte{[]byte("e")}},
+		}
+	}))
+	_, err := policy.requestRegions(t.Context(), nil, 0)
+	require.NoError(t, err)
+	policy.loadRules = func() error { return policy.repeatNarrowings(t.Context()) }
+
+	files := func(yield func(*pb.FileVersion, error) bool) {
+		for _, path := range []string{"e/a", "g/a", "general"} {
+			if !yield(&pb.FileVersion{Path: []byte(path), Type: pb.EntryType_ENTRY_TYPE_FILE}, nil) {
+				return
+			}
+		}
+	}
+	codeByPath := map[string]errcode.Code{}
+	reportFailure := func(path string, err error) { codeByPath[path] = errcode.Get(err) }
+	for file, err := range policy.omitRefusedFiles(files, reportFailure) {
+		require.NoError(t, err)
+		codeByPath[string(file.Path)] = errcode.OK
+	}
+	expected := map[string]errcode.Code{"e/a": errcode.OK, "g/a": errcode.Placement, "general": errcode.OK}
+	require.Equal(t, expected, codeByPath)
+}
