@@ -183,6 +183,8 @@ func lacksRoom(rooms []siteRoom, demands []demand, legalIndexes []int) bool {
 		if requiredBytes > capacityBytes && spareCounts[0] < 0 {
 			return true
 		}
+		// The new stripe has no part in this deficit, and later sites cannot make up for it.
+		requiredBytes = min(requiredBytes, capacityBytes)
 	}
 	return false
 }
