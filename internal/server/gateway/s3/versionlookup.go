@@ -1,10 +1,12 @@
 package s3
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/fedstore/fedstore/client"
@@ -75,14 +77,26 @@ func (l *VersionLog) searchFiles(
 	filePrefix string, key accessKey, bucket string, file client.Entry,
 ) (versionHistory, error) {
 	record := newVersionRecord(key, bucket, file)
-	var isLatest, hasOtherVersion atomic.Bool
+	var mutex sync.Mutex
+	var history versionHistory
+	maxRecordCount := 0
 	copyCount, err := l.mirror.ApplyToDisks(func(_ int, directory string) error {
 		content, err := readPooledFile(getShardPath(filepath.Join(directory, filePrefix), record.getShardIndex()))
 		defer bufferpool.Put(content)
 		isLast, isOtherFound := searchRecord(content, record)
-		isLatest.CompareAndSwap(false, isLast)
-		hasOtherVersion.CompareAndSwap(false, isOtherFound)
+		recordCount := bytes.Count(content, record[:digestSize])
+		mutex.Lock()
+		defer mutex.Unlock()
+		history.hasOtherVersion = history.hasOtherVersion || isOtherFound
+		// A copy with fewer records has missed some.
+		if recordCount > maxRecordCount {
+			history.isLatest, maxRecordCount = isLast, recordCount
+		} else if recordCount == maxRecordCount {
+			history.isLatest = history.isLatest && isLast
+		}
 		return err
 	})
-	return versionHistory{isLatest.Load(), hasOtherVersion.Load()}, requireCopy(copyCount, err)
+	mutex.Lock()
+	defer mutex.Unlock()
+	return history, requireCopy(copyCount, err)
 }

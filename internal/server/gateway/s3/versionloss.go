@@ -2,6 +2,7 @@ package s3
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -25,10 +26,12 @@ const (
 // lossDetector implements locallog.Log for the version log, which has too many files to report. Each process counts
 // its reports in the size of one file on the same disks, so a counter is too low if records have been lost.
 type lossDetector struct {
-	counters    *mirrorlog.Log
-	counterName string
+	counters *mirrorlog.Log
 
-	mutex sync.Mutex
+	mutex       sync.Mutex
+	counterName string
+	// expectedSizes has the greatest size of each counter that was reported or required.
+	expectedSizes map[string]uint64
 	// latestLoss is the name of the latest counter that was too low, or "".
 	latestLoss string
 	// lossAtIssue caches the records of RecordIssue, by access key ID.
@@ -65,10 +68,30 @@ func (d *lossDetector) appendToFile(name string, data []byte) uint64 {
 }
 
 func (d *lossDetector) TakeSizes() map[string]uint64 {
-	return map[string]uint64{d.counterName: d.appendToFile(d.counterName, []byte{0})}
+	d.mutex.Lock()
+	name := d.counterName
+	d.mutex.Unlock()
+	sizes := map[string]uint64{name: d.appendToFile(name, []byte{0})}
+	d.addExpectedSizes(sizes)
+	return sizes
 }
 
+// addExpectedSizes returns a copy of all expected sizes.
+func (d *lossDetector) addExpectedSizes(sizes map[string]uint64) map[string]uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.expectedSizes == nil {
+		d.expectedSizes = map[string]uint64{}
+	}
+	for name, size := range sizes {
+		d.expectedSizes[name] = max(d.expectedSizes[name], size)
+	}
+	return maps.Clone(d.expectedSizes)
+}
+
+// RequireSizes also requires the sizes of earlier calls and reports.
 func (d *lossDetector) RequireSizes(expectedSizes map[string]uint64) {
+	expectedSizes = d.addExpectedSizes(expectedSizes)
 	actualSizes, latestLoss := map[string]uint64{}, ""
 	for _, file := range d.counters.ListFiles() {
 		actualSizes[file.Name] = uint64(file.Copies[0].Size)
@@ -86,6 +109,9 @@ func (d *lossDetector) RequireSizes(expectedSizes map[string]uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.latestLoss = max(d.latestLoss, latestLoss)
+	if d.latestLoss == d.counterName {
+		d.counterName += "0" // A further loss needs a later name.
+	}
 }
 
 func (l *VersionLog) getLatestLoss() (string, error) {
@@ -100,6 +126,7 @@ func newIssueEntry(loss string) client.Entry { return client.Entry{Path: "\x00is
 
 // RecordIssue exempts a new key from the earlier losses.
 func (l *VersionLog) RecordIssue(accessKeyID string) error {
+	l.losses.RequireSizes(nil)   // The disks may have been replaced since the start.
 	loss, _ := l.getLatestLoss() // A site without links still issues keys.
 	if loss == "" {
 		return nil
