@@ -52,8 +52,8 @@ func (s *service) readStripe(ctx context.Context, caller principal.Principal, re
 		return response, err
 	}
 	state.table.Annotate(response.Stripe)
-	if len(header.Restores) > 0 {
-		response.SiblingStores = listSiblingStores(state.table, response.Stripe, caller)
+	if restore := durability.GetLastRestore(header.Restores); restore != nil {
+		response.SiblingStores = listSiblingStores(state.table, restore, response.Stripe, caller)
 	}
 	if response.Writer, err = s.getOwnerAgent(ctx, response.Stripe); err != nil {
 		return nil, err
