@@ -3,6 +3,7 @@ package protect
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // exclusionAttemptCount uploads of a group take over 10 s, by which time the cores have noticed a stopped store.
@@ -12,32 +13,38 @@ const exclusionAttemptCount = 7
 // concurrent use.
 type siteExclusions struct {
 	mutex sync.Mutex
-	// sites only grows.
-	sites []string
-	// plannedCounts has, by stripe ID, the length that sites had when the stripe was reserved.
-	plannedCounts map[uint64]int
+	// sites is emptied at expiry, so that a long job returns to the widest layout after an outage.
+	sites  []string
+	expiry time.Time
+	// plannedSites has, by stripe ID, the value that sites had when the stripe was reserved.
+	plannedSites map[uint64][]string
 }
 
 func (e *siteExclusions) listSites() []string {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if time.Now().After(e.expiry) {
+		e.sites = nil
+	}
 	return slices.Clone(e.sites)
 }
 
-func (e *siteExclusions) recordStripe(stripeID uint64, excludedCount int) {
+func (e *siteExclusions) recordStripe(stripeID uint64, excludedSites []string) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.plannedCounts == nil {
-		e.plannedCounts = map[uint64]int{}
+	if e.plannedSites == nil {
+		e.plannedSites = map[uint64][]string{}
 	}
-	e.plannedCounts[stripeID] = excludedCount
+	e.plannedSites[stripeID] = excludedSites
 }
 
-// addSites reports whether a new reservation would exclude more sites than that of stripeID did.
+// addSites reports whether a new reservation would exclude more sites than that of stripeID did. It renews the
+// exclusions of stripeID too, so that they grow with each new reservation of one payload, which bounds their number.
 func (e *siteExclusions) addSites(stripeID uint64, sites []string) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.sites = slices.Compact(slices.Sorted(slices.Values(append(e.sites, sites...))))
-	plannedCount, isRecorded := e.plannedCounts[stripeID]
-	return isRecorded && len(e.sites) > plannedCount
+	plannedSites, isRecorded := e.plannedSites[stripeID]
+	e.sites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.sites, plannedSites, sites))))
+	e.expiry = time.Now().Add(avoidanceDuration)
+	return isRecorded && len(e.sites) > len(plannedSites)
 }

@@ -79,17 +79,23 @@ func (s *session) reserveStripe(ctx context.Context, plan *stripePlan, regionVer
 	}
 	s.mayBeOpen.Store(true)
 	excludedSites := s.exclusions.listSites()
-	response, err := CallCore(ctx, s.durability.ReserveStripes, &pb.ReserveStripesRequest{
+	request := &pb.ReserveStripesRequest{
 		SessionId: s.template.SessionId, RequestId: []byte(rand.Text()), CollectionId: s.template.CollectionId,
 		Region: s.template.Region, RetainUntilNs: s.template.RetainUntilNs, Purpose: s.template.Purpose,
 		RegionVersion: regionVersion, Paths: paths, FormatVersion: plan.formatVersion,
 		PayloadSizes: []uint64{payloadSize}, AvoidSites: s.sites.ListPenalized(), ExcludeSites: excludedSites,
-	})
+	}
+	response, err := CallCore(ctx, s.durability.ReserveStripes, request)
+	if len(excludedSites) > 0 && errcode.Get(err) == errcode.Placement {
+		// A narrower layout needs more pledged bytes, so the write may fit only with the excluded sites.
+		request.RequestId, request.ExcludeSites = []byte(rand.Text()), nil
+		response, err = CallCore(ctx, s.durability.ReserveStripes, request)
+	}
 	if err == nil && (len(response.GetStripes()) != 1 || response.GetStripes()[0].GetPayloadSize() != payloadSize) {
 		return nil, errcode.New(errcode.Other, "the core reserved %d stripes, expected one of %d bytes", len(response.GetStripes()), payloadSize)
 	}
 	if err == nil {
-		s.exclusions.recordStripe(response.GetStripes()[0].GetId(), len(excludedSites))
+		s.exclusions.recordStripe(response.GetStripes()[0].GetId(), excludedSites)
 	}
 	return response, err
 }
