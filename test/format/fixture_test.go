@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -26,6 +27,10 @@ var liveSites = []string{ownerSite, readerSite, revokedSite, expiredSite, addedS
 type fixture struct {
 	*simtest.Federation
 	expected observations
+	// hasSnapshots is false if the fixture was written under federation version 1.
+	hasSnapshots bool
+	// protectTimes has the first protected_at that was listed for each protect, by the index of its end time.
+	protectTimes map[int]string
 }
 
 // Only the originals of "cached" exist, so every other byte comes from fragments and key shares.
@@ -56,38 +61,53 @@ func TestFixturesKeepEveryKindOfState(t *testing.T) {
 func startFixture(t *testing.T, path string) *fixture {
 	federation, root := newFixtureFederation(t)
 	extractArchive(t, path, federation.Directory, root)
-	f := &fixture{Federation: federation}
+	f := &fixture{
+		Federation: federation, hasSnapshots: filepath.Base(path) != "fixture-v1.tar.gz", protectTimes: map[int]string{},
+	}
 	encoded, err := os.ReadFile(filepath.Join(f.Directory, observationsFile))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(encoded, &f.expected))
 	f.recreateCachedFiles(t)
 	startFederation(t, federation, sim.Topology{})
 	f.waitUntilReady(t)
-	f.convertProtectTimes(t)
 	return f
 }
 
-// convertProtectTimes replaces each observed protected_at, which cbb6760 took from the commit of a stripe, with the
-// time of the snapshot that the same protect then committed. The protects of the scenario run one after the other.
-func (f *fixture) convertProtectTimes(t *testing.T) {
-	var snapshotTimes []time.Time
-	for _, name := range []string{"data", "held", "released", "cited"} {
-		result := f.RunAsUser(t, ownerSite, "snapshot", "list", name, "--json")
-		for _, snapshot := range simtest.DecodeLines[struct{ Time time.Time }](t, result) {
-			snapshotTimes = append(snapshotTimes, snapshot.Time)
+func parseTime(t *testing.T, text string) time.Time {
+	t.Helper()
+	parsed, err := time.Parse(time.RFC3339Nano, text)
+	require.NoError(t, err)
+	return parsed
+}
+
+// listProtectEndTimes returns, for each protect of the scenario in order, the first recorded time after its end.
+func (f *fixture) listProtectEndTimes(t *testing.T) []time.Time {
+	return append(slices.Clone(f.expected.VersionTimes),
+		parseTime(t, f.expected.Listings["released"][0].ProtectedAt), // follows the protect of "held"
+		parseTime(t, f.expected.Listings["cited"][0].ProtectedAt),    // follows that of "released"
+		parseTime(t, f.expected.AuditRecords[0].Time))                // follows that of "cited"
+}
+
+// requireListing requires the recorded listing of name. A recorded protected_at is the commit time of a stripe. With
+// snapshots, the listed one must lie between that and the end of its protect, and be equal for all of its files.
+func (f *fixture) requireListing(t *testing.T, name string) {
+	t.Helper()
+	expected, actual := f.expected.Listings[name], listVersions(t, f.Federation, name)
+	require.Len(t, actual, len(expected), name)
+	endTimes := f.listProtectEndTimes(t)
+	for i, file := range expected {
+		if !f.hasSnapshots || file.ProtectedAt == "" {
+			continue
 		}
+		commitTime := parseTime(t, file.ProtectedAt)
+		index := slices.IndexFunc(endTimes, commitTime.Before)
+		require.WithinRange(t, parseTime(t, actual[i].ProtectedAt),
+			commitTime.Add(time.Nanosecond), endTimes[index].Add(-time.Nanosecond), "%s:%s", name, file.Path)
+		f.protectTimes[index] = cmp.Or(f.protectTimes[index], actual[i].ProtectedAt)
+		require.Equal(t, f.protectTimes[index], actual[i].ProtectedAt, "%s:%s", name, file.Path)
+		actual[i].ProtectedAt = file.ProtectedAt
 	}
-	for _, files := range f.expected.Listings {
-		for i, file := range files {
-			if file.ProtectedAt == "" || len(snapshotTimes) == 0 {
-				continue
-			}
-			commitTime, err := time.Parse(time.RFC3339Nano, file.ProtectedAt)
-			require.NoError(t, err)
-			index, _ := slices.BinarySearchFunc(snapshotTimes, commitTime, time.Time.Compare)
-			files[i].ProtectedAt = snapshotTimes[index].Format(time.RFC3339Nano)
-		}
-	}
+	require.Equal(t, expected, actual, name)
 }
 
 // waitUntilReady waits until the newest version is active, every live site is up and every stripe is complete.
@@ -158,7 +178,7 @@ func (f *fixture) requireDurableFiles(t *testing.T, site, name, subdirectory str
 func (f *fixture) checkListings(t *testing.T) {
 	for name, expected := range f.expected.Listings {
 		require.NotEmpty(t, expected, name)
-		require.Equal(t, expected, listVersions(t, f.Federation, name), name)
+		f.requireListing(t, name)
 	}
 }
 
@@ -224,7 +244,7 @@ func (f *fixture) checkFrozenProject(t *testing.T) {
 
 func (f *fixture) checkHold(t *testing.T) {
 	f.requireRefusal(t, holdDate, "unprotect", "held:")
-	require.Equal(t, f.expected.Listings["held"], listVersions(t, f.Federation, "held"))
+	f.requireListing(t, "held")
 	f.requireDurableFiles(t, ownerSite, "held", "", heldFiles)
 }
 
@@ -304,13 +324,21 @@ func (f *fixture) checkBackup(t *testing.T) {
 	}
 	runOffline(readerSite, "core", "restore", filepath.Join(f.Directory, backupFile),
 		"--allow-data-loss", "--allow-unknown-restrictions")
+	for _, site := range liveSites {
+		require.NoError(t, f.StartTarget(t.Context(), site+"-core"))
+	}
+	f.waitUntilReady(t)
+	waitForExit(t, f.Federation, 0, f.GetUserProfile(ownerSite), "ls", "data:")
+	// The restore takes the name and the options of "later" from the reset replica, but none of its files.
+	require.Empty(t, listVersions(t, f.Federation, "later"))
+	f.RequireExit(t, 3, f.GetUserProfile(ownerSite), "cat", "later:notes/small")
 	startFederation(t, f.Federation, sim.Topology{})
 	f.waitUntilReady(t)
 
 	f.RequireExit(t, 3, f.GetUserProfile(ownerSite), "cat", "later:notes/small", "--snapshot", "1")
 	f.RequireExit(t, 3, f.GetUserProfile(readerSite), "cat", "study:data/notes/small")
 	for _, name := range []string{"data", "paper"} {
-		require.Equal(t, f.expected.Listings[name], listVersions(t, f.Federation, name), name)
+		f.requireListing(t, name)
 	}
 	f.checkVersions(t)
 	f.checkHold(t)
