@@ -7,6 +7,6 @@
 **Fix.** Under version 3 the command lists the lost sites, and the sites with a store that is down or lost, that still
 have groups. They count as absent.
 
-**Cost.** A window is refused until repair has finished.
+**Cost.** The window of a site that shares stripes with them is refused until repair has finished.
 
 **Test.** `TestUnrepairedSitesCountAsAbsent`.

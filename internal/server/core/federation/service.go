@@ -295,7 +295,7 @@ func (s *service) BookAbsence(ctx context.Context, request *pb.BookAbsenceReques
 		if err != nil {
 			return nil, err
 		}
-		command.UnrepairedSites = listUnrepairedSites(table)
+		command.UnrepairedSites = listUnrepairedSites(table.Sites, table.GetSite(request.Site))
 	}
 	return proposeAs(ctx, s, principal.RoleAdmin, command, &pb.Directory{})
 }
