@@ -2,7 +2,7 @@
 
 **Found by:** an independent test of the order of commands and of membership changes (a model).
 
-**Promise.** P159, P108, G1. The fix of one_broken_link_blocks_protect (e29776c) is incomplete.
+**Promise.** A command fails over, or ends at its timeout. The fix of one_broken_link_blocks_protect (e29776c) is incomplete.
 
 **Trigger.** Ordinary fault. The link between the owner's site and the `durability` leader is cut after `protect` has
 opened its stage, which is at any time during its scan.

@@ -2,7 +2,7 @@
 
 **Found by:** an independent test of the order of commands and of membership changes (a model).
 
-**Promise.** P32, P159. A regression of cc85ccb and a649a85: cbb6760 passes the script.
+**Promise.** An undo cancels a release, or times out. A regression of cc85ccb and a649a85: cbb6760 passes the script.
 
 **Trigger.** Plain use. `snapshot prune` runs more often than one pass of `unprotect --undo` takes. The script has 40,000
 files, a pass of 3 s and a pause of 0.5 s between prunes. By extrapolation, an hourly prune suffices at 50 million files.

@@ -2,7 +2,7 @@
 
 **Found by:** an independent test of the order of commands and of membership changes (a model).
 
-**Promise.** P118 (`site resume` cancels a leave); docs/runbooks.md, "A lost site waits for the same conditions".
+**Promise.** `site resume` cancels a leave; docs/runbooks.md, "A lost site waits for the same conditions".
 
 **Trigger.** One of five sites is down and declared lost. Its `site leave` exits 4: "cannot leave: 4 sites would
 remain". The administrator therefore starts the site again and runs `site resume`.

@@ -2,7 +2,7 @@
 
 **Found by:** an independent test of the order of commands and of membership changes (a model).
 
-**Promise.** P79, P78, G1; docs/promises.md, "A repeated or late command never overrides one that succeeded later".
+**Promise.** docs/promises.md, "A repeated or late command never overrides one that succeeded later".
 
 **Trigger.** The link between the owner's site and the `access` leader stalls, and `project remove` exits 4. The site's
 core crashes. `project tag PROJECT v1` exits 0, and `cat --tag v1` returns the file. The link recovers. With `--link`,
@@ -10,7 +10,7 @@ the later command is `project add --links content` of a link to the file.
 
 **Expected.** The late removal is rejected, as `getRemovalKeys` does after a freeze or an addition by name.
 
-**Got.** `cat --tag v1` exits 3, "it has been withdrawn from this version of the project"; by P80 no command returns it
+**Got.** `cat --tag v1` exits 3, "it has been withdrawn from this version of the project"; no command returns it
 to the tag. With `--link` the target is gone from the project, and the link dangles.
 
 **Runs.** Tag 2 of 2 and link 2 of 2 at 3cb4691, federation version 3; 1 of 1 control passed.

@@ -2,7 +2,7 @@
 
 **Found by:** an independent test of the order of commands and of membership changes (a model).
 
-**Promise.** P30, P32, G3; docs/promises.md, "A repeated or late command never overrides one that succeeded later".
+**Promise.** docs/promises.md, "A repeated or late command never overrides one that succeeded later".
 
 **Trigger.** A project's file is saved and pinned. The link between the owner's site and the `durability` leader stalls,
 and `unprotect COLLECTION:a` exits 4. The site's core crashes. `protect PROJECT:` exits 0. The link recovers.

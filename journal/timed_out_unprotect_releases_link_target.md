@@ -2,7 +2,7 @@
 
 **Found by:** an independent test of the order of commands and of membership changes (a model).
 
-**Promise.** P23, P32, G3; docs/promises.md, "A repeated or late command never overrides one that succeeded later".
+**Promise.** docs/promises.md, "A repeated or late command never overrides one that succeeded later".
 
 **Trigger.** `view/link` points to `../a`. The link between the owner's site and the `durability` leader stalls, and
 `unprotect COLLECTION:a` exits 4. The site's core crashes. `protect COLLECTION:view` exits 0. The link recovers.
