@@ -99,6 +99,9 @@ func (p *pass) getStoreFailureCount(store *pb.StorageStore) int {
 
 func (p *pass) recordStoreFailure(target *pb.Group) {
 	store := p.table.GetStore(target.Site, target.Store)
+	if store == nil {
+		return // The store has left the table since the attempt.
+	}
 	p.storeFailures[store.Id] = storeFailures{
 		p.getStoreFailureCount(store) + 1, durability.GetSharedStripeCount(store, store), p.nowNanos,
 	}
