@@ -55,11 +55,23 @@ type snapshotModel struct {
 }
 
 func newSnapshotModel(t *testing.T, seed uint64) *snapshotModel {
+	return newVersionedModel(t, seed, version.Supported)
+}
+
+// runSnapshotVersions runs check as a subtest for each federation version that has snapshots.
+func runSnapshotVersions(t *testing.T, check func(t *testing.T, federationVersion uint32)) {
+	for federationVersion := version.Hashed; federationVersion <= version.Supported; federationVersion++ {
+		t.Run(fmt.Sprint("version ", federationVersion), func(t *testing.T) { check(t, federationVersion) })
+	}
+}
+
+func newVersionedModel(t *testing.T, seed uint64, federationVersion uint32) *snapshotModel {
 	m := &snapshotModel{t: t, state: kv.NewMemory(), trees: map[uint64]modelTree{}}
 	m.Driver = durabilitytest.NewDriver(m.state, func(command []byte) ([]byte, error) {
 		m.logIndex++
 		m.nowNanos += int64(time.Second)
-		return durability.Apply(m.state, kv.LogEntry{Index: m.logIndex, TimeNanos: m.nowNanos, Version: version.Supported, Command: command})
+		entry := kv.LogEntry{Index: m.logIndex, TimeNanos: m.nowNanos, Version: federationVersion, Command: command}
+		return durability.Apply(m.state, entry)
 	})
 	m.Random = rand.New(rand.NewPCG(seed, 0))
 	require.NoError(t, m.AddSites(5, 2))
@@ -285,8 +297,12 @@ func (m *snapshotModel) countKeys(prefix byte) (count int) {
 }
 
 func TestSnapshotsKeepTheirTreesAndLeaveNothingBehind(t *testing.T) {
+	runSnapshotVersions(t, checkSnapshotsKeepTheirTreesAndLeaveNothingBehind)
+}
+
+func checkSnapshotsKeepTheirTreesAndLeaveNothingBehind(t *testing.T, federationVersion uint32) {
 	for seed := range uint64(60) {
-		m := newSnapshotModel(t, seed)
+		m := newVersionedModel(t, seed, federationVersion)
 		for range 400 {
 			m.runStep()
 			m.checkSnapshots()
@@ -319,7 +335,11 @@ func TestSnapshotsKeepTheirTreesAndLeaveNothingBehind(t *testing.T) {
 }
 
 func TestInterruptedProtectResumesForSevenDays(t *testing.T) {
-	m := newSnapshotModel(t, 1)
+	runSnapshotVersions(t, checkInterruptedProtectResumesForSevenDays)
+}
+
+func checkInterruptedProtectResumesForSevenDays(t *testing.T, federationVersion uint32) {
+	m := newVersionedModel(t, 1, federationVersion)
 	p := m.beginProtect(modelTree{"a": 1})
 	m.stageEntry(p, "a")
 	m.saveFile(p, "a")
@@ -377,7 +397,11 @@ func checkRetentionAfterHold(t *testing.T, isReleased bool) {
 }
 
 func TestUnprotectAndProtectAreOrdered(t *testing.T) {
-	m := newSnapshotModel(t, 1)
+	runSnapshotVersions(t, checkUnprotectAndProtectAreOrdered)
+}
+
+func checkUnprotectAndProtectAreOrdered(t *testing.T, federationVersion uint32) {
+	m := newVersionedModel(t, 1, federationVersion)
 	first := m.beginProtect(modelTree{"a": 1, "b": 1})
 	m.saveFile(first, "a")
 	m.saveFile(first, "b")
@@ -403,7 +427,11 @@ func TestUnprotectAndProtectAreOrdered(t *testing.T) {
 }
 
 func TestProtectClaimsACopyThatAnInterruptedOneSavedAgain(t *testing.T) {
-	m := newSnapshotModel(t, 1)
+	runSnapshotVersions(t, checkProtectClaimsACopyThatAnInterruptedOneSavedAgain)
+}
+
+func checkProtectClaimsACopyThatAnInterruptedOneSavedAgain(t *testing.T, federationVersion uint32) {
+	m := newVersionedModel(t, 1, federationVersion)
 	commitTree := func(p *modelProtect) {
 		m.stageEntry(p, "a")
 		require.True(t, m.commitProtect(p))
@@ -459,12 +487,14 @@ func FuzzStagedEntries(f *testing.F) {
 	batch.AddEntry([]byte("b"), nil)
 	f.Add(batch.Packed)
 	f.Fuzz(func(t *testing.T, packed []byte) {
-		m := newSnapshotModel(t, 1)
-		entries := &pb.StageEntriesCommand{StageId: m.beginProtect(nil).stageID, PackedEntries: packed}
-		command := &pb.SnapshotCommand{CollectionId: modelCollectionID, Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}}
-		if _, err := m.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}}); err != nil {
-			require.Equal(t, errcode.Invalid, errcode.Get(err))
-			require.Zero(t, m.countKeys('t'))
+		for _, federationVersion := range []uint32{version.Hashed, version.Supported} {
+			m := newVersionedModel(t, 1, federationVersion)
+			entries := &pb.StageEntriesCommand{StageId: m.beginProtect(nil).stageID, PackedEntries: packed}
+			command := &pb.SnapshotCommand{CollectionId: modelCollectionID, Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}}
+			if _, err := m.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}}); err != nil {
+				require.Equal(t, errcode.Invalid, errcode.Get(err))
+				require.Zero(t, m.countKeys('t'))
+			}
 		}
 	})
 }

@@ -90,12 +90,12 @@ func (l *lossyLog) deliverCommands(timeNanos int64) error {
 	return nil
 }
 
-func runSchedule(seed uint64, hasBlobs bool) (map[string]int, error) {
+func runSchedule(seed uint64, federationVersion uint32) (map[string]int, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	log := &lossyLog{random: random, isLossy: true, state: kv.NewMemory(), views: []View{{Reader: kv.NewMemory()}}}
 	newWorkload := NewWorkload
-	if hasBlobs {
-		log.version, newWorkload = version.Hashed+uint32(seed%2), NewBlobWorkload
+	if federationVersion >= version.Hashed {
+		log.version, newWorkload = federationVersion, NewBlobWorkload
 	}
 	workload := newWorkload(log, random)
 	for step := 1; ; step++ {
@@ -123,7 +123,7 @@ func runSchedule(seed uint64, hasBlobs bool) (map[string]int, error) {
 }
 
 // runSchedules requires that each of expectedKinds happens in some schedule.
-func runSchedules(t *testing.T, hasBlobs bool, expectedKinds ...string) {
+func runSchedules(t *testing.T, federationVersion uint32, expectedKinds ...string) {
 	var (
 		workers sync.WaitGroup
 		mutex   sync.Mutex
@@ -135,7 +135,7 @@ func runSchedules(t *testing.T, hasBlobs bool, expectedKinds ...string) {
 		workers.Go(func() {
 			for number := started.Add(1); number <= scheduleCount && !t.Failed(); number = started.Add(1) {
 				seed := *firstSeed + number - 1
-				counts, err := runSchedule(seed, hasBlobs)
+				counts, err := runSchedule(seed, federationVersion)
 				if err != nil {
 					t.Errorf("replay with -lossy-first-seed %d -lossy-seed-count 1: %v", seed, err)
 				}
@@ -160,7 +160,7 @@ func runSchedules(t *testing.T, hasBlobs bool, expectedKinds ...string) {
 }
 
 func TestSchedulesOnLossyLog(t *testing.T) {
-	runSchedules(t, false,
+	runSchedules(t, 1,
 		"file saved", "group reassigned", "stripe aborted", "stale plan refused", "stale acknowledgement refused", "late write accepted", "copy deleted",
 		"fragment deleted", "repair committed", "repair written: local", "repair written: copy", "repair written: regenerate", "repair written: decode",
 		"repair written: supplied", "fault: site is destroyed", "fault: site returns", "fault: disk is wiped", "fault: fragments are corrupted",
@@ -169,7 +169,12 @@ func TestSchedulesOnLossyLog(t *testing.T) {
 }
 
 func TestBlobSchedulesOnLossyLog(t *testing.T) {
-	runSchedules(t, true,
+	t.Run("version 2", func(t *testing.T) { runBlobSchedules(t, version.Hashed) })
+	t.Run("version 3", func(t *testing.T) { runBlobSchedules(t, version.Fenced) })
+}
+
+func runBlobSchedules(t *testing.T, federationVersion uint32) {
+	runSchedules(t, federationVersion,
 		"blob: saved with reuse", "blob: part resumed", "blob: reuse refused", "blob: linked by a stage",
 		"blob: linked by a session", "blob: snapshot pruned", "blob: parts expired", "blob: file read",
 		"copy deleted", "repair committed", "compaction: switched in format 1", "compaction: switched in format 2",
@@ -179,10 +184,10 @@ func TestBlobSchedulesOnLossyLog(t *testing.T) {
 }
 
 func TestSeedDeterminesSchedule(t *testing.T) {
-	for _, hasBlobs := range []bool{false, true} {
-		expected, err := runSchedule(7, hasBlobs)
+	for _, federationVersion := range []uint32{1, version.Hashed, version.Fenced} {
+		expected, err := runSchedule(7, federationVersion)
 		require.NoError(t, err)
-		actual, err := runSchedule(7, hasBlobs)
+		actual, err := runSchedule(7, federationVersion)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
