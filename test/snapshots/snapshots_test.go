@@ -131,6 +131,8 @@ func TestSnapshots(t *testing.T) {
 		"longest":     testLongestPathInAProject, "repeated-add": testRepeatedAdditionRenewsLinkTargets,
 		"reverted": testProjectProtectOfARevertedFile, "times": testTimesOfCopies,
 		"retyped": testProjectProtectKeepsItsMetadata, "audited": testCancelledReleaseIsAudited,
+		"returned": testReturnedDirectoryIsRestored, "superseded": testSupersededItemDoesNotBecomeLatest,
+		"types": testVersionsIncludeEachSavedType,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -150,6 +150,8 @@ type Entry struct {
 	IsFromBase bool `protobuf:"varint,51,opt,name=is_from_base,json=isFromBase,proto3" json:"is_from_base,omitempty"`
 	// Only with is_for_protect: a project's protect refers to the copy.
 	IsPinned bool `protobuf:"varint,52,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	// Only with is_for_protect, for a superseded version whose copy is not lost.
+	PinKind PinKind `protobuf:"varint,53,opt,name=pin_kind,json=pinKind,proto3,enum=fedstore.v1.PinKind" json:"pin_kind,omitempty"`
 	// Set by ResolveFetch for a copy of format 2. extents then has one element, which names the stripe of the
 	// root and covers all blocks, so that a client of version 1 says to upgrade. A blob of one block has no ranges.
 	Blob *Blob `protobuf:"bytes,130,opt,name=blob,proto3" json:"blob,omitempty"`
@@ -285,6 +287,13 @@ func (x *Entry) GetIsPinned() bool {
 		return x.IsPinned
 	}
 	return false
+}
+
+func (x *Entry) GetPinKind() PinKind {
+	if x != nil {
+		return x.PinKind
+	}
+	return PinKind_PIN_KIND_CURRENT
 }
 
 func (x *Entry) GetBlob() *Blob {
@@ -1630,7 +1639,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xc1\x04\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xf2\x04\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x18\n" +
@@ -1650,7 +1659,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\afailure\x182 \x01(\v2\x14.fedstore.v1.FailureR\afailure\x12 \n" +
 	"\fis_from_base\x183 \x01(\bR\n" +
 	"isFromBase\x12\x1b\n" +
-	"\tis_pinned\x184 \x01(\bR\bisPinned\x12&\n" +
+	"\tis_pinned\x184 \x01(\bR\bisPinned\x12/\n" +
+	"\bpin_kind\x185 \x01(\x0e2\x14.fedstore.v1.PinKindR\apinKind\x12&\n" +
 	"\x04blob\x18\x82\x01 \x01(\v2\x11.fedstore.v1.BlobR\x04blob\x12!\n" +
 	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"`\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
@@ -1840,113 +1850,115 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*FileVersion)(nil),          // 22: fedstore.v1.FileVersion
 	(*Extent)(nil),               // 23: fedstore.v1.Extent
 	(*Failure)(nil),              // 24: fedstore.v1.Failure
-	(*Blob)(nil),                 // 25: fedstore.v1.Blob
-	(*Project)(nil),              // 26: fedstore.v1.Project
-	(*Collection)(nil),           // 27: fedstore.v1.Collection
-	(*Stripe)(nil),               // 28: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),             // 29: fedstore.v1.KeyEpoch
-	(*Subject)(nil),              // 30: fedstore.v1.Subject
-	(*ProjectPath)(nil),          // 31: fedstore.v1.ProjectPath
-	(*Grant)(nil),                // 32: fedstore.v1.Grant
-	(*MirroringOptions)(nil),     // 33: fedstore.v1.MirroringOptions
-	(*FileFailure)(nil),          // 34: fedstore.v1.FileFailure
-	(*ItemCounts)(nil),           // 35: fedstore.v1.ItemCounts
-	(*LocateRangesRequest)(nil),  // 36: fedstore.v1.LocateRangesRequest
-	(*ReadAuditRequest)(nil),     // 37: fedstore.v1.ReadAuditRequest
-	(*LocateRangesResponse)(nil), // 38: fedstore.v1.LocateRangesResponse
-	(*AuditPage)(nil),            // 39: fedstore.v1.AuditPage
+	(PinKind)(0),                 // 25: fedstore.v1.PinKind
+	(*Blob)(nil),                 // 26: fedstore.v1.Blob
+	(*Project)(nil),              // 27: fedstore.v1.Project
+	(*Collection)(nil),           // 28: fedstore.v1.Collection
+	(*Stripe)(nil),               // 29: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),             // 30: fedstore.v1.KeyEpoch
+	(*Subject)(nil),              // 31: fedstore.v1.Subject
+	(*ProjectPath)(nil),          // 32: fedstore.v1.ProjectPath
+	(*Grant)(nil),                // 33: fedstore.v1.Grant
+	(*MirroringOptions)(nil),     // 34: fedstore.v1.MirroringOptions
+	(*FileFailure)(nil),          // 35: fedstore.v1.FileFailure
+	(*ItemCounts)(nil),           // 36: fedstore.v1.ItemCounts
+	(*LocateRangesRequest)(nil),  // 37: fedstore.v1.LocateRangesRequest
+	(*ReadAuditRequest)(nil),     // 38: fedstore.v1.ReadAuditRequest
+	(*LocateRangesResponse)(nil), // 39: fedstore.v1.LocateRangesResponse
+	(*AuditPage)(nil),            // 40: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	21, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
 	22, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
 	23, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
 	24, // 3: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
-	25, // 4: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
-	1,  // 5: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	26, // 6: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	27, // 7: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	27, // 8: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	26, // 9: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
-	1,  // 10: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
-	2,  // 11: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
-	7,  // 12: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
-	24, // 13: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
-	1,  // 14: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
-	9,  // 15: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 16: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
-	9,  // 17: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
-	9,  // 18: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 19: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	27, // 20: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	28, // 21: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	29, // 22: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	29, // 23: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
-	9,  // 24: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
-	30, // 25: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	0,  // 26: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	22, // 27: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	20, // 28: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	28, // 29: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	27, // 30: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
-	31, // 31: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	32, // 32: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	33, // 33: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
-	26, // 34: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	21, // 35: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	34, // 36: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	32, // 37: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	34, // 38: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
-	35, // 39: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
-	27, // 40: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
-	21, // 41: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	24, // 42: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 43: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 44: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 45: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	10, // 46: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	12, // 47: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	36, // 48: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
-	14, // 49: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	16, // 50: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	16, // 51: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 52: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 53: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 54: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 55: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 56: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 57: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 58: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 59: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	18, // 60: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	18, // 61: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	37, // 62: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	37, // 63: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 64: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 65: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 66: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	11, // 67: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	13, // 68: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	38, // 69: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
-	15, // 70: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	17, // 71: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	17, // 72: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 73: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 74: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 75: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 76: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 77: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 78: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 79: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 80: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	19, // 81: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	19, // 82: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	39, // 83: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	39, // 84: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	64, // [64:85] is the sub-list for method output_type
-	43, // [43:64] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	25, // 4: fedstore.v1.Entry.pin_kind:type_name -> fedstore.v1.PinKind
+	26, // 5: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
+	1,  // 6: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
+	27, // 7: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	28, // 8: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	28, // 9: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	27, // 10: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	1,  // 11: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
+	2,  // 12: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
+	7,  // 13: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
+	24, // 14: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
+	1,  // 15: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
+	9,  // 16: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 17: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
+	9,  // 18: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
+	9,  // 19: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 20: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
+	28, // 21: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	29, // 22: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	30, // 23: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	30, // 24: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
+	9,  // 25: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
+	31, // 26: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	0,  // 27: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	22, // 28: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	20, // 29: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	29, // 30: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	28, // 31: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
+	32, // 32: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	33, // 33: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	34, // 34: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
+	27, // 35: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	21, // 36: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	35, // 37: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	33, // 38: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	35, // 39: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
+	36, // 40: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
+	28, // 41: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
+	21, // 42: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	24, // 43: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 44: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 45: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	6,  // 46: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	10, // 47: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	12, // 48: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	37, // 49: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
+	14, // 50: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	16, // 51: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	16, // 52: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 53: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 54: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 55: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 56: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 57: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 58: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 59: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 60: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	18, // 61: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	18, // 62: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	38, // 63: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	38, // 64: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 65: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 66: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 67: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	11, // 68: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	13, // 69: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	39, // 70: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
+	15, // 71: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	17, // 72: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	17, // 73: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 74: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 75: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 76: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 77: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 78: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 79: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 80: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 81: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	19, // 82: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	19, // 83: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	40, // 84: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	40, // 85: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	65, // [65:86] is the sub-list for method output_type
+	44, // [44:65] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }

@@ -96,7 +96,9 @@ type GarbageMark struct {
 	// When the stripe first lost a reference.
 	SinceNs int64 `protobuf:"varint,1,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
 	// Of the last entry in which it lost one.
-	LogIndex      uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// From federation version 3 on: each reference was lost to a protect that saved the content again in the same region.
+	IsResaved     bool `protobuf:"varint,3,opt,name=is_resaved,json=isResaved,proto3" json:"is_resaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *GarbageMark) GetLogIndex() uint64 {
 	return 0
 }
 
+func (x *GarbageMark) GetIsResaved() bool {
+	if x != nil {
+		return x.IsResaved
+	}
+	return false
+}
+
 // ReplacedStripe is stored from the switch until the stripe's deletion.
 type ReplacedStripe struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -156,6 +165,8 @@ type ReplacedStripe struct {
 	TargetStripeIds []uint64 `protobuf:"varint,4,rep,packed,name=target_stripe_ids,json=targetStripeIds,proto3" json:"target_stripe_ids,omitempty"`
 	// A protect has replaced it because it lacks margin, so backups are requested without a delay.
 	IsUrgent bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// GarbageMark.is_resaved.
+	IsResaved bool `protobuf:"varint,7,opt,name=is_resaved,json=isResaved,proto3" json:"is_resaved,omitempty"`
 	// From the key; not stored.
 	StripeId      uint64 `protobuf:"varint,6,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -223,6 +234,13 @@ func (x *ReplacedStripe) GetTargetStripeIds() []uint64 {
 func (x *ReplacedStripe) GetIsUrgent() bool {
 	if x != nil {
 		return x.IsUrgent
+	}
+	return false
+}
+
+func (x *ReplacedStripe) GetIsResaved() bool {
+	if x != nil {
+		return x.IsResaved
 	}
 	return false
 }
@@ -1263,17 +1281,21 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\fpayload_size\x18\x01 \x01(\x04R\vpayloadSize\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12\x15\n" +
 	"\x06key_id\x18\x03 \x01(\x04R\x05keyId\x12!\n" +
-	"\fcommitted_ns\x18\x04 \x01(\x03R\vcommittedNs\"E\n" +
+	"\fcommitted_ns\x18\x04 \x01(\x03R\vcommittedNs\"d\n" +
 	"\vGarbageMark\x12\x19\n" +
 	"\bsince_ns\x18\x01 \x01(\x03R\asinceNs\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xe6\x01\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1d\n" +
+	"\n" +
+	"is_resaved\x18\x03 \x01(\bR\tisResaved\"\x85\x02\n" +
 	"\x0eReplacedStripe\x12\x1f\n" +
 	"\vreplaced_ns\x18\x01 \x01(\x03R\n" +
 	"replacedNs\x12(\n" +
 	"\x10garbage_since_ns\x18\x02 \x01(\x03R\x0egarbageSinceNs\x12#\n" +
 	"\rcollection_id\x18\x03 \x01(\x04R\fcollectionId\x12*\n" +
 	"\x11target_stripe_ids\x18\x04 \x03(\x04R\x0ftargetStripeIds\x12\x1b\n" +
-	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\x12\x1b\n" +
+	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\x12\x1d\n" +
+	"\n" +
+	"is_resaved\x18\a \x01(\bR\tisResaved\x12\x1b\n" +
 	"\tstripe_id\x18\x06 \x01(\x04R\bstripeId\"\x8d\x01\n" +
 	"\x0eExportedBackup\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12$\n" +

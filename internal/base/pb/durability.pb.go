@@ -965,7 +965,8 @@ type ExtendRetentionRequest struct {
 	Files         []*FileVersion `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	RetainUntilNs int64          `protobuf:"varint,2,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	// A project's protect refers to the copies, so that no prune releases them.
-	PinsCopies    bool `protobuf:"varint,50,opt,name=pins_copies,json=pinsCopies,proto3" json:"pins_copies,omitempty"`
+	PinsCopies    bool    `protobuf:"varint,50,opt,name=pins_copies,json=pinsCopies,proto3" json:"pins_copies,omitempty"`
+	PinKind       PinKind `protobuf:"varint,51,opt,name=pin_kind,json=pinKind,proto3,enum=fedstore.v1.PinKind" json:"pin_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1020,13 @@ func (x *ExtendRetentionRequest) GetPinsCopies() bool {
 		return x.PinsCopies
 	}
 	return false
+}
+
+func (x *ExtendRetentionRequest) GetPinKind() PinKind {
+	if x != nil {
+		return x.PinKind
+	}
+	return PinKind_PIN_KIND_CURRENT
 }
 
 type MarkProtectedPathsRequest struct {
@@ -2164,12 +2172,13 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x12AbortStripeRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1b\n" +
-	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\"\x91\x01\n" +
+	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\"\xc2\x01\n" +
 	"\x16ExtendRetentionRequest\x12.\n" +
 	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12&\n" +
 	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\x12\x1f\n" +
 	"\vpins_copies\x182 \x01(\bR\n" +
-	"pinsCopies\"V\n" +
+	"pinsCopies\x12/\n" +
+	"\bpin_kind\x183 \x01(\x0e2\x14.fedstore.v1.PinKindR\apinKind\"V\n" +
 	"\x19MarkProtectedPathsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\"\xa5\x01\n" +
@@ -2348,16 +2357,17 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*PackItem)(nil),                  // 32: fedstore.v1.PackItem
 	(*GroupAcknowledgement)(nil),      // 33: fedstore.v1.GroupAcknowledgement
 	(*FileVersion)(nil),               // 34: fedstore.v1.FileVersion
-	(*Subject)(nil),                   // 35: fedstore.v1.Subject
-	(*Group)(nil),                     // 36: fedstore.v1.Group
-	(SiteState)(0),                    // 37: fedstore.v1.SiteState
-	(*MaintenanceTimes)(nil),          // 38: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),                 // 39: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),           // 40: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                   // 41: fedstore.v1.Warning
-	(*CompactionStatus)(nil),          // 42: fedstore.v1.CompactionStatus
-	(*Empty)(nil),                     // 43: fedstore.v1.Empty
-	(*Position)(nil),                  // 44: fedstore.v1.Position
+	(PinKind)(0),                      // 35: fedstore.v1.PinKind
+	(*Subject)(nil),                   // 36: fedstore.v1.Subject
+	(*Group)(nil),                     // 37: fedstore.v1.Group
+	(SiteState)(0),                    // 38: fedstore.v1.SiteState
+	(*MaintenanceTimes)(nil),          // 39: fedstore.v1.MaintenanceTimes
+	(*KeyStatus)(nil),                 // 40: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),           // 41: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                   // 42: fedstore.v1.Warning
+	(*CompactionStatus)(nil),          // 43: fedstore.v1.CompactionStatus
+	(*Empty)(nil),                     // 44: fedstore.v1.Empty
+	(*Position)(nil),                  // 45: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
@@ -2369,59 +2379,60 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	32, // 6: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
 	33, // 7: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
 	34, // 8: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
-	31, // 9: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	32, // 10: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	35, // 11: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
-	16, // 12: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	36, // 13: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
-	26, // 14: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	27, // 15: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
-	31, // 16: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	37, // 17: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	38, // 18: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	19, // 19: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	20, // 20: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	28, // 21: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	39, // 22: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	24, // 23: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	40, // 24: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	41, // 25: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	23, // 26: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	22, // 27: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
-	42, // 28: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
-	1,  // 29: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	43, // 30: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 31: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 32: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 33: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 34: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 35: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 36: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 37: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 38: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 39: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
-	14, // 40: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	17, // 41: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	43, // 42: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 43: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 44: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	43, // 45: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 46: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	15, // 47: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 48: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	43, // 49: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	43, // 50: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	44, // 51: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	43, // 52: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	43, // 53: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
-	15, // 54: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	18, // 55: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	21, // 56: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	43, // [43:57] is the sub-list for method output_type
-	29, // [29:43] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	35, // 9: fedstore.v1.ExtendRetentionRequest.pin_kind:type_name -> fedstore.v1.PinKind
+	31, // 10: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	32, // 11: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	36, // 12: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	16, // 13: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
+	37, // 14: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
+	26, // 15: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	27, // 16: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
+	31, // 17: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	38, // 18: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	39, // 19: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	19, // 20: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	20, // 21: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	28, // 22: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	40, // 23: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	24, // 24: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	41, // 25: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	42, // 26: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	23, // 27: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	22, // 28: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
+	43, // 29: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
+	1,  // 30: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	44, // 31: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 32: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 33: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 34: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 35: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 36: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 37: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 38: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 39: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 40: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
+	14, // 41: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	17, // 42: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	44, // 43: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 44: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 45: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	44, // 46: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 47: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	15, // 48: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 49: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	44, // 50: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	44, // 51: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	45, // 52: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	44, // 53: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	44, // 54: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
+	15, // 55: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	18, // 56: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	21, // 57: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	44, // [44:58] is the sub-list for method output_type
+	30, // [30:44] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }

@@ -2355,7 +2355,8 @@ type UpdateCopiesCommand struct {
 	RetentionPeriodNs int64          `protobuf:"varint,3,opt,name=retention_period_ns,json=retentionPeriodNs,proto3" json:"retention_period_ns,omitempty"`
 	RetainUntilNs     int64          `protobuf:"varint,4,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	// With COPY_ACTION_RETAIN: a project's protect refers to the copies.
-	PinsCopies bool `protobuf:"varint,50,opt,name=pins_copies,json=pinsCopies,proto3" json:"pins_copies,omitempty"`
+	PinsCopies bool    `protobuf:"varint,50,opt,name=pins_copies,json=pinsCopies,proto3" json:"pins_copies,omitempty"`
+	PinKind    PinKind `protobuf:"varint,53,opt,name=pin_kind,json=pinKind,proto3,enum=fedstore.v1.PinKind" json:"pin_kind,omitempty"`
 	// With COPY_ACTION_RELEASE: an unprotect of this path that has released nothing so far.
 	BegunRelease *PathRelease `protobuf:"bytes,51,opt,name=begun_release,json=begunRelease,proto3" json:"begun_release,omitempty"`
 	// For its later batches: the log index of the first that released a copy.
@@ -2427,6 +2428,13 @@ func (x *UpdateCopiesCommand) GetPinsCopies() bool {
 		return x.PinsCopies
 	}
 	return false
+}
+
+func (x *UpdateCopiesCommand) GetPinKind() PinKind {
+	if x != nil {
+		return x.PinKind
+	}
+	return PinKind_PIN_KIND_CURRENT
 }
 
 func (x *UpdateCopiesCommand) GetBegunRelease() *PathRelease {
@@ -3230,14 +3238,15 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
 	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\x12\"\n" +
-	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\xe5\x02\n" +
+	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\x9c\x03\n" +
 	"\x13UpdateCopiesCommand\x12/\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12.\n" +
 	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\x12&\n" +
 	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\x12%\n" +
 	"\vpins_copies\x182 \x01(\bB\x04\x88\xb5\x18\x02R\n" +
-	"pinsCopies\x12C\n" +
+	"pinsCopies\x125\n" +
+	"\bpin_kind\x185 \x01(\x0e2\x14.fedstore.v1.PinKindB\x04\x88\xb5\x18\x03R\apinKind\x12C\n" +
 	"\rbegun_release\x183 \x01(\v2\x18.fedstore.v1.PathReleaseB\x04\x88\xb5\x18\x02R\fbegunRelease\x12)\n" +
 	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xc3\x0f\n" +
 	"\x11DurabilityCommand\x12%\n" +
@@ -3370,17 +3379,18 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*DamagedGroup)(nil),                 // 47: fedstore.v1.DamagedGroup
 	(*AdoptGroupRequest)(nil),            // 48: fedstore.v1.AdoptGroupRequest
 	(*FileVersion)(nil),                  // 49: fedstore.v1.FileVersion
-	(*PathRelease)(nil),                  // 50: fedstore.v1.PathRelease
-	(*SnapshotCommand)(nil),              // 51: fedstore.v1.SnapshotCommand
-	(*NarrowRegionCommand)(nil),          // 52: fedstore.v1.NarrowRegionCommand
-	(*SummarizeStripesCommand)(nil),      // 53: fedstore.v1.SummarizeStripesCommand
-	(*HoldCommand)(nil),                  // 54: fedstore.v1.HoldCommand
-	(*LinkCopiesCommand)(nil),            // 55: fedstore.v1.LinkCopiesCommand
-	(*SwitchStripesCommand)(nil),         // 56: fedstore.v1.SwitchStripesCommand
-	(*ClearGarbageMarksCommand)(nil),     // 57: fedstore.v1.ClearGarbageMarksCommand
-	(*DeleteReplacedStripesCommand)(nil), // 58: fedstore.v1.DeleteReplacedStripesCommand
-	(*SnapshotResult)(nil),               // 59: fedstore.v1.SnapshotResult
-	(*HoldSet)(nil),                      // 60: fedstore.v1.HoldSet
+	(PinKind)(0),                         // 50: fedstore.v1.PinKind
+	(*PathRelease)(nil),                  // 51: fedstore.v1.PathRelease
+	(*SnapshotCommand)(nil),              // 52: fedstore.v1.SnapshotCommand
+	(*NarrowRegionCommand)(nil),          // 53: fedstore.v1.NarrowRegionCommand
+	(*SummarizeStripesCommand)(nil),      // 54: fedstore.v1.SummarizeStripesCommand
+	(*HoldCommand)(nil),                  // 55: fedstore.v1.HoldCommand
+	(*LinkCopiesCommand)(nil),            // 56: fedstore.v1.LinkCopiesCommand
+	(*SwitchStripesCommand)(nil),         // 57: fedstore.v1.SwitchStripesCommand
+	(*ClearGarbageMarksCommand)(nil),     // 58: fedstore.v1.ClearGarbageMarksCommand
+	(*DeleteReplacedStripesCommand)(nil), // 59: fedstore.v1.DeleteReplacedStripesCommand
+	(*SnapshotResult)(nil),               // 60: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                      // 61: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	37, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
@@ -3418,41 +3428,42 @@ var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	0,  // 32: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
 	1,  // 33: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
 	49, // 34: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	50, // 35: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
-	12, // 36: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	13, // 37: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	14, // 38: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	15, // 39: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	17, // 40: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	18, // 41: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	19, // 42: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	20, // 43: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	21, // 44: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	23, // 45: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	25, // 46: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	26, // 47: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	30, // 48: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	31, // 49: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	27, // 50: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	29, // 51: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
-	51, // 52: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
-	52, // 53: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
-	53, // 54: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
-	54, // 55: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
-	55, // 56: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
-	56, // 57: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
-	57, // 58: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
-	58, // 59: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
-	40, // 60: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	35, // 61: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	59, // 62: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	36, // 63: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	60, // 64: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	50, // 35: fedstore.v1.UpdateCopiesCommand.pin_kind:type_name -> fedstore.v1.PinKind
+	51, // 36: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
+	12, // 37: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	13, // 38: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	14, // 39: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	15, // 40: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	17, // 41: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	18, // 42: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	19, // 43: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	20, // 44: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	21, // 45: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	23, // 46: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	25, // 47: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	26, // 48: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	30, // 49: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	31, // 50: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	27, // 51: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	29, // 52: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
+	52, // 53: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
+	53, // 54: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
+	54, // 55: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
+	55, // 56: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
+	56, // 57: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
+	57, // 58: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
+	58, // 59: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
+	59, // 60: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
+	40, // 61: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	35, // 62: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	60, // 63: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	36, // 64: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	61, // 65: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }

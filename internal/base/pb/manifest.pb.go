@@ -129,6 +129,59 @@ func (RepairMethod) EnumDescriptor() ([]byte, []int) {
 	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{1}
 }
 
+// PinKind describes the version that a project's protect pins.
+type PinKind int32
+
+const (
+	// The pin makes the copy the latest of its path.
+	PinKind_PIN_KIND_CURRENT PinKind = 0
+	// The origin no longer has the version, so the pin leaves the order of the path's copies unchanged.
+	PinKind_PIN_KIND_SUPERSEDED PinKind = 1
+	// Superseded, and not reported as saved until the copy, which nothing else kept, is fully redundant.
+	PinKind_PIN_KIND_DEGRADED PinKind = 2
+)
+
+// Enum value maps for PinKind.
+var (
+	PinKind_name = map[int32]string{
+		0: "PIN_KIND_CURRENT",
+		1: "PIN_KIND_SUPERSEDED",
+		2: "PIN_KIND_DEGRADED",
+	}
+	PinKind_value = map[string]int32{
+		"PIN_KIND_CURRENT":    0,
+		"PIN_KIND_SUPERSEDED": 1,
+		"PIN_KIND_DEGRADED":   2,
+	}
+)
+
+func (x PinKind) Enum() *PinKind {
+	p := new(PinKind)
+	*p = x
+	return p
+}
+
+func (x PinKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PinKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedstore_v1_manifest_proto_enumTypes[2].Descriptor()
+}
+
+func (PinKind) Type() protoreflect.EnumType {
+	return &file_fedstore_v1_manifest_proto_enumTypes[2]
+}
+
+func (x PinKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PinKind.Descriptor instead.
+func (PinKind) EnumDescriptor() ([]byte, []int) {
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{2}
+}
+
 // Layout is Reed-Solomon (data_group_count + 2) across sites times single parity
 // (data_fragment_count + 1) across the disks of one store.
 type Layout struct {
@@ -1469,6 +1522,7 @@ type CopyPin struct {
 	TimeNs int64                  `protobuf:"varint,1,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// Only type, mode and mtime_ns, which the key of a copy lacks. Absent if the command had none.
 	File          *FileVersion `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	Kind          PinKind      `protobuf:"varint,3,opt,name=kind,proto3,enum=fedstore.v1.PinKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1515,6 +1569,13 @@ func (x *CopyPin) GetFile() *FileVersion {
 		return x.File
 	}
 	return nil
+}
+
+func (x *CopyPin) GetKind() PinKind {
+	if x != nil {
+		return x.Kind
+	}
+	return PinKind_PIN_KIND_CURRENT
 }
 
 var File_fedstore_v1_manifest_proto protoreflect.FileDescriptor
@@ -1647,10 +1708,11 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x123\n" +
 	"\tfragments\x18\x04 \x03(\v2\x15.fedstore.v1.FragmentR\tfragments\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"P\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"z\n" +
 	"\aCopyPin\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12,\n" +
-	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file*D\n" +
+	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12(\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x14.fedstore.v1.PinKindR\x04kind*D\n" +
 	"\vStripeState\x12\x19\n" +
 	"\x15STRIPE_STATE_RESERVED\x10\x00\x12\x1a\n" +
 	"\x16STRIPE_STATE_COMMITTED\x10\x01*\x93\x01\n" +
@@ -1659,7 +1721,11 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x18REPAIR_METHOD_REGENERATE\x10\x01\x12\x16\n" +
 	"\x12REPAIR_METHOD_COPY\x10\x02\x12\x17\n" +
 	"\x13REPAIR_METHOD_LOCAL\x10\x03\x12\x1a\n" +
-	"\x16REPAIR_METHOD_SUPPLIED\x10\x04B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x16REPAIR_METHOD_SUPPLIED\x10\x04*O\n" +
+	"\aPinKind\x12\x14\n" +
+	"\x10PIN_KIND_CURRENT\x10\x00\x12\x17\n" +
+	"\x13PIN_KIND_SUPERSEDED\x10\x01\x12\x15\n" +
+	"\x11PIN_KIND_DEGRADED\x10\x02B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_manifest_proto_rawDescOnce sync.Once
@@ -1673,58 +1739,60 @@ func file_fedstore_v1_manifest_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_manifest_proto_rawDescData
 }
 
-var file_fedstore_v1_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_fedstore_v1_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_fedstore_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fedstore_v1_manifest_proto_goTypes = []any{
 	(StripeState)(0),             // 0: fedstore.v1.StripeState
 	(RepairMethod)(0),            // 1: fedstore.v1.RepairMethod
-	(*Layout)(nil),               // 2: fedstore.v1.Layout
-	(*Fragment)(nil),             // 3: fedstore.v1.Fragment
-	(*Group)(nil),                // 4: fedstore.v1.Group
-	(*Stripe)(nil),               // 5: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),       // 6: fedstore.v1.GroupPlacement
-	(*Extent)(nil),               // 7: fedstore.v1.Extent
-	(*PackItem)(nil),             // 8: fedstore.v1.PackItem
-	(*PageRun)(nil),              // 9: fedstore.v1.PageRun
-	(*BlobRecord)(nil),           // 10: fedstore.v1.BlobRecord
-	(*MovedRecord)(nil),          // 11: fedstore.v1.MovedRecord
-	(*BlobRange)(nil),            // 12: fedstore.v1.BlobRange
-	(*Blob)(nil),                 // 13: fedstore.v1.Blob
-	(*DurableCopy)(nil),          // 14: fedstore.v1.DurableCopy
-	(*GroupAcknowledgement)(nil), // 15: fedstore.v1.GroupAcknowledgement
-	(*CopyPin)(nil),              // 16: fedstore.v1.CopyPin
-	(*FileVersion)(nil),          // 17: fedstore.v1.FileVersion
-	(*ByteRange)(nil),            // 18: fedstore.v1.ByteRange
+	(PinKind)(0),                 // 2: fedstore.v1.PinKind
+	(*Layout)(nil),               // 3: fedstore.v1.Layout
+	(*Fragment)(nil),             // 4: fedstore.v1.Fragment
+	(*Group)(nil),                // 5: fedstore.v1.Group
+	(*Stripe)(nil),               // 6: fedstore.v1.Stripe
+	(*GroupPlacement)(nil),       // 7: fedstore.v1.GroupPlacement
+	(*Extent)(nil),               // 8: fedstore.v1.Extent
+	(*PackItem)(nil),             // 9: fedstore.v1.PackItem
+	(*PageRun)(nil),              // 10: fedstore.v1.PageRun
+	(*BlobRecord)(nil),           // 11: fedstore.v1.BlobRecord
+	(*MovedRecord)(nil),          // 12: fedstore.v1.MovedRecord
+	(*BlobRange)(nil),            // 13: fedstore.v1.BlobRange
+	(*Blob)(nil),                 // 14: fedstore.v1.Blob
+	(*DurableCopy)(nil),          // 15: fedstore.v1.DurableCopy
+	(*GroupAcknowledgement)(nil), // 16: fedstore.v1.GroupAcknowledgement
+	(*CopyPin)(nil),              // 17: fedstore.v1.CopyPin
+	(*FileVersion)(nil),          // 18: fedstore.v1.FileVersion
+	(*ByteRange)(nil),            // 19: fedstore.v1.ByteRange
 }
 var file_fedstore_v1_manifest_proto_depIdxs = []int32{
-	3,  // 0: fedstore.v1.Group.fragments:type_name -> fedstore.v1.Fragment
+	4,  // 0: fedstore.v1.Group.fragments:type_name -> fedstore.v1.Fragment
 	0,  // 1: fedstore.v1.Stripe.state:type_name -> fedstore.v1.StripeState
-	2,  // 2: fedstore.v1.Stripe.layout:type_name -> fedstore.v1.Layout
-	4,  // 3: fedstore.v1.Stripe.groups:type_name -> fedstore.v1.Group
-	6,  // 4: fedstore.v1.Stripe.retired_groups:type_name -> fedstore.v1.GroupPlacement
-	6,  // 5: fedstore.v1.Stripe.pending_groups:type_name -> fedstore.v1.GroupPlacement
-	4,  // 6: fedstore.v1.GroupPlacement.group:type_name -> fedstore.v1.Group
+	3,  // 2: fedstore.v1.Stripe.layout:type_name -> fedstore.v1.Layout
+	5,  // 3: fedstore.v1.Stripe.groups:type_name -> fedstore.v1.Group
+	7,  // 4: fedstore.v1.Stripe.retired_groups:type_name -> fedstore.v1.GroupPlacement
+	7,  // 5: fedstore.v1.Stripe.pending_groups:type_name -> fedstore.v1.GroupPlacement
+	5,  // 6: fedstore.v1.GroupPlacement.group:type_name -> fedstore.v1.Group
 	1,  // 7: fedstore.v1.GroupPlacement.method:type_name -> fedstore.v1.RepairMethod
-	17, // 8: fedstore.v1.PackItem.file:type_name -> fedstore.v1.FileVersion
-	7,  // 9: fedstore.v1.PackItem.extent:type_name -> fedstore.v1.Extent
-	10, // 10: fedstore.v1.PackItem.record:type_name -> fedstore.v1.BlobRecord
-	9,  // 11: fedstore.v1.BlobRecord.pages:type_name -> fedstore.v1.PageRun
-	12, // 12: fedstore.v1.BlobRecord.dropped_ranges:type_name -> fedstore.v1.BlobRange
-	7,  // 13: fedstore.v1.BlobRecord.parts:type_name -> fedstore.v1.Extent
-	11, // 14: fedstore.v1.BlobRecord.moved:type_name -> fedstore.v1.MovedRecord
-	18, // 15: fedstore.v1.MovedRecord.runs:type_name -> fedstore.v1.ByteRange
-	12, // 16: fedstore.v1.Blob.root:type_name -> fedstore.v1.BlobRange
-	12, // 17: fedstore.v1.Blob.ranges:type_name -> fedstore.v1.BlobRange
-	17, // 18: fedstore.v1.DurableCopy.file:type_name -> fedstore.v1.FileVersion
-	7,  // 19: fedstore.v1.DurableCopy.extents:type_name -> fedstore.v1.Extent
-	16, // 20: fedstore.v1.DurableCopy.pins:type_name -> fedstore.v1.CopyPin
-	3,  // 21: fedstore.v1.GroupAcknowledgement.fragments:type_name -> fedstore.v1.Fragment
-	17, // 22: fedstore.v1.CopyPin.file:type_name -> fedstore.v1.FileVersion
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 8: fedstore.v1.PackItem.file:type_name -> fedstore.v1.FileVersion
+	8,  // 9: fedstore.v1.PackItem.extent:type_name -> fedstore.v1.Extent
+	11, // 10: fedstore.v1.PackItem.record:type_name -> fedstore.v1.BlobRecord
+	10, // 11: fedstore.v1.BlobRecord.pages:type_name -> fedstore.v1.PageRun
+	13, // 12: fedstore.v1.BlobRecord.dropped_ranges:type_name -> fedstore.v1.BlobRange
+	8,  // 13: fedstore.v1.BlobRecord.parts:type_name -> fedstore.v1.Extent
+	12, // 14: fedstore.v1.BlobRecord.moved:type_name -> fedstore.v1.MovedRecord
+	19, // 15: fedstore.v1.MovedRecord.runs:type_name -> fedstore.v1.ByteRange
+	13, // 16: fedstore.v1.Blob.root:type_name -> fedstore.v1.BlobRange
+	13, // 17: fedstore.v1.Blob.ranges:type_name -> fedstore.v1.BlobRange
+	18, // 18: fedstore.v1.DurableCopy.file:type_name -> fedstore.v1.FileVersion
+	8,  // 19: fedstore.v1.DurableCopy.extents:type_name -> fedstore.v1.Extent
+	17, // 20: fedstore.v1.DurableCopy.pins:type_name -> fedstore.v1.CopyPin
+	4,  // 21: fedstore.v1.GroupAcknowledgement.fragments:type_name -> fedstore.v1.Fragment
+	18, // 22: fedstore.v1.CopyPin.file:type_name -> fedstore.v1.FileVersion
+	2,  // 23: fedstore.v1.CopyPin.kind:type_name -> fedstore.v1.PinKind
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_manifest_proto_init() }
@@ -1739,7 +1807,7 @@ func file_fedstore_v1_manifest_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_manifest_proto_rawDesc), len(file_fedstore_v1_manifest_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -90,10 +90,14 @@ func (j *protectJob) saveListedFiles(
 			return err
 		}
 	}
-	update := &pb.ExtendRetentionRequest{
-		RetainUntilNs: j.request.RetainUntilNs, PinsCopies: purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT,
+	updatesByKind := make([]*pb.ExtendRetentionRequest, len(pb.PinKind_name))
+	for kind := range updatesByKind {
+		updatesByKind[kind] = &pb.ExtendRetentionRequest{
+			RetainUntilNs: j.request.RetainUntilNs, PinsCopies: purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT,
+			PinKind: pb.PinKind(kind),
+		}
 	}
-	updateCopies := func() (err error) {
+	updateCopies := func(update *pb.ExtendRetentionRequest) (err error) {
 		if len(update.Files) > 0 {
 			_, err = pb.NewDurabilityClient(j.runtime.Core).ExtendRetention(ctx, update)
 		}
@@ -111,17 +115,31 @@ func (j *protectJob) saveListedFiles(
 			if entry.GetIsCopyOffline() && offlineErr == nil {
 				offlineErr = newOfflineError(entry.Path)
 			}
-			if entry.GetDurable() && (entry.RetainUntilNs < update.RetainUntilNs || update.PinsCopies && !entry.IsPinned) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			update := updatesByKind[entry.PinKind]
+			// The origin cannot supply a superseded version, so its copy is pinned even if it is released.
+			usesCopy := entry.Durable || update.PinsCopies && entry.PinKind != pb.PinKind_PIN_KIND_CURRENT
+			needsPin := update.PinsCopies && (!entry.IsPinned || !entry.Durable)
+			if usesCopy && (needsPin || entry.RetainUntilNs < update.RetainUntilNs) {
 				if update.Files = append(update.Files, entry.File); len(update.Files) == retentionBatchSize {
-					err = updateCopies()
+					err = updateCopies(update)
 				}
 			}
-			if (err != nil || !entry.Durable) && (!yield(entry.GetFile(), err) || err != nil) {
+			if usesCopy {
+				j.reporter.addExistingCopy(entry)
+			}
+			if (err != nil || !usesCopy) && (!yield(entry.File, err) || err != nil) {
 				return
 			}
 		}
-		if err := updateCopies(); err != nil {
-			yield(nil, err)
+		for _, update := range updatesByKind {
+			if err := updateCopies(update); err != nil {
+				yield(nil, err)
+				return
+			}
 		}
 	}
 	err := j.saveFiles(ctx, target, regions, purpose, listUnsavedFiles)

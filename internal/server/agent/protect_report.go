@@ -101,6 +101,19 @@ func (r *protectReporter) beginStage() func(*pb.StageScanProgress) {
 	}
 }
 
+// addExistingCopy reports a listed version that is saved without an upload or a link.
+func (r *protectReporter) addExistingCopy(entry *pb.Entry) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if entry.PinKind == pb.PinKind_PIN_KIND_DEGRADED {
+		r.addFailureLocked(string(entry.File.Path), errcode.New(errcode.Unavailable,
+			"its durable copy is kept, but lacks a site or a disk, and the origin no longer has this version: "+
+				"run protect again when the copy is fully redundant"))
+	} else if !entry.Durable && !entry.File.Type.IsDirectory() {
+		r.reusedFileCount, r.reusedBytes = r.reusedFileCount+1, r.reusedBytes+entry.File.Size
+	}
+}
+
 // recordAttempt takes the result of one attempt of a call to a core.
 func (r *protectReporter) recordAttempt(err error) {
 	if err == nil {

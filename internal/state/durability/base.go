@@ -29,12 +29,12 @@ func IsOutsideSnapshots(durableCopy *pb.DurableCopy) bool {
 func hasMetadata(file *pb.FileVersion) bool { return file.Mode != 0 || file.MtimeNs != 0 }
 
 // pinCopy makes a project's protect refer to durableCopy as the content of file. The caller then saves it.
-func (t *transaction) pinCopy(durableCopy *pb.DurableCopy, file *pb.FileVersion) {
+func (t *transaction) pinCopy(durableCopy *pb.DurableCopy, file *pb.FileVersion, kind pb.PinKind) {
 	durableCopy.IsPinned = true
 	if t.entry.Version < version.Fenced {
 		return
 	}
-	pin := &pb.CopyPin{TimeNs: t.entry.TimeNanos}
+	pin := &pb.CopyPin{TimeNs: t.entry.TimeNanos, Kind: kind}
 	if hasMetadata(file) {
 		pin.File = &pb.FileVersion{Type: file.Type, Mode: file.Mode, MtimeNs: file.MtimeNs}
 	}
@@ -42,13 +42,30 @@ func (t *transaction) pinCopy(durableCopy *pb.DurableCopy, file *pb.FileVersion)
 }
 
 // IsPinnedAs reports whether a project's protect last saved durableCopy, which may be nil, with the type, mode and
-// mtime of file.
-func IsPinnedAs(durableCopy *pb.DurableCopy, file *pb.FileVersion) bool {
-	if !durableCopy.GetIsPinned() {
+// mtime of file, and as degraded exactly if kind is.
+func IsPinnedAs(durableCopy *pb.DurableCopy, file *pb.FileVersion, kind pb.PinKind) bool {
+	if !durableCopy.GetIsPinned() || HasDegradedPin(durableCopy) != (kind == pb.PinKind_PIN_KIND_DEGRADED) {
 		return false
 	}
 	pinned := currentOrder.getFile(durableCopy)
 	return pinned.Type == file.Type && pinned.Mode == file.Mode && pinned.MtimeNs == file.MtimeNs
+}
+
+// HasDegradedPin reports whether the last pin of durableCopy, which may be nil, is of PIN_KIND_DEGRADED.
+func HasDegradedPin(durableCopy *pb.DurableCopy) bool {
+	return durableCopy.GetIsPinned() && currentOrder.findPin(durableCopy).GetKind() == pb.PinKind_PIN_KIND_DEGRADED
+}
+
+// ListVersionsByType returns the version of durableCopy, and one for each other type with which it was pinned.
+func ListVersionsByType(durableCopy *pb.DurableCopy) []*pb.FileVersion {
+	files := []*pb.FileVersion{durableCopy.File}
+	for _, pin := range slices.Backward(durableCopy.Pins) {
+		hasType := func(file *pb.FileVersion) bool { return file.Type == pin.File.Type }
+		if durableCopy.IsPinned && pin.File != nil && !slices.ContainsFunc(files, hasType) {
+			files = append(files, getPinnedFile(durableCopy, pin))
+		}
+	}
+	return files
 }
 
 func encodeTombstonePrefix(collectionID uint64, path []byte) []byte {
@@ -115,6 +132,10 @@ func (o baseOrder) getFile(durableCopy *pb.DurableCopy) *pb.FileVersion {
 	if pin.GetFile() == nil || pin.TimeNs < GetProtectTime(durableCopy, o.atNanos) {
 		return durableCopy.File
 	}
+	return getPinnedFile(durableCopy, pin)
+}
+
+func getPinnedFile(durableCopy *pb.DurableCopy, pin *pb.CopyPin) *pb.FileVersion {
 	file := proto.CloneOf(durableCopy.File)
 	file.Type, file.Mode, file.MtimeNs = pin.File.Type, pin.File.Mode, pin.File.MtimeNs
 	return file
@@ -128,20 +149,16 @@ func (o baseOrder) selectLatest(copies []*pb.DurableCopy) (latest *pb.DurableCop
 			continue
 		}
 		savedNanos := GetProtectTime(durableCopy, o.atNanos)
-		if pin := o.findPin(durableCopy); pin != nil {
-			savedNanos = max(savedNanos, pin.TimeNs)
+		for _, pin := range durableCopy.Pins {
+			if o.includesPinned && pin.TimeNs <= o.atNanos && pin.Kind == pb.PinKind_PIN_KIND_CURRENT {
+				savedNanos = max(savedNanos, pin.TimeNs)
+			}
 		}
 		if savedNanos > latestNanos {
 			latest, latestNanos = durableCopy, savedNanos
 		}
 	}
 	return latest, latestNanos
-}
-
-// SelectLatestCopy returns the one of a path's copies that was last saved outside snapshots, or nil.
-func SelectLatestCopy(copies []*pb.DurableCopy) *pb.DurableCopy {
-	latest, _ := currentOrder.selectLatest(copies)
-	return latest
 }
 
 // baseVersion is the latest copy or tombstone of a path.
@@ -209,10 +226,9 @@ func (v baseVersion) isShownBy(stageID uint64) bool {
 	return v.record != nil && (!v.isTombstone || stageID != 0 && stageID <= v.record.StageId)
 }
 
-// findVersion is findLatest, but the result is a tree: a file replaces the earlier copies beneath its path, and
-// any other copy beneath it replaces the file.
+// findVersion is findUnreplaced, but the result is a tree: a file hides the copies beneath its path.
 func (r *BaseReader) findVersion(path []byte) (baseVersion, error) {
-	latest, err := r.findLatest(path)
+	latest, err := r.findUnreplaced(path)
 	if err != nil || latest.record == nil {
 		return baseVersion{}, err
 	}
@@ -222,12 +238,21 @@ func (r *BaseReader) findVersion(path []byte) (baseVersion, error) {
 		}
 		ancestor, isKnown := r.ancestorsByPath[string(ancestorPath)]
 		if !isKnown {
-			ancestor, err = r.findLatest(ancestorPath)
+			ancestor, err = r.findUnreplaced(ancestorPath)
 			r.ancestorsByPath[string(ancestorPath)] = ancestor
 		}
-		if err != nil || ancestor.isFile() && ancestor.savedNanos > latest.savedNanos {
+		if err != nil || ancestor.isFile() {
 			return baseVersion{}, err
 		}
+	}
+	return latest, nil
+}
+
+// findUnreplaced is findLatest, but omits a file unless it is later than every copy beneath its path.
+func (r *BaseReader) findUnreplaced(path []byte) (baseVersion, error) {
+	latest, err := r.findLatest(path)
+	if err != nil {
+		return baseVersion{}, err
 	}
 	for target := append(slices.Clip(path), '/'); latest.isFile(); {
 		descendantPath, found := seekLeastPath(target, &r.copies, &r.tombstones)

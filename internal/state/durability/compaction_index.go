@@ -99,9 +99,14 @@ func (t *transaction) markGarbage(collectionID, stripeID uint64) error {
 	t.markedStripeIDs[stripeID] = true
 	key, mark := encodeKey(prefixGarbage, collectionID, stripeID), &pb.GarbageMark{}
 	found, err := kv.GetMessage(t.tx, key, mark)
+	var stripe *pb.Stripe
+	if err == nil && t.savedStripe != nil && (!found || mark.IsResaved) {
+		stripe, err = GetStripeWithoutHashes(t.tx, stripeID)
+	}
 	if err != nil {
 		return err
 	}
+	mark.IsResaved = stripe != nil && t.isResaving(stripe)
 	if !found {
 		mark.SinceNs = t.entry.TimeNanos
 	}

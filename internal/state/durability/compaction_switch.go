@@ -164,6 +164,7 @@ func (s *stripeSwitch) saveSwitch() error {
 		}
 		replacements[i] = &pb.ReplacedStripe{
 			ReplacedNs: s.entry.TimeNanos, GarbageSinceNs: mark.SinceNs, CollectionId: source.CollectionId,
+			IsResaved: mark.IsResaved,
 		}
 		for _, target := range s.targets {
 			if s.entry.Version >= version.Fenced {

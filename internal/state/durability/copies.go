@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
@@ -35,7 +36,7 @@ func (t *transaction) applyReferenceChanges(references referenceChanges) error {
 		if stripe == nil {
 			return fmt.Errorf("stripe %d is referenced but absent", stripeID)
 		}
-		if stripe.IsCompacted && references[stripeID] < 0 {
+		if stripe.IsCompacted && references[stripeID] < 0 && !t.isResaving(stripe) {
 			if err := t.recordErasure(stripe.CollectionId); err != nil {
 				return err
 			}
@@ -58,6 +59,9 @@ func (t *transaction) applyReferenceChanges(references referenceChanges) error {
 // complete, and stores the stripe.
 func (w *copyWriter) saveItems(stripe *pb.Stripe, items []*pb.PackItem, plans []*blobPlan) error {
 	t, references, areAllNew := w.transaction, w.blobs.references, w.areAllCopiesNew(items)
+	if t.entry.Version >= version.Fenced {
+		t.savedStripe = stripe
+	}
 	for i, item := range items {
 		var err error
 		if item.Record != nil {

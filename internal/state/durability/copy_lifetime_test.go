@@ -238,17 +238,32 @@ func TestPinMakesACopyTheLatestOnlyOutsideSnapshots(t *testing.T) {
 	require.Equal(t, []string{"b=2"}, m.listBase(snapshot, math.MaxInt64))
 }
 
+func TestPinOfASupersededVersionKeepsTheOrder(t *testing.T) {
+	m := newSnapshotModel(t, 1)
+	m.saveInBase("b", 1)
+	m.saveInBase("b", 2)
+	require.NoError(t, m.updateCopy("b", 1, &pb.UpdateCopiesCommand{
+		Action: pb.CopyAction_COPY_ACTION_RETAIN, PinsCopies: true, PinKind: pb.PinKind_PIN_KIND_SUPERSEDED,
+	}))
+	require.Equal(t, []string{"b=2"}, m.listBase(nil, math.MaxInt64))
+}
+
 func TestBaseIsATree(t *testing.T) {
 	m := newSnapshotModel(t, 1)
 	m.saveInBase("a.txt", 1)
 	for _, path := range []string{"a/deep/old", "a", "a/new", "a/new/deeper"} {
 		m.saveInBase(path, 1)
-		require.ElementsMatch(t, []string{"a.txt=1", path + "=1"}, m.listBase(nil, math.MaxInt64))
+		expected := []string{"a.txt=1", path + "=1"}
+		if names.IsWithin([]byte(path), []byte("a/new")) {
+			// The directory has returned, and the base records no deletion.
+			expected = append(expected, "a/deep/old=1")
+		}
+		require.ElementsMatch(t, expected, m.listBase(nil, math.MaxInt64))
 	}
 	snapshot := m.protectTree(modelTree{"c": 1})
 	m.releaseCopy("a/new/deeper", 1)
 	m.advanceTime(2 * modelRetention)
-	require.Equal(t, []string{"a.txt=1", "a/new/deeper=1"}, m.listBase(snapshot, math.MaxInt64))
+	require.Equal(t, []string{"a.txt=1", "a/deep/old=1", "a/new/deeper=1"}, m.listBase(snapshot, math.MaxInt64))
 }
 
 func TestDegradedContentIsUploadedForEachNewSave(t *testing.T) {

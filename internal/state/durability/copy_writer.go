@@ -115,7 +115,7 @@ func (w *copyWriter) addCopy(file *pb.FileVersion, saved copyContent, isNew bool
 		return w.saveCopy(durableCopy)
 	case pb.SessionPurpose_SESSION_PURPOSE_PROJECT:
 		durableCopy.SessionId, w.claimedPaths = w.sessionID, append(w.claimedPaths, file.Path)
-		w.pinCopy(durableCopy, file)
+		w.pinCopy(durableCopy, file, pb.PinKind_PIN_KIND_CURRENT)
 	default:
 		durableCopy.IsAfterBase, w.state.HasBase = false, true
 	}

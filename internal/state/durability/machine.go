@@ -149,6 +149,8 @@ type transaction struct {
 	changedSites map[string]bool
 	// markedStripeIDs have got their garbage mark from this entry.
 	markedStripeIDs map[uint64]bool
+	// savedStripe is the stripe that a protect commits with this entry, from version.Fenced on.
+	savedStripe *pb.Stripe
 	// keepsFragments suppresses the deletion of retired fragments.
 	keepsFragments bool
 	hasWritten     bool

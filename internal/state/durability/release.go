@@ -101,8 +101,8 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 // keepCopy cancels the release of durableCopy, and gives it the retention and the pin that command asks for.
 func (t *transaction) keepCopy(durableCopy *pb.DurableCopy, file *pb.FileVersion, command *pb.UpdateCopiesCommand) error {
 	durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, command.RetainUntilNs)
-	if command.PinsCopies && (!durableCopy.IsPinned || hasMetadata(file) && !IsPinnedAs(durableCopy, file)) {
-		t.pinCopy(durableCopy, file)
+	if command.PinsCopies && (!durableCopy.IsPinned || hasMetadata(file) && !IsPinnedAs(durableCopy, file, command.PinKind)) {
+		t.pinCopy(durableCopy, file, command.PinKind)
 	}
 	if command.Action == pb.CopyAction_COPY_ACTION_RESTORE && t.entry.Version >= version.Fenced {
 		durableCopy.IsPinned = durableCopy.IsPinned || durableCopy.PinRestorableUntilNs > t.entry.TimeNanos

@@ -27,6 +27,11 @@ func (t *transaction) markSuperseded(references referenceChanges, targetIDs ...u
 	return err
 }
 
+// isResaving reports whether the content that stripe loses in this entry moves to another stripe of its region.
+func (t *transaction) isResaving(stripe *pb.Stripe) bool {
+	return t.savedStripe != nil && t.savedStripe.Id != stripe.Id && t.savedStripe.Region == stripe.Region
+}
+
 // retireStripe deletes a stripe that has lost its last reference, or records it as replaced if it is superseded.
 func (t *transaction) retireStripe(stripe *pb.Stripe) error {
 	key := encodeKey(prefixSuperseded, stripe.Id)
@@ -44,6 +49,7 @@ func (t *transaction) retireStripe(stripe *pb.Stripe) error {
 	return t.saveReplacedStripe(stripe, &pb.ReplacedStripe{
 		ReplacedNs: t.entry.TimeNanos, GarbageSinceNs: mark.SinceNs, CollectionId: stripe.CollectionId,
 		TargetStripeIds: decodeNumbers(targetIDs), IsUrgent: getSiteMargin(t.table, stripe) < placement.ParityGroupCount,
+		IsResaved: mark.IsResaved,
 	})
 }
 
@@ -132,7 +138,9 @@ func CheckReplacedDeletion(
 	_, err := kv.GetMessage(reader, encodeKey(prefixExport), exported)
 	isNeeded := replaced.StripeId <= exported.LastStripeId && switchIndex > exported.LogIndex &&
 		nowNanos-exported.TimeNs < exported.LifetimeNs && !kv.IsFutureTime(exported.TimeNs, nowNanos)
-	if err != nil || !isNeeded || replaced.GarbageSinceNs != 0 {
+	// Re-saved content may be deleted later. An export that precedes its garbage mark expires before CompactionDeadline.
+	canWait := replaced.GarbageSinceNs == 0 || replaced.IsResaved && exported.TimeNs <= replaced.GarbageSinceNs
+	if err != nil || !isNeeded || !canWait {
 		return err
 	}
 	erasureIndex, hasErasure, err := reader.Get(encodeKey(prefixExport, replaced.CollectionId))

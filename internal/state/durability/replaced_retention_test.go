@@ -74,3 +74,29 @@ func TestSourcesStayForTheLastExportedBackup(t *testing.T) {
 		require.Nil(t, f.getStripe(exportedID), name)
 	}
 }
+
+func TestResavedStripeStaysForTheLastExportedBackup(t *testing.T) {
+	for _, scenario := range []string{"alone", "compacted", "neighbour deleted"} {
+		f, files := blobFixture{newRegionFixture(t, version.Fenced)}, []*pb.FileVersion{newFile("a", 10)}
+		if scenario != "alone" {
+			files = append(files, newFile("z", 20))
+		}
+		sourceID := f.saveBlobs(wideRegion, files...)
+		command, err := durability.NewExportCommand(f.state, f.entry.Index, int64(time.Hour))
+		require.NoError(t, err)
+		f.requireApplied(command)
+		f.damageGroups(sourceID, 1)
+		f.saveBlobs(wideRegion, renameFile(files[0], "b"))
+		if scenario == "compacted" {
+			f.runCompaction(newCompactionRequest())
+		} else {
+			f.deleteCopies(files[1:]...)
+		}
+		f.deleteReplacedStripes()
+		require.Equal(t, scenario == "neighbour deleted", f.getStripe(sourceID) == nil, scenario)
+
+		f.entry.TimeNanos += int64(time.Hour)
+		f.deleteReplacedStripes()
+		require.Nil(t, f.getStripe(sourceID), scenario)
+	}
+}

@@ -24,8 +24,8 @@ import (
 const (
 	// maxRefusalCount is the number of refused paths after which a change looks for no more.
 	maxRefusalCount = 100
-	// maxRuleCount keeps a stage's log entry small.
-	maxRuleCount = maxRequestPathCount
+	// maxRuleBytes leaves room for the rest of a stage's log entry.
+	maxRuleBytes = consensus.MaxCommandSize - 64<<10
 )
 
 var errRefused = errors.New("the change has too many refusals")
@@ -228,10 +228,10 @@ func (c *itemChange) finishChange(ctx context.Context, stageErr error) (*pb.Proj
 	if err != nil {
 		return nil, err
 	}
-	if count := len(c.mirroring.Rules); count > maxRuleCount {
+	if size := proto.Size(c.mirroring); size > maxRuleBytes {
 		return nil, errcode.New(errcode.Invalid,
-			"the request adds %d directories or paths of a snapshot, expected at most %d: add their parent",
-			count, maxRuleCount)
+			"the request adds %d directories, link targets or paths of a snapshot, whose names take %d bytes, "+
+				"expected at most %d: add fewer at a time", len(c.mirroring.Rules), size, maxRuleBytes)
 	}
 	staged, counts := c.stage.staged, c.mirroring.Counts
 	for _, selected := range c.selectors {

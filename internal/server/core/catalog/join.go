@@ -73,6 +73,7 @@ type joinCursor struct {
 	// snapshot is nil unless the query selects one.
 	snapshot   *snapshotCursor
 	references *durability.ReferenceReader
+	pins       pinReader
 	// getLossDetector is called at the first copy, and returns nil if every copy is readable.
 	getLossDetector func() (*durability.LossDetector, error)
 	// manifests reads the durability group.
@@ -101,6 +102,7 @@ func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query
 		return durability.HasSeveralRegions(reader, collection.Id)
 	})
 	join.references = durability.NewReferenceReader(reader, collection.Id)
+	join.pins = pinReader{server: s, collectionID: collection.Id}
 	if query.snapshotID != nil {
 		join.snapshot, err = newSnapshotCursor(reader, collection, query)
 	} else if resolved.Project != nil {
@@ -120,7 +122,7 @@ func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query
 }
 
 func (j *joinCursor) Close() error {
-	err := errors.Join(j.copies.cursor.Close(), j.references.Close())
+	err := errors.Join(j.copies.cursor.Close(), j.references.Close(), j.pins.Close())
 	if j.snapshot != nil {
 		err = errors.Join(err, j.snapshot.Close())
 	}
@@ -187,7 +189,6 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 	})
 	if file != nil {
 		var fileCopy *pb.DurableCopy
-		latestCopy := durability.SelectLatestCopy(copies)
 		copyIndex := slices.IndexFunc(copies, func(durableCopy *pb.DurableCopy) bool { return bytes.Equal(durableCopy.File.Hash, file.Hash) })
 		if copyIndex >= 0 {
 			fileCopy = copies[copyIndex]
@@ -196,16 +197,21 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 		if entries, err = j.appendEntry(entries, file, currentHash, fileCopy); err != nil {
 			return nil, err
 		}
-		if entry := entries[len(entries)-1]; j.query.isForProtect {
-			entry.Durable = entry.Durable &&
-				(fileCopy == latestCopy || entry.Superseded || !durability.IsOutsideSnapshots(fileCopy))
-			entry.IsPinned = durability.IsPinnedAs(fileCopy, file)
-			return entries, nil
+		if j.query.isForProtect {
+			return entries, j.pins.describePin(entries[len(entries)-1], fileCopy)
+		}
+		if fileCopy != nil && copyHash == nil {
+			copies = slices.Insert(copies, 0, fileCopy)
 		}
 	}
 	for _, durableCopy := range copies {
-		if entries, err = j.appendEntry(entries, durableCopy.File, currentHash, durableCopy); err != nil {
-			return nil, err
+		for _, saved := range durability.ListVersionsByType(durableCopy) {
+			if bytes.Equal(saved.Hash, file.GetHash()) && saved.Type == file.Type {
+				continue
+			}
+			if entries, err = j.appendEntry(entries, saved, nil, durableCopy); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return entries, nil

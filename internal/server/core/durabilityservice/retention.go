@@ -141,6 +141,12 @@ func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetenti
 	command := &pb.UpdateCopiesCommand{
 		Action: pb.CopyAction_COPY_ACTION_RETAIN, RetainUntilNs: request.RetainUntilNs, PinsCopies: request.PinsCopies,
 	}
+	if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
+		return nil, err
+	}
+	if s.replica.GetVersion(raftgroup.Durability) >= version.Fenced {
+		command.PinKind = request.PinKind
+	}
 	var paths [][]byte
 	for _, file := range request.Files {
 		paths = append(paths, file.Path)

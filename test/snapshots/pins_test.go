@@ -1,0 +1,103 @@
+package snapshots
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+func (c *collection) addAndProtectProject() {
+	c.runProjectCommand(0, "add", ":")
+	c.runCommand(0, "protect", c.getProject()+":")
+}
+
+func (c *collection) readFromBase(path string) string {
+	return string(c.runCommand(0, "cat", c.name+":"+path, "--snapshot", "0").Stdout)
+}
+
+func testReturnedDirectoryIsRestored(c *collection) {
+	c.publishFiles("raw/run")
+	c.runProjectCommand(0, "create")
+	c.addAndProtectProject()
+	require.NoError(c.t, os.Rename(c.getPath("raw"), c.getPath("moved")))
+	c.writeFiles("", "raw")
+	c.addAndProtectProject()
+	require.NoError(c.t, os.Remove(c.getPath("raw")))
+	require.NoError(c.t, os.Rename(c.getPath("moved"), c.getPath("raw")))
+	c.addAndProtectProject()
+	require.Equal(c.t, "raw/run", c.readFromBase("raw/run"))
+}
+
+func testSupersededItemDoesNotBecomeLatest(c *collection) {
+	c.publishFiles("table")
+	c.protectPath(0, "")
+	c.runProjectCommand(0, "create")
+	c.writeFiles(" corrected", "table")
+	c.addAndProtectProject()
+	c.runProjectCommand(0, "add", ":table", "--snapshot", "1")
+	c.runCommand(0, "protect", c.getProject()+":")
+	require.Equal(c.t, "table corrected", c.readFromBase("table"))
+}
+
+func testVersionsIncludeEachSavedType(c *collection) {
+	c.publishFiles("notes")
+	require.NoError(c.t, os.Mkdir(c.getPath("done"), 0o700))
+	c.protectPath(0, "")
+	require.NoError(c.t, os.Remove(c.getPath("done")))
+	require.NoError(c.t, os.WriteFile(c.getPath("done"), nil, 0o600))
+	c.runProjectCommand(0, "create")
+	c.addAndProtectProject()
+	c.writeFiles("", "done")
+	c.protectPath(0, "")
+	type row struct {
+		Path, Type string
+		Size       int
+	}
+	rows := simtest.DecodeLines[row](c.t, c.runCommand(0, "ls", "-r", "--versions", c.name+":", "--json"))
+	require.Contains(c.t, rows, row{"done", "file", 0})
+	require.Len(c.t, rows, 4)
+}
+
+func TestProtectCancelsTheReleaseOfADegradedCopy(t *testing.T) {
+	c := &collection{Federation: simtest.Start(t, sim.NewTopology(7)), t: t, name: "degraded"}
+	c.publishFiles("table")
+	c.runProjectCommand(0, "create")
+	c.addAndProtectProject()
+	c.writeFiles(" corrected", "table")
+	c.publishFiles()
+	type stripe struct{ Fragments []struct{ Site string } }
+	store := ""
+	for _, fragment := range simtest.DecodeLines[stripe](t, c.RunAsAdmin(t, ownerSite, "stripe", "list", "--json"))[0].
+		Fragments {
+		store = max(store, fragment.Site+"-store")
+	}
+	waitForDegradedCount := func(expected int) {
+		simtest.WaitUntil(t, func() error {
+			var status struct {
+				Stripes struct{ Degraded, Unconfirmed int }
+			}
+			err := c.RunJSON(t.Context(), c.GetAdminProfile(ownerSite), &status, "status")
+			if err == nil && (status.Stripes.Degraded != expected || status.Stripes.Unconfirmed > expected) {
+				return fmt.Errorf("stripes are %+v, expected %d degraded", status.Stripes, expected)
+			}
+			return err
+		})
+	}
+	require.NoError(t, c.KillTarget(t.Context(), store))
+	waitForDegradedCount(1)
+	c.runCommand(0, "unprotect", c.name+":table")
+	for range 2 {
+		require.Contains(t, string(c.runCommand(4, "protect", c.getProject()+":").Stderr), "its durable copy is kept")
+		var item struct{ Durable bool }
+		require.NoError(t, c.runCommand(0, "stat", c.getProject()+":degraded/table", "--json").DecodeJSON(&item))
+		require.True(t, item.Durable)
+	}
+	require.NoError(t, c.StartTarget(t.Context(), store))
+	waitForDegradedCount(0)
+	c.runCommand(0, "protect", c.getProject()+":")
+}
