@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // The items of a stripe name only the paths from which its records were read. A trace records that a
@@ -53,7 +54,12 @@ func (t *transaction) saveHolderTraces(blob *Blob, path []byte, stripeIDs []uint
 	tracedIDs, err := listTracedStripeIDs(t.tx, blob.CollectionID, blob.Hash)
 	prefix := append(encodePathTracePrefix(blob.CollectionID, path), 0)
 	for _, stripeID := range append(stripeIDs, tracedIDs...) {
-		if err == nil {
+		// A sweep that is deleting the hash trace of a stripe that is gone would miss this trace, and none follows it.
+		isGone := false
+		if err == nil && t.entry.Version >= version.Fenced {
+			isGone, err = isStripeGone(t.tx, stripeID)
+		}
+		if err == nil && !isGone {
 			err = t.setValue(appendNumbers(bytes.Clone(prefix), stripeID), nil)
 		}
 	}
