@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 )
@@ -85,8 +86,38 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error {
 			}
 		}
 	}
-	if err := errors.Join(t.restoreSnapshots(), t.flushTable()); err != nil {
+	if err := errors.Join(t.restoreSnapshots(), t.keepExpiringCopies(), t.flushTable()); err != nil {
 		return err
 	}
 	return t.setMessage(encodeKey(prefixHeader), t.header)
+}
+
+// keepExpiringCopies keeps each saved copy that a sweep would release, until its owner releases it. The lost entries
+// may have given it a snapshot, a hold or a longer retention.
+func (t *transaction) keepExpiringCopies() error {
+	isVisited := map[uint64]bool{}
+	return kv.ScanPrefix(t.tx, encodeKey(prefixSweep), func(key, _ []byte) error {
+		collectionID := decodeNumber(key, 1)
+		if isVisited[collectionID] {
+			return nil
+		}
+		isVisited[collectionID] = true
+		sweeper, err := NewSweeper(t.tx, collectionID, math.MaxInt64-int64(ResumptionPeriod))
+		if err != nil {
+			return err
+		}
+		for path, found := sweeper.SeekPath(nil, true); found && err == nil; {
+			path = slices.Clone(path)
+			var sweep pathSweep
+			sweep, err = sweeper.planSweep(path)
+			for _, durableCopy := range sweep.releasedCopies {
+				if err == nil && IsReferenced(sweeper.State, durableCopy) {
+					durableCopy.KeepUntilNs = math.MaxInt64
+					err = t.saveCopy(durableCopy)
+				}
+			}
+			path, found = sweeper.SeekPath(names.AppendSuccessor(nil, path), true)
+		}
+		return errors.Join(err, sweeper.Close())
+	})
 }

@@ -1,0 +1,55 @@
+package durability_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+func TestRestoreKeepsACopyThatAwaitsItsSweep(t *testing.T) {
+	m := newSnapshotModel(t, 1)
+	changeHolds := func(command *pb.HoldCommand) {
+		command.ProjectId = 2
+		_, err := m.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeHolds{ChangeHolds: command}})
+		require.NoError(t, err)
+	}
+	saveVersion := func(number int) {
+		p := m.beginProtect(modelTree{"a": number})
+		m.saveFile(p, "a")
+		m.stageEntry(p, "a")
+		require.True(t, m.commitProtect(p))
+	}
+	pruneAndSweep := func() {
+		m.pruneSnapshots(1)
+		for m.nowNanos += int64(2 * modelRetention); m.runMaintenance(); {
+		}
+	}
+	saveVersion(1)
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_OpenAttempt{OpenAttempt: "paper"}})
+	hold := &pb.HoldAddition{AttemptId: m.logIndex, Files: []*pb.FileVersion{newModelFile("a", 1)}}
+	end := &pb.HoldAttemptEnd{AttemptId: hold.AttemptId}
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_AddHolds{AddHolds: hold}})
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_CloseAttempt{CloseAttempt: end}})
+	saveVersion(2)
+	pruneAndSweep()
+	removal := &pb.HoldRemoval{Generation: hold.AttemptId, Files: hold.Files, RetentionPeriodNs: int64(modelRetention)}
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_RemoveHolds{RemoveHolds: removal}})
+
+	entry := kv.LogEntry{Index: m.logIndex + 1<<40, TimeNanos: m.nowNanos, Version: version.Supported}
+	require.NoError(t, durability.PrepareRestore(m.state, entry, m.logIndex))
+	m.logIndex = entry.Index
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_ConfirmComplete{ConfirmComplete: &pb.Empty{}}})
+	saveVersion(3)
+	pruneAndSweep()
+	require.Nil(t, m.getCopy("a", 2), "a version that is pruned after the restore")
+	require.NotNil(t, m.getCopy("a", 1))
+
+	m.releaseCopy("a", 1)
+	pruneAndSweep()
+	require.Nil(t, m.getCopy("a", 1))
+}
