@@ -10,7 +10,7 @@ majority.
 **Fix.** A save counts a site, as a voter and as a key holder, only if its core has been heard since the request
 arrived. Waiting for heartbeats would add up to a second to each commit, so the core also asks the others. Requiring two
 more voters to have applied the commit was rejected, since a voter on a slow link would then delay every save. A gateway
-that fails without its core still counts for up to 20 s.
+that fails without its core is the subject of [another entry](commit_counts_silent_key_holder.md).
 
 **Cost.** One more round trip for each commit of a stripe, a batch of links or a snapshot.
 

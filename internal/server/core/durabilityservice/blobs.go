@@ -38,7 +38,7 @@ func checkFiles(files []*pb.FileVersion, maxCount int) error {
 }
 
 // PlanBlobs implements pb.BlobsServer.
-func (s *service) PlanBlobs(ctx context.Context, request *pb.PlanBlobsRequest) (_ *pb.PlanBlobsResponse, err error) {
+func (s *service) PlanBlobs(ctx context.Context, request *pb.PlanBlobsRequest) (*pb.PlanBlobsResponse, error) {
 	collection, err := s.requireAgentCollection(ctx, request.CollectionId)
 	if err := cmp.Or(err, checkFiles(request.Files, pack.MaxItemCount)); err != nil {
 		return nil, err
@@ -46,6 +46,20 @@ func (s *service) PlanBlobs(ctx context.Context, request *pb.PlanBlobsRequest) (
 	if err := s.replica.WaitApplied(ctx, raftgroup.Durability, request.MinLogIndex); err != nil {
 		return nil, err
 	}
+	plannedIndex := s.replica.GetAppliedIndex(raftgroup.Durability)
+	response, err := s.planFiles(collection, request)
+	if len(response.GetPlans()) > 0 {
+		err = s.waitForFailureDetector(ctx)
+		if err == nil && s.replica.GetAppliedIndex(raftgroup.Durability) != plannedIndex {
+			return s.planFiles(collection, request)
+		}
+	}
+	return response, err
+}
+
+func (s *service) planFiles(
+	collection *pb.Collection, request *pb.PlanBlobsRequest,
+) (_ *pb.PlanBlobsResponse, err error) {
 	state, err := s.openSnapshot()
 	if err != nil {
 		return nil, err
@@ -95,6 +109,9 @@ func (s *service) LinkCopies(ctx context.Context, request *pb.LinkCopiesRequest)
 			return nil, errcode.New(errcode.Invalid, "files belong to collections %d and %d; expected one",
 				collection.Id, file.CollectionId)
 		}
+	}
+	if err := s.waitForFailureDetector(ctx); err != nil {
+		return nil, err
 	}
 	if err := s.waitForLossTolerance(ctx); err != nil {
 		return nil, err

@@ -87,7 +87,7 @@ func (s *service) checkWriteKey() error {
 	if err != nil {
 		return err
 	}
-	return s.checkLossTolerance(key.GetKeyId(), s.wasRecentlyHeard)
+	return s.checkLossTolerance(key.GetKeyId(), s.isPresumedLive)
 }
 
 // addKeyStatus adds the keys to status, and lowers the margins of its stripes to those of their keys.

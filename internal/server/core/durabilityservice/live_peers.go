@@ -4,39 +4,66 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/downtime"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// waitForLivePeers is waitUntilReady for a check that counts a site only if its core has been heard since this call
-// began. An earlier heartbeat may be that of a site which was destroyed before the save. The cores are asked, so that
-// the call need not wait for their next heartbeats.
-func (s *service) waitForLivePeers(ctx context.Context, check func(isLive func(site string) bool) error) error {
+// maxDetectionTime is the silence by which a site is marked down, even after an election. A site that is still up
+// by then has lost only its link to this core.
+const maxDetectionTime = 2 * downtime.DetectionDelay
+
+// siteNode is a site's core, or the gateway that holds its key shares.
+type siteNode struct {
+	site string
+	role principal.Role
+}
+
+// waitForLivePeers is waitUntilReady for a check that counts a node only if it has been heard since this call
+// began. An earlier heartbeat or proof may be that of a node which was destroyed before the save. The nodes are asked,
+// so that the call need not wait for their next ones.
+func (s *service) waitForLivePeers(ctx context.Context, check func(isLive func(siteNode) bool) error) error {
 	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
 	sites := s.trust.GetDirectory().GetSites()
-	answers, hasAnswered := make(chan string, len(sites)), map[string]bool{}
+	answers, hasAnswered := make(chan siteNode, 2*len(sites)), map[siteNode]bool{}
 	for _, site := range sites {
 		go func() {
 			if s.wasRecentlyHeard(site.Name) && s.pingCore(ctx, site) == nil {
-				answers <- site.Name
+				answers <- siteNode{site.Name, principal.RoleCore}
+			}
+		}()
+		go func() {
+			if s.pingKeyHolder(ctx, site) == nil {
+				answers <- siteNode{site.Name, principal.RoleGateway}
 			}
 		}()
 	}
 	for {
 		peers := s.replica.GetPeers()
-		err := check(func(site string) bool {
-			lastHeard := peers[site].LastHeard
-			return time.Since(lastHeard) < peerIdleTimeout && (hasAnswered[site] || lastHeard.After(startTime))
+		err := check(func(peer siteNode) bool {
+			if peer.role == principal.RoleGateway {
+				return hasAnswered[peer]
+			}
+			lastHeard := peers[peer.site].LastHeard
+			return time.Since(lastHeard) < peerIdleTimeout && (hasAnswered[peer] || lastHeard.After(startTime))
 		})
 		if errcode.Get(err) != errcode.Unavailable {
 			return err
 		}
 		select {
-		case site := <-answers:
-			hasAnswered[site] = true
+		case peer := <-answers:
+			hasAnswered[peer] = true
 		case <-time.After(readinessPollInterval):
 		case <-ctx.Done():
 			return err
@@ -51,4 +78,47 @@ func (s *service) pingCore(ctx context.Context, site *pb.Site) error {
 		_, err = pb.NewClockClient(connection).GetVoterTime(ctx, &pb.Empty{})
 	}
 	return err
+}
+
+// pingKeyHolder returns nil if the first gateway of site answers.
+func (s *service) pingKeyHolder(ctx context.Context, site *pb.Site) error {
+	targets := transport.GetGatewayTargets(site)
+	if len(targets) == 0 {
+		return errcode.New(errcode.Unavailable, "the directory lists no gateway for site %q", site.Name)
+	}
+	connection, err := s.dialer.GetConnection(targets[0], "")
+	if err == nil {
+		_, err = pb.NewInstanceReporterClient(connection).GetInstance(ctx, &pb.Empty{}, grpc.WaitForReady(true))
+	}
+	if status.Code(err) == codes.Unimplemented { // The answer of a gateway of version 1.
+		return nil
+	}
+	return err
+}
+
+// waitForFailureDetector returns once the core of each online site has answered, or the site is marked down. It
+// precedes the reuse of a stripe, for which no store acknowledges anything.
+func (s *service) waitForFailureDetector(ctx context.Context) error {
+	if s.replica.GetVersion(raftgroup.Durability) < version.Fenced {
+		return nil
+	}
+	checkSites := func(isLive func(siteNode) bool) error {
+		table, err := s.loadSiteTable()
+		if err != nil {
+			return err
+		}
+		peers := s.replica.GetPeers()
+		for _, site := range table.Sites {
+			isSilent := site.Name != s.site && !isLive(siteNode{site.Name, principal.RoleCore})
+			if isSilent && placement.IsOnline(site.State) && time.Since(peers[site.Name].LastHeard) < maxDetectionTime {
+				return errcode.New(errcode.Unavailable, "site %q does not answer, and is not marked down yet", site.Name)
+			}
+		}
+		return nil
+	}
+	for {
+		if err := s.waitForLivePeers(ctx, checkSites); errcode.Get(err) != errcode.Unavailable || ctx.Err() != nil {
+			return err
+		}
+	}
 }

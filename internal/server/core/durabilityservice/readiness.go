@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus"
@@ -39,9 +40,14 @@ func (s *service) wasRecentlyHeard(site string) bool {
 	return time.Since(s.replica.GetPeers()[site].LastHeard) < peerIdleTimeout
 }
 
+// isPresumedLive asks no node, so it suffices only for a check that precedes no save.
+func (s *service) isPresumedLive(peer siteNode) bool {
+	return peer.role == principal.RoleGateway || s.wasRecentlyHeard(peer.site)
+}
+
 // checkLossTolerance returns errcode.Unavailable unless the metadata and the key with keyID would
 // survive the loss of any two more sites. One site whose replica differs counts as down.
-func (s *service) checkLossTolerance(keyID uint64, isLive func(site string) bool) error {
+func (s *service) checkLossTolerance(keyID uint64, isLive func(siteNode) bool) error {
 	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
 	if err != nil {
 		return err
@@ -50,14 +56,16 @@ func (s *service) checkLossTolerance(keyID uint64, isLive func(site string) bool
 	if err := s.checkMismatches(mismatches); err != nil {
 		return err
 	}
-	var onlineSites, mirroredSites []string
+	var holderSites, mirroredSites []string
 	peers := s.replica.GetPeers()
 	for _, site := range directory.Sites {
 		if len(mismatches) > 0 && mismatches[0].Site == site.Name {
 			continue
 		}
-		if placement.IsOnline(site.State) && (site.Name == s.site || isLive(site.Name)) {
-			onlineSites = append(onlineSites, site.Name)
+		if placement.IsOnline(site.State) && (site.Name == s.site || isLive(siteNode{site.Name, principal.RoleCore})) {
+			if isLive(siteNode{site.Name, principal.RoleGateway}) {
+				holderSites = append(holderSites, site.Name)
+			}
 			if site.Name == s.site && s.replica.GetMirrorCount() >= minMirrorCount || peers[site.Name].MirrorCount >= minMirrorCount {
 				mirroredSites = append(mirroredSites, site.Name)
 			}
@@ -66,7 +74,7 @@ func (s *service) checkLossTolerance(keyID uint64, isLive func(site string) bool
 	if err := checkQuorums(mirroredSites, s.getGroupStatuses()); err != nil {
 		return err
 	}
-	return s.checkKeyMargin(keyID, onlineSites)
+	return s.checkKeyMargin(keyID, holderSites)
 }
 
 // checkMismatches returns errcode.Unavailable if mismatches, which are sorted by site, name several sites.

@@ -230,7 +230,7 @@ func TestCommitChecksSignaturesCapsuleAndLossTolerance(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint32{1, 2}, response.StaleGroupIndexes)
 
-	require.ErrorContains(t, f.checkLossTolerance(0, f.wasRecentlyHeard), "would not survive two more site losses",
+	require.ErrorContains(t, f.checkLossTolerance(0, f.isPresumedLive), "would not survive two more site losses",
 		"the fixture has one voter")
 }
 

@@ -117,7 +117,7 @@ func (s *service) prepareCommit(ctx context.Context, collection *pb.Collection, 
 
 // waitForLossTolerance precedes each command that saves a file without committing a stripe.
 func (s *service) waitForLossTolerance(ctx context.Context) error {
-	return s.waitForLivePeers(ctx, func(isLive func(site string) bool) error {
+	return s.waitForLivePeers(ctx, func(isLive func(siteNode) bool) error {
 		key, err := s.getWriteKey()
 		if err != nil {
 			return err

@@ -38,6 +38,8 @@ type scanDiff struct {
 	isFailedPath, isOmittedPath map[string]bool
 
 	proposals *errgroup.Group
+	// prepareReuse calls waitForFailureDetector once.
+	prepareReuse func() error
 	// isAborted is set once the stage is known to be closed.
 	isAborted atomic.Bool
 	// mutex guards the stream and the two fields below.
@@ -76,6 +78,7 @@ func (s *service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStre
 	proposals, proposalContext := errgroup.WithContext(ctx)
 	proposals.SetLimit(maxStagingBatchCount)
 	d.proposals = proposals
+	d.prepareReuse = sync.OnceValue(func() error { return s.waitForFailureDetector(proposalContext) })
 	err = d.stageScopes(proposalContext, listScopes(request.Paths, request.TraversedDirectories))
 	if err == nil {
 		err = d.sendProgress(&pb.StageScanProgress{IsCompared: true}, 0)
@@ -184,6 +187,11 @@ func (s *service) proposeEntries(ctx context.Context,
 
 // proposePage also asks the agent for the files whose copies have gone since they were read.
 func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
+	if len(page.savedFiles) > 0 {
+		if err := d.prepareReuse(); err != nil {
+			return err
+		}
+	}
 	result, logIndex, err := d.proposeEntries(ctx, d.collection, d.request.StageId, page.batch.Packed)
 	if err != nil {
 		return err

@@ -246,7 +246,7 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	if err := s.verifyPackCapsule(ctx, stripe, request.PackCapsule); err != nil {
 		return nil, err
 	}
-	checkTolerance := func(isLive func(site string) bool) error { return s.checkLossTolerance(stripe.KeyId, isLive) }
+	checkTolerance := func(isLive func(siteNode) bool) error { return s.checkLossTolerance(stripe.KeyId, isLive) }
 	if err := s.waitForLivePeers(ctx, checkTolerance); err != nil {
 		return nil, err
 	}
