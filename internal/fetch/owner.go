@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -22,6 +23,16 @@ func (e *Engine) ReadPayload(
 ) error {
 	request := e.newStripeRequest(name, &pb.FileVersion{CollectionId: stripe.GetCollectionId()}, stripe)
 	request.Ranges, request.Visit = ranges, visit
+	return e.stripes.Read(ctx, request)
+}
+
+// ReadPacedPayload is ReadPayload from stores that may wait up to idleTimeout for their repair budgets.
+func (e *Engine) ReadPacedPayload(
+	ctx context.Context, name string, stripe *pb.Stripe, ranges []stripereader.Range, idleTimeout time.Duration,
+	visit func(*stripereader.Batch) error,
+) error {
+	request := e.newStripeRequest(name, &pb.FileVersion{CollectionId: stripe.GetCollectionId()}, stripe)
+	request.Ranges, request.Visit, request.IdleTimeout, request.IsPaced = ranges, visit, idleTimeout, true
 	return e.stripes.Read(ctx, request)
 }
 

@@ -20,6 +20,9 @@ const (
 	reportSize = 256 << 10
 	// slowMargin is the least time that hedging a slow read must be expected to save.
 	slowMargin = 150 * time.Millisecond
+	// pacedHedgeDelay is the silence after which a read with Request.IsPaced is hedged. It is below the least
+	// idle timeout of the store that waits for the regenerated group.
+	pacedHedgeDelay = 20 * time.Second
 )
 
 // groupRead receives one section from a store.
@@ -270,6 +273,9 @@ func (g *gather) demoteGroup(groupIndex int) {
 // the least preferred, and reports whether there were any.
 func (g *gather) checkPendingReads() bool {
 	hedgeDelay, changed := g.reader.latency.GetHedgeDelay(), false
+	if g.IsPaced {
+		hedgeDelay = pacedHedgeDelay
+	}
 	for _, read := range g.pending {
 		start := read.start.Load()
 		if start == nil {
@@ -296,7 +302,7 @@ func (g *gather) checkPendingReads() bool {
 // with the chunk's finished reads, so that a full downlink, which slows all reads, causes no hedging.
 func (g *gather) isSlow(read *groupRead, elapsed time.Duration) bool {
 	receivedSize := read.receivedSize.Load()
-	if receivedSize == 0 || len(g.durations) < len(g.pending) {
+	if g.IsPaced || receivedSize == 0 || len(g.durations) < len(g.pending) {
 		return false
 	}
 	slices.Sort(g.durations)

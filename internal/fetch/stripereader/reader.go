@@ -60,6 +60,9 @@ type Request struct {
 	ReportAdmission func()
 	// IdleTimeout is the time without a byte after which a group counts as failed.
 	IdleTimeout time.Duration
+	// IsPaced is set if the stores wait for their repair budgets. A hedge would draw on k of those budgets, so
+	// only a silence of pacedHedgeDelay causes one.
+	IsPaced bool
 	// BypassesWindow exempts a small read from the Reader's bounds. It is set if the caller has its own
 	// bound, or reads from within Visit and so may have exhausted them.
 	BypassesWindow bool

@@ -15,6 +15,18 @@ import (
 // requestTimeout bounds a request with its retries. It covers the failover to another core.
 const requestTimeout = 20 * time.Second
 
+const (
+	// A peer has failed after baseIdleTimeout, plus the time that its site's budget needs for
+	// the requests of other stores, which are at most about maxQueuedBytes.
+	baseIdleTimeout = 30 * time.Second
+	maxQueuedBytes  = 512 << 20
+)
+
+// GetIdleTimeout returns the time without a byte after which a peer with the given repair budget has failed.
+func GetIdleTimeout(budgetBytesPerSecond uint64) time.Duration {
+	return baseIdleTimeout + time.Duration(maxQueuedBytes/budgetBytesPerSecond)*time.Second
+}
+
 // Limiter paces the repair traffic of one node. Each wait costs one call inside the site, so pieces
 // of 256 KiB to 1 MiB suit it. It is safe for concurrent use.
 type Limiter struct {

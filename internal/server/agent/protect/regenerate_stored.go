@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 // maxUnpacedBytes is about how much of a remainder is requested at once, after its budget has been acquired.
@@ -50,9 +52,9 @@ func (s *storedStripeReader) readCiphertext(
 			return nil
 		}
 		var receivedBytes atomic.Int64
-		err := s.engine.ReadPayload(storeclient.WithRepairTraffic(ctx, &receivedBytes), s.opened.scope.collectionName,
-			stripe, ranges[first:end], visitBatch)
-		// The read of a store that waits for its budget is hedged.
+		err := s.engine.ReadPacedPayload(storeclient.WithRepairTraffic(ctx, &receivedBytes), s.opened.scope.collectionName,
+			stripe, ranges[first:end], s.getIdleTimeout(), visitBatch)
+		// The read of a store that waits long for its budget is hedged.
 		if hedgedBytes := int(receivedBytes.Load()) - int(readBytes); err == nil && hedgedBytes > 0 {
 			err = s.limiter.WaitToReceive(ctx, hedgedBytes)
 		}
@@ -61,6 +63,17 @@ func (s *storedStripeReader) readCiphertext(
 		}
 	}
 	return nil
+}
+
+// getIdleTimeout suits the source with the lowest repair budget.
+func (s *storedStripeReader) getIdleTimeout() (timeout time.Duration) {
+	for groupIndex, group := range s.opened.stripe.GetGroups() {
+		if groupIndex != s.lostGroupIndex {
+			budget := placement.GetRepairBudget(s.runtime.Trust.GetSite(group.GetSite()))
+			timeout = max(timeout, bandwidth.GetIdleTimeout(budget))
+		}
+	}
+	return timeout
 }
 
 func (s *storedStripeReader) listSuccessorBlocks(

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -27,10 +26,6 @@ import (
 const (
 	// maxBufferedBytes bounds the chunks in flight: 400 MB/s at a round trip of 150 ms.
 	maxBufferedBytes = 64 << 20
-	// A peer has failed after baseIdleTimeout, plus the time that its site's budget needs for
-	// the requests of other stores, which are at most about maxQueuedBytes.
-	baseIdleTimeout = 30 * time.Second
-	maxQueuedBytes  = 512 << 20
 )
 
 // Fetcher is shared by all repairs of a store. It is safe for concurrent use.
@@ -129,7 +124,7 @@ func (t *transfer) getSliceSize(rowIndex int) int {
 // watchSite returns a context that ends when site is known to be down, or clock has been idle too long.
 func (f *Fetcher) watchSite(ctx context.Context, site string, clock *watchdog.Clock) (context.Context, context.CancelFunc) {
 	budget := placement.GetRepairBudget(f.trust.GetSite(site))
-	ctx, stopClock := clock.Watch(ctx, baseIdleTimeout+time.Duration(maxQueuedBytes/budget)*time.Second)
+	ctx, stopClock := clock.Watch(ctx, bandwidth.GetIdleTimeout(budget))
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		for {
