@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -94,7 +95,7 @@ func testErasure(f fixture) {
 	newBackup := filepath.Join(f.TempDir(), "new")
 	require.NoError(f, os.Link(slices.MaxFunc(requested, compareNames), newBackup))
 	for _, backup := range []string{newBackup, oldBackup} {
-		f.restoreBackup(backup)
+		f.restoreBackup(backup, map[string][]string{oldBackup: {restoretest.CauseDeletedStripes}}[backup])
 		expected := map[string]string{newBackup: "trial:z", oldBackup: "small:file0"}[backup]
 		simtest.WaitUntil(f.T, func() error {
 			_, err := f.federation.RunCommand(f.Context(), f.federation.GetUserProfile(ownerSite),
@@ -112,7 +113,7 @@ func testErasure(f fixture) {
 	require.Empty(f, result.Stdout)
 }
 
-func (f fixture) restoreBackup(path string) {
+func (f fixture) restoreBackup(path string, dataLossCauses []string) {
 	topology, err := f.federation.GetTopology()
 	require.NoError(f, err)
 	getConfigPath := func(site string) string {
@@ -124,8 +125,8 @@ func (f fixture) restoreBackup(path string) {
 	for _, site := range topology.Sites {
 		f.federation.RunAsAdmin(f.T, site.Name, "core", "reset", "--config", getConfigPath(site.Name))
 	}
-	f.federation.RunAsAdmin(f.T, readerSite, "core", "restore", path, "--config", getConfigPath(readerSite),
-		"--allow-data-loss", "--allow-unknown-restrictions")
+	restoretest.RestoreBackup(f.T, f.federation,
+		restoretest.Request{Site: readerSite, BackupPath: path, DataLossCauses: dataLossCauses})
 	for _, site := range topology.Sites {
 		require.NoError(f, f.federation.StartTarget(f.Context(), site.Name+"-core"))
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -83,10 +84,11 @@ func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 	var result struct {
 		RevokedGrants []grant `json:"revoked_grants"`
 	}
-	const silentSites = "site01,site03,site04,site05,site06"
 	require.Contains(t, string(runOffline(t, federation, 1, restorer, "restore", backup).Stderr), "--without-site site0")
-	restored := runOffline(t, federation, 0, restorer, "restore", backup, "--without-site", silentSites,
-		"--allow-data-loss", "--allow-unknown-restrictions")
+	restored := restoretest.RestoreBackup(t, federation, restoretest.Request{
+		Site: restorer, BackupPath: backup, DataLossCauses: []string{restoretest.CauseLaterCopies},
+		GoneSites: []string{"site01", "site03", "site04", "site05", "site06"},
+	})
 	require.NoError(t, restored.DecodeJSON(&result))
 	require.Equal(t, []grant{{"study", sim.GetUser(reader)}}, result.RevokedGrants)
 	for _, site := range getSites(t, federation) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -97,15 +98,15 @@ func TestReturningDisksGiveNoMarginUntilReconciled(t *testing.T) {
 }
 
 // restoreBackup resets every core and restores path at the owner's site. Gateways and stores keep running.
-func (f *federation) restoreBackup(path string, whileStopped func()) {
+func (f *federation) restoreBackup(path, dataLossCause string, whileStopped func()) {
 	sites := append([]string{owner}, partners...)
 	getConfigPath := func(site string) string { return filepath.Join(f.Directory, "sites", site, "config", "core.toml") }
 	for _, site := range sites {
 		require.NoError(f.t, f.KillTarget(f.t.Context(), site+"-core"))
 		f.RunAsAdmin(f.t, site, "core", "reset", "--config", getConfigPath(site))
 	}
-	f.RunAsAdmin(f.t, owner, "core", "restore", path, "--config", getConfigPath(owner),
-		"--allow-data-loss", "--allow-unknown-restrictions")
+	restoretest.RestoreBackup(f.t, f.Federation,
+		restoretest.Request{Site: owner, BackupPath: path, DataLossCauses: []string{dataLossCause}})
 	whileStopped()
 	for _, site := range sites {
 		require.NoError(f.t, f.StartTarget(f.t.Context(), site+"-core"))
@@ -122,7 +123,7 @@ func TestRestoreCountsOnlyConfirmedStripes(t *testing.T) {
 		return slices.Contains(deletedPaths, path)
 	})
 	var unblock func()
-	f.restoreBackup(backupPath, func() {
+	f.restoreBackup(backupPath, restoretest.CauseLaterCopies, func() {
 		// The lost entries released the copy, and the stores deleted it.
 		for _, path := range deletedPaths {
 			require.NoError(t, os.Remove(path))

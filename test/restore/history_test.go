@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -47,7 +48,7 @@ func TestRestoringABackupTwiceRepeatsNothing(t *testing.T) {
 	fragments := f.listPositions()
 	require.NoError(t, f.DestroyTarget(t.Context(), "site06"))
 
-	f.restoreBackup("site03", backup, "site06")
+	f.restoreBackup("site03", backup, restoretest.CauseLaterCopies)
 	f.saveCollection("later")
 	f.waitUntilHealthy(4, fragments)
 	f.waitUntilReadable("original", "later")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -25,8 +26,7 @@ func (f *federation) checkRestoreWithStoppedCores(staleSites ...string) {
 	for _, site := range restoredSites {
 		f.RunAsAdmin(f.t, site, "core", "reset", "--config", f.getConfigPath(site, "core"))
 	}
-	f.RunAsAdmin(f.t, restorer, "core", "restore", backup, "--config", f.getConfigPath(restorer, "core"),
-		"--allow-data-loss", "--allow-unknown-restrictions")
+	restoretest.RestoreBackup(f.t, f.Federation, restoretest.Request{Site: restorer, BackupPath: backup})
 	for _, site := range restoredSites {
 		require.NoError(f.t, f.StartTarget(ctx, site+"-core"))
 	}

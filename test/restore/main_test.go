@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 )
@@ -102,11 +102,17 @@ func (f *federation) resetCores() {
 }
 
 // restoreBackup resets every core and restores path at restorer. Gateways and stores keep running.
-func (f *federation) restoreBackup(restorer, path string, goneSites ...string) {
+func (f *federation) restoreBackup(restorer, path string, dataLossCauses ...string) {
 	f.resetCores()
-	// A directory may commit while the cores are killed, and restorer may lack it.
-	f.RunAsAdmin(f.t, restorer, "core", "restore", path, "--config", f.getConfigPath(restorer, "core"),
-		"--allow-data-loss", "--allow-unknown-restrictions", "--without-site", strings.Join(goneSites, ","))
+	request := restoretest.Request{Site: restorer, BackupPath: path, DataLossCauses: dataLossCauses}
+	status, err := f.GetStatus()
+	require.NoError(f.t, err)
+	for _, site := range status.Sites {
+		if site.Destroyed {
+			request.GoneSites = append(request.GoneSites, site.Name)
+		}
+	}
+	restoretest.RestoreBackup(f.t, f.Federation, request)
 	f.forEachSite(func(site string) error { return f.StartTarget(f.t.Context(), site+"-core") })
 }
 

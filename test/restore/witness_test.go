@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -42,6 +43,8 @@ func TestRestoreConsultsTheSurvivingNodes(t *testing.T) {
 	f, ctx := startFederation(t, 5, 2), t.Context()
 	f.saveCollection("deleted")
 	deletedPaths := f.listFragments()
+	// Without the source file, no repair can regenerate the stripe.
+	require.NoError(t, os.Remove(filepath.Join(f.PublishRoot, "deleted", "file")))
 	f.saveCollection("kept")
 	arguments := []string{"core", "restore", f.takeBackup(), "--config", f.getConfigPath(restorer, "core")}
 	f.RunAsAdmin(t, "site04", "user", "revoke-credentials", "researcher")
@@ -95,7 +98,7 @@ func TestRestoreConsultsTheSurvivingNodes(t *testing.T) {
 	requireLaterChanges()
 
 	// Only the replica that `core reset` has moved aside is readable.
-	f.restoreBackup(restorer, arguments[2])
+	f.restoreBackup(restorer, arguments[2], restoretest.CauseDeletedStripes)
 	requireLaterChanges()
 }
 
@@ -115,7 +118,7 @@ func TestResetReplicaIsAWitnessAndASource(t *testing.T) {
 	f.RunAsUser(t, owner, "project", "tag", "study", "first", "--delete")
 	f.saveCollection("later")
 
-	f.restoreBackup(owner, backup)
+	f.restoreBackup(owner, backup, restoretest.CauseLaterCopies)
 	f.waitUntilReadable("data")
 	f.RunAsUser(t, owner, "cat", "study:data/file")
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/dropped")

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -367,7 +368,7 @@ func (d *divergence) restoreFromDissenter(t *testing.T) {
 	for _, site := range d.listSites() {
 		d.runOffline(t, site, "core", "reset")
 	}
-	d.runOffline(t, d.dissenters[0], "core", "restore", backupPath, "--allow-data-loss", "--allow-unknown-restrictions")
+	restoretest.RestoreBackup(t, d.Federation, restoretest.Request{Site: d.dissenters[0], BackupPath: backupPath})
 	require.NoError(t, d.watcher.checkNoDeletion())
 	for _, site := range d.listSites() {
 		d.startNodes(t, d.correct, site, "core")

@@ -44,7 +44,7 @@ func (w witness) GetNewestBackup(ctx context.Context, _ *pb.Empty) (*pb.Archived
 // FindNewestBackup returns the newest intact one of a core's own backups. The result is empty if there is none.
 func FindNewestBackup(stateDirectories []string) *pb.ArchivedBackup {
 	for _, file := range slices.Backward(archive{stateDirectories: stateDirectories}.listFiles()) {
-		if indexes, err := readIndexes(file.path); err == nil {
+		if indexes, err := ReadIndexes(file.path); err == nil {
 			return &pb.ArchivedBackup{
 				Path: []byte(file.path), AccessIndex: indexes[raftgroup.Access], DurabilityIndex: indexes[raftgroup.Durability],
 			}
@@ -53,8 +53,8 @@ func FindNewestBackup(stateDirectories []string) *pb.ArchivedBackup {
 	return &pb.ArchivedBackup{}
 }
 
-// readIndexes verifies the backup at path, and returns its log indexes.
-func readIndexes(path string) (indexes Indexes, _ error) {
+// ReadIndexes verifies the backup at path, and returns its log indexes.
+func ReadIndexes(path string) (indexes Indexes, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return indexes, err

@@ -1,0 +1,111 @@
+// Package restoretest runs `core restore` in a simulated federation, and fails the test on a refusal without cause.
+package restoretest
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/core"
+	"github.com/fedstore/fedstore/internal/server/core/backup"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+// The refusals that --allow-data-loss overrides.
+const (
+	CauseLaterCopies    = "has later copies"
+	CauseDeletedStripes = "of its stripes have been deleted"
+)
+
+// Request describes one restore.
+type Request struct {
+	// Site has a core that is stopped and reset.
+	Site       string
+	BackupPath string
+	// GoneSites are passed to --without-site.
+	GoneSites []string
+	// DataLossCauses are the refusals that the scenario has provoked.
+	DataLossCauses []string
+}
+
+// RestoreBackup first runs the restore without an overriding flag, and returns the JSON result of the run that
+// succeeds. Two causes of a refusal depend on timing, so it accepts them only if the disks confirm them: a scheduled
+// backup that is ahead of request.BackupPath, and a directory that committed while the cores were being killed.
+func RestoreBackup(t testing.TB, federation *simtest.Federation, request Request) sim.CommandResult {
+	t.Helper()
+	configPath := filepath.Join(federation.Directory, "sites", request.Site, "config", "core.toml")
+	configuration, err := config.LoadNode(configPath)
+	require.NoError(t, err)
+	causes := slices.Clone(request.DataLossCauses)
+	indexes, err := backup.ReadIndexes(request.BackupPath)
+	require.NoError(t, err)
+	newest := backup.FindNewestBackup(configuration.StateDirectories)
+	if newest.AccessIndex > indexes[raftgroup.Access] || newest.DurabilityIndex > indexes[raftgroup.Durability] {
+		causes = append(causes, fmt.Sprintf("later metadata is in the backup %q", newest.Path))
+	}
+
+	arguments := []string{"core", "restore", request.BackupPath, "--config", configPath, "--json"}
+	for _, site := range request.GoneSites {
+		arguments = append(arguments, "--without-site", site)
+	}
+	result, err := federation.RunCommand(t.Context(), federation.GetAdminProfile(request.Site), arguments...)
+	if err == nil {
+		require.Empty(t, causes, "the restore was not refused")
+		return result
+	}
+	refusal := string(result.Stderr)
+	require.Equal(t, 1, result.ExitCode, refusal)
+	var flags []string
+	for _, cause := range causes {
+		require.Contains(t, refusal, cause)
+		flags = []string{"--allow-data-loss"}
+	}
+	if strings.Contains(refusal, "--allow-unknown-restrictions") {
+		// The refused restore has cached the newest directory of the surviving nodes.
+		require.Greater(t, loadTrust(t, configuration).GetDirectory().GetVersion(),
+			readResetDirectoryVersion(t, configuration), "refused although the reset replica is current: %s", refusal)
+		// Without a current replica, a gateway answers for its stopped core only under --allow-data-loss.
+		flags = []string{"--allow-data-loss", "--allow-unknown-restrictions"}
+	}
+	require.NotEmpty(t, flags, "unexpected refusal: %s", refusal)
+	t.Logf("restoring with %q after the refusal: %s", flags, refusal)
+	return federation.RunAsAdmin(t, request.Site, append(arguments, flags...)...)
+}
+
+func loadTrust(t testing.TB, configuration *config.Node) *identity.Trust {
+	t.Helper()
+	trust, err := identity.LoadTrust(configuration.OpenState())
+	require.NoError(t, err)
+	return trust
+}
+
+// readResetDirectoryVersion returns the highest directory version in the reset replicas of a core.
+func readResetDirectoryVersion(t testing.TB, configuration *config.Node) (directoryVersion uint64) {
+	t.Helper()
+	trust := loadTrust(t, configuration)
+	replica := core.NewReplicaConfig(trust.GetSite(configuration.Site), trust.GetDirectory().GetIndexShardCount(),
+		configuration.StateDirectories, slog.New(slog.DiscardHandler))
+	roots := consensus.ListResetReplicas(replica)
+	require.NotEmpty(t, roots)
+	for _, root := range roots {
+		err := consensus.ReadResetReplica(replica, root, raftgroup.Access, func(state kv.Reader, _ uint64) error {
+			directory, err := membership.GetDirectory(state)
+			directoryVersion = max(directoryVersion, directory.GetVersion())
+			return err
+		})
+		require.NoError(t, err, root)
+	}
+	return directoryVersion
+}
