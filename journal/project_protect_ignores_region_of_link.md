@@ -18,8 +18,7 @@ version is published; `project add study survey:patients --links content`; `prot
 **Cost.** In a collection with several regions, one more listing. If the project has links and unsaved files, it also
 waits for a running scan.
 
-**Not fixed.** The index has only the hash of a link's text. If a pinned link has changed on disk before any protect
-saw it, its former target is unknown and gets no rule.
+**Sibling.** [A pinned link that has changed on disk](project_protect_ignores_pinned_link_text.md).
 
 **Tests.** `TestRegions/a_project's_link_targets_follow_the_rules_of_their_links`,
 `test/reproductions/placement/project_protect_ignores_region_of_link.py`.

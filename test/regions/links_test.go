@@ -1,6 +1,7 @@
 package regions
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -104,4 +105,34 @@ func testProjectLinkTargets(f fixture) {
 	f.requireExit(0, "protect", "pinning:")
 	f.requireRegion("north", "pinned:objects/linked")
 	f.requireRegion("valley", "pinned:public")
+}
+
+func testChangedPinnedLink(f fixture) {
+	directory := f.publishFiles("changed", "n/a", "v1/object", "v2/object")
+	f.requireExit(0, "protect", "changed:n", "--region", "north")
+	linkPath, aliasPath := filepath.Join(directory, "n", "link"), filepath.Join(directory, "current")
+	require.NoError(f, errors.Join(os.Symlink("../current/object", linkPath), os.Symlink("v1", aliasPath)))
+	f.publishFiles("changed", "n/new")
+	f.requireExit(0, "project", "create", "outdated")
+	f.requireExit(0, "project", "add", "outdated", "changed:n", "--links", "content")
+	for _, changeLink := range []func() error{
+		func() error { return errors.Join(os.Remove(aliasPath), os.Symlink("v2", aliasPath)) },
+		func() error { return errors.Join(os.Remove(linkPath), os.Symlink("../v2/object", linkPath)) },
+		func() error { return os.Remove(linkPath) },
+	} {
+		require.NoError(f, changeLink())
+		message := f.requireExit(5, "protect", "outdated:")
+		f.requireRegion("", "changed:v1/object")
+		require.Contains(f, message, "may be the target")
+		f.requireRegion("north", "changed:n/new")
+	}
+}
+
+func testRedirectedLink(f fixture) {
+	linkPath := filepath.Join(f.publishFiles("redirected", "v1/object", "v2/object"), "current")
+	require.NoError(f, os.Symlink("v1", linkPath))
+	f.requireExit(0, "protect", "redirected:current", "--region", "north")
+	require.NoError(f, errors.Join(os.Remove(linkPath), os.Symlink("v2", linkPath)))
+	f.requireExit(0, "protect", "redirected:")
+	f.requireRegion("north", "redirected:v1/object", "redirected:v2/object")
 }

@@ -106,6 +106,8 @@ func TestRegions(t *testing.T) {
 		{"a link to a directory drops no saved file", testLinkToDirectory},
 		{"a traversed link passes on no region", testTraversedLink},
 		{"a project's link targets follow the rules of their links", testProjectLinkTargets},
+		{"the target of a changed pinned link stays in its region", testChangedPinnedLink},
+		{"a requested region follows a link to another directory", testRedirectedLink},
 		{"a refused link target leaves no rule", testRefusedLinkTarget},
 		{"an unpublished collection is not narrowed", testUnpublishedCollection},
 		{"publish", testPublish},

@@ -45,7 +45,7 @@ func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) erro
 		return err
 	}
 	var linkPaths []string
-	hasUnsavedFile := false
+	hasUnsavedFile, hashByUnsavedLink := false, map[string][]byte{}
 	for entry, err := range j.listEntries(ctx, &pb.ListRequest{Name: p.name, Path: p.path, IsForProtect: true}) {
 		if errcode.Get(err) == errcode.NotFound {
 			break // The listing for the uploads decides whether that is an error.
@@ -56,6 +56,9 @@ func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) erro
 		hasUnsavedFile = hasUnsavedFile || !entry.Durable
 		if entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
 			linkPaths = append(linkPaths, string(entry.File.Path))
+			if !entry.Durable {
+				hashByUnsavedLink[string(entry.File.Path)] = entry.File.Hash
+			}
 		}
 	}
 	if !hasUnsavedFile || len(linkPaths) == 0 {
@@ -67,11 +70,20 @@ func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) erro
 	if monitor := j.getMonitor(p.collection.Name); monitor != nil {
 		monitor.interruptRound()
 	}
-	return j.getUpdater(p.collection.Name).runExclusive(ctx, func(current *epoch) error {
+	var changedPaths []string
+	err := j.getUpdater(p.collection.Name).runExclusive(ctx, func(current *epoch) error {
 		job := scan.Job{Counts: &scan.Counts{}, ReportFailure: j.reporter.addFailure}
 		update := indexUpdate{epoch: current, collection: j.findCollection(p.collection.Name), job: job}
-		return l.bindSubtrees(ctx, update, linkPaths)
+		err := l.bindSubtrees(ctx, update, linkPaths)
+		if err == nil && len(hashByUnsavedLink) > 0 {
+			changedPaths, err = l.listChangedLinks(ctx, update, linkPaths, hashByUnsavedLink)
+		}
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	return l.refusePossibleTargets(ctx, p, changedPaths)
 }
 
 // bindSubtrees binds the targets of the indexed links within paths. It runs within runExclusive.

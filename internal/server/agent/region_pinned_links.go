@@ -1,0 +1,81 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+)
+
+// listChangedLinks returns those of linkPaths whose chain differs from an unsaved pinned version in hashByLink. No
+// protect has saved that version, so its target may have no rule. It runs within runExclusive.
+func (l *linkRegions) listChangedLinks(
+	ctx context.Context, update indexUpdate, linkPaths []string, hashByLink map[string][]byte,
+) (changedPaths []string, _ error) {
+	u := l.policy.agent.getUpdater(l.policy.collection.Name)
+	job, release, err := u.prepareJob(ctx, update)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	links, err := u.resolveLinks(ctx, job, l.policy.collection, linkPaths)
+	if err != nil {
+		return nil, err
+	}
+	isChanged := map[string]bool{}
+	for _, link := range links {
+		pinnedHash, presentHash := hashByLink[link.path], content.Sum(link.text)
+		isChanged[link.path] = pinnedHash != nil && !bytes.Equal(pinnedHash, presentHash[:])
+	}
+	for _, link := range links {
+		if isChanged[link.path] || slices.ContainsFunc(link.targets, func(path string) bool { return isChanged[path] }) {
+			changedPaths = append(changedPaths, link.path)
+		}
+	}
+	return changedPaths, nil
+}
+
+// refusePossibleTargets refuses each unsaved file of p's project whose region is not inside that of every link at
+// changedPaths. The index has only the hash of a link's text, so any file may be the pinned target.
+func (l *linkRegions) refusePossibleTargets(ctx context.Context, p *regionPolicy, changedPaths []string) error {
+	linkRegionNames, err := l.resolvePaths(ctx, "", changedPaths)
+	if err != nil {
+		return err
+	}
+	linkByRegion := map[string]string{}
+	for i, linkRegion := range linkRegionNames {
+		if linkRegion != p.collection.Region {
+			linkByRegion[linkRegion] = changedPaths[i]
+			// A later protect takes a saved link for one whose target has a rule.
+			p.refusals.addRefusal(changedPaths[i], errcode.New(errcode.Corrupt,
+				"content changed: symbolic link %q no longer leads to its pinned target", changedPaths[i]))
+		}
+	}
+	if len(linkByRegion) == 0 {
+		return nil
+	}
+	var paths []string
+	for entry, err := range p.agent.listEntries(ctx, &pb.ListRequest{Name: p.name, Path: p.path, IsForProtect: true}) {
+		if err != nil {
+			return err
+		}
+		p.agent.getUpdater(p.collection.Name).workCount.Add(1)
+		if !entry.Durable && !entry.File.Type.IsDirectory() {
+			paths = append(paths, string(entry.File.Path))
+		}
+	}
+	regions, err := l.resolvePaths(ctx, "", paths)
+	for i, fileRegion := range regions {
+		for linkRegion, linkPath := range linkByRegion {
+			if !p.agent.isRegionInside(fileRegion, linkRegion) {
+				p.refusals.addRefusal(paths[i], errcode.New(errcode.Corrupt, "it may be the target of symbolic link %q "+
+					"in region %q, which has changed since it was pinned: run 'fedstore project update', "+
+					"or protect the file in its collection", linkPath, linkRegion))
+			}
+		}
+	}
+	return err
+}
