@@ -7,7 +7,7 @@
 
 **Cause.** Every replica has the unkeyed BLAKE3 hash of every file.
 
-**Status: open.** Manifests for `b3sum` and the verification of reads need those hashes (P65, P81). Keyed hashes would
+**Status: open.** Manifests for `b3sum` and the verification of reads need those hashes. Keyed hashes would
 change the index, the grants and every stored label, and were not tried.
 
 **Test.** `test/reproductions/access/backup_reveals_guessable_file.py`, an expected failure.

@@ -5,7 +5,7 @@
 **How it showed.** While a site's core was stopped, a core started from only a replaced metadata disk, and received
 later metadata.
 
-**Cause.** A core must start from one surviving disk (P147), so its credentials are not sealed. Only `site
+**Cause.** A core must start from one surviving disk, so its credentials are not sealed. Only `site
 replace-authority` revokes them.
 
 **Status: open.** Replacing and revoking the core's key at each change of disks would close it. Cores have no revocation

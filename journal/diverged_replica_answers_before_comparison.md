@@ -9,7 +9,7 @@ linearizable read.
 share is never a mismatch.
 
 **Status: open.** It takes a faulty binary or machine, so unchanged programs cannot show it. A comparison with a
-majority before each read would add a round trip to every authorization, and lookups could not answer during a partition
-(P70). It was not tried.
+majority before each read would add a round trip to every authorization, and lookups could not answer during a partition.
+It was not tried.
 
 **Test.** `TestDivergedReplicaAnswersNoRead`, an expected failure.

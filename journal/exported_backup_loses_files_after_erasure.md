@@ -10,6 +10,6 @@ that backup, with `--allow-data-loss`, could not read the other.
 three cores, but not for another export.
 
 **Status: open.** `core restore` refuses such a backup by default. Waiting for the next export would delay erasures and
-narrowings past what P34 and P45 promise. Rebuilding the lost manifests from the new stripe's fragments was not tried.
+narrowings past their promised times. Rebuilding the lost manifests from the new stripe's fragments was not tried.
 
 **Test.** `test/reproductions/loss/exported_backup_loses_files_after_erasure.py`, an expected failure.

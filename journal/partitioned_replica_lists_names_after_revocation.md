@@ -8,6 +8,6 @@ project's files.
 **Cause.** Lookups use the local replica for up to an hour without a majority. Reads of content need one.
 
 **Status: open.** A replica that is cut off cannot learn of the revocation. It would have to refuse every listing,
-against P70, or `revoke` would have to wait an hour for any absent site.
+against their promise, or `revoke` would have to wait an hour for any absent site.
 
 **Test.** `test/reproductions/access/partitioned_replica_lists_names_after_revocation.py`, an expected failure.
