@@ -10,6 +10,9 @@ import (
 // failurePenalty ranks a store at which a repair has failed behind the owner's site and the present store.
 const failurePenalty = 3
 
+// overPledgePenalty ranks a move inside a site, whose pledge cannot hold both copies, behind the owner's site.
+const overPledgePenalty = 2
+
 // ListReplacements returns the legal new placements of one group of stripe, one per site, fastest
 // and least full first. It omits targets of last resort, such as the present store or one in FailedTargets,
 // unless there is no other. It does not charge the table.
@@ -69,6 +72,9 @@ func (p *Planner) newReplacement(
 		// A group that only has to leave some disks uses no link if it moves to another store of its site.
 		target = p.rankCandidate(site, store, groupBytes)
 		target.penalty = -1
+		if groupBytes > getFreeBytes(site) {
+			target.penalty = overPledgePenalty
+		}
 		ok = slices.ContainsFunc(current.Fragments, func(fragment *pb.Fragment) bool {
 			return !isWorking(GetDisk(getStore(site, current.Store), fragment.DiskId))
 		})

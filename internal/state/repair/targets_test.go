@@ -208,8 +208,8 @@ func TestGroupOfALostStoreIsRebuiltAtAnotherStoreOfItsSite(t *testing.T) {
 	f.requireRepaired()
 }
 
-func TestGroupOfAnEmptiedStoreStaysAtItsSite(t *testing.T) {
-	f, group := newOneStripeFixture(t)
+// emptyStore adds "store2" to the site of group, and evacuates every disk of its present store.
+func (f *timedFixture) emptyStore(t *testing.T, group *pb.Group) {
 	f.addStore(group.Site, "store2", 4)
 	for _, disk := range f.loadTable().GetStore(group.Site, group.Store).Disks {
 		_, err := f.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{
@@ -217,6 +217,22 @@ func TestGroupOfAnEmptiedStoreStaysAtItsSite(t *testing.T) {
 		}})
 		require.NoError(t, err)
 	}
+}
+
+func TestGroupOfAnEmptiedStoreLeavesASiteWithoutFreePledge(t *testing.T) {
+	f, group := newOneStripeFixture(t)
+	site := f.loadTable().GetSite(group.Site)
+	f.Directory.Sites[site.Id-1].PledgeBytes = site.UsedBytes
+	f.setHolderState(group, up)
+	f.emptyStore(t, group)
+	f.runRepairs(2)
+	require.NotEqual(t, group.Site, f.getGroup(0).Site)
+	f.requireRepaired()
+}
+
+func TestGroupOfAnEmptiedStoreStaysAtItsSite(t *testing.T) {
+	f, group := newOneStripeFixture(t)
+	f.emptyStore(t, group)
 	f.runRepairs(2)
 	require.Equal(t, "store2", f.getGroup(0).Store)
 	f.requireRepaired()
