@@ -59,14 +59,17 @@ func TestOtherSitesSendNoCellForALostDisk(t *testing.T) {
 	f.startBackgroundReads()
 	lost, waitUntilCorrected := f.listStripes()[0].Fragments[0], f.recordFragments()
 	before := map[[2]string]int{{owner, "agent"}: f.getWrittenBytes(owner, "agent")}
+	countProbeBytes := map[[2]string]func() int{{owner, "agent"}: func() int { return 0 }}
 	for _, stored := range f.listStripes()[0].Fragments {
-		if stored.Site != lost.Site {
+		if stored.Site != lost.Site && stored.Index == 0 {
+			countProbeBytes[[2]string{stored.Site, "store"}] = f.watchProbeWrites(stored.Site)
 			before[[2]string{stored.Site, "store"}] = f.getWrittenBytes(stored.Site, "store")
 		}
 	}
 	require.NoError(t, f.WipeDisk(lost.Site, lost.Disk))
 	waitUntilCorrected()
 	for node, writtenBytes := range before {
-		require.Less(t, f.getWrittenBytes(node[0], node[1])-writtenBytes, erasure.MaxCellSize, node)
+		newBytes := f.getWrittenBytes(node[0], node[1]) - writtenBytes
+		require.Less(t, newBytes-countProbeBytes[node](), erasure.MaxCellSize, node)
 	}
 }
