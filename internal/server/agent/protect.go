@@ -71,9 +71,8 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 	}
 	switch hasSnapshots := version.Decode(j.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed; {
 	case isProject && hasSnapshots:
-		if err = j.bindProjectLinks(ctx, regions); err == nil {
-			err = j.saveListedFiles(ctx, target, regions, pb.SessionPurpose_SESSION_PURPOSE_PROJECT)
-		}
+		regions.linkErr = j.bindProjectLinks(ctx, regions)
+		err = cmp.Or(regions.linkErr, j.saveListedFiles(ctx, target, regions, pb.SessionPurpose_SESSION_PURPOSE_PROJECT))
 	case isProject:
 		err = j.saveListedFiles(ctx, target, regions, pb.SessionPurpose_SESSION_PURPOSE_BASE)
 	case hasSnapshots:

@@ -81,6 +81,11 @@ func (j *protectJob) newListRequest(target *protectTarget) *pb.ListRequest {
 	return &pb.ListRequest{Name: j.request.Name, Path: target.path, IsForProtect: true}
 }
 
+// hasCopy reports whether entry has a durable copy, or a released one that a protect can reuse without the original.
+func hasCopy(entry *pb.Entry) bool {
+	return entry.Durable || entry.DeleteAfterNs != 0 && !entry.IsCopyLost
+}
+
 // saveListedFiles saves the versions that the requested name lists within target, and changes no snapshot.
 func (j *protectJob) saveListedFiles(
 	ctx context.Context, target *protectTarget, regions *regionPolicy, purpose pb.SessionPurpose,
@@ -123,7 +128,16 @@ func (j *protectJob) saveListedFiles(
 			// The origin cannot supply a superseded version, so its copy is pinned even if it is released.
 			usesCopy := entry.Durable || update.PinsCopies && entry.PinKind != pb.PinKind_PIN_KIND_CURRENT
 			needsPin := update.PinsCopies && (!entry.IsPinned || !entry.Durable)
-			if usesCopy && (needsPin || entry.RetainUntilNs < update.RetainUntilNs) {
+			if regions.linkErr != nil && !usesCopy && !hasCopy(entry) {
+				continue
+			}
+			// A refused file fails, but keeps its released copy, whose redundancy has not been checked.
+			keepsRefusedCopy := update.PinsCopies && !usesCopy && hasCopy(entry) && !entry.File.Type.IsDirectory() &&
+				regions.refusals.findRefusal(entry.File.Path) != nil
+			if keepsRefusedCopy {
+				update = updatesByKind[pb.PinKind_PIN_KIND_DEGRADED]
+			}
+			if keepsRefusedCopy || usesCopy && (needsPin || entry.RetainUntilNs < update.RetainUntilNs) {
 				if update.Files = append(update.Files, entry.File); len(update.Files) == retentionBatchSize {
 					err = updateCopies(update)
 				}

@@ -39,6 +39,8 @@ type regionPolicy struct {
 	// unruled is set if the federation has no region rules yet.
 	unruled  *unruledPolicy
 	refusals *regionRefusals
+	// linkErr is the error of bindProjectLinks. If it is set, only files that have a copy are saved.
+	linkErr error
 
 	mutex sync.Mutex
 	// rules is the response with the highest log index.

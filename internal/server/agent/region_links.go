@@ -45,7 +45,7 @@ func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) erro
 		return err
 	}
 	var linkPaths []string
-	hasUnsavedFile, hashByUnsavedLink := false, map[string][]byte{}
+	hasUnsavedFile, hashByLink, isUnsavedLink := false, map[string][]byte{}, map[string]bool{}
 	for entry, err := range j.listEntries(ctx, &pb.ListRequest{Name: p.name, Path: p.path, IsForProtect: true}) {
 		if errcode.Get(err) == errcode.NotFound {
 			break // The listing for the uploads decides whether that is an error.
@@ -53,11 +53,12 @@ func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) erro
 			return err
 		}
 		j.reporter.workCount.Add(1)
-		hasUnsavedFile = hasUnsavedFile || !entry.Durable
+		hasUnsavedFile = hasUnsavedFile || !hasCopy(entry)
 		if entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
 			linkPaths = append(linkPaths, string(entry.File.Path))
-			if !entry.Durable {
-				hashByUnsavedLink[string(entry.File.Path)] = entry.File.Hash
+			hashByLink[string(entry.File.Path)] = entry.File.Hash
+			if !hasCopy(entry) {
+				isUnsavedLink[string(entry.File.Path)] = true
 			}
 		}
 	}
@@ -75,14 +76,16 @@ func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) erro
 		job := scan.Job{Counts: &scan.Counts{}, ReportFailure: j.reporter.addFailure}
 		update := indexUpdate{epoch: current, collection: j.findCollection(p.collection.Name), job: job}
 		err := l.bindSubtrees(ctx, update, linkPaths)
-		if err == nil && len(hashByUnsavedLink) > 0 {
-			changedPaths, err = l.listChangedLinks(ctx, update, linkPaths, hashByUnsavedLink)
+		if err == nil && len(isUnsavedLink) > 0 {
+			changedPaths, err = l.listChangedLinks(ctx, update, linkPaths, hashByLink)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	// The protect that saved a link has bound its target.
+	changedPaths = slices.DeleteFunc(changedPaths, func(path string) bool { return !isUnsavedLink[path] })
 	return l.refusePossibleTargets(ctx, p, changedPaths)
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
-// listChangedLinks returns those of linkPaths whose chain differs from an unsaved pinned version in hashByLink. No
-// protect has saved that version, so its target may have no rule. It runs within runExclusive.
+// listChangedLinks returns those of linkPaths whose chain differs from the pinned versions in hashByLink.
+// It runs within runExclusive.
 func (l *linkRegions) listChangedLinks(
 	ctx context.Context, update indexUpdate, linkPaths []string, hashByLink map[string][]byte,
 ) (changedPaths []string, _ error) {
@@ -28,7 +28,7 @@ func (l *linkRegions) listChangedLinks(
 	isChanged := map[string]bool{}
 	for _, link := range links {
 		pinnedHash, presentHash := hashByLink[link.path], content.Sum(link.text)
-		isChanged[link.path] = pinnedHash != nil && !bytes.Equal(pinnedHash, presentHash[:])
+		isChanged[link.path] = !bytes.Equal(pinnedHash, presentHash[:])
 	}
 	for _, link := range links {
 		if isChanged[link.path] || slices.ContainsFunc(link.targets, func(path string) bool { return isChanged[path] }) {
@@ -63,7 +63,7 @@ func (l *linkRegions) refusePossibleTargets(ctx context.Context, p *regionPolicy
 			return err
 		}
 		p.agent.getUpdater(p.collection.Name).workCount.Add(1)
-		if !entry.Durable && !entry.File.Type.IsDirectory() {
+		if !hasCopy(entry) && !entry.File.Type.IsDirectory() {
 			paths = append(paths, string(entry.File.Path))
 		}
 	}
