@@ -191,6 +191,15 @@ func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
 		if err := d.prepareReuse(); err != nil {
 			return err
 		}
+		// The record precedes the proposal, because a retry skips the entries that are already staged.
+		// The commit of a stripe records the other files.
+		var paths [][]byte
+		for _, entryIndex := range slices.Sorted(maps.Keys(page.savedFiles)) {
+			paths = append(paths, page.savedFiles[entryIndex].Path)
+		}
+		if err := d.recordChange(d.collection.Owner, "protect", d.collection, paths); err != nil {
+			return err
+		}
 	}
 	result, logIndex, err := d.proposeEntries(ctx, d.collection, d.request.StageId, page.batch.Packed)
 	if err != nil {
@@ -210,16 +219,6 @@ func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
 	for _, file := range page.reusedFiles {
 		if !result.IsAborted && !file.Type.IsDirectory() {
 			progress.ReusedFileCount, progress.ReusedBytes = progress.ReusedFileCount+1, progress.ReusedBytes+file.Size
-		}
-	}
-	// The commit of a stripe records the other files.
-	if len(page.savedFiles) > 0 && !result.IsAborted {
-		var paths [][]byte
-		for _, entryIndex := range slices.Sorted(maps.Keys(page.savedFiles)) {
-			paths = append(paths, page.savedFiles[entryIndex].Path)
-		}
-		if err := d.recordChange(d.collection.Owner, "protect", d.collection, paths); err != nil {
-			return err
 		}
 	}
 	return d.sendProgress(progress, logIndex)
