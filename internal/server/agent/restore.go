@@ -129,24 +129,27 @@ func (a *agent) repeatRegistrations(ctx context.Context, response *pb.BeginEpoch
 		}
 		var registered *pb.RegisterCollectionResponse
 		err := errcode.New(errcode.Conflict, "it was unpublished or transferred after the backup")
-		if orderErr != nil {
-			err = orderErr
-		} else if !merged.Unpublished && isOwn {
+		if !merged.Unpublished && isOwn {
 			registered, err = a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{
 				Name: name, Root: merged.Root, Excludes: merged.Excludes, Region: merged.Region,
 			})
 		}
 		switch {
-		case err == nil:
+		case err == nil && orderErr == nil:
 			current[name] = registered.Collection
 			a.getUpdater(name).registrationError.Store(nil)
 		case errcode.Get(err) == errcode.Unavailable:
 			return false, err
 		default:
+			if err == nil {
+				// The merged options are scanned and served. The unchanged record repeats orderErr in each epoch.
+				merged, err = registered.Collection, orderErr
+			} else {
+				merged.Unpublished = true
+			}
 			a.runtime.Logger.Error("cannot publish a collection after a restore", "collection", name, "error", err)
 			a.getUpdater(name).registrationError.Store(new(fmt.Errorf(
 				"a restore has lost the publication of %q; run 'fedstore publish' again: %w", name, errcode.FromRPC(err))))
-			merged.Unpublished = true
 			refused = append(refused, merged)
 			delete(current, name)
 		}
@@ -187,6 +190,10 @@ func dropRemovedExclusions(
 		later = restored
 	}
 	removed := names.MergeExclusions(nil, merged.Excludes, later.Excludes)
+	if raftgroup.IsLaterHistory(restoredIndex, known.LogIndex) {
+		// restored may be the union that an earlier epoch registered.
+		removed = append(removed, names.MergeExclusions(nil, merged.Excludes, known.Collection.Excludes)...)
+	}
 	switch {
 	case len(removed) == 0:
 	case later == known.Collection && restoredIndex != 0 && raftgroup.IsSameHistory(restoredIndex, known.LogIndex):

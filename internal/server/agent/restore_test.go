@@ -1,12 +1,15 @@
 package agent
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/dev/transporttest"
 )
 
 func TestMergedRegistrationIsAsStrictAsBoth(t *testing.T) {
@@ -50,5 +53,43 @@ func TestRemovedExclusionIsDroppedOrReported(t *testing.T) {
 		}
 		require.NoError(t, err, name)
 		require.Equal(t, test.expected, merged.Excludes, name)
+	}
+}
+
+// restoredPublishingClient is a core with one collection.
+type restoredPublishingClient struct {
+	pb.PublishingClient
+	collection                     *pb.Collection
+	registrationIndex, accessIndex uint64
+}
+
+func (c *restoredPublishingClient) RegisterCollection(
+	_ context.Context, request *pb.RegisterCollectionRequest, _ ...grpc.CallOption,
+) (*pb.RegisterCollectionResponse, error) {
+	c.collection, c.registrationIndex = &pb.Collection{Name: request.Name, Excludes: request.Excludes}, c.accessIndex
+	return &pb.RegisterCollectionResponse{Collection: c.collection}, nil
+}
+
+func TestAmbiguousRemovalKeepsAddedExclusions(t *testing.T) {
+	runtime := transporttest.NewFederation(t, site).NewServer(agentPrincipal).Runtime
+	core := &restoredPublishingClient{
+		collection: &pb.Collection{Name: collectionName, Excludes: []string{"raw"}}, registrationIndex: 5, accessIndex: 2 << 40,
+	}
+	(&agent{runtime: runtime}).recordRegistrations(1<<40, &pb.Collection{Name: collectionName, Excludes: []string{"secret"}})
+	for range 2 { // The refusal survives a restart.
+		a := &agent{runtime: runtime, publishing: core, updaters: map[string]*updater{}}
+		response := &pb.BeginEpochResponse{
+			Collections: []*pb.Collection{core.collection}, AccessIndex: core.accessIndex,
+			RegistrationIndexes: map[string]uint64{collectionName: core.registrationIndex},
+		}
+		_, err := a.repeatRegistrations(t.Context(), response)
+		require.NoError(t, err)
+		require.Equal(t, []string{"raw", "secret"}, core.collection.Excludes)
+		require.Len(t, response.Collections, 1)
+		require.Equal(t, core.collection.Excludes, response.Collections[0].Excludes)
+		require.False(t, response.Collections[0].Unpublished)
+		refusal := a.getUpdater(collectionName).registrationError.Load()
+		require.NotNil(t, refusal)
+		require.ErrorContains(t, *refusal, `["raw"] may have been removed`)
 	}
 }
