@@ -57,3 +57,24 @@ func TestProtectReusesNoStripeOfASiteThatHasJustFailed(t *testing.T) {
 		})
 	}
 }
+
+func TestProtectRefusesAReleasedCopyOfASiteThatHasJustFailed(t *testing.T) {
+	t.Parallel()
+	c := &collection{Federation: simtest.Start(t, sim.NewTopology(7)), t: t, name: "survey"}
+	c.publishFiles("table")
+	c.runProjectCommand(0, "create")
+	c.addAndProtectProject()
+	c.writeFiles(" corrected", "table")
+	c.publishFiles()
+	c.runCommand(0, "unprotect", "survey:table")
+	listing, holder := c.RunAsAdmin(t, ownerSite, "stripe", "list", "--json"), ""
+	for _, fragment := range simtest.DecodeLines[struct{ Fragments []struct{ Site string } }](t, listing)[0].Fragments {
+		holder = max(holder, fragment.Site)
+	}
+
+	require.NoError(t, c.DestroyTarget(t.Context(), holder))
+	require.Contains(t, string(c.runCommand(4, "protect", c.getProject()+":").Stderr), "its durable copy is kept")
+	var item struct{ Durable bool }
+	require.NoError(t, c.runCommand(0, "stat", c.getProject()+":survey/table", "--json").DecodeJSON(&item))
+	require.True(t, item.Durable)
+}

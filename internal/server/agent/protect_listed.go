@@ -102,14 +102,19 @@ func (j *protectJob) saveListedFiles(
 			PinKind: pb.PinKind(kind),
 		}
 	}
+	var offlineErr error
 	updateCopies := func(update *pb.ExtendRetentionRequest) (err error) {
 		if len(update.Files) > 0 {
 			_, err = pb.NewDurabilityClient(j.runtime.Core).ExtendRetention(ctx, update)
 		}
 		update.Files = nil
+		if update.PinKind == pb.PinKind_PIN_KIND_SUPERSEDED && errcode.Get(err) == errcode.Conflict {
+			// A copy has become degraded since the listing. The other files are still saved.
+			offlineErr = cmp.Or(offlineErr, errcode.New(errcode.Unavailable, "%v", errcode.FromRPC(err)))
+			return nil
+		}
 		return err
 	}
-	var offlineErr error
 	listUnsavedFiles := func(yield func(*pb.FileVersion, error) bool) {
 		for entry, err := range j.listEntries(ctx, j.newListRequest(target)) {
 			// A project still names a collection after all its items have been removed.

@@ -158,6 +158,15 @@ func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetenti
 			Type: file.Type, Mode: file.Mode, MtimeNs: file.MtimeNs,
 		})
 	}
+	var degradedFile *pb.FileVersion
+	if command.PinsCopies && command.PinKind == pb.PinKind_PIN_KIND_SUPERSEDED {
+		if degradedFile, err = s.findDegradedCopy(ctx, collection.Id, command.Files); err != nil {
+			return nil, err
+		}
+		if degradedFile != nil {
+			command.PinKind = pb.PinKind_PIN_KIND_DEGRADED // The next protect checks each of these copies again.
+		}
+	}
 	if err := s.waitForLossTolerance(ctx); err != nil {
 		return nil, err
 	}
@@ -174,7 +183,49 @@ func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetenti
 	if err := s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex); err != nil {
 		return nil, err
 	}
+	if degradedFile != nil {
+		// The agent would retry errcode.Unavailable until the repair.
+		return nil, errcode.New(errcode.Conflict, "%q: its durable copy is kept, but lacks a site or a disk: "+
+			"run protect again when the copy is fully redundant", degradedFile.Path)
+	}
 	return &pb.Empty{}, s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
+}
+
+// findDegradedCopy returns the first of files whose copy lacks the required redundancy, or nil. Unlike a listing,
+// it detects a failed site that is not marked down yet.
+func (s *service) findDegradedCopy(
+	ctx context.Context, collectionID uint64, files []*pb.FileVersion,
+) (*pb.FileVersion, error) {
+	if err := s.waitForFailureDetector(ctx); err != nil {
+		return nil, err
+	}
+	view := s.replica.OpenView(raftgroup.Durability)
+	defer view.Close()
+	table, err := durability.LoadSiteTable(view)
+	if err != nil {
+		return nil, err
+	}
+	judge, err := durability.NewReuseJudge(view, table, collectionID)
+	if err != nil || !judge.CanHaveDegradedCopies() {
+		return nil, err
+	}
+	state, err := durability.GetSnapshotState(view, collectionID)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		durableCopy, err := durability.GetCopy(view, collectionID, file.Path, file.Hash)
+		if err != nil {
+			return nil, err
+		}
+		if durableCopy == nil {
+			continue // Apply reports it as absent.
+		}
+		if isRedundant, err := judge.HasRequiredRedundancy(state, durableCopy); !isRedundant {
+			return file, err
+		}
+	}
+	return nil, nil
 }
 
 // listCopies returns the next batch of the versions within scope that have a durable copy.
