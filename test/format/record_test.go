@@ -110,7 +110,7 @@ func runOtherCommands(t *testing.T, federation *simtest.Federation) {
 	runAsOwner("publish", root, "--name", "cached", "--exclude", "unread", "--region", "valley")
 	federation.RunAsUser(t, readerSite, "publish", root, "--name", "other")
 	runAsOwner("grant", "study", sim.GetUser(revokedSite), "--role", "manager")
-	federation.RunAsUser(t, revokedSite, "project", "remove", "study", "data/empty")
+	federation.RequireExit(t, 3, federation.GetUserProfile(revokedSite), "project", "remove", "study", "data/empty")
 	runAsOwner("transfer", "paper", sim.GetUser(readerSite))
 	runAsOwner("transfer", "released", sim.GetUser(readerSite))
 
