@@ -162,5 +162,39 @@ func (j *protectJob) saveListedFiles(
 		}
 	}
 	err := j.saveFiles(ctx, target, regions, purpose, listUnsavedFiles)
-	return cmp.Or(err, offlineErr)
+	var pinErr error
+	if purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT && (err != nil || j.reporter.hasFailures()) {
+		pinErr = j.pinReleasedCopies(ctx, target)
+	}
+	return cmp.Or(err, pinErr, offlineErr)
+}
+
+// pinReleasedCopies cancels the releases within target that failed uploads have left. The pins are degraded, so the
+// next protect checks the redundancy of these copies before it reports them as saved.
+func (j *protectJob) pinReleasedCopies(ctx context.Context, target *protectTarget) (pinErr error) {
+	request := &pb.ExtendRetentionRequest{
+		RetainUntilNs: j.request.RetainUntilNs, PinsCopies: true, PinKind: pb.PinKind_PIN_KIND_DEGRADED,
+	}
+	sendBatch := func() {
+		if len(request.Files) > 0 {
+			_, err := pb.NewDurabilityClient(j.runtime.Core).ExtendRetention(ctx, request)
+			request.Files, pinErr = nil, cmp.Or(pinErr, err)
+		}
+	}
+	for entry, err := range j.listEntries(ctx, j.newListRequest(target)) {
+		if errcode.Get(err) == errcode.NotFound {
+			break // target has no items.
+		} else if err != nil {
+			pinErr = cmp.Or(pinErr, err)
+			break
+		}
+		j.reporter.workCount.Add(1)
+		if entry.DeleteAfterNs != 0 && hasCopy(entry) {
+			if request.Files = append(request.Files, entry.File); len(request.Files) == retentionBatchSize {
+				sendBatch()
+			}
+		}
+	}
+	sendBatch()
+	return pinErr
 }

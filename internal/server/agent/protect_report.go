@@ -136,6 +136,12 @@ func (r *protectReporter) addFailureLocked(path string, err error) {
 	r.addFinding(&r.failures, path, err)
 }
 
+func (r *protectReporter) hasFailures() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.failureCount > 0
+}
+
 func (r *protectReporter) addLinkWarning(path string, reason error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
