@@ -12,3 +12,6 @@ has lost two.
 layout for all stored data, and was not tried.
 
 **Test.** `test/reproductions/loss/undetected_bit_flip_uses_up_tolerance.py`, an expected failure.
+
+The script held in 2 of 4 later runs, probably because a probe or the first scrub read the flipped cell. It is listed
+as an intermittent failure.
