@@ -273,9 +273,11 @@ type ProtectRequest struct {
 	Region        string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	RetainUntilNs int64                  `protobuf:"varint,4,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	// As in PublishRequest, if name is a collection.
-	CallerRoot    *DirectoryIdentity `protobuf:"bytes,41,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallerRoot *DirectoryIdentity `protobuf:"bytes,41,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
+	// For a project: a later call verifies the copies and sets their retention, after the other agents' uploads.
+	DefersVerification bool `protobuf:"varint,42,opt,name=defers_verification,json=defersVerification,proto3" json:"defers_verification,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ProtectRequest) Reset() {
@@ -341,6 +343,13 @@ func (x *ProtectRequest) GetCallerRoot() *DirectoryIdentity {
 		return x.CallerRoot
 	}
 	return nil
+}
+
+func (x *ProtectRequest) GetDefersVerification() bool {
+	if x != nil {
+		return x.DefersVerification
+	}
+	return false
 }
 
 // ProtectProgress has cumulative counts of newly saved data. failures and positions are new
@@ -754,14 +763,15 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x0fomission_counts\x18< \x03(\v20.fedstore.v1.PublishProgress.OmissionCountsEntryR\x0eomissionCounts\x1aA\n" +
 	"\x13OmissionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb9\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xea\x01\n" +
 	"\x0eProtectRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12&\n" +
 	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\x12?\n" +
 	"\vcaller_root\x18) \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
-	"callerRoot\"\xe6\x04\n" +
+	"callerRoot\x12/\n" +
+	"\x13defers_verification\x18* \x01(\bR\x12defersVerification\"\xe6\x04\n" +
 	"\x0fProtectProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +

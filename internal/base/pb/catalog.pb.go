@@ -152,6 +152,8 @@ type Entry struct {
 	IsPinned bool `protobuf:"varint,52,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	// Only with is_for_protect, for a superseded version whose copy is not lost.
 	PinKind PinKind `protobuf:"varint,53,opt,name=pin_kind,json=pinKind,proto3,enum=fedstore.v1.PinKind" json:"pin_kind,omitempty"`
+	// Only with is_for_protect: the copy is kept and not lost, but no protect has reported it as saved.
+	IsUnverified bool `protobuf:"varint,54,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	// Set by ResolveFetch for a copy of format 2. extents then has one element, which names the stripe of the
 	// root and covers all blocks, so that a client of version 1 says to upgrade. A blob of one block has no ranges.
 	Blob *Blob `protobuf:"bytes,130,opt,name=blob,proto3" json:"blob,omitempty"`
@@ -294,6 +296,13 @@ func (x *Entry) GetPinKind() PinKind {
 		return x.PinKind
 	}
 	return PinKind_PIN_KIND_CURRENT
+}
+
+func (x *Entry) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
 }
 
 func (x *Entry) GetBlob() *Blob {
@@ -1639,7 +1648,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xf2\x04\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\x97\x05\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x18\n" +
@@ -1660,7 +1669,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fis_from_base\x183 \x01(\bR\n" +
 	"isFromBase\x12\x1b\n" +
 	"\tis_pinned\x184 \x01(\bR\bisPinned\x12/\n" +
-	"\bpin_kind\x185 \x01(\x0e2\x14.fedstore.v1.PinKindR\apinKind\x12&\n" +
+	"\bpin_kind\x185 \x01(\x0e2\x14.fedstore.v1.PinKindR\apinKind\x12#\n" +
+	"\ris_unverified\x186 \x01(\bR\fisUnverified\x12&\n" +
 	"\x04blob\x18\x82\x01 \x01(\v2\x11.fedstore.v1.BlobR\x04blob\x12!\n" +
 	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"`\n" +
 	"\x0eGetNameRequest\x12\x12\n" +

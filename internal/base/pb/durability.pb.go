@@ -965,10 +965,12 @@ type ExtendRetentionRequest struct {
 	Files         []*FileVersion `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	RetainUntilNs int64          `protobuf:"varint,2,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	// A project's protect refers to the copies, so that no prune releases them.
-	PinsCopies    bool    `protobuf:"varint,50,opt,name=pins_copies,json=pinsCopies,proto3" json:"pins_copies,omitempty"`
-	PinKind       PinKind `protobuf:"varint,51,opt,name=pin_kind,json=pinKind,proto3,enum=fedstore.v1.PinKind" json:"pin_kind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PinsCopies bool    `protobuf:"varint,50,opt,name=pins_copies,json=pinsCopies,proto3" json:"pins_copies,omitempty"`
+	PinKind    PinKind `protobuf:"varint,51,opt,name=pin_kind,json=pinKind,proto3,enum=fedstore.v1.PinKind" json:"pin_kind,omitempty"`
+	// As in UpdateCopiesCommand.
+	VerifiesCopies bool `protobuf:"varint,52,opt,name=verifies_copies,json=verifiesCopies,proto3" json:"verifies_copies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExtendRetentionRequest) Reset() {
@@ -1029,6 +1031,68 @@ func (x *ExtendRetentionRequest) GetPinKind() PinKind {
 	return PinKind_PIN_KIND_CURRENT
 }
 
+func (x *ExtendRetentionRequest) GetVerifiesCopies() bool {
+	if x != nil {
+		return x.VerifiesCopies
+	}
+	return false
+}
+
+// ExtendRetentionResponse lists, by index, the files that a request with verifies_copies has left unchanged.
+type ExtendRetentionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their copies lack a site or a disk.
+	DegradedIndexes []uint32 `protobuf:"varint,1,rep,packed,name=degraded_indexes,json=degradedIndexes,proto3" json:"degraded_indexes,omitempty"`
+	// They have no pinned copy, or it is released.
+	AbsentIndexes []uint32 `protobuf:"varint,2,rep,packed,name=absent_indexes,json=absentIndexes,proto3" json:"absent_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendRetentionResponse) Reset() {
+	*x = ExtendRetentionResponse{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendRetentionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendRetentionResponse) ProtoMessage() {}
+
+func (x *ExtendRetentionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendRetentionResponse.ProtoReflect.Descriptor instead.
+func (*ExtendRetentionResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ExtendRetentionResponse) GetDegradedIndexes() []uint32 {
+	if x != nil {
+		return x.DegradedIndexes
+	}
+	return nil
+}
+
+func (x *ExtendRetentionResponse) GetAbsentIndexes() []uint32 {
+	if x != nil {
+		return x.AbsentIndexes
+	}
+	return nil
+}
+
 type MarkProtectedPathsRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -1040,7 +1104,7 @@ type MarkProtectedPathsRequest struct {
 
 func (x *MarkProtectedPathsRequest) Reset() {
 	*x = MarkProtectedPathsRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1116,7 @@ func (x *MarkProtectedPathsRequest) String() string {
 func (*MarkProtectedPathsRequest) ProtoMessage() {}
 
 func (x *MarkProtectedPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1129,7 @@ func (x *MarkProtectedPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkProtectedPathsRequest.ProtoReflect.Descriptor instead.
 func (*MarkProtectedPathsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MarkProtectedPathsRequest) GetCollectionId() uint64 {
@@ -1097,7 +1161,7 @@ type GetStripeRequest struct {
 
 func (x *GetStripeRequest) Reset() {
 	*x = GetStripeRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1173,7 @@ func (x *GetStripeRequest) String() string {
 func (*GetStripeRequest) ProtoMessage() {}
 
 func (x *GetStripeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1186,7 @@ func (x *GetStripeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStripeRequest.ProtoReflect.Descriptor instead.
 func (*GetStripeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStripeRequest) GetStripeId() uint64 {
@@ -1171,7 +1235,7 @@ type GetStripeResponse struct {
 
 func (x *GetStripeResponse) Reset() {
 	*x = GetStripeResponse{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1247,7 @@ func (x *GetStripeResponse) String() string {
 func (*GetStripeResponse) ProtoMessage() {}
 
 func (x *GetStripeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1260,7 @@ func (x *GetStripeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStripeResponse.ProtoReflect.Descriptor instead.
 func (*GetStripeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStripeResponse) GetStripe() *Stripe {
@@ -1260,7 +1324,7 @@ type MetadataRestore struct {
 
 func (x *MetadataRestore) Reset() {
 	*x = MetadataRestore{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1336,7 @@ func (x *MetadataRestore) String() string {
 func (*MetadataRestore) ProtoMessage() {}
 
 func (x *MetadataRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1349,7 @@ func (x *MetadataRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataRestore.ProtoReflect.Descriptor instead.
 func (*MetadataRestore) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MetadataRestore) GetBackupLogIndex() uint64 {
@@ -1340,7 +1404,7 @@ type ListStripesRequest struct {
 
 func (x *ListStripesRequest) Reset() {
 	*x = ListStripesRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1416,7 @@ func (x *ListStripesRequest) String() string {
 func (*ListStripesRequest) ProtoMessage() {}
 
 func (x *ListStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1429,7 @@ func (x *ListStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStripesRequest.ProtoReflect.Descriptor instead.
 func (*ListStripesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListStripesRequest) GetStartAfter() uint64 {
@@ -1384,7 +1448,7 @@ type StripePage struct {
 
 func (x *StripePage) Reset() {
 	*x = StripePage{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1460,7 @@ func (x *StripePage) String() string {
 func (*StripePage) ProtoMessage() {}
 
 func (x *StripePage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1473,7 @@ func (x *StripePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripePage.ProtoReflect.Descriptor instead.
 func (*StripePage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StripePage) GetStripes() []*Stripe {
@@ -1437,7 +1501,7 @@ type StripeCounts struct {
 
 func (x *StripeCounts) Reset() {
 	*x = StripeCounts{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1513,7 @@ func (x *StripeCounts) String() string {
 func (*StripeCounts) ProtoMessage() {}
 
 func (x *StripeCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1526,7 @@ func (x *StripeCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeCounts.ProtoReflect.Descriptor instead.
 func (*StripeCounts) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StripeCounts) GetTotal() uint64 {
@@ -1532,7 +1596,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1608,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1621,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -1690,7 +1754,7 @@ type FederationStatus struct {
 
 func (x *FederationStatus) Reset() {
 	*x = FederationStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1766,7 @@ func (x *FederationStatus) String() string {
 func (*FederationStatus) ProtoMessage() {}
 
 func (x *FederationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1779,7 @@ func (x *FederationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FederationStatus.ProtoReflect.Descriptor instead.
 func (*FederationStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FederationStatus) GetSite() string {
@@ -1873,7 +1937,7 @@ type RestoreRelease struct {
 
 func (x *RestoreRelease) Reset() {
 	*x = RestoreRelease{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1949,7 @@ func (x *RestoreRelease) String() string {
 func (*RestoreRelease) ProtoMessage() {}
 
 func (x *RestoreRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1962,7 @@ func (x *RestoreRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRelease.ProtoReflect.Descriptor instead.
 func (*RestoreRelease) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RestoreRelease) GetRestoreId() uint64 {
@@ -1943,7 +2007,7 @@ type PendingDeletions struct {
 
 func (x *PendingDeletions) Reset() {
 	*x = PendingDeletions{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2019,7 @@ func (x *PendingDeletions) String() string {
 func (*PendingDeletions) ProtoMessage() {}
 
 func (x *PendingDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2032,7 @@ func (x *PendingDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDeletions.ProtoReflect.Descriptor instead.
 func (*PendingDeletions) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PendingDeletions) GetFileCount() uint64 {
@@ -2015,7 +2079,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2091,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2104,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{24}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RepairStatus) GetPendingGroupCount() uint64 {
@@ -2172,13 +2236,17 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x12AbortStripeRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1b\n" +
-	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\"\xc2\x01\n" +
+	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\"\xeb\x01\n" +
 	"\x16ExtendRetentionRequest\x12.\n" +
 	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12&\n" +
 	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\x12\x1f\n" +
 	"\vpins_copies\x182 \x01(\bR\n" +
 	"pinsCopies\x12/\n" +
-	"\bpin_kind\x183 \x01(\x0e2\x14.fedstore.v1.PinKindR\apinKind\"V\n" +
+	"\bpin_kind\x183 \x01(\x0e2\x14.fedstore.v1.PinKindR\apinKind\x12'\n" +
+	"\x0fverifies_copies\x184 \x01(\bR\x0everifiesCopies\"k\n" +
+	"\x17ExtendRetentionResponse\x12)\n" +
+	"\x10degraded_indexes\x18\x01 \x03(\rR\x0fdegradedIndexes\x12%\n" +
+	"\x0eabsent_indexes\x18\x02 \x03(\rR\rabsentIndexes\"V\n" +
 	"\x19MarkProtectedPathsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\"\xa5\x01\n" +
@@ -2289,7 +2357,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x120\n" +
 	"\x14repaired_group_count\x18\x03 \x01(\x04R\x12repairedGroupCount\x12%\n" +
 	"\x0erepaired_bytes\x18\x04 \x01(\x04R\rrepairedBytes\x12(\n" +
-	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond2\xb7\b\n" +
+	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond2\xc9\b\n" +
 	"\n" +
 	"Durability\x12P\n" +
 	"\vReportStore\x12\x1f.fedstore.v1.ReportStoreRequest\x1a .fedstore.v1.ReportStoreResponse\x12C\n" +
@@ -2301,8 +2369,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\vAbortStripe\x12\x1f.fedstore.v1.AbortStripeRequest\x1a\x12.fedstore.v1.Empty\x12?\n" +
 	"\fRenewSession\x12\x1b.fedstore.v1.SessionRequest\x1a\x12.fedstore.v1.Empty\x12@\n" +
 	"\n" +
-	"EndSession\x12\x1b.fedstore.v1.SessionRequest\x1a\x15.fedstore.v1.Position\x12J\n" +
-	"\x0fExtendRetention\x12#.fedstore.v1.ExtendRetentionRequest\x1a\x12.fedstore.v1.Empty\x12P\n" +
+	"EndSession\x12\x1b.fedstore.v1.SessionRequest\x1a\x15.fedstore.v1.Position\x12\\\n" +
+	"\x0fExtendRetention\x12#.fedstore.v1.ExtendRetentionRequest\x1a$.fedstore.v1.ExtendRetentionResponse\x12P\n" +
 	"\x12MarkProtectedPaths\x12&.fedstore.v1.MarkProtectedPathsRequest\x1a\x12.fedstore.v1.Empty\x12J\n" +
 	"\tGetStripe\x12\x1d.fedstore.v1.GetStripeRequest\x1a\x1e.fedstore.v1.GetStripeResponse\x12I\n" +
 	"\vListStripes\x12\x1f.fedstore.v1.ListStripesRequest\x1a\x17.fedstore.v1.StripePage0\x01\x12H\n" +
@@ -2320,7 +2388,7 @@ func file_fedstore_v1_durability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*DiskReport)(nil),                // 0: fedstore.v1.DiskReport
 	(*ReportStoreRequest)(nil),        // 1: fedstore.v1.ReportStoreRequest
@@ -2335,73 +2403,74 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*SessionRequest)(nil),            // 10: fedstore.v1.SessionRequest
 	(*AbortStripeRequest)(nil),        // 11: fedstore.v1.AbortStripeRequest
 	(*ExtendRetentionRequest)(nil),    // 12: fedstore.v1.ExtendRetentionRequest
-	(*MarkProtectedPathsRequest)(nil), // 13: fedstore.v1.MarkProtectedPathsRequest
-	(*GetStripeRequest)(nil),          // 14: fedstore.v1.GetStripeRequest
-	(*GetStripeResponse)(nil),         // 15: fedstore.v1.GetStripeResponse
-	(*MetadataRestore)(nil),           // 16: fedstore.v1.MetadataRestore
-	(*ListStripesRequest)(nil),        // 17: fedstore.v1.ListStripesRequest
-	(*StripePage)(nil),                // 18: fedstore.v1.StripePage
-	(*StripeCounts)(nil),              // 19: fedstore.v1.StripeCounts
-	(*SiteStatus)(nil),                // 20: fedstore.v1.SiteStatus
-	(*FederationStatus)(nil),          // 21: fedstore.v1.FederationStatus
-	(*RestoreRelease)(nil),            // 22: fedstore.v1.RestoreRelease
-	(*PendingDeletions)(nil),          // 23: fedstore.v1.PendingDeletions
-	(*RepairStatus)(nil),              // 24: fedstore.v1.RepairStatus
-	nil,                               // 25: fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
-	nil,                               // 26: fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	nil,                               // 27: fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
-	nil,                               // 28: fedstore.v1.FederationStatus.LeadersEntry
-	(SessionPurpose)(0),               // 29: fedstore.v1.SessionPurpose
-	(*PathRange)(nil),                 // 30: fedstore.v1.PathRange
-	(*Stripe)(nil),                    // 31: fedstore.v1.Stripe
-	(*PackItem)(nil),                  // 32: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),      // 33: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),               // 34: fedstore.v1.FileVersion
-	(PinKind)(0),                      // 35: fedstore.v1.PinKind
-	(*Subject)(nil),                   // 36: fedstore.v1.Subject
-	(*Group)(nil),                     // 37: fedstore.v1.Group
-	(SiteState)(0),                    // 38: fedstore.v1.SiteState
-	(*MaintenanceTimes)(nil),          // 39: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),                 // 40: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),           // 41: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                   // 42: fedstore.v1.Warning
-	(*CompactionStatus)(nil),          // 43: fedstore.v1.CompactionStatus
-	(*Empty)(nil),                     // 44: fedstore.v1.Empty
-	(*Position)(nil),                  // 45: fedstore.v1.Position
+	(*ExtendRetentionResponse)(nil),   // 13: fedstore.v1.ExtendRetentionResponse
+	(*MarkProtectedPathsRequest)(nil), // 14: fedstore.v1.MarkProtectedPathsRequest
+	(*GetStripeRequest)(nil),          // 15: fedstore.v1.GetStripeRequest
+	(*GetStripeResponse)(nil),         // 16: fedstore.v1.GetStripeResponse
+	(*MetadataRestore)(nil),           // 17: fedstore.v1.MetadataRestore
+	(*ListStripesRequest)(nil),        // 18: fedstore.v1.ListStripesRequest
+	(*StripePage)(nil),                // 19: fedstore.v1.StripePage
+	(*StripeCounts)(nil),              // 20: fedstore.v1.StripeCounts
+	(*SiteStatus)(nil),                // 21: fedstore.v1.SiteStatus
+	(*FederationStatus)(nil),          // 22: fedstore.v1.FederationStatus
+	(*RestoreRelease)(nil),            // 23: fedstore.v1.RestoreRelease
+	(*PendingDeletions)(nil),          // 24: fedstore.v1.PendingDeletions
+	(*RepairStatus)(nil),              // 25: fedstore.v1.RepairStatus
+	nil,                               // 26: fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
+	nil,                               // 27: fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	nil,                               // 28: fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
+	nil,                               // 29: fedstore.v1.FederationStatus.LeadersEntry
+	(SessionPurpose)(0),               // 30: fedstore.v1.SessionPurpose
+	(*PathRange)(nil),                 // 31: fedstore.v1.PathRange
+	(*Stripe)(nil),                    // 32: fedstore.v1.Stripe
+	(*PackItem)(nil),                  // 33: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),      // 34: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),               // 35: fedstore.v1.FileVersion
+	(PinKind)(0),                      // 36: fedstore.v1.PinKind
+	(*Subject)(nil),                   // 37: fedstore.v1.Subject
+	(*Group)(nil),                     // 38: fedstore.v1.Group
+	(SiteState)(0),                    // 39: fedstore.v1.SiteState
+	(*MaintenanceTimes)(nil),          // 40: fedstore.v1.MaintenanceTimes
+	(*KeyStatus)(nil),                 // 41: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),           // 42: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                   // 43: fedstore.v1.Warning
+	(*CompactionStatus)(nil),          // 44: fedstore.v1.CompactionStatus
+	(*Empty)(nil),                     // 45: fedstore.v1.Empty
+	(*Position)(nil),                  // 46: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
-	25, // 1: fedstore.v1.ReportStoreResponse.unconfirmed_log_indexes:type_name -> fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
+	26, // 1: fedstore.v1.ReportStoreResponse.unconfirmed_log_indexes:type_name -> fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
 	3,  // 2: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
-	29, // 3: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
-	30, // 4: fedstore.v1.ReserveStripesRequest.paths:type_name -> fedstore.v1.PathRange
-	31, // 5: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	32, // 6: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	33, // 7: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	34, // 8: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
-	35, // 9: fedstore.v1.ExtendRetentionRequest.pin_kind:type_name -> fedstore.v1.PinKind
-	31, // 10: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	32, // 11: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	36, // 12: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
-	16, // 13: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	37, // 14: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
-	26, // 15: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	27, // 16: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
-	31, // 17: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	38, // 18: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	39, // 19: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	19, // 20: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	20, // 21: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	28, // 22: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	40, // 23: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	24, // 24: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	41, // 25: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	42, // 26: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	23, // 27: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	22, // 28: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
-	43, // 29: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
+	30, // 3: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
+	31, // 4: fedstore.v1.ReserveStripesRequest.paths:type_name -> fedstore.v1.PathRange
+	32, // 5: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	33, // 6: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	34, // 7: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	35, // 8: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
+	36, // 9: fedstore.v1.ExtendRetentionRequest.pin_kind:type_name -> fedstore.v1.PinKind
+	32, // 10: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	33, // 11: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	37, // 12: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	17, // 13: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
+	38, // 14: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
+	27, // 15: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	28, // 16: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
+	32, // 17: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	39, // 18: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	40, // 19: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	20, // 20: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	21, // 21: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	29, // 22: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	41, // 23: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	25, // 24: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	42, // 25: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	43, // 26: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	24, // 27: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	23, // 28: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
+	44, // 29: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
 	1,  // 30: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	44, // 31: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	45, // 31: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
 	4,  // 32: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
 	5,  // 33: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
 	7,  // 34: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
@@ -2410,24 +2479,24 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	10, // 37: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
 	10, // 38: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
 	12, // 39: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 40: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
-	14, // 41: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	17, // 42: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	44, // 43: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	14, // 40: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
+	15, // 41: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	18, // 42: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	45, // 43: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
 	2,  // 44: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
 	4,  // 45: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	44, // 46: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	45, // 46: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
 	6,  // 47: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	15, // 48: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	16, // 48: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
 	9,  // 49: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	44, // 50: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	44, // 51: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	45, // 52: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	44, // 53: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	44, // 54: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
-	15, // 55: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	18, // 56: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	21, // 57: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	45, // 50: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	45, // 51: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	46, // 52: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	13, // 53: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.ExtendRetentionResponse
+	45, // 54: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
+	16, // 55: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	19, // 56: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	22, // 57: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
 	44, // [44:58] is the sub-list for method output_type
 	30, // [30:44] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
@@ -2455,7 +2524,7 @@ func file_fedstore_v1_durability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_proto_rawDesc), len(file_fedstore_v1_durability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,7 +54,7 @@ type DurabilityClient interface {
 	RenewSession(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*Empty, error)
 	// EndSession aborts open reservations and releases stripes that no saved file uses.
 	EndSession(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*Position, error)
-	ExtendRetention(ctx context.Context, in *ExtendRetentionRequest, opts ...grpc.CallOption) (*Empty, error)
+	ExtendRetention(ctx context.Context, in *ExtendRetentionRequest, opts ...grpc.CallOption) (*ExtendRetentionResponse, error)
 	// MarkProtectedPaths changes no copy. It makes the log reject the releases that began before it.
 	MarkProtectedPaths(ctx context.Context, in *MarkProtectedPathsRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetStripe(ctx context.Context, in *GetStripeRequest, opts ...grpc.CallOption) (*GetStripeResponse, error)
@@ -161,9 +161,9 @@ func (c *durabilityClient) EndSession(ctx context.Context, in *SessionRequest, o
 	return out, nil
 }
 
-func (c *durabilityClient) ExtendRetention(ctx context.Context, in *ExtendRetentionRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *durabilityClient) ExtendRetention(ctx context.Context, in *ExtendRetentionRequest, opts ...grpc.CallOption) (*ExtendRetentionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(ExtendRetentionResponse)
 	err := c.cc.Invoke(ctx, Durability_ExtendRetention_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -239,7 +239,7 @@ type DurabilityServer interface {
 	RenewSession(context.Context, *SessionRequest) (*Empty, error)
 	// EndSession aborts open reservations and releases stripes that no saved file uses.
 	EndSession(context.Context, *SessionRequest) (*Position, error)
-	ExtendRetention(context.Context, *ExtendRetentionRequest) (*Empty, error)
+	ExtendRetention(context.Context, *ExtendRetentionRequest) (*ExtendRetentionResponse, error)
 	// MarkProtectedPaths changes no copy. It makes the log reject the releases that began before it.
 	MarkProtectedPaths(context.Context, *MarkProtectedPathsRequest) (*Empty, error)
 	GetStripe(context.Context, *GetStripeRequest) (*GetStripeResponse, error)
@@ -283,7 +283,7 @@ func (UnimplementedDurabilityServer) RenewSession(context.Context, *SessionReque
 func (UnimplementedDurabilityServer) EndSession(context.Context, *SessionRequest) (*Position, error) {
 	return nil, status.Error(codes.Unimplemented, "method EndSession not implemented")
 }
-func (UnimplementedDurabilityServer) ExtendRetention(context.Context, *ExtendRetentionRequest) (*Empty, error) {
+func (UnimplementedDurabilityServer) ExtendRetention(context.Context, *ExtendRetentionRequest) (*ExtendRetentionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExtendRetention not implemented")
 }
 func (UnimplementedDurabilityServer) MarkProtectedPaths(context.Context, *MarkProtectedPathsRequest) (*Empty, error) {

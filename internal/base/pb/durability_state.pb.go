@@ -2357,6 +2357,9 @@ type UpdateCopiesCommand struct {
 	// With COPY_ACTION_RETAIN: a project's protect refers to the copies.
 	PinsCopies bool    `protobuf:"varint,50,opt,name=pins_copies,json=pinsCopies,proto3" json:"pins_copies,omitempty"`
 	PinKind    PinKind `protobuf:"varint,53,opt,name=pin_kind,json=pinKind,proto3,enum=fedstore.v1.PinKind" json:"pin_kind,omitempty"`
+	// With COPY_ACTION_RETAIN: the last step of a project's protect. It cancels no release, and only the pinned
+	// copies that have the required redundancy become saved and get the retention.
+	VerifiesCopies bool `protobuf:"varint,54,opt,name=verifies_copies,json=verifiesCopies,proto3" json:"verifies_copies,omitempty"`
 	// With COPY_ACTION_RELEASE: an unprotect of this path that has released nothing so far.
 	BegunRelease *PathRelease `protobuf:"bytes,51,opt,name=begun_release,json=begunRelease,proto3" json:"begun_release,omitempty"`
 	// For its later batches: the log index of the first that released a copy.
@@ -2435,6 +2438,13 @@ func (x *UpdateCopiesCommand) GetPinKind() PinKind {
 		return x.PinKind
 	}
 	return PinKind_PIN_KIND_CURRENT
+}
+
+func (x *UpdateCopiesCommand) GetVerifiesCopies() bool {
+	if x != nil {
+		return x.VerifiesCopies
+	}
+	return false
 }
 
 func (x *UpdateCopiesCommand) GetBegunRelease() *PathRelease {
@@ -3238,7 +3248,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
 	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\x12\"\n" +
-	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\x9c\x03\n" +
+	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\xcb\x03\n" +
 	"\x13UpdateCopiesCommand\x12/\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12.\n" +
@@ -3246,7 +3256,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\x12%\n" +
 	"\vpins_copies\x182 \x01(\bB\x04\x88\xb5\x18\x02R\n" +
 	"pinsCopies\x125\n" +
-	"\bpin_kind\x185 \x01(\x0e2\x14.fedstore.v1.PinKindB\x04\x88\xb5\x18\x03R\apinKind\x12C\n" +
+	"\bpin_kind\x185 \x01(\x0e2\x14.fedstore.v1.PinKindB\x04\x88\xb5\x18\x03R\apinKind\x12-\n" +
+	"\x0fverifies_copies\x186 \x01(\bB\x04\x88\xb5\x18\x03R\x0everifiesCopies\x12C\n" +
 	"\rbegun_release\x183 \x01(\v2\x18.fedstore.v1.PathReleaseB\x04\x88\xb5\x18\x02R\fbegunRelease\x12)\n" +
 	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xc3\x0f\n" +
 	"\x11DurabilityCommand\x12%\n" +

@@ -1290,6 +1290,12 @@ type DurableCopy struct {
 	PinRestorableUntilNs int64 `protobuf:"varint,56,opt,name=pin_restorable_until_ns,json=pinRestorableUntilNs,proto3" json:"pin_restorable_until_ns,omitempty"`
 	// The saves by projects' protects from federation version 3 on, oldest first. No snapshot depends on them.
 	Pins []*CopyPin `protobuf:"bytes,57,rep,name=pins,proto3" json:"pins,omitempty"`
+	// The log index since which a protect keeps it without having reported it as saved. A verification clears it,
+	// and the commit of a stage from that index on that has claimed the copy overrides it.
+	UnverifiedIndex uint64 `protobuf:"varint,58,opt,name=unverified_index,json=unverifiedIndex,proto3" json:"unverified_index,omitempty"`
+	// A retention that takes effect if and when the stage with retention_stage_id commits.
+	StagedRetainUntilNs int64  `protobuf:"varint,59,opt,name=staged_retain_until_ns,json=stagedRetainUntilNs,proto3" json:"staged_retain_until_ns,omitempty"`
+	RetentionStageId    uint64 `protobuf:"varint,60,opt,name=retention_stage_id,json=retentionStageId,proto3" json:"retention_stage_id,omitempty"`
 	// Its content is the blob of its hash, and it has no extents.
 	IsBlob        bool `protobuf:"varint,130,opt,name=is_blob,json=isBlob,proto3" json:"is_blob,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1429,6 +1435,27 @@ func (x *DurableCopy) GetPins() []*CopyPin {
 		return x.Pins
 	}
 	return nil
+}
+
+func (x *DurableCopy) GetUnverifiedIndex() uint64 {
+	if x != nil {
+		return x.UnverifiedIndex
+	}
+	return 0
+}
+
+func (x *DurableCopy) GetStagedRetainUntilNs() int64 {
+	if x != nil {
+		return x.StagedRetainUntilNs
+	}
+	return 0
+}
+
+func (x *DurableCopy) GetRetentionStageId() uint64 {
+	if x != nil {
+		return x.RetentionStageId
+	}
+	return 0
 }
 
 func (x *DurableCopy) GetIsBlob() bool {
@@ -1681,7 +1708,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x06ranges\x18\x05 \x03(\v2\x16.fedstore.v1.BlobRangeR\x06ranges\x12&\n" +
 	"\x0fhas_more_ranges\x18\x06 \x01(\bR\rhasMoreRanges\x12\x1d\n" +
 	"\n" +
-	"label_salt\x18\a \x01(\fR\tlabelSalt\"\xde\x04\n" +
+	"label_salt\x18\a \x01(\fR\tlabelSalt\"\xec\x05\n" +
 	"\vDurableCopy\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12-\n" +
 	"\aextents\x18\x02 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +
@@ -1698,7 +1725,10 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"session_id\x186 \x01(\x06R\tsessionId\x12\"\n" +
 	"\rkeep_until_ns\x187 \x01(\x03R\vkeepUntilNs\x125\n" +
 	"\x17pin_restorable_until_ns\x188 \x01(\x03R\x14pinRestorableUntilNs\x12(\n" +
-	"\x04pins\x189 \x03(\v2\x14.fedstore.v1.CopyPinR\x04pins\x12\x18\n" +
+	"\x04pins\x189 \x03(\v2\x14.fedstore.v1.CopyPinR\x04pins\x12)\n" +
+	"\x10unverified_index\x18: \x01(\x04R\x0funverifiedIndex\x123\n" +
+	"\x16staged_retain_until_ns\x18; \x01(\x03R\x13stagedRetainUntilNs\x12,\n" +
+	"\x12retention_stage_id\x18< \x01(\x04R\x10retentionStageId\x12\x18\n" +
 	"\ais_blob\x18\x82\x01 \x01(\bR\x06isBlob\"\xc7\x01\n" +
 	"\x14GroupAcknowledgement\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +

@@ -129,10 +129,10 @@ func (s *service) recordChange(user, action string, collection *pb.Collection, p
 }
 
 // ExtendRetention implements pb.DurabilityServer.
-func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetentionRequest) (*pb.Empty, error) {
+func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetentionRequest) (*pb.ExtendRetentionResponse, error) {
 	publisher, err := s.requirePublisher(ctx)
 	if err != nil || len(request.Files) == 0 {
-		return &pb.Empty{}, err
+		return &pb.ExtendRetentionResponse{}, err
 	}
 	collection, err := s.requireCollection(ctx, publisher, request.Files[0].CollectionId)
 	if err != nil {
@@ -188,7 +188,7 @@ func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetenti
 		return nil, errcode.New(errcode.Conflict, "%q: its durable copy is kept, but lacks a site or a disk: "+
 			"run protect again when the copy is fully redundant", degradedFile.Path)
 	}
-	return &pb.Empty{}, s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
+	return &pb.ExtendRetentionResponse{}, s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
 }
 
 // findDegradedCopy returns the first of files whose copy lacks the required redundancy, or nil. Unlike a listing,
