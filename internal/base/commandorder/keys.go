@@ -15,16 +15,28 @@ const (
 	// maxMarkedPathCount bounds the marks of one call, which are never deleted. More paths stand for their
 	// ancestors at the greatest depth that has no more.
 	maxMarkedPathCount = 128
+	// absenceKeyCount bounds the marks of all refused calls together.
+	absenceKeyCount = 1 << 16
 )
 
 // Keys are those of pb.CommandOrder. A collision of hashes only orders two unrelated commands.
-type Keys struct{ Marked, Checked, Opposed []uint64 }
+type Keys struct {
+	Marked, Checked, Opposed []uint64
+	// A removal that is refused because its object does not exist marks MarkedAbsences, and the call that creates
+	// the object checks them as CheckedAbsences. Any user can cause such a refusal, so the check ends once the call
+	// has been stale MaxStaleCount times.
+	MarkedAbsences, CheckedAbsences []uint64
+}
 
 // IsEmpty reports whether the call conflicts with no other.
 func (k Keys) IsEmpty() bool { return len(k.Marked)+len(k.Checked)+len(k.Opposed) == 0 }
 
 func hashObject(kind string, identifiers ...any) []uint64 {
 	return []uint64{xxhash.Sum64(fmt.Appendln([]byte(kind+":"), identifiers...))}
+}
+
+func hashAbsence(kind string, identifiers ...any) []uint64 {
+	return hashObject("absent", hashObject(kind, identifiers...)[0]%absenceKeyCount)
 }
 
 // makeExclusiveKeys returns the keys of a call that conflicts with every other call on the same object.

@@ -98,7 +98,9 @@ type CommandOrder struct {
 	// The proposal is stale if one has a mark after both read_index and the call's first accepted proposal.
 	CheckedKeys []uint64 `protobuf:"fixed64,4,rep,packed,name=checked_keys,json=checkedKeys,proto3" json:"checked_keys,omitempty"`
 	// As checked_keys, but a mark after the call's first accepted proposal fails the call permanently.
-	OpposedKeys   []uint64 `protobuf:"fixed64,5,rep,packed,name=opposed_keys,json=opposedKeys,proto3" json:"opposed_keys,omitempty"`
+	OpposedKeys []uint64 `protobuf:"fixed64,5,rep,packed,name=opposed_keys,json=opposedKeys,proto3" json:"opposed_keys,omitempty"`
+	// A proposal that the state machine refuses as NotFound marks these.
+	AbsenceKeys   []uint64 `protobuf:"fixed64,6,rep,packed,name=absence_keys,json=absenceKeys,proto3" json:"absence_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,13 @@ func (x *CommandOrder) GetOpposedKeys() []uint64 {
 	return nil
 }
 
+func (x *CommandOrder) GetAbsenceKeys() []uint64 {
+	if x != nil {
+		return x.AbsenceKeys
+	}
+	return nil
+}
+
 var File_fedstore_v1_command_order_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_command_order_proto_rawDesc = "" +
@@ -180,7 +189,7 @@ const file_fedstore_v1_command_order_proto_rawDesc = "" +
 	"staleCount\x1a>\n" +
 	"\x10ReadIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xad\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\x01\n" +
 	"\fCommandOrder\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\fR\x06callId\x12\x1d\n" +
 	"\n" +
@@ -188,7 +197,8 @@ const file_fedstore_v1_command_order_proto_rawDesc = "" +
 	"\vmarked_keys\x18\x03 \x03(\x06R\n" +
 	"markedKeys\x12!\n" +
 	"\fchecked_keys\x18\x04 \x03(\x06R\vcheckedKeys\x12!\n" +
-	"\fopposed_keys\x18\x05 \x03(\x06R\vopposedKeys2L\n" +
+	"\fopposed_keys\x18\x05 \x03(\x06R\vopposedKeys\x12!\n" +
+	"\fabsence_keys\x18\x06 \x03(\x06R\vabsenceKeys2L\n" +
 	"\bCommands\x12@\n" +
 	"\x0eGetReadIndexes\x12\x12.fedstore.v1.Empty\x1a\x1a.fedstore.v1.CommandHeaderB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 

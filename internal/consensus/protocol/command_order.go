@@ -59,14 +59,22 @@ func (a *Applier) runInOrder(spaces Spaces, command *pb.RaftCommand) (*pb.RaftRe
 	case len(command.GetBody()) > 0:
 		result, err = a.runMachine(spaces.Machine, command)
 	}
+	index := binary.BigEndian.AppendUint64(nil, a.state.GetIndex())
+	if err == nil && errcode.Code(result.Failure.GetCode()) == errcode.NotFound {
+		return result, setMarks(spaces.Requests, order.AbsenceKeys, index)
+	}
 	if err != nil || result.Failure != nil || firstIndex != 0 {
 		return result, err
 	}
-	index := binary.BigEndian.AppendUint64(nil, result.Index)
-	for _, key := range order.MarkedKeys {
-		if err := spaces.Requests.Set(makeMarkKey(key), index); err != nil {
-			return nil, err
+	return result, cmp.Or(setMarks(spaces.Requests, order.MarkedKeys, index),
+		spaces.Requests.Set(callKey, index), a.scheduleExpiry(spaces.Requests, callKey))
+}
+
+func setMarks(requests kv.Writer, keys []uint64, encodedIndex []byte) error {
+	for _, key := range keys {
+		if err := requests.Set(makeMarkKey(key), encodedIndex); err != nil {
+			return err
 		}
 	}
-	return result, cmp.Or(spaces.Requests.Set(callKey, index), a.scheduleExpiry(spaces.Requests, callKey))
+	return nil
 }
