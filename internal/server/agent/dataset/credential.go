@@ -43,8 +43,14 @@ func HasCredentialPrefix(head []byte) bool {
 	return false
 }
 
-// HasCredential reports whether head, the first block of a file, holds one of fedstore's secrets.
+// HasCredential reports whether head, the first block of a file, holds one of fedstore's secrets, also in a
+// member of an archive or in compressed form.
 func HasCredential(head []byte) bool {
+	inspector := archiveInspector{remainingBytes: maxUnpackedBytes}
+	return inspector.inspectHead(head, bytes.NewReader(nil))
+}
+
+func hasPlainCredential(head []byte) bool {
 	// Commands read tokens and configurations in UTF-16 too. The test spares other files a copy.
 	if bytes.HasPrefix(head, []byte("\xff\xfe")) || bytes.HasPrefix(head, []byte("\xfe\xff")) {
 		head, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), head) // It replaces invalid input.

@@ -30,7 +30,8 @@ const (
 	flagTrusted    = 1
 	flagInspected  = 2
 	omissionsShift = 2
-	// flagInspectedEncodings is absent from the records of cbb6760, which missed credentials in UTF-16 or wrapped lines.
+	// flagInspectedEncodings is absent from the records of cbb6760, which missed credentials in UTF-16, wrapped lines
+	// or archives.
 	flagInspectedEncodings = 1 << 7
 	storedOmissions        = dataset.OmitsGrowth<<1 - 1
 )
