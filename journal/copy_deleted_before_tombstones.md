@@ -1,0 +1,19 @@
+# A snapshot returns an older version if federation version 2 deleted the later one
+
+**Found by** a review of the fix of [snapshot_reverts_to_older_base_copy](snapshot_reverts_to_older_base_copy.md) (a
+model), and then shown with real processes.
+
+**Symptom.** Version 1 saved a file twice, and a snapshot of another path carried it over. Version 2 deleted the later
+copy. After the activation of version 3, the snapshot still returns the earlier one with exit code 0.
+
+**Cause.** Version 2 writes no tombstone, and a snapshot stores neither entries nor counts for what it has from the base.
+
+**Status: open; no fix is possible.** Version 2's entries must apply as before, and two histories leave the same
+records of the path and of the snapshot. In both, a frozen project holds the earlier copy.
+
+1. An `unprotect` before the snapshot is undone, and one after it deletes the later copy. The read must fail.
+2. The first `unprotect` deletes the later copy, and the second nothing. The read must return the earlier copy.
+
+Failing the read in both would make a retained version of the second history unreadable.
+
+**Test.** `test/reproductions/wrong/copy_deleted_before_tombstones.py`, an expected failure.
