@@ -36,6 +36,14 @@ func (d Directory) canContinue() bool {
 	})
 }
 
+// CheckResponse returns ErrHung if a synced write in d is abandoned. A write that fails is a response.
+func (d Directory) CheckResponse() error {
+	return d.RunCall(func() error {
+		_ = syncProbe(d.Path)
+		return nil
+	})
+}
+
 func syncProbe(directory string) error {
 	file, err := os.CreateTemp(directory, ".probe-*")
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -53,9 +54,22 @@ func newOfflineCommand(subcommand *cobra.Command, body func(context.Context, sto
 		defer runtime.Close()
 		replica := core.NewReplicaConfig(runtime.Trust.GetSite(configuration.Site), runtime.Trust.GetDirectory().GetIndexShardCount(), configuration.StateDirectories, logger)
 		replica.SpareDirectories = configuration.ListOwnSpares(runtime.Trust.GetDirectory().GetFederationId())
+		if err := requireResponsiveDisks(slices.Concat(configuration.StateDirectories, replica.SpareDirectories)); err != nil {
+			return err
+		}
 		return body(subcommand.Context(), stoppedCore{runtime, replica}, arguments)
 	}
 	return subcommand
+}
+
+// requireResponsiveDisks fails if one of directories is hung, because its replica would return with the disk.
+func requireResponsiveDisks(directories []string) error {
+	for _, directory := range directories {
+		if err := (diskguard.Directory{Path: directory, Alternatives: directories}).CheckResponse(); err != nil {
+			return errcode.New(errcode.Unavailable, "%w; unmount or replace it, and repeat the command", err)
+		}
+	}
+	return nil
 }
 
 func loadCoreConfiguration(path string) (*config.Node, error) {

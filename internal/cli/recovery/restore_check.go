@@ -33,6 +33,11 @@ func requireNoMajority(witnesses []*witness) error {
 	return nil
 }
 
+// expectsAnswer is false for a site that is nil, lost or ignored.
+func (o restoreOptions) expectsAnswer(site *pb.Site) bool {
+	return site != nil && site.State != pb.SiteState_SITE_STATE_LOST && !slices.Contains(o.ignoredSites, site.Name)
+}
+
 // listSilentSites returns the sites that are neither lost nor ignored, and have not answered in full. A gateway
 // answers for its stopped core only if another replica is current, or later metadata may be discarded.
 func listSilentSites(directory *pb.Directory, witnesses []*witness, options restoreOptions) (sites []string) {
@@ -44,8 +49,7 @@ func listSilentSites(directory *pb.Directory, witnesses []*witness, options rest
 		hasFailed[w.site] = hasFailed[w.site] || w.failure != nil
 	}
 	for _, site := range directory.GetSites() {
-		isExpected := site.State != pb.SiteState_SITE_STATE_LOST && !slices.Contains(options.ignoredSites, site.Name)
-		if isExpected && (!hasAnswered[site.Name] || hasFailed[site.Name]) {
+		if options.expectsAnswer(site) && (!hasAnswered[site.Name] || hasFailed[site.Name]) {
 			sites = append(sites, site.Name)
 		}
 	}
@@ -130,24 +134,39 @@ func (s stoppedCore) askStore(ctx context.Context, target transport.Target) (*pb
 	return inventory, err
 }
 
-// listDeletingStores returns the stores whose working disks lack their group of stripe, if that shows the stripe
-// to be deleted and not moved by a repair: no store that answers has it, or too few stores can have it.
-func (inventories storeInventories) listDeletingStores(stripe *pb.Stripe) (stores []string) {
-	hasStripe := func(inventory *pb.StoredStripes) bool {
-		_, found := slices.BinarySearch(inventory.GetStripeIds(), stripe.Id)
-		return found
-	}
-	var holderCount, unknownCount uint32
+func hasStripe(inventory *pb.StoredStripes, stripeID uint64) bool {
+	_, found := slices.BinarySearch(inventory.GetStripeIds(), stripeID)
+	return found
+}
+
+func (inventories storeInventories) countHolders(stripeID uint64) (holderCount uint32) {
 	for _, inventory := range inventories {
-		if hasStripe(inventory) {
+		if hasStripe(inventory, stripeID) {
 			holderCount++
 		}
 	}
+	return holderCount
+}
+
+// listSilentGroups returns the groups of stripe whose stores have not answered, unless the others can decode it.
+func (inventories storeInventories) listSilentGroups(stripe *pb.Stripe) []*pb.Group {
+	if inventories.countHolders(stripe.Id) >= stripe.Layout.GetDataGroupCount() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(stripe.Groups), func(group *pb.Group) bool {
+		return inventories[getStoreAddress(group)] != nil
+	})
+}
+
+// listDeletingStores returns the stores whose working disks lack their group of stripe, if that shows the stripe
+// to be deleted and not moved by a repair: no store that answers has it, or too few stores can have it.
+func (inventories storeInventories) listDeletingStores(stripe *pb.Stripe) (stores []string) {
+	holderCount, unknownCount := inventories.countHolders(stripe.Id), uint32(0)
 	for _, group := range stripe.Groups {
 		inventory := inventories[getStoreAddress(group)]
 		isListed := func(fragment *pb.Fragment) bool { return slices.Contains(inventory.GetDiskIds(), fragment.DiskId) }
 		switch {
-		case hasStripe(inventory):
+		case hasStripe(inventory, stripe.Id):
 		case slices.ContainsFunc(group.Fragments, isListed):
 			stores = append(stores, getStoreAddress(group))
 		default:
@@ -160,24 +179,41 @@ func (inventories storeInventories) listDeletingStores(stripe *pb.Stripe) (store
 	return stores
 }
 
-// findDeletedStripes counts the referenced stripes of state that were deleted, and names the stores that show it.
-func (s stoppedCore) findDeletedStripes(ctx context.Context, state kv.Reader) (count int, stores []string, _ error) {
+// checkStripes returns the reasons to refuse state for its referenced stripes that are deleted, or may be.
+func (r *restoration) checkStripes(ctx context.Context, state kv.Reader) (reasons []string, _ error) {
 	table, err := durability.LoadSiteTable(state)
 	if err != nil {
-		return 0, nil, err
+		return nil, err
 	}
-	inventories, isNamed := s.askStores(ctx, table), map[string]bool{}
+	inventories := r.core.askStores(ctx, table)
+	deletedCount, hasDeleted, isSilent := 0, map[string]bool{}, map[string]bool{}
 	err = durability.ScanStripes(state, 0, func(stripe *pb.Stripe) error {
+		if stripe.ReferenceCount == 0 {
+			return nil
+		}
 		deleting := inventories.listDeletingStores(stripe)
-		if stripe.ReferenceCount > 0 && len(deleting) > 0 {
-			count++
-			for _, store := range deleting {
-				isNamed[store] = true
+		for _, store := range deleting {
+			hasDeleted[store] = true
+		}
+		if len(deleting) > 0 {
+			deletedCount++
+		}
+		for _, group := range inventories.listSilentGroups(stripe) {
+			if r.options.expectsAnswer(r.core.Trust.GetSite(group.Site)) {
+				isSilent[getStoreAddress(group)] = true
 			}
 		}
 		return nil
 	})
-	return count, slices.Sorted(maps.Keys(isNamed)), err
+	if deletedCount > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d of its stripes have been deleted from %s: restore a later backup, or lose "+
+			"their files with --allow-data-loss", deletedCount, strings.Join(slices.Sorted(maps.Keys(hasDeleted)), ", ")))
+	}
+	if len(isSilent) > 0 {
+		reasons = append(reasons, fmt.Sprintf("stores that may have deleted its stripes do not answer: start %s, "+
+			"or pass --allow-data-loss", strings.Join(slices.Sorted(maps.Keys(isSilent)), ", ")))
+	}
+	return reasons, err
 }
 
 // findBetterResetReplica returns the path of the newest reset replica that has saved more than state, or "".
@@ -207,14 +243,11 @@ func (r *restoration) checkBackup(ctx context.Context, state kv.Reader) error {
 			reasons = append(reasons, fmt.Sprintf("the reset replica of the core of %s has later copies: restore %q "+
 				"instead, or discard them with --allow-data-loss", r.core.Config.Site, path))
 		}
-		count, stores, err := r.core.findDeletedStripes(ctx, state)
+		stripeReasons, err := r.checkStripes(ctx, state)
 		if err != nil {
 			return err
 		}
-		if count > 0 {
-			reasons = append(reasons, fmt.Sprintf("%d of its stripes have been deleted from %s: restore a later backup, "+
-				"or lose their files with --allow-data-loss", count, strings.Join(stores, ", ")))
-		}
+		reasons = append(reasons, stripeReasons...)
 	}
 	if sites := listSilentSites(r.core.Trust.GetDirectory(), r.witnesses, r.options); len(sites) > 0 {
 		reasons = append(reasons, fmt.Sprintf("sites that may have later metadata do not answer: start their nodes, "+

@@ -1,10 +1,12 @@
 package recovery
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/core/backup"
 )
@@ -23,6 +25,10 @@ func TestDeletedStripeDiffersFromAMovedOne(t *testing.T) {
 	require.Equal(t, []string{"s@a", "s@b", "s@c"}, inventories.listDeletingStores(stripe))
 	inventories["s@e"] = holding
 	require.Empty(t, inventories.listDeletingStores(stripe))
+
+	require.Equal(t, stripe.Groups, storeInventories{}.listSilentGroups(stripe))
+	require.Equal(t, stripe.Groups[2:], storeInventories{"s@a": holding, "s@b": lacking}.listSilentGroups(stripe))
+	require.Empty(t, storeInventories{"s@a": holding, "s@b": holding}.listSilentGroups(stripe))
 }
 
 func TestReplicaThatMissedADirectoryIsNotCurrent(t *testing.T) {
@@ -47,4 +53,13 @@ func TestStoppedCoreIsSilentUnlessAnotherReplicaIsCurrent(t *testing.T) {
 	require.Equal(t, []string{"b", "c"}, listSilentSites(directory, witnesses, restoreOptions{}))
 	core.replica = &replica{}
 	require.Equal(t, []string{"c"}, listSilentSites(directory, witnesses, restoreOptions{}))
+}
+
+func TestOfflineCommandsRefuseOnlyAHungDisk(t *testing.T) {
+	t.Parallel()
+	directories := []string{t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "absent")}
+	require.NoError(t, requireResponsiveDisks(directories))
+	hungDisk := diskguard.Directory{Path: directories[1], IsOptional: true}
+	require.ErrorIs(t, hungDisk.RunCall(func() error { <-t.Context().Done(); return nil }), diskguard.ErrHung)
+	require.ErrorIs(t, requireResponsiveDisks(directories), diskguard.ErrHung)
 }
