@@ -11,4 +11,5 @@ that stripe is silent. Stores of lost sites and of `--without-site` need not ans
 
 **Cost.** A restore needs that flag while three or more stores of one stripe are down.
 
-**Tests.** `TestDeletedStripeDiffersFromAMovedOne`, `test/reproductions/loss/restore_skips_silent_stores.py`.
+**Tests.** `TestDeletedStripeDiffersFromAMovedOne`, `TestRestoreAdoptsFragmentsAtOtherSites`,
+`test/reproductions/loss/restore_skips_silent_stores.py`.

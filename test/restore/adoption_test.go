@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -97,7 +98,7 @@ func TestRestoreAdoptsFragmentsAtOtherSites(t *testing.T) {
 	fragments := f.listPositions()
 	require.NotEmpty(t, fragments)
 
-	f.restoreBackup("site02", backup)
+	f.restoreBackup("site02", backup, restoretest.CauseSilentStores)
 	f.forEachSite(func(site string) error { return f.StartTarget(t.Context(), site+"-store") })
 	f.waitUntilHealthy(2, fragments)
 	f.waitUntilReadable("first", "second")

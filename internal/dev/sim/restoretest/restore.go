@@ -27,6 +27,7 @@ import (
 const (
 	CauseLaterCopies    = "has later copies"
 	CauseDeletedStripes = "of its stripes have been deleted"
+	CauseSilentStores   = "stores that may have deleted its stripes do not answer"
 )
 
 // Request describes one restore.
