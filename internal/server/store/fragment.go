@@ -198,9 +198,9 @@ func (w *fragmentWriter) finishFragment(hash content.Hash) error {
 			w.header.FragmentIndex, w.header.Generation, w.header.Hash, hash)
 	}
 	if !w.isRetained {
-		// An image of the disk must not have a complete header without the cells. The size of a
-		// preallocated file does not show that they are missing.
-		if w.header.Geometry.HasAlignedCells() && !w.isReplacing {
+		// An image of the disk must not have a complete header without the cells. The file's size does
+		// not show that they are missing, if it is preallocated or reaches the disk before the data.
+		if !w.isReplacing {
 			if err := w.file.Sync(); err != nil {
 				return w.recordError(err)
 			}

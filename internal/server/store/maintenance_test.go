@@ -262,16 +262,19 @@ func TestReconciliationReadsOnlyChangedHeaders(t *testing.T) {
 	require.Contains(t, f.system.startRecording(nil), operation{kind: "open", path: path})
 }
 
-func TestCompleteHeaderFollowsASyncOfPreallocatedCells(t *testing.T) {
+func TestCompleteHeaderFollowsASyncOfTheCells(t *testing.T) {
 	f := newMaintenanceFixture(t)
-	path := f.getFragmentPath(f.commitStripe(16*6*erasure.MaxCellSize, false), 0)
-	var kinds []string
-	for _, performed := range f.system.startRecording(nil) {
-		if performed.path == path && (performed.kind == "write" || performed.kind == "sync") {
-			kinds = append(kinds, performed.kind)
+	// Only the first size is preallocated.
+	for _, payloadSize := range []uint64{16 * 6 * erasure.MaxCellSize, threeRowSize, 5000} {
+		path := f.getFragmentPath(f.commitStripe(payloadSize, false), 0)
+		var kinds []string
+		for _, performed := range f.system.startRecording(nil) {
+			if performed.path == path && (performed.kind == "write" || performed.kind == "sync") {
+				kinds = append(kinds, performed.kind)
+			}
 		}
+		require.Equal(t, []string{"write", "sync", "write", "sync"}, kinds[len(kinds)-4:], "%d bytes", payloadSize)
 	}
-	require.Equal(t, []string{"write", "sync", "write", "sync"}, kinds[len(kinds)-4:])
 }
 
 func TestOnlyDamageStartsARepair(t *testing.T) {
