@@ -101,10 +101,12 @@ func TestScrubCorrectsDamageWithoutARead(t *testing.T) {
 	waitUntilCorrected()
 	require.Equal(t, []stripe{before}, f.listStripes())
 
-	// Two bad cells in one row need other sites.
+	// Two bad cells in one row need other sites, if each has more than one flipped bit.
 	f.restartStore(before.getGroup(3)[0].Site, func() {
-		f.flipBit(getPath(3, 0), 1)
-		f.flipBit(getPath(3, 1), 1)
+		for _, offsetFromEnd := range []int{1, 2} {
+			f.flipBit(getPath(3, 0), offsetFromEnd)
+			f.flipBit(getPath(3, 1), offsetFromEnd)
+		}
 	})
 	waitUntilCorrected()
 	f.waitUntilConsistent()

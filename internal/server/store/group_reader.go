@@ -25,7 +25,7 @@ func putRowBuffer(geometry erasure.Geometry, buffer *[]byte) {
 }
 
 // groupReader reads a group stream from its fragments. It touches only the cells that it is asked
-// for, and rebuilds one unreadable cell per row from the others.
+// for, and rebuilds one unreadable cell per row from the others. In a row with more, it corrects flipped bits.
 type groupReader struct {
 	disks    *diskSet
 	location groupLocation
@@ -37,6 +37,8 @@ type groupReader struct {
 	// isBeyondParity is set when a row has lost two cells, unless only the absence of disks, which the core knows,
 	// caused that.
 	isBeyondParity bool
+	// attemptedCorrections has a bit for each fragment that correctFlippedBits has read.
+	attemptedCorrections uint32
 	// buffer holds the cells of row rowIndex that are set in verifiedCells.
 	buffer        *[]byte
 	rowIndex      int
@@ -69,6 +71,41 @@ func (r *groupReader) readRange(offset, end uint64) ([]byte, error) {
 
 // getCell returns one verified cell, read or rebuilt. It is valid until a call for another row.
 func (r *groupReader) getCell(rowIndex, fragmentIndex int) ([]byte, error) {
+	cell, err := r.decodeCell(rowIndex, fragmentIndex)
+	for err != nil && r.correctFlippedBits() {
+		r.isBeyondParity = false
+		cell, err = r.decodeCell(rowIndex, fragmentIndex)
+	}
+	return cell, err
+}
+
+// correctFlippedBits reports whether it has replaced the reader of one more corrupt fragment with a corrected one.
+func (r *groupReader) correctFlippedBits() bool {
+	for fragmentIndex, damage := range r.damage {
+		if errcode.Get(damage) != errcode.Corrupt || r.attemptedCorrections&(1<<fragmentIndex) != 0 {
+			continue
+		}
+		r.attemptedCorrections |= 1 << fragmentIndex
+		source, err := r.disks.getReadable(r.location.group.GetFragments()[fragmentIndex].GetDiskId())
+		if err != nil {
+			continue
+		}
+		corrected, err := openCorrectedFragment(r.disks.files, source, r.location, fragmentIndex)
+		if err != nil {
+			r.isBeyondParity = r.isBeyondParity && !isResourceError(err)
+			continue
+		}
+		if previous := r.fragments[fragmentIndex]; previous != nil {
+			_ = previous.file.Close()
+		}
+		r.fragments[fragmentIndex], r.openErrors[fragmentIndex] = corrected, nil
+		return true
+	}
+	return false
+}
+
+// decodeCell is getCell with local parity only.
+func (r *groupReader) decodeCell(rowIndex, fragmentIndex int) ([]byte, error) {
 	if rowIndex != r.rowIndex {
 		r.rowIndex, r.verifiedCells = rowIndex, 0
 	}

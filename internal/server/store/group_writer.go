@@ -158,6 +158,17 @@ func (w *groupWriter) resolveExistingFile(ctx context.Context, fragment *fragmen
 	if err == nil {
 		existing, err = openFragment(files, fragment.disk, w.location, fragment.header.FragmentIndex)
 	}
+	if errcode.Get(err) == errcode.Corrupt && view.getCommitted() != nil {
+		// With a flipped bit in its header, the file may still be a source of its own replacement.
+		corrected, failure := openCorrectedFragment(files, fragment.disk, w.location, fragment.header.FragmentIndex)
+		if failure == nil {
+			_ = corrected.file.Close()
+			fragment.isReplacing = true
+			return nil
+		} else if isResourceError(failure) {
+			err = failure
+		}
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil

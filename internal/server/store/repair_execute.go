@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -112,6 +113,11 @@ func (s *server) rebuildLocally(ctx context.Context, view *stripeView, target gr
 	}
 	if reader.isBeyondParity || errcode.Get(err) == errcode.Corrupt {
 		return nil, errors.Join(err, cmp.Or(s.reportDamage(ctx, view), errDamageReported))
+	}
+	for fragmentIndex, damage := range reader.damage {
+		if err == nil && isDamage(damage) && !slices.Contains(fragmentIndexes, fragmentIndex) {
+			s.corrections.addRetry(view.stripeID, nil) // The caller still holds the stripe's lock.
+		}
 	}
 	return acknowledgement, err
 }

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/format/erasure"
+)
+
+// correctedFile reads a fragment file as it was before its bits flipped.
+type correctedFile struct {
+	file
+	// correctedBytes has the original value of each damaged byte, by file offset.
+	correctedBytes map[int64]byte
+}
+
+func (f correctedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	size, err := f.file.ReadAt(buffer, offset)
+	for byteOffset, value := range f.correctedBytes {
+		if index := byteOffset - offset; index >= 0 && index < int64(size) {
+			buffer[index] = value
+		}
+	}
+	return size, err
+}
+
+// openCorrectedFragment is openFragment for a file with up to one flipped bit in each cell and header section.
+// It reads the whole file twice, because only the fragment's hash proves that the corrections are right.
+func openCorrectedFragment(
+	files fileSystem, source *disk, location groupLocation, fragmentIndex int,
+) (*fragmentReader, error) {
+	opened, err := files.Open(source.getFragmentPath(location.stripeID))
+	if err != nil {
+		return nil, err
+	}
+	corrected := correctedFile{opened, map[int64]byte{}}
+	reader := &fragmentReader{file: corrected}
+	err = corrected.correctHeader(location.geometry)
+	if err == nil {
+		reader.header, err = readMatchingHeader(corrected, location, fragmentIndex)
+	}
+	if err == nil {
+		err = corrected.correctCells(reader.header)
+	}
+	if err == nil {
+		err = reader.verifyCells(context.Background())
+	}
+	if err != nil {
+		_ = opened.Close()
+		return nil, err
+	}
+	return reader, nil
+}
+
+func (f correctedFile) correctHeader(geometry erasure.Geometry) error {
+	encoded := make([]byte, geometry.GetHeaderSize())
+	if err := readFull(f.file, encoded, 0); err != nil {
+		return err
+	}
+	stored := string(encoded)
+	erasure.CorrectHeader(encoded)
+	for offset, value := range encoded {
+		if value != stored[offset] {
+			f.correctedBytes[int64(offset)] = value
+		}
+	}
+	return nil
+}
+
+func (f correctedFile) correctCells(header *erasure.Header) error {
+	buffer := make([]byte, header.Geometry.GetRow(0).CellSize)
+	for rowIndex, checksum := range header.Checksums {
+		row := header.Geometry.GetRow(rowIndex)
+		cell, offset := buffer[:row.CellSize], int64(header.Geometry.GetHeaderSize())+int64(row.FragmentOffset)
+		if err := readFull(f.file, cell, offset); err != nil {
+			return err
+		}
+		if erasure.GetChecksum(cell) == checksum {
+			continue
+		}
+		bitIndex, isFound := erasure.LocateFlippedBit(cell, checksum)
+		if !isFound {
+			return errcode.New(errcode.Corrupt, "cell of row %d differs in more than one bit", rowIndex)
+		}
+		erasure.InvertBit(cell, bitIndex)
+		f.correctedBytes[offset+int64(bitIndex/8)] = cell[bitIndex/8]
+	}
+	return nil
+}
