@@ -5,11 +5,26 @@
 **How it showed.** By reading only. An unfenced clone on 35c7da3 left 6 to 15 of 20 files restorable, because
 acknowledged groups were split between the copies.
 
-**Cause.** An instance's ID is in its memory, so the clone of a running virtual machine has the holder's ID and epoch.
-Clones with one host name and machine ID that never run together look like old images of one node, and are reconciled as
-such.
+**Cause.** An instance's ID is in its memory, so the clone of a running virtual machine has the holder's ID and epoch. So
+has a machine that is reverted to a snapshot with its memory.
 
-**Status: open.** A counter that advances with each claim would expose the second process. That changes the protocol,
-and was not tried.
+**Fix.** The claims that a node sends every 2 s are numbered, and each has a nonce. Both change only after a response, so
+a lost response, a retry or a failover repeats a claim. A core remembers the holder's highest claim, and tells a process
+whose claim is lower, or has another nonce, that it is duplicated. That process starts again as a new instance, and
+reports its former ID, upon which the other copy starts again too. The rules for clones of disks then give one of them
+the next epoch, and its disks give no margin until they are reconciled. Each takes a random suffix of the boot ID, so that
+`node select` can tell them apart.
 
-**Test.** None is possible with processes on one machine: the trigger is a copy of a running process with its memory.
+Refusing the lower claim for good was rejected: it may come from the copy that has the node's address, or from the only
+one. So was marking the instance at the first contradiction, which a delayed request of a single process also causes.
+
+**Cost.** Three fields in a claim, and one entry for each node in a core's memory. Nothing is logged.
+
+**Remainder.** A core must hear both copies. If it restarts between them, or a machine is reverted to a snapshot that is
+less than two claims old, the periodic reconciliation finds the missing groups, after a pause of 1 to 30 minutes. Clones of disks
+with one host name and machine ID that never run together send exactly what one node sends that returns to old images, so
+no node can tell them apart. They are reconciled at each start.
+
+**Test.** `TestClonedStore` claims with the instance and the credentials of a running store, and fails without the fix.
+`TestOneProcessIsNeverReportedAsDuplicated` and `TestSecondProcessOfAnInstanceIsDetected` cover the core's rule. No real
+virtual machine was cloned.

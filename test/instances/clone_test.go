@@ -29,6 +29,9 @@ func TestClonedStore(t *testing.T) {
 	}
 	f.saveFiles(t, 1)
 
+	require.NoError(t, f.CloneNode(process))
+	f.checkMemoryClone(t, process, clonePath)
+
 	t.Log("A clone takes nothing while the original answers.")
 	require.NoError(t, f.CloneNode(process))
 	cloned := listFragments(t, cloneDisks)

@@ -206,9 +206,14 @@ type ClaimEpochRequest struct {
 	// The last epoch that the caller's state directories record.
 	PreviousEpoch uint64 `protobuf:"varint,2,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
 	// The caller has been refused before, so it is known to be a second copy of the node.
-	IsFenced      bool `protobuf:"varint,3,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFenced bool `protobuf:"varint,3,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	// From 1; it grows by one after each response, and nonce is then chosen anew. A repeated request keeps both.
+	SequenceNumber uint64 `protobuf:"varint,4,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	Nonce          uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The caller's previous instance, if that ended because of is_duplicated.
+	DuplicatedInstanceId string `protobuf:"bytes,6,opt,name=duplicated_instance_id,json=duplicatedInstanceId,proto3" json:"duplicated_instance_id,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClaimEpochRequest) Reset() {
@@ -262,13 +267,37 @@ func (x *ClaimEpochRequest) GetIsFenced() bool {
 	return false
 }
 
+func (x *ClaimEpochRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
+func (x *ClaimEpochRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ClaimEpochRequest) GetDuplicatedInstanceId() string {
+	if x != nil {
+		return x.DuplicatedInstanceId
+	}
+	return ""
+}
+
 type ClaimEpochResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the caller is refused.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// For a refused caller, the cause and the remedy.
-	Refusal       string    `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Holder        *Instance `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	Refusal string    `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Holder  *Instance `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	// Another process has claimed with the caller's instance ID, so their memory was copied. The caller must
+	// start again as a new instance.
+	IsDuplicated  bool `protobuf:"varint,4,opt,name=is_duplicated,json=isDuplicated,proto3" json:"is_duplicated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +351,13 @@ func (x *ClaimEpochResponse) GetHolder() *Instance {
 		return x.Holder
 	}
 	return nil
+}
+
+func (x *ClaimEpochResponse) GetIsDuplicated() bool {
+	if x != nil {
+		return x.IsDuplicated
+	}
+	return false
 }
 
 // ClaimEpochCommand makes instance the holder for the actor. It fails unless the record has expected_epoch.
@@ -559,15 +595,19 @@ const file_fedstore_v1_instance_proto_rawDesc = "" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"\x8a\x01\n" +
+	"generation\"\xff\x01\n" +
 	"\x11ClaimEpochRequest\x121\n" +
 	"\binstance\x18\x01 \x01(\v2\x15.fedstore.v1.InstanceR\binstance\x12%\n" +
 	"\x0eprevious_epoch\x18\x02 \x01(\x04R\rpreviousEpoch\x12\x1b\n" +
-	"\tis_fenced\x18\x03 \x01(\bR\bisFenced\"s\n" +
+	"\tis_fenced\x18\x03 \x01(\bR\bisFenced\x12'\n" +
+	"\x0fsequence_number\x18\x04 \x01(\x04R\x0esequenceNumber\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x124\n" +
+	"\x16duplicated_instance_id\x18\x06 \x01(\tR\x14duplicatedInstanceId\"\x98\x01\n" +
 	"\x12ClaimEpochResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12-\n" +
-	"\x06holder\x18\x03 \x01(\v2\x15.fedstore.v1.InstanceR\x06holder\"\x94\x01\n" +
+	"\x06holder\x18\x03 \x01(\v2\x15.fedstore.v1.InstanceR\x06holder\x12#\n" +
+	"\ris_duplicated\x18\x04 \x01(\bR\fisDuplicated\"\x94\x01\n" +
 	"\x11ClaimEpochCommand\x121\n" +
 	"\binstance\x18\x01 \x01(\v2\x15.fedstore.v1.InstanceR\binstance\x12%\n" +
 	"\x0eexpected_epoch\x18\x02 \x01(\x04R\rexpectedEpoch\x12%\n" +

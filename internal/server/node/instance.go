@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -30,9 +31,11 @@ const (
 	claimInterval = 2 * time.Second
 	// claimTimeout covers the core's probes of the holder, and an election.
 	claimTimeout = 30 * time.Second
+	// bootSuffixSeparator precedes the random suffix that tells the boot IDs of two copies of one kernel apart.
+	bootSuffixSeparator = "+"
 )
 
-// ErrFenced ends Serve when the role has started and the cores refuse this instance.
+// ErrFenced ends Serve when the role has started and the cores refuse this instance, or find it duplicated.
 var ErrFenced = errors.New("another instance holds the node's epoch")
 
 // claimant takes and keeps the instance epoch of a store, gateway or agent.
@@ -66,8 +69,12 @@ func (r *Runtime) newClaimant(core *coreclient.Connection, stopNode context.Canc
 	if data, err := r.State.Read(claimFile); err != nil || proto.Unmarshal(data, previous) != nil {
 		previous.Reset()
 	}
+	if strings.HasPrefix(previous.Instance.GetBootId(), c.instance.BootId+bootSuffixSeparator) {
+		c.instance.BootId = previous.Instance.BootId
+	}
 	c.claim = &pb.ClaimEpochRequest{
 		Instance: c.instance, PreviousEpoch: previous.PreviousEpoch,
+		SequenceNumber: 1, Nonce: newNonce(), DuplicatedInstanceId: previous.DuplicatedInstanceId,
 		// Machines that share a home directory also share an agent's state.
 		IsFenced: previous.IsFenced && principal.IsSameInstallation(previous.Instance, c.instance),
 	}
@@ -86,10 +93,17 @@ func (r *Runtime) describeInstance() *pb.Instance {
 	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	machineDigest := sha256.Sum256(append([]byte("fedstore machine "), machineID...)) // The ID is confidential.
 	return &pb.Instance{
-		Id: rand.Text(), Address: r.Config.AdvertiseAddress,
+		Id: fmt.Sprintf("%s%x", rand.Text(), newNonce()), Address: r.Config.AdvertiseAddress,
 		Host: strings.ToValidUTF8(host, "?"), ConfigPath: strings.ToValidUTF8(configPath, "?"),
 		MachineId: fmt.Sprintf("%x", machineDigest[:8]), BootId: strings.TrimSpace(string(bootID)),
 	}
+}
+
+// newNonce includes the time, because the copies of a virtual machine can share the state of its random generator.
+func newNonce() uint64 {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // never fails
+	return binary.LittleEndian.Uint64(random[:]) ^ uint64(time.Now().UnixNano())
 }
 
 // GetInstance implements pb.InstanceReporterServer.
@@ -163,6 +177,10 @@ func (c *claimant) claimEpoch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if response.IsDuplicated {
+		return c.handleDuplication()
+	}
+	c.claim.SequenceNumber, c.claim.Nonce = c.claim.SequenceNumber+1, newNonce()
 	if response.Epoch == 0 {
 		return c.handleRefusal(response)
 	}
@@ -172,10 +190,24 @@ func (c *claimant) claimEpoch(ctx context.Context) error {
 	c.markGranted()
 	c.runtime.Logger.Info("took an instance epoch", "epoch", response.Epoch, "copy", principal.GetCopyID(c.instance))
 	c.claim.PreviousEpoch, c.claim.IsFenced, c.hasLoggedRefusal = response.Epoch, false, false
+	c.claim.DuplicatedInstanceId = ""
 	err = c.saveClaim()
 	// If this process loses the epoch, it must not take it back by itself.
 	c.claim.IsFenced = true
 	return err
+}
+
+// handleDuplication ends an instance whose memory was copied. Each copy then claims as a new instance of
+// another boot, like a clone that was started from the disks, so only one gets the next epoch.
+func (c *claimant) handleDuplication() error {
+	defer c.stopNode(ErrFenced)
+	c.runtime.Logger.Error("this process was cloned or reverted with its memory; the node starts again")
+	c.claim.Instance = proto.CloneOf(c.instance) // GetInstance may be reading it.
+	bootID, _, _ := strings.Cut(c.instance.BootId, bootSuffixSeparator)
+	c.claim.Instance.BootId = fmt.Sprintf("%s%s%x", bootID, bootSuffixSeparator, newNonce())
+	c.claim.DuplicatedInstanceId = c.instance.Id
+	c.claim.IsFenced = c.claim.IsFenced && c.epoch.Load() == 0 // Only a refusal counts.
+	return c.saveClaim()
 }
 
 // handleRefusal records that this is a second copy of the node, and stops the role if it has started.

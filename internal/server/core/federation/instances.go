@@ -37,7 +37,8 @@ const (
 // instanceService implements pb.InstancesServer.
 type instanceService struct {
 	pb.UnimplementedInstancesServer
-	core *service
+	core   *service
+	claims claimTracker
 
 	mutex sync.Mutex
 	// refusals is by node and copy ID.
@@ -83,6 +84,9 @@ func (s *instanceService) ClaimEpoch(ctx context.Context, claim *pb.ClaimEpochRe
 	claim.Instance.PublicKey = certificate.Key
 	// The holder's periodic claim costs one local read.
 	record, err := membership.GetNodeRecord(s.core.replica.GetReader(raftgroup.Access), caller)
+	if err == nil && s.claims.recordClaim(caller, record.Holder.GetId(), claim) {
+		return &pb.ClaimEpochResponse{IsDuplicated: true}, nil
+	}
 	if err != nil || record.Holder.GetId() == claim.Instance.Id && record.Epoch >= claim.PreviousEpoch {
 		return &pb.ClaimEpochResponse{Epoch: record.Epoch}, err
 	}
