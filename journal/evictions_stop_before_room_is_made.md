@@ -15,7 +15,12 @@ group was tried there in turn. A store at which three groups have failed therefo
 which left 3. Two of those had been admitted wrongly, because the worst pair of losses was not the largest of any one
 kind of stripe; the admission now also checks the sites that two kinds share.
 
-**Still open.** Seed 142 keeps four degraded stripes (`-seed-count 400`), in a federation that was filled until it
-refused writes. Stripes that were written too wide are never re-encoded.
+Seeds 142 and 253 then remained of 400. Both had a legal target: a site with two stores whose pledge was full. Only the
+store with enough disks was searched for groups to evict, and those had nowhere to go, while the other store's had. If the
+pledge is the limit, all running stores of the site are now searched. All of 1,500 seeds are repaired
+(`-seed-count 1500`).
 
-**Test.** `TestEveryAcceptedStripeIsRepaired`.
+**Limit.** Repair never re-encodes, so a stripe that 35c7da3 wrote too wide, or whose sites have lowered their pledges,
+may have no legal target.
+
+**Test.** `TestEveryAcceptedStripeIsRepaired` and `TestEvictionsFromAnotherStoreFreeTheSitesPledge`.

@@ -6,6 +6,9 @@ import "github.com/fedstore/fedstore/internal/base/pb"
 type FullStore struct {
 	Site  *pb.StorageSite
 	Store *pb.StorageStore
+	// Sources are the stores whose groups make room by leaving: Store, and then the site's others if its
+	// pledge, which they share, is the limit.
+	Sources []*pb.StorageStore
 	// requiredBytes is how much must leave the site. If disks are the limit, it is an estimate.
 	requiredBytes uint64
 }
@@ -33,9 +36,16 @@ func ListFullStores(table *Table, stripe *pb.Stripe, groupIndex int, fragmentByt
 					usableCount++
 				}
 			}
-			if !store.Down && usableCount >= len(stripe.Groups[groupIndex].Fragments) {
-				stores = append(stores, FullStore{Site: site, Store: store, requiredBytes: requiredBytes})
+			if store.Down || usableCount < len(stripe.Groups[groupIndex].Fragments) {
+				continue
 			}
+			sources := []*pb.StorageStore{store}
+			for _, sibling := range site.Stores {
+				if sibling != store && !sibling.Down && getFreeBytes(site) < groupBytes {
+					sources = append(sources, sibling)
+				}
+			}
+			stores = append(stores, FullStore{Site: site, Store: store, Sources: sources, requiredBytes: requiredBytes})
 		}
 	}
 	return stores

@@ -45,19 +45,21 @@ func (p *pass) scheduleEvictions(job *job, groupIndex int) (isBlocked bool, err 
 	}
 	defer func(ownerSite string) { p.planner.OwnerSite = ownerSite }(p.planner.OwnerSite)
 	for _, full := range stores {
-		if isBlocked, err = p.evictFromStore(full); isBlocked || err != nil {
-			break
+		for _, source := range full.Sources {
+			if isBlocked, err = p.evictFromStore(full, source); isBlocked || err != nil {
+				return isBlocked, err
+			}
 		}
 	}
-	return isBlocked, err
+	return false, nil
 }
 
-// evictFromStore advances the cursor of full until enough of its groups are leaving. It reports false if
-// the store has no more groups to offer in this scan.
-func (p *pass) evictFromStore(full placement.FullStore) (isBlocked bool, err error) {
+// evictFromStore advances the cursor of source until enough groups are leaving for full. It reports false if
+// source has no more groups to offer in this scan.
+func (p *pass) evictFromStore(full placement.FullStore, source *pb.StorageStore) (isBlocked bool, err error) {
 	p.evictingSites.addSite(full.Site.Name)
-	storeID := full.Store.Id
-	include := func(_ *pb.StorageSite, store *pb.StorageStore) bool { return store == full.Store }
+	storeID := source.Id
+	include := func(_ *pb.StorageSite, store *pb.StorageStore) bool { return store == source }
 	visit := func(stripeID uint64, groups []durability.IndexedGroup) (err error) {
 		// The last proposal of the batch is left for the stripe that is being rebuilt.
 		isBlocked = p.isExhausted() || len(p.proposals)+1 >= durability.MaxRepairBatchSize

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
@@ -28,12 +26,12 @@ func TestEveryAcceptedStripeIsRepaired(t *testing.T) {
 	}
 }
 
-// An expected failure: see journal/evictions_stop_before_room_is_made.md. Remove it once this federation is repaired.
-func TestKnownIssueFullFederationStaysDegraded(t *testing.T) {
+// In these federations the only target's pledge is full, and only the groups in its other store can leave.
+func TestEvictionsFromAnotherStoreFreeTheSitesPledge(t *testing.T) {
 	t.Parallel()
-	f := simulateFailures(t, 142)
-	f.runRepairs(200)
-	require.Positive(t, f.countStripes().Degraded)
+	for _, seed := range []uint64{142, 253} {
+		simulateFailures(t, seed).requireRepaired()
+	}
 }
 
 func simulateFailures(t *testing.T, seed uint64) *timedFixture {
