@@ -749,6 +749,122 @@ func (x *ResolveRegionsResponse) GetHasWiderStripes() bool {
 	return false
 }
 
+type ListRegionRulesRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// The next_path of the previous response.
+	FirstPath []byte `protobuf:"bytes,2,opt,name=first_path,json=firstPath,proto3" json:"first_path,omitempty"`
+	// As in ResolveRegionsRequest.
+	MinLogIndex   uint64 `protobuf:"varint,3,opt,name=min_log_index,json=minLogIndex,proto3" json:"min_log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRegionRulesRequest) Reset() {
+	*x = ListRegionRulesRequest{}
+	mi := &file_fedstore_v1_region_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRegionRulesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRegionRulesRequest) ProtoMessage() {}
+
+func (x *ListRegionRulesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_region_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRegionRulesRequest.ProtoReflect.Descriptor instead.
+func (*ListRegionRulesRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_region_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListRegionRulesRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *ListRegionRulesRequest) GetFirstPath() []byte {
+	if x != nil {
+		return x.FirstPath
+	}
+	return nil
+}
+
+func (x *ListRegionRulesRequest) GetMinLogIndex() uint64 {
+	if x != nil {
+		return x.MinLogIndex
+	}
+	return 0
+}
+
+type ListRegionRulesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In byte order of their paths.
+	Rules []*ListRegionRulesResponse_PathRule `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	// Empty after the last rule.
+	NextPath      []byte `protobuf:"bytes,2,opt,name=next_path,json=nextPath,proto3" json:"next_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRegionRulesResponse) Reset() {
+	*x = ListRegionRulesResponse{}
+	mi := &file_fedstore_v1_region_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRegionRulesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRegionRulesResponse) ProtoMessage() {}
+
+func (x *ListRegionRulesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_region_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRegionRulesResponse.ProtoReflect.Descriptor instead.
+func (*ListRegionRulesResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_region_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListRegionRulesResponse) GetRules() []*ListRegionRulesResponse_PathRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *ListRegionRulesResponse) GetNextPath() []byte {
+	if x != nil {
+		return x.NextPath
+	}
+	return nil
+}
+
 type ResolveRegionsRequest_File struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -759,7 +875,7 @@ type ResolveRegionsRequest_File struct {
 
 func (x *ResolveRegionsRequest_File) Reset() {
 	*x = ResolveRegionsRequest_File{}
-	mi := &file_fedstore_v1_region_proto_msgTypes[10]
+	mi := &file_fedstore_v1_region_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +887,7 @@ func (x *ResolveRegionsRequest_File) String() string {
 func (*ResolveRegionsRequest_File) ProtoMessage() {}
 
 func (x *ResolveRegionsRequest_File) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_region_proto_msgTypes[10]
+	mi := &file_fedstore_v1_region_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,6 +913,58 @@ func (x *ResolveRegionsRequest_File) GetPath() []byte {
 func (x *ResolveRegionsRequest_File) GetHash() []byte {
 	if x != nil {
 		return x.Hash
+	}
+	return nil
+}
+
+type ListRegionRulesResponse_PathRule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Rule          *RegionRule            `protobuf:"bytes,2,opt,name=rule,proto3" json:"rule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRegionRulesResponse_PathRule) Reset() {
+	*x = ListRegionRulesResponse_PathRule{}
+	mi := &file_fedstore_v1_region_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRegionRulesResponse_PathRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRegionRulesResponse_PathRule) ProtoMessage() {}
+
+func (x *ListRegionRulesResponse_PathRule) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_region_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRegionRulesResponse_PathRule.ProtoReflect.Descriptor instead.
+func (*ListRegionRulesResponse_PathRule) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_region_proto_rawDescGZIP(), []int{11, 0}
+}
+
+func (x *ListRegionRulesResponse_PathRule) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ListRegionRulesResponse_PathRule) GetRule() *RegionRule {
+	if x != nil {
+		return x.Rule
 	}
 	return nil
 }
@@ -856,13 +1024,25 @@ const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\x0eregion_version\x18\x03 \x01(\x04R\rregionVersion\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12%\n" +
 	"\x0euniform_region\x18\x05 \x01(\tR\runiformRegion\x12*\n" +
-	"\x11has_wider_stripes\x18\x06 \x01(\bR\x0fhasWiderStripes*`\n" +
+	"\x11has_wider_stripes\x18\x06 \x01(\bR\x0fhasWiderStripes\"\x80\x01\n" +
+	"\x16ListRegionRulesRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x1d\n" +
+	"\n" +
+	"first_path\x18\x02 \x01(\fR\tfirstPath\x12\"\n" +
+	"\rmin_log_index\x18\x03 \x01(\x04R\vminLogIndex\"\xc8\x01\n" +
+	"\x17ListRegionRulesResponse\x12C\n" +
+	"\x05rules\x18\x01 \x03(\v2-.fedstore.v1.ListRegionRulesResponse.PathRuleR\x05rules\x12\x1b\n" +
+	"\tnext_path\x18\x02 \x01(\fR\bnextPath\x1aK\n" +
+	"\bPathRule\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12+\n" +
+	"\x04rule\x18\x02 \x01(\v2\x17.fedstore.v1.RegionRuleR\x04rule*`\n" +
 	"\rNarrowingStep\x12\x18\n" +
 	"\x14NARROWING_STEP_BEGIN\x10\x00\x12\x1a\n" +
 	"\x16NARROWING_STEP_CONFIRM\x10\x01\x12\x19\n" +
-	"\x15NARROWING_STEP_CANCEL\x10\x022\xb9\x01\n" +
+	"\x15NARROWING_STEP_CANCEL\x10\x022\x97\x02\n" +
 	"\aRegions\x12Y\n" +
-	"\x0eResolveRegions\x12\".fedstore.v1.ResolveRegionsRequest\x1a#.fedstore.v1.ResolveRegionsResponse\x12S\n" +
+	"\x0eResolveRegions\x12\".fedstore.v1.ResolveRegionsRequest\x1a#.fedstore.v1.ResolveRegionsResponse\x12\\\n" +
+	"\x0fListRegionRules\x12#.fedstore.v1.ListRegionRulesRequest\x1a$.fedstore.v1.ListRegionRulesResponse\x12S\n" +
 	"\fNarrowRegion\x12 .fedstore.v1.NarrowRegionRequest\x1a!.fedstore.v1.NarrowRegionResponseB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
@@ -878,37 +1058,44 @@ func file_fedstore_v1_region_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_region_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fedstore_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fedstore_v1_region_proto_goTypes = []any{
-	(NarrowingStep)(0),                 // 0: fedstore.v1.NarrowingStep
-	(*CollectionRegions)(nil),          // 1: fedstore.v1.CollectionRegions
-	(*RegionRule)(nil),                 // 2: fedstore.v1.RegionRule
-	(*PathRange)(nil),                  // 3: fedstore.v1.PathRange
-	(*StripeSummary)(nil),              // 4: fedstore.v1.StripeSummary
-	(*NarrowRegionCommand)(nil),        // 5: fedstore.v1.NarrowRegionCommand
-	(*SummarizeStripesCommand)(nil),    // 6: fedstore.v1.SummarizeStripesCommand
-	(*NarrowRegionRequest)(nil),        // 7: fedstore.v1.NarrowRegionRequest
-	(*NarrowRegionResponse)(nil),       // 8: fedstore.v1.NarrowRegionResponse
-	(*ResolveRegionsRequest)(nil),      // 9: fedstore.v1.ResolveRegionsRequest
-	(*ResolveRegionsResponse)(nil),     // 10: fedstore.v1.ResolveRegionsResponse
-	(*ResolveRegionsRequest_File)(nil), // 11: fedstore.v1.ResolveRegionsRequest.File
-	(*FileVersion)(nil),                // 12: fedstore.v1.FileVersion
+	(NarrowingStep)(0),                       // 0: fedstore.v1.NarrowingStep
+	(*CollectionRegions)(nil),                // 1: fedstore.v1.CollectionRegions
+	(*RegionRule)(nil),                       // 2: fedstore.v1.RegionRule
+	(*PathRange)(nil),                        // 3: fedstore.v1.PathRange
+	(*StripeSummary)(nil),                    // 4: fedstore.v1.StripeSummary
+	(*NarrowRegionCommand)(nil),              // 5: fedstore.v1.NarrowRegionCommand
+	(*SummarizeStripesCommand)(nil),          // 6: fedstore.v1.SummarizeStripesCommand
+	(*NarrowRegionRequest)(nil),              // 7: fedstore.v1.NarrowRegionRequest
+	(*NarrowRegionResponse)(nil),             // 8: fedstore.v1.NarrowRegionResponse
+	(*ResolveRegionsRequest)(nil),            // 9: fedstore.v1.ResolveRegionsRequest
+	(*ResolveRegionsResponse)(nil),           // 10: fedstore.v1.ResolveRegionsResponse
+	(*ListRegionRulesRequest)(nil),           // 11: fedstore.v1.ListRegionRulesRequest
+	(*ListRegionRulesResponse)(nil),          // 12: fedstore.v1.ListRegionRulesResponse
+	(*ResolveRegionsRequest_File)(nil),       // 13: fedstore.v1.ResolveRegionsRequest.File
+	(*ListRegionRulesResponse_PathRule)(nil), // 14: fedstore.v1.ListRegionRulesResponse.PathRule
+	(*FileVersion)(nil),                      // 15: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_region_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.StripeSummary.paths:type_name -> fedstore.v1.PathRange
 	0,  // 1: fedstore.v1.NarrowRegionCommand.step:type_name -> fedstore.v1.NarrowingStep
 	0,  // 2: fedstore.v1.NarrowRegionRequest.step:type_name -> fedstore.v1.NarrowingStep
-	12, // 3: fedstore.v1.NarrowRegionResponse.shared_files:type_name -> fedstore.v1.FileVersion
-	11, // 4: fedstore.v1.ResolveRegionsRequest.files:type_name -> fedstore.v1.ResolveRegionsRequest.File
-	9,  // 5: fedstore.v1.Regions.ResolveRegions:input_type -> fedstore.v1.ResolveRegionsRequest
-	7,  // 6: fedstore.v1.Regions.NarrowRegion:input_type -> fedstore.v1.NarrowRegionRequest
-	10, // 7: fedstore.v1.Regions.ResolveRegions:output_type -> fedstore.v1.ResolveRegionsResponse
-	8,  // 8: fedstore.v1.Regions.NarrowRegion:output_type -> fedstore.v1.NarrowRegionResponse
-	7,  // [7:9] is the sub-list for method output_type
-	5,  // [5:7] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	15, // 3: fedstore.v1.NarrowRegionResponse.shared_files:type_name -> fedstore.v1.FileVersion
+	13, // 4: fedstore.v1.ResolveRegionsRequest.files:type_name -> fedstore.v1.ResolveRegionsRequest.File
+	14, // 5: fedstore.v1.ListRegionRulesResponse.rules:type_name -> fedstore.v1.ListRegionRulesResponse.PathRule
+	2,  // 6: fedstore.v1.ListRegionRulesResponse.PathRule.rule:type_name -> fedstore.v1.RegionRule
+	9,  // 7: fedstore.v1.Regions.ResolveRegions:input_type -> fedstore.v1.ResolveRegionsRequest
+	11, // 8: fedstore.v1.Regions.ListRegionRules:input_type -> fedstore.v1.ListRegionRulesRequest
+	7,  // 9: fedstore.v1.Regions.NarrowRegion:input_type -> fedstore.v1.NarrowRegionRequest
+	10, // 10: fedstore.v1.Regions.ResolveRegions:output_type -> fedstore.v1.ResolveRegionsResponse
+	12, // 11: fedstore.v1.Regions.ListRegionRules:output_type -> fedstore.v1.ListRegionRulesResponse
+	8,  // 12: fedstore.v1.Regions.NarrowRegion:output_type -> fedstore.v1.NarrowRegionResponse
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_region_proto_init() }
@@ -923,7 +1110,7 @@ func file_fedstore_v1_region_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_region_proto_rawDesc), len(file_fedstore_v1_region_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Regions_ResolveRegions_FullMethodName = "/fedstore.v1.Regions/ResolveRegions"
-	Regions_NarrowRegion_FullMethodName   = "/fedstore.v1.Regions/NarrowRegion"
+	Regions_ResolveRegions_FullMethodName  = "/fedstore.v1.Regions/ResolveRegions"
+	Regions_ListRegionRules_FullMethodName = "/fedstore.v1.Regions/ListRegionRules"
+	Regions_NarrowRegion_FullMethodName    = "/fedstore.v1.Regions/NarrowRegion"
 )
 
 // RegionsClient is the client API for Regions service.
@@ -30,6 +31,7 @@ const (
 // Regions is served by every core, to the agent that publishes the collection.
 type RegionsClient interface {
 	ResolveRegions(ctx context.Context, in *ResolveRegionsRequest, opts ...grpc.CallOption) (*ResolveRegionsResponse, error)
+	ListRegionRules(ctx context.Context, in *ListRegionRulesRequest, opts ...grpc.CallOption) (*ListRegionRulesResponse, error)
 	// NarrowRegion is idempotent.
 	NarrowRegion(ctx context.Context, in *NarrowRegionRequest, opts ...grpc.CallOption) (*NarrowRegionResponse, error)
 }
@@ -46,6 +48,16 @@ func (c *regionsClient) ResolveRegions(ctx context.Context, in *ResolveRegionsRe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ResolveRegionsResponse)
 	err := c.cc.Invoke(ctx, Regions_ResolveRegions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *regionsClient) ListRegionRules(ctx context.Context, in *ListRegionRulesRequest, opts ...grpc.CallOption) (*ListRegionRulesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRegionRulesResponse)
+	err := c.cc.Invoke(ctx, Regions_ListRegionRules_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +81,7 @@ func (c *regionsClient) NarrowRegion(ctx context.Context, in *NarrowRegionReques
 // Regions is served by every core, to the agent that publishes the collection.
 type RegionsServer interface {
 	ResolveRegions(context.Context, *ResolveRegionsRequest) (*ResolveRegionsResponse, error)
+	ListRegionRules(context.Context, *ListRegionRulesRequest) (*ListRegionRulesResponse, error)
 	// NarrowRegion is idempotent.
 	NarrowRegion(context.Context, *NarrowRegionRequest) (*NarrowRegionResponse, error)
 	mustEmbedUnimplementedRegionsServer()
@@ -83,6 +96,9 @@ type UnimplementedRegionsServer struct{}
 
 func (UnimplementedRegionsServer) ResolveRegions(context.Context, *ResolveRegionsRequest) (*ResolveRegionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveRegions not implemented")
+}
+func (UnimplementedRegionsServer) ListRegionRules(context.Context, *ListRegionRulesRequest) (*ListRegionRulesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRegionRules not implemented")
 }
 func (UnimplementedRegionsServer) NarrowRegion(context.Context, *NarrowRegionRequest) (*NarrowRegionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method NarrowRegion not implemented")
@@ -126,6 +142,24 @@ func _Regions_ResolveRegions_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Regions_ListRegionRules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRegionRulesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegionsServer).ListRegionRules(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Regions_ListRegionRules_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegionsServer).ListRegionRules(ctx, req.(*ListRegionRulesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Regions_NarrowRegion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(NarrowRegionRequest)
 	if err := dec(in); err != nil {
@@ -154,6 +188,10 @@ var Regions_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ResolveRegions",
 			Handler:    _Regions_ResolveRegions_Handler,
+		},
+		{
+			MethodName: "ListRegionRules",
+			Handler:    _Regions_ListRegionRules_Handler,
 		},
 		{
 			MethodName: "NarrowRegion",

@@ -13,7 +13,7 @@ import (
 )
 
 // restoredRegionsClient is a core that lacks region "gone", and whose paths share a blob.
-type restoredRegionsClient struct{}
+type restoredRegionsClient struct{ pb.RegionsClient }
 
 func (restoredRegionsClient) NarrowRegion(
 	_ context.Context, request *pb.NarrowRegionRequest, _ ...grpc.CallOption,
