@@ -8,7 +8,17 @@ survey:objects` exited 0 with fragments outside the region.
 
 **Cause.** A target gets its rule when a protect scans the link. This one scanned no link.
 
-**Status: open.** The next protect that scans the link moves the target. Preventing it would make every protect scan all
-narrowed paths of its collection first, which was not tried.
+**Fix.** A protect of a project or of a part of a collection lists the collection's rules, finds the links beneath them
+with a scan that reads and indexes nothing, and follows them, also through linked directories. It begins rules only for
+the targets that it saves, so it neither moves nor fails unrelated data.
 
-**Test.** `test/reproductions/placement/link_target_saved_alone_leaves_region.py`, an expected failure.
+**Cost.** One `stat` of every restricted entry in each such protect, and memory for the rules. A hung mount in a
+restricted path blocks it, and `protect PROJECT:` with unsaved files waits for a running scan. A collection with one
+region pays nothing.
+
+**Not fixed** (from reading the code). A link that the agent cannot read, as on a missing mount, binds nothing. Nor does
+any while the agent's core is of an earlier release, which cannot list rules. The next protect of the link moves the
+target.
+
+**Tests.** `TestRegions/a_target_that_is_saved_alone_follows_the_rule_of_its_link`,
+`test/reproductions/placement/link_target_saved_alone_leaves_region.py`.

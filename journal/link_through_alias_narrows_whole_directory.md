@@ -19,9 +19,7 @@ links within the requested path or a bound target.
 
 **Cost.** The text of a traversed link, which is a file name, may be stored outside the region.
 
-**Not fixed.** cbb6760 gave traversed links a confirmed rule, which cannot be told from one that the owner requested.
-The directory behind such a link still gets the region. Ignoring these rules would store data outside a requested
-region.
+**Sibling.** [The rules that cbb6760 gave to traversed links](upgrade_stops_saving_directory_behind_alias.md).
 
 **Tests.** `TestRegions/a_traversed_link_passes_on_no_region`,
 `test/reproductions/placement/link_through_alias_narrows_whole_directory.py`.

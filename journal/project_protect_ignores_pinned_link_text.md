@@ -13,18 +13,16 @@ between `project add --links content` and `protect study:`.
 
 **Cause.** The protect resolved the link in the file system. The index has only the hash of the pinned text.
 
-**Fix.** Before its uploads, the protect compares each unsaved pinned link with that hash. If a restricted link, or a
-link of its chain, has changed or is gone, any file may be its target. The link and every unsaved file whose region is
-not inside the link's then fail.
+**Fix.** The agent keeps the text of each link that it resolves for `project add` or `project update`, by hash, in its
+stat cache. The protect follows the pinned texts, so the pinned target gets its rule and only the changed link fails.
 
-**Failed attempt.** The first version still saved an unchanged link whose chain had changed. After a second change,
-that link counted as saved, and its pinned target was stored outside the region.
+**Earlier attempts.** The first fix refused every unsaved file that could be the target, which failed unrelated files.
+It remains for [a text that the agent lacks](unresolved_pinned_link_fails_other_files.md). Its first version still
+saved an unchanged link whose chain had changed. After a second change, that link counted as saved, and its pinned
+target was stored outside the region.
 
-**Cost.** Such a protect exited with code 5 before too, but saved the other files. Unrestricted files of that
-collection now wait for `project update`, or for a protect of the collection.
+**Cost.** The stat cache keeps each distinct pinned text.
 
-**Not fixed** (from reading the code). A protect of a path that has the target but not the link binds nothing. A pinned
-link that was saved before its path was narrowed is not checked.
-
-**Tests.** `TestRegions/the_target_of_a_changed_pinned_link_stays_in_its_region`,
+**Tests.** `TestRegions/a_changed_pinned_link_fails_alone`,
+`TestRegions/the_target_of_a_changed_pinned_link_stays_in_its_region`,
 `test/reproductions/placement/project_protect_ignores_pinned_link_text.py`.

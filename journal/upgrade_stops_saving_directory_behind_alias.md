@@ -19,7 +19,15 @@ request. The script then held. But after `protect survey:current --region north`
 another directory, a protect stored that directory outside north. A rule does not record whether the owner requested
 it. `TestRegions/a_requested_region_follows_a_link_to_another_directory` fails with that attempt.
 
-**Status: open.** The older bug, a target outside its link's confirmed region, was worse, so its fix stays. Renaming the
-link, and the links that pass through it, ends the failure, also after the upgrade.
+**Fix.** The neighbouring rules tell the two apart. A request also restricted the directory to which the link led, whereas
+a traversal restricted only a path beneath it. So a link's own confirmed rule is not passed on if none of its saved or
+present versions leads to a restricted directory, one leads to a directory with a restricted path beneath it, and the
+agent has no record of a request. A mark in new rules was rejected: it cannot tell which of cbb6760's were requested.
 
-**Test.** `test/reproductions/hang/upgrade_stops_saving_directory_behind_alias.py`, an expected failure.
+**Cost.** Each former version of such a link is read once from its fragments. No format changes.
+
+**Not fixed** (from reading the code). If the link was pointed elsewhere under cbb6760 and its earlier versions have
+expired, only its present directory decides. `protect COLLECTION:LINK --region R` states a request again.
+
+**Tests.** `TestRegions/an_earlier_release's_rule_on_a_traversed_link_passes_on_no_region`,
+`test/reproductions/hang/upgrade_stops_saving_directory_behind_alias.py`.

@@ -114,7 +114,9 @@ func testChangedPinnedLink(f fixture) {
 	require.NoError(f, errors.Join(os.Symlink("../current/object", linkPath), os.Symlink("v1", aliasPath)))
 	f.publishFiles("changed", "n/new")
 	f.requireExit(0, "project", "create", "outdated")
-	f.requireExit(0, "project", "add", "outdated", "changed:n", "--links", "content")
+	// The agent resolves no link for this request, so it does not know the pinned texts.
+	f.requireExit(0, "project", "add", "outdated", "changed:n", "changed:current", "changed:v1",
+		"--links", "keep", "--no-scan")
 	for _, changeLink := range []func() error{
 		func() error { return errors.Join(os.Remove(aliasPath), os.Symlink("v2", aliasPath)) },
 		func() error { return errors.Join(os.Remove(linkPath), os.Symlink("../v2/object", linkPath)) },

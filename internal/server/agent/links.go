@@ -52,6 +52,8 @@ type resolvedLink struct {
 	traversedLinks []string
 }
 
+func (l *resolvedLink) getLastTarget() string { return l.targets[len(l.targets)-1] }
+
 // scanLinkTargets follows updateIndex(update) within runExclusive. It scans what the symbolic links within
 // update.targets need from the rest of the collection, and what the links in those directories need.
 //
@@ -72,7 +74,7 @@ func (u *updater) scanLinkTargets(
 	for len(pending) > 0 {
 		directories := map[string]scan.Scope{}
 		err := scanLinkBatches(job, pending, func(paths []string) error {
-			links, err := u.resolveLinks(ctx, job, update.collection, paths)
+			links, err := u.resolveLinks(ctx, job, update.collection, paths, nil)
 			if err != nil {
 				return err
 			}
@@ -162,18 +164,32 @@ func scanLinkBatches(job scan.Job, targets map[string]scan.Scope, visit func(pat
 	return visit(batch)
 }
 
-// resolveLinks follows the links at paths in the file system. job comes from prepareJob.
+// scanKeyBatches is scanLinkBatches for the links that are the keys of valueByPath.
+func scanKeyBatches[V any](valueByPath map[string]V, targets map[string]scan.Scope, visit func(paths []string) error) error {
+	paths := slices.DeleteFunc(slices.Collect(maps.Keys(valueByPath)), func(path string) bool { return !isCovered(targets, path) })
+	slices.Sort(paths)
+	for batch := range slices.Chunk(paths, linkBatchCount) {
+		if err := visit(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// entryReplacer may replace the entry at path by a link with text or, if that is nil, by a directory. presentText is
+// nil unless the file system has a link at path.
+type entryReplacer func(path string, presentText []byte) (text []byte, isReplaced bool)
+
+// resolveLinks follows the links at paths in the file system. job comes from prepareJob. replaceEntry may be nil, and
+// is called concurrently.
 func (u *updater) resolveLinks(
-	ctx context.Context, job scan.Job, collection *pb.Collection, paths []string,
+	ctx context.Context, job scan.Job, collection *pb.Collection, paths []string, replaceEntry entryReplacer,
 ) ([]resolvedLink, error) {
 	links := make([]resolvedLink, len(paths))
 	tasks, ctx := errgroup.WithContext(ctx)
 	for start := 0; start < len(paths); start += linkChunkCount {
 		tasks.Go(func() error {
-			resolver := linkResolver{
-				job: job, root: string(collection.Root), publishRoots: u.agent.runtime.Config.PublishRoots,
-				directories: map[string]bool{},
-			}
+			resolver := u.newLinkResolver(job, collection, replaceEntry)
 			for i := start; i < min(start+linkChunkCount, len(paths)) && ctx.Err() == nil; i++ {
 				u.workCount.Add(1)
 				links[i].path = paths[i]
@@ -192,7 +208,28 @@ type linkResolver struct {
 	root         string
 	publishRoots []string
 	// directories holds the paths that are known to be directories of the collection.
-	directories map[string]bool
+	directories  map[string]bool
+	replaceEntry entryReplacer
+}
+
+func (u *updater) newLinkResolver(job scan.Job, collection *pb.Collection, replaceEntry entryReplacer) *linkResolver {
+	return &linkResolver{
+		job: job, root: string(collection.Root), publishRoots: u.agent.runtime.Config.PublishRoots,
+		directories: map[string]bool{}, replaceEntry: replaceEntry,
+	}
+}
+
+// selectEntry is readEntry followed by r.replaceEntry.
+func (r *linkResolver) selectEntry(path string) (pb.EntryType, []byte, error) {
+	entryType, presentText, err := r.readEntry(path)
+	if r.replaceEntry != nil {
+		if text, isReplaced := r.replaceEntry(path, presentText); isReplaced && text != nil {
+			return pb.EntryType_ENTRY_TYPE_SYMLINK, text, nil
+		} else if isReplaced {
+			return pb.EntryType_ENTRY_TYPE_DIRECTORY, nil, nil
+		}
+	}
+	return entryType, presentText, err
 }
 
 // readEntry returns the type of the entry at path, and its text if it is a link.
@@ -236,7 +273,7 @@ func (r *linkResolver) expandText(directory, text string) (string, []string) {
 // resolveLink completes link, which has its path.
 func (r *linkResolver) resolveLink(link *resolvedLink) {
 	var err error
-	if _, link.text, err = r.readEntry(link.path); err != nil {
+	if _, link.text, err = r.selectEntry(link.path); err != nil {
 		r.handleReadError(link, link.path, nil, err)
 	}
 	if link.text == nil {
@@ -263,7 +300,7 @@ func (r *linkResolver) resolveLink(link *resolvedLink) {
 			link.unresolvedReason = errLinkLeaves
 			return
 		}
-		entryType, text, err := r.readEntry(path)
+		entryType, text, err := r.selectEntry(path)
 		switch {
 		case err != nil:
 			r.handleReadError(link, path, components, err)

@@ -135,7 +135,20 @@ func (j *protectJob) scanInEpoch(
 	if _, err := u.updateIndex(ctx, update); err != nil {
 		return err
 	}
-	if err := target.links.bindLinkTargets(ctx, update, []string{path}); err != nil {
+	incoming, err := target.links.findIncomingLinks(ctx, update, update.targets)
+	if err != nil {
+		return err
+	}
+	bindPaths := func(paths []string) error {
+		if err := incoming.bindPaths(ctx, paths); err != nil {
+			return err
+		}
+		return target.links.bindLinkTargets(ctx, update, paths)
+	}
+	if err := bindPaths([]string{path}); err != nil {
+		return err
+	}
+	if err := target.links.bindFormerTargets(ctx, update); err != nil {
 		return err
 	}
 	if update.observeChanges = nil; preview != nil && len(failed.paths) == 0 {
@@ -146,7 +159,7 @@ func (j *protectJob) scanInEpoch(
 	}
 	update.targets = map[string]scan.Scope{path: scan.ScopeSubtree}
 	visitTargets := func(paths, traversedDirectories []string) error {
-		if err := target.links.bindLinkTargets(ctx, update, paths); err != nil {
+		if err := bindPaths(paths); err != nil {
 			return err
 		}
 		return visitPaths(paths, traversedDirectories)

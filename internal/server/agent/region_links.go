@@ -18,6 +18,18 @@ type linkRegions struct {
 	policy *regionPolicy
 	// regionByTarget has the rules that this protect has begun.
 	regionByTarget map[string]string
+	// hashByPinnedLink is set for a project, whose links replace those of the index.
+	hashByPinnedLink map[string][]byte
+	// ruleSet is the result of loadRuleSet.
+	ruleSet *ruleSet
+}
+
+// newPendingLinkRegions returns a linkRegions that ignores the requested region of p, whose rules must be loaded.
+func newPendingLinkRegions(p *regionPolicy) *linkRegions {
+	return &linkRegions{regionByTarget: map[string]string{}, policy: &regionPolicy{
+		agent: p.agent, core: p.core, collection: p.collection, rules: p.getRules(), refusals: p.refusals,
+		loadRules: p.loadRules,
+	}}
 }
 
 // bindLinkTargets follows the scan of the subtrees at paths, and precedes their uploads. It begins a rule for each
@@ -62,25 +74,32 @@ func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) erro
 			}
 		}
 	}
-	if !hasUnsavedFile || len(linkPaths) == 0 {
+	if !hasUnsavedFile {
 		return nil
 	}
-	l := &linkRegions{regionByTarget: map[string]string{}, policy: &regionPolicy{
-		agent: p.agent, core: p.core, collection: p.collection, rules: p.getRules(), refusals: p.refusals,
-	}}
+	l := newPendingLinkRegions(p)
+	l.hashByPinnedLink = hashByLink
 	if monitor := j.getMonitor(p.collection.Name); monitor != nil {
 		monitor.interruptRound()
 	}
 	var changedPaths []string
+	var incoming *incomingLinks
 	err := j.getUpdater(p.collection.Name).runExclusive(ctx, func(current *epoch) error {
 		job := scan.Job{Counts: &scan.Counts{}, ReportFailure: j.reporter.addFailure}
 		update := indexUpdate{epoch: current, collection: j.findCollection(p.collection.Name), job: job}
 		err := l.bindSubtrees(ctx, update, linkPaths)
 		if err == nil && len(isUnsavedLink) > 0 {
-			changedPaths, err = l.listChangedLinks(ctx, update, linkPaths, hashByLink)
+			changedPaths, err = l.listChangedLinks(ctx, update, linkPaths)
+		}
+		if err == nil {
+			l.ruleSet = nil // It lacks the rules that bindSubtrees has begun.
+			incoming, err = l.findIncomingLinks(ctx, update, nil)
 		}
 		return err
 	})
+	if err == nil {
+		err = incoming.bindProjectFiles(ctx, p)
+	}
 	if err != nil {
 		return err
 	}
@@ -89,7 +108,7 @@ func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) erro
 	return l.refusePossibleTargets(ctx, p, changedPaths)
 }
 
-// bindSubtrees binds the targets of the indexed links within paths. It runs within runExclusive.
+// bindSubtrees binds the targets of the indexed or pinned links within paths. It runs within runExclusive.
 func (l *linkRegions) bindSubtrees(ctx context.Context, update indexUpdate, paths []string) error {
 	job, release, err := l.policy.agent.getUpdater(l.policy.collection.Name).prepareJob(ctx, update)
 	if err != nil {
@@ -103,11 +122,16 @@ func (l *linkRegions) bindSubtrees(ctx context.Context, update indexUpdate, path
 		}
 		// A new rule also covers the links beneath its path.
 		paths = nil
-		err = scanLinkBatches(job, scopes, func(linkPaths []string) error {
+		bindLinks := func(linkPaths []string) error {
 			boundPaths, err := l.bindBatch(ctx, job, linkPaths)
 			paths = append(paths, boundPaths...)
 			return err
-		})
+		}
+		if l.hashByPinnedLink != nil {
+			err = scanKeyBatches(l.hashByPinnedLink, scopes, bindLinks)
+		} else {
+			err = scanLinkBatches(job, scopes, bindLinks)
+		}
 	}
 	return err
 }
@@ -129,7 +153,10 @@ func (l *linkRegions) bindBatch(ctx context.Context, job scan.Job, linkPaths []s
 		}
 	}
 	u := p.agent.getUpdater(p.collection.Name)
-	links, err := u.resolveLinks(ctx, job, p.collection, slices.Sorted(maps.Keys(regionByLink)))
+	links, err := u.resolveLinks(ctx, job, p.collection, slices.Sorted(maps.Keys(regionByLink)), l.newPinReplacer(job))
+	if err == nil {
+		links, err = l.omitTraversalRules(ctx, job, links, func(path string) string { return regionByLink[path] })
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -186,8 +213,7 @@ func (l *linkRegions) failIfRefused(
 	var refusal error
 	for _, target := range link.targets {
 		if err := errorByTarget[target]; err != nil {
-			refusal = errcode.New(errcode.Placement, "symbolic link %q in region %q leads to %q: %w",
-				link.path, linkRegion, target, err)
+			refusal = newLinkRefusal(link.path, linkRegion, target, err)
 			if l.policy.refusals.addRefusal(target, refusal) {
 				refusedPaths = append(refusedPaths, target)
 			}

@@ -8,12 +8,33 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
-// listChangedLinks returns those of linkPaths whose chain differs from the pinned versions in hashByLink.
-// It runs within runExclusive.
+// newPinReplacer restores the pinned version of each changed link whose text the cache of job has.
+func (l *linkRegions) newPinReplacer(job scan.Job) entryReplacer {
+	return func(path string, presentText []byte) ([]byte, bool) {
+		if !l.differsFromPin(path, presentText) {
+			return nil, false
+		}
+		text, _ := job.Cache.GetLinkText(l.hashByPinnedLink[path]) // listChangedLinks reports a link without its text.
+		return text, text != nil
+	}
+}
+
+func (l *linkRegions) differsFromPin(path string, text []byte) bool {
+	pinnedHash := l.hashByPinnedLink[path]
+	if pinnedHash == nil {
+		return false
+	}
+	hash := content.Sum(text)
+	return !bytes.Equal(pinnedHash, hash[:])
+}
+
+// listChangedLinks returns those of linkPaths whose chain has a changed link whose pinned text is unknown. It runs
+// within runExclusive.
 func (l *linkRegions) listChangedLinks(
-	ctx context.Context, update indexUpdate, linkPaths []string, hashByLink map[string][]byte,
+	ctx context.Context, update indexUpdate, linkPaths []string,
 ) (changedPaths []string, _ error) {
 	u := l.policy.agent.getUpdater(l.policy.collection.Name)
 	job, release, err := u.prepareJob(ctx, update)
@@ -21,14 +42,13 @@ func (l *linkRegions) listChangedLinks(
 		return nil, err
 	}
 	defer release()
-	links, err := u.resolveLinks(ctx, job, l.policy.collection, linkPaths)
+	links, err := u.resolveLinks(ctx, job, l.policy.collection, linkPaths, l.newPinReplacer(job))
 	if err != nil {
 		return nil, err
 	}
 	isChanged := map[string]bool{}
 	for _, link := range links {
-		pinnedHash, presentHash := hashByLink[link.path], content.Sum(link.text)
-		isChanged[link.path] = !bytes.Equal(pinnedHash, presentHash[:])
+		isChanged[link.path] = l.differsFromPin(link.path, link.text)
 	}
 	for _, link := range links {
 		if isChanged[link.path] || slices.ContainsFunc(link.targets, func(path string) bool { return isChanged[path] }) {
@@ -57,15 +77,9 @@ func (l *linkRegions) refusePossibleTargets(ctx context.Context, p *regionPolicy
 	if len(linkByRegion) == 0 {
 		return nil
 	}
-	var paths []string
-	for entry, err := range p.agent.listEntries(ctx, &pb.ListRequest{Name: p.name, Path: p.path, IsForProtect: true}) {
-		if err != nil {
-			return err
-		}
-		p.agent.getUpdater(p.collection.Name).workCount.Add(1)
-		if !hasCopy(entry) && !entry.File.Type.IsDirectory() {
-			paths = append(paths, string(entry.File.Path))
-		}
+	paths, err := p.listUnsavedPaths(ctx)
+	if err != nil {
+		return err
 	}
 	regions, err := l.resolvePaths(ctx, "", paths)
 	for i, fileRegion := range regions {
@@ -78,4 +92,19 @@ func (l *linkRegions) refusePossibleTargets(ctx context.Context, p *regionPolicy
 		}
 	}
 	return err
+}
+
+// listUnsavedPaths returns the files of p's project that have no durable copy, as paths of the collection.
+func (p *regionPolicy) listUnsavedPaths(ctx context.Context) ([]string, error) {
+	var paths []string
+	for entry, err := range p.agent.listEntries(ctx, &pb.ListRequest{Name: p.name, Path: p.path, IsForProtect: true}) {
+		if err != nil {
+			return nil, err
+		}
+		p.agent.getUpdater(p.collection.Name).workCount.Add(1)
+		if !hasCopy(entry) && !entry.File.Type.IsDirectory() {
+			paths = append(paths, string(entry.File.Path))
+		}
+	}
+	return paths, nil
 }

@@ -120,7 +120,11 @@ func (s scanningServer) ResolveLinks(request *pb.ScanRequest, stream scanStream)
 			return err
 		}
 		defer release()
-		links, err = u.resolveLinks(ctx, job, update.collection, paths)
+		links, err = u.resolveLinks(ctx, job, update.collection, paths, nil)
+		// A project pins only the hash of a link, and its protect needs the text to find the pinned target.
+		for i := 0; i < len(links) && err == nil; i++ {
+			err = job.Cache.StoreLinkText(links[i].text)
+		}
 		return err
 	})
 	for i := 0; i < len(links) && err == nil; i++ {

@@ -76,7 +76,7 @@ func (e *examiner) examinePath(path string, old *statcache.Record) error {
 // mayHideWrites selects the files of the entered directory that every command hashes, because their file system
 // can show the same stat after a write.
 func (e *examiner) mayHideWrites(stat dataset.Stat) bool {
-	if e.IsBackground || stat.Size == 0 {
+	if e.IsBackground || e.Mode == ModeDetect || stat.Size == 0 {
 		return false
 	}
 	support, isKnown := e.ctimeSupports.Load(stat.Device)

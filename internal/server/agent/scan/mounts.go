@@ -33,6 +33,12 @@ var (
 		"the directory has none of its indexed files, and their file system may not be mounted: "+confirmationHint)
 )
 
+// IsMissingRootError reports whether a scan has returned err because the root's file system may not be mounted.
+func IsMissingRootError(err error) bool {
+	return slices.ContainsFunc([]error{errEmptyRoot, errUnmounted, errUnmountedAbove, errOtherMount},
+		func(target error) bool { return errors.Is(err, target) })
+}
+
 // checkMounts loads the mount points, and refuses to scan a root that may be unmounted.
 func (s *scanner) checkMounts() error {
 	mountPoints, err := s.Cache.ListMountPoints()

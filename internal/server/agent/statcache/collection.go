@@ -18,6 +18,7 @@ const (
 	keyHash           = 'h' // then a prefix of the hash, and the path
 	keyHashCheckpoint = 'H'
 	keyInode          = 'i' // then the inode number and the device
+	keyLinkText       = 'l' // then the hash
 	keyMountPoint     = 'm' // then the path
 	keyMount          = 'M' // then the path
 	keyRecord         = 'r' // then the path

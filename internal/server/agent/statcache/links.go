@@ -3,6 +3,8 @@ package statcache
 import (
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
@@ -34,4 +36,16 @@ func (s *Snapshot) ScanLinks(path string, workCount *atomic.Uint64, visit func(p
 		}
 	}
 	return s.collection.database.recordError(iterator.Error())
+}
+
+// StoreLinkText keeps the text of a symbolic link, also after the link has changed.
+func (c Collection) StoreLinkText(text []byte) error {
+	hash := content.Sum(text)
+	key := c.getKey(keyLinkText, string(hash[:]))
+	return c.database.commitBatch(func(batch *pebble.Batch) { _ = batch.Set(key, text, nil) })
+}
+
+// GetLinkText returns the stored text that has hash, or nil.
+func (c Collection) GetLinkText(hash []byte) ([]byte, error) {
+	return c.database.getValue(c.getKey(keyLinkText, string(hash)))
 }

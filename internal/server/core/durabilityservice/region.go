@@ -73,20 +73,22 @@ func (s *service) openRules(collectionID uint64) (snapshot, *durability.RegionRu
 	return state, rules, err
 }
 
+// waitForRules admits a publisher, and waits for minLogIndex or, if that is 0, for a linearizable read.
+func (s *service) waitForRules(ctx context.Context, minLogIndex uint64) error {
+	if _, err := s.requirePublisher(ctx); err != nil {
+		return err
+	}
+	if minLogIndex == 0 {
+		return s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability)
+	}
+	return s.replica.WaitApplied(ctx, raftgroup.Durability, minLogIndex)
+}
+
 // ResolveRegions implements pb.RegionsServer.
 func (s *service) ResolveRegions(
 	ctx context.Context, request *pb.ResolveRegionsRequest,
 ) (*pb.ResolveRegionsResponse, error) {
-	if _, err := s.requirePublisher(ctx); err != nil {
-		return nil, err
-	}
-	var err error
-	if request.MinLogIndex == 0 {
-		err = s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability)
-	} else {
-		err = s.replica.WaitApplied(ctx, raftgroup.Durability, request.MinLogIndex)
-	}
-	if err != nil {
+	if err := s.waitForRules(ctx, request.MinLogIndex); err != nil {
 		return nil, err
 	}
 	collection, err := s.requireOwnCollection(ctx, request.CollectionId, len(request.Files))
@@ -119,6 +121,20 @@ func (s *service) ResolveRegions(
 	}
 	response.HasWiderStripes, err = rules.HasWiderStripes(collection.Region)
 	return response, err
+}
+
+// ListRegionRules implements pb.RegionsServer.
+func (s *service) ListRegionRules(
+	ctx context.Context, request *pb.ListRegionRulesRequest,
+) (*pb.ListRegionRulesResponse, error) {
+	if err := s.waitForRules(ctx, request.MinLogIndex); err != nil {
+		return nil, err
+	}
+	collection, err := s.requireAgentCollection(ctx, request.CollectionId)
+	if err != nil {
+		return nil, err
+	}
+	return durability.ListRegionRules(s.replica.GetReader(raftgroup.Durability), collection.Id, request.FirstPath)
 }
 
 // NarrowRegion implements pb.RegionsServer.

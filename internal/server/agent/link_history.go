@@ -1,0 +1,157 @@
+package agent
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/fetch"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
+)
+
+const (
+	// linkReadTimeout bounds the read of one saved link. It is below a command's default timeout.
+	linkReadTimeout = 20 * time.Second
+	// maxLinkReadCount bounds the saved links that are read at once.
+	maxLinkReadCount = 64
+)
+
+// linkHistory resolves the saved versions of symbolic links.
+type linkHistory struct {
+	policy *regionPolicy
+	// job comes from prepareJob.
+	job            scan.Job
+	engine         *fetch.Engine
+	versionsByPath map[string][]*pb.FileVersion
+}
+
+// scanCopies visits every version within path that has a copy, released ones included.
+func (p *regionPolicy) scanCopies(ctx context.Context, path string, visit func(*pb.Entry)) error {
+	u := p.agent.getUpdater(p.collection.Name)
+	query := &pb.ListRequest{Name: p.collection.Name, Path: []byte(path), IncludeVersions: true}
+	for entry, err := range p.agent.listEntries(ctx, query) {
+		if errcode.Get(err) == errcode.NotFound {
+			break
+		} else if err != nil {
+			return err
+		}
+		u.workCount.Add(1)
+		if entry.Region != "" {
+			visit(entry)
+		}
+	}
+	return nil
+}
+
+// loadLinkHistory lists the saved versions of the links within path, except lost ones.
+func (p *regionPolicy) loadLinkHistory(ctx context.Context, job scan.Job, path string) (*linkHistory, error) {
+	runtime := p.agent.runtime
+	engine := fetch.NewEngine(fetch.NewRemote(runtime.Core, runtime.Dialer, runtime.Trust), linkReadTimeout)
+	job.Filter = &dataset.Filter{} // A target may have been saved before its exclusion.
+	h := &linkHistory{p, job, engine, map[string][]*pb.FileVersion{}}
+	return h, p.scanCopies(ctx, path, func(entry *pb.Entry) {
+		if file := entry.File; file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK && !entry.IsCopyLost {
+			h.versionsByPath[string(file.Path)] = append(h.versionsByPath[string(file.Path)], file)
+		}
+	})
+}
+
+// readText returns nil if the copy of link has been deleted since it was listed.
+func (h *linkHistory) readText(ctx context.Context, link *pb.FileVersion) ([]byte, error) {
+	if text, err := h.job.Cache.GetLinkText(link.Hash); text != nil || err != nil {
+		return text, err
+	}
+	text, err := h.engine.ReadLinkText(ctx, h.policy.collection.Name, link)
+	if errcode.Get(err) == errcode.Denied {
+		return nil, nil
+	} else if err != nil {
+		return nil, errcode.New(errcode.Get(err), "read version %.32x of symbolic link %q to find its target: %w",
+			link.Hash, link.Path, errcode.FromRPC(err))
+	}
+	return text, h.job.Cache.StoreLinkText(text)
+}
+
+// resolveVersions follows the links at paths through every combination of the present and the saved versions of the
+// links in their chains. Any other entry, even an absent one, counts as a directory.
+func (h *linkHistory) resolveVersions(ctx context.Context, paths []string) ([]resolvedLink, error) {
+	chains := make([][]resolvedLink, len(paths))
+	err := h.job.Tasks.RunTask(ctx, func() error {
+		tasks, ctx := errgroup.WithContext(ctx)
+		tasks.SetLimit(maxLinkReadCount)
+		for i, path := range paths {
+			tasks.Go(func() (err error) {
+				chains[i], err = h.listChains(ctx, path)
+				return err
+			})
+		}
+		return tasks.Wait()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(chains...), nil
+}
+
+// textChoice is a path of a chain with the texts that remain to be followed. A nil text stands for a directory.
+type textChoice struct {
+	path  string
+	texts [][]byte
+}
+
+// listChains is a depth-first search, in which each resolution uses the first text of every choice.
+func (h *linkHistory) listChains(ctx context.Context, linkPath string) (chains []resolvedLink, err error) {
+	u := h.policy.agent.getUpdater(h.policy.collection.Name)
+	var choices []textChoice
+	resolver := u.newLinkResolver(h.job, h.policy.collection, func(path string, presentText []byte) ([]byte, bool) {
+		index := slices.IndexFunc(choices, func(choice textChoice) bool { return choice.path == path })
+		if index < 0 {
+			texts, readErr := h.listTexts(ctx, path, presentText)
+			index, choices, err = len(choices), append(choices, textChoice{path, texts}), cmp.Or(err, readErr)
+		}
+		return choices[index].texts[0], true
+	})
+	for ctx.Err() == nil && err == nil {
+		u.workCount.Add(1)
+		chain := resolvedLink{path: linkPath}
+		resolver.resolveLink(&chain)
+		if len(chain.targets) > 0 {
+			chains = append(chains, chain)
+		}
+		for len(choices) > 0 && len(choices[len(choices)-1].texts) == 1 {
+			choices = choices[:len(choices)-1]
+		}
+		if len(choices) == 0 {
+			break
+		}
+		last := &choices[len(choices)-1]
+		last.texts = last.texts[1:]
+	}
+	return chains, cmp.Or(err, ctx.Err())
+}
+
+// listTexts returns nil and the texts that path has had. After an error, it lacks some of the latter.
+func (h *linkHistory) listTexts(ctx context.Context, path string, presentText []byte) ([][]byte, error) {
+	texts, presentHash := [][]byte{nil}, content.Sum(presentText)
+	if presentText != nil {
+		texts = append(texts, presentText)
+	}
+	for _, link := range h.versionsByPath[path] {
+		if bytes.Equal(link.Hash, presentHash[:]) {
+			continue
+		}
+		text, err := h.readText(ctx, link)
+		if err != nil {
+			return texts, err
+		}
+		texts = append(texts, text)
+	}
+	return texts, nil
+}

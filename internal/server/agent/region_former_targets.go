@@ -1,0 +1,79 @@
+package agent
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
+)
+
+// bindFormerTargets begins a rule of the requested region for each saved path to which any version of a link of the
+// request leads. It follows the scan within runExclusive. l is nil under federation version 1.
+func (l *linkRegions) bindFormerTargets(ctx context.Context, update indexUpdate) error {
+	if l == nil || l.policy.requestedRegion == "" || l.policy.unruled != nil {
+		return nil
+	}
+	p := l.policy
+	if p.agent.isRegionInside(p.collection.Region, p.requestedRegion) || len(p.path) == 0 {
+		return nil
+	}
+	job, release, err := p.agent.getUpdater(p.collection.Name).prepareJob(ctx, update)
+	if err != nil {
+		return err
+	}
+	defer release()
+	linkByTarget, err := p.findFormerTargets(ctx, job)
+	maps.DeleteFunc(linkByTarget, func(target, _ string) bool { return l.isRequested(target) })
+	if err != nil || len(linkByTarget) == 0 {
+		return err
+	}
+	isSaved := map[string]bool{}
+	err = p.scanCopies(ctx, "", func(entry *pb.Entry) {
+		for ancestor := range names.WalkAncestors(entry.File.Path) {
+			if _, isTarget := linkByTarget[string(ancestor)]; isTarget {
+				isSaved[string(ancestor)] = true
+			}
+		}
+	})
+	if err == nil {
+		_, err = l.beginRules(ctx, p.requestedRegion, slices.Sorted(maps.Keys(isSaved)))
+	}
+	if errcode.Get(err) == errcode.Placement {
+		return errcode.New(errcode.Placement, "a saved target of a symbolic link in %q cannot take region %q: %w",
+			p.path, p.requestedRegion, err)
+	}
+	return err
+}
+
+// findFormerTargets lists the whole collection only if the requested path has, or has had, a link.
+func (p *regionPolicy) findFormerTargets(ctx context.Context, job scan.Job) (linkByTarget map[string]string, _ error) {
+	if job.Counts.LinkCount.Load() == 0 {
+		if history, err := p.loadLinkHistory(ctx, job, string(p.path)); err != nil || len(history.versionsByPath) == 0 {
+			return nil, err
+		}
+	}
+	history, err := p.loadLinkHistory(ctx, job, "")
+	if err != nil {
+		return nil, err
+	}
+	closure := newLinkClosure(map[string]scan.Scope{string(p.path): scan.ScopeSubtree})
+	addLinks := func(linkPaths []string) error {
+		links, err := history.resolveVersions(ctx, linkPaths)
+		closure.addLinks(links)
+		return err
+	}
+	addUnsavedLinks := func(linkPaths []string) error {
+		return addLinks(slices.DeleteFunc(linkPaths, func(path string) bool { return history.versionsByPath[path] != nil }))
+	}
+	for len(closure.pending) > 0 && err == nil {
+		subtrees := closure.takePending()
+		if err = scanKeyBatches(history.versionsByPath, subtrees, addLinks); err == nil {
+			err = scanLinkBatches(job, subtrees, addUnsavedLinks)
+		}
+	}
+	return closure.linkByTarget, err
+}

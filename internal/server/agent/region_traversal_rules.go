@@ -1,0 +1,87 @@
+package agent
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
+)
+
+// omitTraversalRules returns links without those that have their region only from a traversal rule.
+func (l *linkRegions) omitTraversalRules(
+	ctx context.Context, job scan.Job, links []resolvedLink, getRegion func(linkPath string) string,
+) ([]resolvedLink, error) {
+	kept := links[:0]
+	for _, link := range links {
+		isOmitted, err := l.hasTraversalRule(ctx, job, link, getRegion(link.path))
+		if err != nil {
+			return nil, err
+		}
+		if !isOmitted {
+			kept = append(kept, link)
+		}
+	}
+	return kept, nil
+}
+
+// hasTraversalRule reports whether link has linkRegion only because release cbb6760 confirmed a rule for every link
+// that a restricted one passed through. Its stored form equals that of a requested rule, but a request also restricted
+// the directory to which the link led, whereas a traversal restricted only a path beneath that directory.
+func (l *linkRegions) hasTraversalRule(
+	ctx context.Context, job scan.Job, link resolvedLink, linkRegion string,
+) (bool, error) {
+	p := l.policy
+	if !link.isDirectory || l.isRequested(link.path) {
+		return false, nil
+	}
+	rules, err := l.loadRuleSet(ctx)
+	if err != nil || rules.confirmedRegionByPath[link.path] != linkRegion ||
+		p.refusals.findRefusal([]byte(link.path)) != nil {
+		return false, err
+	}
+	restricted := rules.subtreesByRegion[linkRegion]
+	isRestricted := func(chain resolvedLink) bool {
+		return chain.isDirectory && isCovered(restricted, chain.getLastTarget())
+	}
+	if isRestricted(link) {
+		return false, nil
+	}
+	parent, _ := dataset.SplitPath(link.path)
+	if regions, err := l.resolvePaths(ctx, "", []string{parent}); err != nil || regions[0] != p.collection.Region {
+		return false, err
+	}
+	if isRecorded, err := p.isNarrowingRecorded(link.path); err != nil || isRecorded {
+		return false, err
+	}
+	history, err := p.loadLinkHistory(ctx, job, link.path)
+	if err != nil {
+		return false, err
+	}
+	chains, err := history.resolveVersions(ctx, []string{link.path})
+	if err != nil || slices.ContainsFunc(chains, isRestricted) {
+		return false, err
+	}
+	directories := map[string]scan.Scope{}
+	for _, chain := range chains {
+		if chain.isDirectory {
+			directories[chain.getLastTarget()] = scan.ScopeSubtree
+		}
+	}
+	for path := range restricted {
+		if isCovered(directories, path) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// isNarrowingRecorded reports whether recordNarrowing has been called for exactly path.
+func (p *regionPolicy) isNarrowingRecorded(path string) (bool, error) {
+	record := &pb.AgentNarrowings{}
+	err := p.agent.readRecord(p.getNarrowingsFileName(), record)
+	return slices.ContainsFunc(record.Narrowings, func(narrowing *pb.AgentNarrowings_Narrowing) bool {
+		return slices.ContainsFunc(narrowing.Paths, func(recorded []byte) bool { return string(recorded) == path })
+	}), err
+}

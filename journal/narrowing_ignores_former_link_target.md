@@ -1,0 +1,22 @@
+# A narrowing leaves the former targets of a link outside the region
+
+**Found by** a review of the code (a model), and then reproduced.
+
+**How it showed.** `patients/scan` led to `objects/first` in one snapshot and to `objects/second` in the next. `protect
+survey:patients --region north` exited 0 with fragments of the first object outside north.
+
+**Cause.** A narrowing resolved links only in the file system. So it also missed the saved target of a link that now
+dangles, and the earlier directory of a traversed link.
+
+**Fix.** The agent reads the saved versions of links from their fragments, and follows every combination of versions
+along a chain. Each target that has a copy gets a rule, which is confirmed with the others.
+
+**Cost.** A narrowing of a path with links lists its whole collection once or twice, and keeps its saved links in
+memory. A combination of versions that no snapshot had can restrict a file needlessly. A former target in an unrelated
+region now gives exit code 6, until that version of the link has been pruned and has expired.
+
+**Not fixed** (from reading the code). A version of a link whose copy is lost or has expired cannot be read. A former
+link to its own ancestor does not narrow that ancestor.
+
+**Tests.** `TestRegions/a_narrowing_moves_the_former_targets_of_links`,
+`test/reproductions/placement/narrowing_ignores_former_link_target.py`.

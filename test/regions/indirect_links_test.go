@@ -1,0 +1,89 @@
+package regions
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/stretchr/testify/require"
+)
+
+// setLink creates or replaces the symbolic link at path in directory.
+func (f fixture) setLink(directory, path, text string) {
+	require.NoError(f, os.RemoveAll(filepath.Join(directory, path)))
+	require.NoError(f, os.Symlink(text, filepath.Join(directory, path)))
+}
+
+func testTargetSavedAlone(f fixture) {
+	directory := f.publishFiles("alone", "n/a", "e/a", "d/a", "objects/direct", "objects/indirect", "objects/public", "item")
+	f.requireExit(0, "protect", "alone:n", "--region", "north")
+	f.requireExit(0, "protect", "alone:e", "--region", "east")
+	f.setLink(directory, "n/direct", "../objects/direct")
+	f.setLink(directory, "n/directory", "../d")
+	f.setLink(directory, "d/indirect", "../objects/indirect")
+	f.setLink(directory, "n/item", "../item")
+	f.setLink(directory, "n/conflict", "../e/a")
+	f.requireExit(0, "protect", "alone:objects")
+	f.requireRegion("north", "alone:objects/direct", "alone:objects/indirect")
+	f.requireRegion("valley", "alone:objects/public")
+
+	f.requireExit(0, "project", "create", "linkless")
+	f.requireExit(0, "project", "add", "linkless", "alone:item")
+	f.requireExit(0, "protect", "linkless:")
+	f.requireRegion("north", "alone:item")
+
+	f.publishFiles("alone", "e/new")
+	f.setLink(directory, "n/conflict", "../e/new")
+	require.Contains(f, f.requireExit(6, "protect", "alone:e"), "n/conflict")
+	f.requireRegion("", "alone:e/new")
+}
+
+func testFormerTargets(f fixture) {
+	directory := f.publishFiles("former", "n/a", "o/first", "o/second", "o/deleted", "v1/a", "v1/public", "v2/a")
+	f.setLink(directory, "current", "v1")
+	f.setLink(directory, "n/changed", "../o/first")
+	f.setLink(directory, "n/dangling", "../o/deleted")
+	f.setLink(directory, "n/chain", "../current/a")
+	f.requireExit(0, "protect", "former:")
+	f.setLink(directory, "current", "v2")
+	f.setLink(directory, "n/changed", "../o/second")
+	require.NoError(f, os.Remove(filepath.Join(directory, "o/deleted")))
+	f.requireExit(0, "protect", "former:n", "--region", "north")
+	f.requireStoredInRegion("north", "former", "o/first", []byte("former:o/first"))
+	f.requireRegion("north", "former:o/second", "former:v1/a", "former:v2/a")
+	f.requireRegion("valley", "former:v1/public")
+	versions := f.federation.RunAsUser(f.T, ownerSite, "ls", "former:o/deleted", "--versions", "--json")
+	require.Contains(f, string(versions.Stdout), `"region":"north"`)
+}
+
+func testPinnedLinkFailsAlone(f fixture) {
+	directory := f.publishFiles("retargeted", "n/a", "v1/object", "v2/object", "public")
+	f.requireExit(0, "protect", "retargeted:n", "--region", "north")
+	f.setLink(directory, "current", "v1")
+	f.setLink(directory, "n/link", "../current/object")
+	f.requireExit(0, "project", "create", "resolved")
+	f.requireExit(0, "project", "add", "resolved", "retargeted:")
+	f.setLink(directory, "current", "v2")
+	require.NoError(f, os.Remove(filepath.Join(directory, "n/link")))
+	require.NotContains(f, f.requireExit(5, "protect", "resolved:"), "may be the target")
+	f.requireRegion("north", "retargeted:v1/object")
+	f.requireRegion("valley", "retargeted:v2/object", "retargeted:public")
+}
+
+func testTraversalRule(f fixture) {
+	// A chain that dangles gives "current" the rule that release cbb6760 gave it for n/codebook.
+	directory := f.publishFiles("traversal", "n/a", "v1/codebook", "v2/codebook", "v2/public")
+	f.setLink(directory, "current", "absent")
+	f.setLink(directory, "n/codebook", "../current")
+	f.requireExit(0, "protect", "traversal:n", "--region", "north")
+	f.requireExit(0, "protect", "traversal:v1/codebook", "--region", "north")
+	f.setLink(directory, "n/codebook", "../current/codebook")
+	f.setLink(directory, "current", "v1")
+
+	f.publishFiles("traversal", "v1/alone", "v1/public")
+	f.requireExit(0, "protect", "traversal:v1/alone")
+	f.requireExit(0, "protect", "traversal:current")
+	f.setLink(directory, "current", "v2")
+	f.requireExit(0, "protect", "traversal:")
+	f.requireRegion("valley", "traversal:v1/alone", "traversal:v1/public", "traversal:v2/public")
+	f.requireRegion("north", "traversal:v2/codebook")
+}
