@@ -126,9 +126,10 @@ func (r *protectRun) getCurrentName(ctx context.Context) (*pb.NameInfo, error) {
 }
 
 // visitCollections handles the collections of info that the target selects, unless they have been
-// handled. It returns the first error.
+// handled. It returns the first error. No agent verifies its copies before the last one has uploaded.
 func (r *protectRun) visitCollections(ctx context.Context, info *pb.NameInfo) (firstErr error) {
 	selectedName, _ := names.SplitProjectPath([]byte(r.target.Path))
+	var ownCollections []*pb.Collection // One for each agent.
 	for _, collection := range info.GetCollections() {
 		isSelected := info.GetProject() == nil || selectedName == "" || collection.GetName() == selectedName
 		if !isSelected || r.visitedCollections[collection.GetId()] {
@@ -140,10 +141,35 @@ func (r *protectRun) visitCollections(ctx context.Context, info *pb.NameInfo) (f
 			firstErr = cmp.Or(firstErr, r.checkForeignCollection(ctx, collection))
 		} else if !r.visitedAgents[agent] {
 			r.visitedAgents[agent] = true
-			firstErr = cmp.Or(firstErr, r.callAgent(ctx, collection))
+			ownCollections = append(ownCollections, collection)
+		}
+	}
+	var failureCounts []uint64
+	for i, collection := range ownCollections {
+		earlierCount, isLast := r.failures.count, i == len(ownCollections)-1
+		firstErr = cmp.Or(firstErr, r.callAgent(ctx, collection, !isLast || firstErr != nil))
+		if !isLast {
+			failureCounts = append(failureCounts, r.failures.count-earlierCount)
+		}
+	}
+	for i, failureCount := range failureCounts {
+		if firstErr == nil {
+			firstErr = r.verifyCopies(ctx, ownCollections[i], failureCount)
 		}
 	}
 	return firstErr
+}
+
+// verifyCopies repeats a call that deferred its verification and had failureCount failures.
+func (r *protectRun) verifyCopies(ctx context.Context, collection *pb.Collection, failureCount uint64) error {
+	earlier := r.result
+	r.failures.count -= failureCount // The call tries these files again.
+	err := r.callAgent(ctx, collection, false)
+	if failureCount == 0 {
+		// A file that was uploaded again counts once.
+		r.result.FileCount, r.result.TotalBytes = earlier.FileCount, earlier.TotalBytes
+	}
+	return err
 }
 
 // checkForeignCollection fails the selected files of another owner that have no durable copy with
@@ -186,7 +212,6 @@ func (r *protectRun) checkForeignCopy(entry Entry, refusal error) error {
 	return nil
 }
 
-// callAgent saves the target's files in all collections of the agent of collection.
 // reportWarning reports each warning once, although a repeated scan or call sends it again.
 func (r *protectRun) reportWarning(warning *pb.FileFailure) {
 	if r.options.ReportWarning == nil {
@@ -203,8 +228,12 @@ func (r *protectRun) reportWarning(warning *pb.FileFailure) {
 	}
 }
 
-func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) error {
-	request := &pb.ProtectRequest{Name: r.target.Name, Path: []byte(r.target.Path), Region: r.options.Region, RetainUntilNs: toNanos(r.options.RetainUntil)}
+// callAgent saves the target's files in all collections of the agent of collection.
+func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection, defersVerification bool) error {
+	request := &pb.ProtectRequest{
+		Name: r.target.Name, Path: []byte(r.target.Path), Region: r.options.Region,
+		RetainUntilNs: toNanos(r.options.RetainUntil), DefersVerification: defersVerification,
+	}
 	if collection.GetName() == r.target.Name {
 		var err error
 		if request.CallerRoot, err = r.client.getCallerRoot(collection); err != nil {

@@ -6,9 +6,14 @@
 **How it showed.** A store was killed while its core ran, and a `protect` of a duplicate exited 0 before the store was
 marked down. After two site losses the file was unreadable.
 
-**Cause.** A reuse asks the cores, but not the stores or their disks.
+**Cause.** A reuse asked the cores, but not the stores.
 
-**Status: open.** The risk equals that of a store which fails just after the save. Closing it needs an acknowledgement
-from each store of each reused stripe, and a way to refuse a link that the log permits. That was not tried.
+**Fix.** `waitForFailureDetector` also waits until each online store that holds a group has answered or is marked down.
+The log then refuses the link. It does not wait for a store that this core's probes cannot reach, nor for over 20 s,
+since only its own link can then be broken. It reads no fragment, so a disk failure that the store has not reported yet
+shares the tolerance, like other undetected damage.
 
-**Test.** `test/reproductions/loss/duplicate_is_linked_to_dead_store.py`, an expected failure.
+**Cost.** One call to each store for each reuse, in parallel, and up to 20 s just after a store's failure.
+
+**Test.** `TestSavedFilesSurviveTwoLossesBesidesAStoreThatFailedBeforeTheExit`, and
+`test/reproductions/loss/duplicate_is_linked_to_dead_store.py`.

@@ -11,7 +11,7 @@ further losses destroyed the file. A project's protect, and a later version that
 **Fix.** Before it links a file or plans to reuse blocks, the core waits until every online site's core has answered or
 the site is marked down. After 20 s of silence it continues, since only its own link can then be broken. That costs a
 round trip to the farthest site, sometimes a second planning of a batch, and up to 20 s just after a failure. A store
-that [fails alone](duplicate_is_linked_to_dead_store.md) is not covered.
+that [fails alone](duplicate_is_linked_to_dead_store.md) is awaited too.
 
 **Test.** `TestProtectReusesNoStripeOfASiteThatHasJustFailed`, and
 `test/reproductions/loss/duplicate_is_linked_to_undetected_loss.py`.

@@ -9,7 +9,14 @@ snapshot. The release was cancelled, and another `unprotect` exited 3.
 **Cause.** Staging changes each copy at once, so that none is deleted before the commit. An aborted stage has no record
 of the earlier values.
 
-**Status: open.** Nothing is lost, and the effect is part of what the owner requested. Undoing it needs that record for
-each copy, which was not tried.
+**Fix of the retention.** From federation version 3 on, a stage records its retention beside the copy's, and it refuses
+an `unprotect` only if that stage commits. It binds the sweeps at once, so a failed protect deletes nothing earlier
+than before. A project's protect sets the retention in its verification, after all uploads. A protect in which only
+single files fail still retains the others, and so does a project's protect for the batches that it has verified.
 
-**Test.** `test/reproductions/other/failed_protect_keeps_its_claims.py`, an expected failure.
+**Status: open for the release,** which stays cancelled; another `unprotect` now succeeds. Restoring it was not tried:
+P32 says that a new `protect` cancels a release, and a failed command would then delete a copy that its owner has last
+asked to keep, as in [outage_keeps_protect_from_cancelling_release](outage_keeps_protect_from_cancelling_release.md).
+
+**Test.** `TestFailedProtectCancelsReleasesAndSetsNoRetention`, `TestStagedRetentionRefusesAReleaseOnlyAfterTheCommit`.
+`test/reproductions/other/failed_protect_keeps_its_claims.py` is an expected failure for the release.

@@ -14,11 +14,15 @@ more stores stop, the file is unreadable.
 original always present (2 of 2 on d0e6925, no control): five sites, two stores down. `protect PROJECT:` exits 6,
 and then `protect COLLECTION:` exits 0 while its only stripe has margin 0. Cause (by reading): `checkCopy`
 (durabilityservice/snapshot_diff.go) sets `needsClaim = !IsKept(...)`. The degraded pin makes the copy kept, and the
-tree entry is unchanged, so nothing is staged and `HasRequiredRedundancy` never runs. Siblings (not run): the other
-sources of `PIN_KIND_DEGRADED`: `keepsRefusedCopy`, and a superseded version that becomes current again. Fix (not
-tested): in `checkCopy`, also claim a copy with `HasDegradedPin` that is not fully redundant, and make sure that
-`checksCopies` holds then.
+tree entry is unchanged, so nothing is staged and `HasRequiredRedundancy` never runs.
 
-**Status: open.** No fix has been tried yet. Suggested: none.
+**Fix.** From federation version 3 on, a copy that a protect newly keeps is **unverified** until a protect reports it as
+saved: a snapshot's commit or a project's verification. That covers every degraded pin, the uploads of an interrupted
+project's protect, and a released copy that an aborted stage has claimed. A stage claims an unverified copy even for an
+unchanged entry, and uploads it again unless it is fully redundant. Testing `HasDegradedPin` in `checkCopy` was rejected
+by reading: no snapshot clears that pin, so each later outage would upload the file again.
 
-**Test.** `test/reproductions/loss/snapshot_accepts_degraded_pin.py`, an expected failure.
+**Cost.** A snapshot that claims such a copy gets a new ID, as one that cancels a release does.
+
+**Test.** `TestSavedFilesSurviveTwoLossesBesidesAStoreThatFailedBeforeTheExit`,
+`TestDegradedContentIsUploadedForEachNewSave`, and `test/reproductions/loss/snapshot_accepts_degraded_pin.py`.

@@ -124,6 +124,9 @@ func getStageKeys(_ Call, request *pb.OpenStageRequest) Keys {
 }
 
 func getRetentionKeys(_ Call, request *pb.ExtendRetentionRequest) Keys {
+	if request.VerifiesCopies && request.RetainUntilNs == 0 {
+		return Keys{} // It neither cancels nor prevents a release.
+	}
 	var selected subtrees
 	for _, file := range request.Files {
 		selected.name, selected.paths = file.CollectionId, append(selected.paths, file.Path)

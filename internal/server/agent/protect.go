@@ -19,6 +19,8 @@ type protectJob struct {
 	request  *pb.ProtectRequest
 	source   *source
 	reporter *protectReporter
+	// federationVersion was active when the call began.
+	federationVersion uint32
 }
 
 // protectTarget is the part of a request that lies in one collection.
@@ -28,6 +30,8 @@ type protectTarget struct {
 	path []byte
 	// links is set for a snapshot.
 	links *linkRegions
+	// unverified is set for a project from version.Fenced on. It has the files that this pass must verify and retain.
+	unverified *fileQueue
 }
 
 // Protect implements pb.AgentServer.
@@ -43,22 +47,47 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 	if err := a.checkCallerRoot(string(targets[0].collection.Root), request.CallerRoot); err != nil {
 		return err
 	}
-	job := &protectJob{agent: a, request: request, source: a.newSource(), reporter: newProtectReporter(stream)}
+	job := &protectJob{
+		agent: a, request: request, source: a.newSource(), reporter: newProtectReporter(stream),
+		federationVersion: version.Decode(a.runtime.Trust.GetDirectory().GetFederationVersion()),
+	}
 	defer job.source.closeRoots()
+	ctx = protect.WithAttemptObserver(ctx, job.reporter.recordAttempt)
+	if request.Name != targets[0].collection.Name && job.federationVersion >= version.Hashed {
+		return job.saveProject(ctx, targets)
+	}
+	return job.visitTargets(ctx, targets, job.saveTarget)
+}
+
+// visitTargets reports progress for each call of visit, and returns the first error. It ends early if that is
+// errcode.Unavailable, because the client then repeats the call.
+func (j *protectJob) visitTargets(
+	ctx context.Context, targets []*protectTarget, visit func(context.Context, *protectTarget) error,
+) (err error) {
 	for _, target := range targets {
-		if errcode.Get(err) != errcode.Unavailable {
-			err = cmp.Or(err, job.saveTarget(ctx, target))
+		if errcode.Get(err) == errcode.Unavailable {
+			break
 		}
+		name := target.collection.Name
+		endCollection := j.reporter.beginCollection(j.getUpdater(name), j.request.Name != name)
+		err = cmp.Or(err, visit(ctx, target))
+		endCollection()
 	}
 	return err
+}
+
+// getImmediateRetention returns the retention that the copies of target get when they are uploaded or pinned.
+func (j *protectJob) getImmediateRetention(target *protectTarget) (retainUntilNanos int64) {
+	if target.unverified != nil {
+		return 0
+	}
+	return j.request.RetainUntilNs
 }
 
 func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ctx = protect.WithAttemptObserver(ctx, j.reporter.recordAttempt)
 	isProject := j.request.Name != target.collection.Name
-	defer j.reporter.beginCollection(j.getUpdater(target.collection.Name), isProject)()
 	// A narrowing moves data before the scan.
 	if !isProject && j.request.Region != "" {
 		if err := j.requirePublished(ctx, target.collection.Name); err != nil {
@@ -69,7 +98,7 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 	if err != nil {
 		return err
 	}
-	switch hasSnapshots := version.Decode(j.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed; {
+	switch hasSnapshots := j.federationVersion >= version.Hashed; {
 	case isProject && hasSnapshots:
 		regions.linkErr = j.bindProjectLinks(ctx, regions)
 		err = cmp.Or(regions.linkErr, j.saveListedFiles(ctx, target, regions, pb.SessionPurpose_SESSION_PURPOSE_PROJECT))
@@ -94,7 +123,7 @@ func (j *protectJob) saveFiles(
 	files = regions.omitRefusedFiles(files, j.reporter.addFailure)
 	return regions.saveFiles(ctx, protect.Job{
 		Runtime: j.runtime, Source: j.source, Collection: target.collection, Purpose: purpose,
-		RetainUntilNanos: j.request.RetainUntilNs, Files: files, Report: j.reporter.beginUploads(),
+		RetainUntilNanos: j.getImmediateRetention(target), Files: files, Report: j.reporter.beginUploads(),
 	})
 }
 

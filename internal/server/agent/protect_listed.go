@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 )
 
@@ -54,10 +55,63 @@ func (j *protectJob) markProtectedPaths(ctx context.Context, collectionID uint64
 	return err
 }
 
-// markListedFiles marks a project's files rather than target, which would restart each unprotect of other files.
-func (j *protectJob) markListedFiles(ctx context.Context, target *protectTarget) error {
+// fileBatch passes files to send in batches of at most retentionBatchSize.
+type fileBatch struct {
+	send  func([]*pb.FileVersion) error
+	files []*pb.FileVersion
+}
+
+func (b *fileBatch) addFile(file *pb.FileVersion) error {
+	b.files = append(b.files, file)
+	if len(b.files) < retentionBatchSize {
+		return nil
+	}
+	return b.flushFiles()
+}
+
+func (b *fileBatch) flushFiles() error {
+	files := b.files
+	if len(files) == 0 {
+		return nil
+	}
+	b.files = nil
+	return b.send(files)
+}
+
+func flushBatches(batches []*fileBatch) error {
+	for _, batch := range batches {
+		if err := batch.flushFiles(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *protectJob) extendRetention(
+	ctx context.Context, request *pb.ExtendRetentionRequest,
+) (*pb.ExtendRetentionResponse, error) {
+	return protect.CallCore(ctx, pb.NewDurabilityClient(j.runtime.Core).ExtendRetention, request)
+}
+
+// newRetentionBatches returns a batch for each pb.PinKind.
+func (j *protectJob) newRetentionBatches(ctx context.Context, retainUntilNanos int64, pinsCopies bool) []*fileBatch {
+	batches := make([]*fileBatch, len(pb.PinKind_name))
+	for kind := range batches {
+		batches[kind] = &fileBatch{send: func(files []*pb.FileVersion) error {
+			_, err := j.extendRetention(ctx, &pb.ExtendRetentionRequest{
+				Files: files, RetainUntilNs: retainUntilNanos, PinsCopies: pinsCopies, PinKind: pb.PinKind(kind),
+			})
+			return err
+		}}
+	}
+	return batches
+}
+
+// claimListedFiles marks a project's files within target, and pins those whose copies are due for deletion. A mark
+// of target itself would restart each unprotect of other files.
+func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget) error {
 	var paths [][]byte
-	byteCount := 0
+	byteCount, batchesByKind := 0, j.newRetentionBatches(ctx, 0, true)
 	for entry, err := range j.listEntries(ctx, j.newListRequest(target)) {
 		if errcode.Get(err) == errcode.NotFound {
 			break // The next listing decides whether that is an error.
@@ -65,6 +119,18 @@ func (j *protectJob) markListedFiles(ctx context.Context, target *protectTarget)
 			return err
 		}
 		j.reporter.workCount.Add(1)
+		if entry.DeleteAfterNs != 0 && hasCopy(entry) {
+			kind := entry.PinKind
+			if !entry.Durable {
+				kind = pb.PinKind_PIN_KIND_DEGRADED
+			}
+			if j.federationVersion < version.Fenced {
+				j.reporter.addExistingCopy(entry) // A pin has no kind, so it saves the copy.
+			}
+			if err := batchesByKind[kind].addFile(entry.File); err != nil {
+				return err
+			}
+		}
 		_, path := names.SplitProjectPath(entry.Path)
 		paths, byteCount = append(paths, path), byteCount+len(entry.Path)
 		if byteCount >= maxScannedPathBytes {
@@ -74,6 +140,9 @@ func (j *protectJob) markListedFiles(ctx context.Context, target *protectTarget)
 			paths, byteCount = nil, 0
 		}
 	}
+	if err := flushBatches(batchesByKind); err != nil {
+		return err
+	}
 	return j.markProtectedPaths(ctx, target.collection.Id, paths...)
 }
 
@@ -81,40 +150,19 @@ func (j *protectJob) newListRequest(target *protectTarget) *pb.ListRequest {
 	return &pb.ListRequest{Name: j.request.Name, Path: target.path, IsForProtect: true}
 }
 
-// hasCopy reports whether entry has a durable copy, or a released one that a protect can reuse without the original.
+// hasCopy reports whether entry has a durable copy, or a released or unverified one that is not lost.
 func hasCopy(entry *pb.Entry) bool {
-	return entry.Durable || entry.DeleteAfterNs != 0 && !entry.IsCopyLost
+	return entry.Durable || entry.IsUnverified || entry.DeleteAfterNs != 0 && !entry.IsCopyLost
 }
 
 // saveListedFiles saves the versions that the requested name lists within target, and changes no snapshot.
 func (j *protectJob) saveListedFiles(
 	ctx context.Context, target *protectTarget, regions *regionPolicy, purpose pb.SessionPurpose,
 ) error {
-	if purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT {
-		if err := j.markListedFiles(ctx, target); err != nil {
-			return err
-		}
-	}
-	updatesByKind := make([]*pb.ExtendRetentionRequest, len(pb.PinKind_name))
-	for kind := range updatesByKind {
-		updatesByKind[kind] = &pb.ExtendRetentionRequest{
-			RetainUntilNs: j.request.RetainUntilNs, PinsCopies: purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT,
-			PinKind: pb.PinKind(kind),
-		}
-	}
+	pinsCopies, retainUntilNanos := purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT, j.getImmediateRetention(target)
+	batchesByKind := j.newRetentionBatches(ctx, retainUntilNanos, pinsCopies)
+	unverified := &fileBatch{send: target.unverified.addFiles}
 	var offlineErr error
-	updateCopies := func(update *pb.ExtendRetentionRequest) (err error) {
-		if len(update.Files) > 0 {
-			_, err = pb.NewDurabilityClient(j.runtime.Core).ExtendRetention(ctx, update)
-		}
-		update.Files = nil
-		if update.PinKind == pb.PinKind_PIN_KIND_SUPERSEDED && errcode.Get(err) == errcode.Conflict {
-			// A copy has become degraded since the listing. The other files are still saved.
-			offlineErr = cmp.Or(offlineErr, errcode.New(errcode.Unavailable, "%v", errcode.FromRPC(err)))
-			return nil
-		}
-		return err
-	}
 	listUnsavedFiles := func(yield func(*pb.FileVersion, error) bool) {
 		for entry, err := range j.listEntries(ctx, j.newListRequest(target)) {
 			// A project still names a collection after all its items have been removed.
@@ -129,23 +177,18 @@ func (j *protectJob) saveListedFiles(
 				yield(nil, err)
 				return
 			}
-			update := updatesByKind[entry.PinKind]
 			// The origin cannot supply a superseded version, so its copy is pinned even if it is released.
-			usesCopy := entry.Durable || update.PinsCopies && entry.PinKind != pb.PinKind_PIN_KIND_CURRENT
-			needsPin := update.PinsCopies && (!entry.IsPinned || !entry.Durable)
+			usesCopy := entry.Durable || pinsCopies && entry.PinKind != pb.PinKind_PIN_KIND_CURRENT
+			needsPin := pinsCopies && (!entry.IsPinned || !entry.Durable)
 			if regions.linkErr != nil && !usesCopy && !hasCopy(entry) {
 				continue
 			}
-			// A refused file fails, but keeps its released copy, whose redundancy has not been checked.
-			keepsRefusedCopy := update.PinsCopies && !usesCopy && hasCopy(entry) && !entry.File.Type.IsDirectory() &&
-				regions.refusals.findRefusal(entry.File.Path) != nil
-			if keepsRefusedCopy {
-				update = updatesByKind[pb.PinKind_PIN_KIND_DEGRADED]
+			if usesCopy && (needsPin || entry.RetainUntilNs < retainUntilNanos) {
+				err = batchesByKind[entry.PinKind].addFile(entry.File)
 			}
-			if keepsRefusedCopy || usesCopy && (needsPin || entry.RetainUntilNs < update.RetainUntilNs) {
-				if update.Files = append(update.Files, entry.File); len(update.Files) == retentionBatchSize {
-					err = updateCopies(update)
-				}
+			isSaved := entry.Durable && !entry.IsUnverified && entry.RetainUntilNs >= j.request.RetainUntilNs
+			if err == nil && !isSaved && target.unverified != nil {
+				err = unverified.addFile(entry.File)
 			}
 			if usesCopy {
 				j.reporter.addExistingCopy(entry)
@@ -154,47 +197,10 @@ func (j *protectJob) saveListedFiles(
 				return
 			}
 		}
-		for _, update := range updatesByKind {
-			if err := updateCopies(update); err != nil {
-				yield(nil, err)
-				return
-			}
+		if err := flushBatches(append(batchesByKind, unverified)); err != nil {
+			yield(nil, err)
 		}
 	}
 	err := j.saveFiles(ctx, target, regions, purpose, listUnsavedFiles)
-	var pinErr error
-	if purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT && (err != nil || j.reporter.hasFailures()) {
-		pinErr = j.pinReleasedCopies(ctx, target)
-	}
-	return cmp.Or(err, pinErr, offlineErr)
-}
-
-// pinReleasedCopies cancels the releases within target that failed uploads have left. The pins are degraded, so the
-// next protect checks the redundancy of these copies before it reports them as saved.
-func (j *protectJob) pinReleasedCopies(ctx context.Context, target *protectTarget) (pinErr error) {
-	request := &pb.ExtendRetentionRequest{
-		RetainUntilNs: j.request.RetainUntilNs, PinsCopies: true, PinKind: pb.PinKind_PIN_KIND_DEGRADED,
-	}
-	sendBatch := func() {
-		if len(request.Files) > 0 {
-			_, err := pb.NewDurabilityClient(j.runtime.Core).ExtendRetention(ctx, request)
-			request.Files, pinErr = nil, cmp.Or(pinErr, err)
-		}
-	}
-	for entry, err := range j.listEntries(ctx, j.newListRequest(target)) {
-		if errcode.Get(err) == errcode.NotFound {
-			break // target has no items.
-		} else if err != nil {
-			pinErr = cmp.Or(pinErr, err)
-			break
-		}
-		j.reporter.workCount.Add(1)
-		if entry.DeleteAfterNs != 0 && hasCopy(entry) {
-			if request.Files = append(request.Files, entry.File); len(request.Files) == retentionBatchSize {
-				sendBatch()
-			}
-		}
-	}
-	sendBatch()
-	return pinErr
+	return cmp.Or(err, offlineErr)
 }

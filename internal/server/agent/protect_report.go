@@ -109,8 +109,15 @@ func (r *protectReporter) addExistingCopy(entry *pb.Entry) {
 		r.addFailureLocked(string(entry.File.Path), errcode.New(errcode.Unavailable,
 			"its durable copy is kept, but lacks a site or a disk, and the origin no longer has this version: "+
 				"run protect again when the copy is fully redundant"))
-	} else if !entry.Durable && !entry.File.Type.IsDirectory() {
+	} else if (!entry.Durable || entry.IsUnverified && !entry.IsPinned) && !entry.File.Type.IsDirectory() {
 		r.reusedFileCount, r.reusedBytes = r.reusedFileCount+1, r.reusedBytes+entry.File.Size
+	}
+}
+
+// subtractFile takes back the count of a file whose copy has lost a site or a disk.
+func (r *protectReporter) subtractFile(file *pb.FileVersion) {
+	if !file.Type.IsDirectory() {
+		r.addCommit(&pb.CommitSnapshotProgress{Degraded: &pb.TreeCounts{FileCount: 1, TotalBytes: int64(file.Size)}})
 	}
 }
 
@@ -131,7 +138,7 @@ func (r *protectReporter) addFailure(path string, err error) {
 
 func (r *protectReporter) addFailureLocked(path string, err error) {
 	if r.failureCount++; r.failureCount <= maxHeldFindingCount {
-		r.failedPaths[path] = true
+		r.failedPaths[r.pathPrefix+path] = true
 	}
 	r.addFinding(&r.failures, path, err)
 }
@@ -140,6 +147,17 @@ func (r *protectReporter) hasFailures() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.failureCount > 0
+}
+
+// mayHaveFailed is false if path, in the current collection, is known to have no failure.
+func (r *protectReporter) mayHaveFailed(path []byte) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.mayHaveFailedLocked(path)
+}
+
+func (r *protectReporter) mayHaveFailedLocked(path []byte) bool {
+	return r.failedPaths[r.pathPrefix+string(path)] || r.failureCount > maxHeldFindingCount
 }
 
 func (r *protectReporter) addLinkWarning(path string, reason error) {
@@ -183,7 +201,7 @@ func (r *protectReporter) addCommit(progress *pb.CommitSnapshotProgress) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, path := range progress.MissingPaths {
-		if !r.failedPaths[string(path)] && r.failureCount <= maxHeldFindingCount {
+		if !r.mayHaveFailedLocked(path) {
 			r.addFailureLocked(string(path), errcode.New(errcode.Unavailable, "its content was not saved; run protect again"))
 		}
 	}

@@ -79,7 +79,7 @@ func (j *ReuseJudge) CanHaveDegradedCopies() bool { return j.checksRedundancy }
 // HasRequiredRedundancy is false for a degraded copy that a protect would newly report as saved. The
 // tolerance of any other counts from its earlier save.
 func (j *ReuseJudge) HasRequiredRedundancy(state *pb.SnapshotState, durableCopy *pb.DurableCopy) (bool, error) {
-	if !j.checksRedundancy || IsKept(state, durableCopy) && !HasDegradedPin(durableCopy) {
+	if !j.checksRedundancy || IsSaved(state, durableCopy) {
 		return true, nil
 	}
 	return j.areFullyRedundant(ListCopyStripeIDs(j.reader, durableCopy))

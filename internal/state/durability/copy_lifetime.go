@@ -34,7 +34,7 @@ type rangeSummary struct {
 type ReferenceReader struct {
 	reader       kv.Reader
 	collectionID uint64
-	// state is nil, and the other fields are unset, until the first copy that was saved after the base.
+	// state is nil, and the other fields are unset, until the first copy that needs them.
 	state     *pb.SnapshotState
 	entries   pathCursor
 	summaries map[stageRange]rangeSummary
@@ -87,17 +87,32 @@ func (r *ReferenceReader) GetLifetime(durableCopy *pb.DurableCopy) (CopyLifetime
 	return lifetime, err
 }
 
+// GetRetainUntil is the function GetRetainUntil with the collection's state.
+func (r *ReferenceReader) GetRetainUntil(durableCopy *pb.DurableCopy) (timeNanos int64, err error) {
+	if durableCopy.RetentionStageId != 0 {
+		err = r.loadState()
+	}
+	return GetRetainUntil(r.state, durableCopy), err
+}
+
+func (r *ReferenceReader) loadState() error {
+	if r.state != nil {
+		return nil
+	}
+	state, err := GetSnapshotState(r.reader, r.collectionID)
+	if err == nil {
+		r.entries, err = newPathCursor(r.reader, prefixTreeEntry, r.collectionID, 8)
+	}
+	if err == nil {
+		r.state, r.summaries = state, map[stageRange]rangeSummary{}
+	}
+	return err
+}
+
 // listRanges returns, in ascending order, the ranges of the committed entries that need a copy of file.
 func (r *ReferenceReader) listRanges(file *pb.FileVersion) (ranges []stageRange, _ error) {
-	if r.state == nil {
-		state, err := GetSnapshotState(r.reader, r.collectionID)
-		if err == nil {
-			r.entries, err = newPathCursor(r.reader, prefixTreeEntry, r.collectionID, 8)
-		}
-		if err != nil {
-			return nil, err
-		}
-		r.state, r.summaries = state, map[stageRange]rangeSummary{}
+	if err := r.loadState(); err != nil {
+		return nil, err
 	}
 	err := r.entries.scanPath(file.Path, func(key, value []byte) error {
 		stageID := decodeFinalNumber(key)

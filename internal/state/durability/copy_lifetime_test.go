@@ -270,14 +270,18 @@ func TestDegradedContentIsUploadedForEachNewSave(t *testing.T) {
 	f := blobFixture{newRegionFixture(t, version.Fenced)}
 	kept, released := newFile("a", 10), newFile("b", 10)
 	duplicate := renameFile(kept, "c")
-	degradedID := f.saveBlobs(wideRegion, kept, released)
+	unverified := newFile("e", 10)
+	degradedID := f.saveBlobs(wideRegion, kept, released, unverified)
+	f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: &pb.UpdateCopiesCommand{
+		Action: pb.CopyAction_COPY_ACTION_RETAIN, VerifiesCopies: true, Files: []*pb.FileVersion{kept, released},
+	}}})
 	f.updateCopies(pb.CopyAction_COPY_ACTION_RELEASE, released)
 	require.True(t, f.planBlob(duplicate, wideRegion).GetIsSaved())
 	f.damageGroups(degradedID, 1)
 
 	require.False(t, f.planBlob(duplicate, wideRegion).GetIsSaved())
 	require.Equal(t, []uint32{0, 1}, f.linkFiles(released, duplicate))
-	require.Equal(t, []uint32{1, 2}, f.stageFiles(kept, released, duplicate))
+	require.Equal(t, []uint32{1, 2, 3}, f.stageFiles(kept, released, duplicate, unverified))
 	replacementID := f.saveBlobs(wideRegion, released, duplicate)
 	for _, file := range []*pb.FileVersion{kept, released, duplicate} {
 		require.Equal(t, []uint64{replacementID}, f.listStripeIDs(file))

@@ -116,6 +116,9 @@ func (w *copyWriter) addCopy(file *pb.FileVersion, saved copyContent, isNew bool
 	case pb.SessionPurpose_SESSION_PURPOSE_PROJECT:
 		durableCopy.SessionId, w.claimedPaths = w.sessionID, append(w.claimedPaths, file.Path)
 		w.pinCopy(durableCopy, file, pb.PinKind_PIN_KIND_CURRENT)
+		if w.entry.Version >= version.Fenced {
+			durableCopy.UnverifiedIndex = w.entry.Index
+		}
 	default:
 		durableCopy.IsAfterBase, w.state.HasBase = false, true
 	}

@@ -194,7 +194,10 @@ func (t *transaction) removeHolds(set *pb.HoldSet, removal *pb.HoldRemoval) erro
 	for _, file := range removal.Files {
 		durableCopy, err := GetCopy(t.tx, file.CollectionId, file.Path, file.Hash)
 		if durableCopy.GetIsAfterBase() {
-			durableCopy.KeepUntilNs = t.getDeletionTime(removal.RetentionPeriodNs)
+			if t.entry.Version < version.Fenced {
+				durableCopy.KeepUntilNs = 0
+			}
+			durableCopy.KeepUntilNs = max(durableCopy.KeepUntilNs, t.getDeletionTime(removal.RetentionPeriodNs))
 			err = t.saveCopy(durableCopy)
 		}
 		// A release that preceded the hold is still pending.

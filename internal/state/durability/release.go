@@ -51,6 +51,17 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 	if err := t.orderCopyUpdate(command); err != nil {
 		return err
 	}
+	// Only a deletion has files of several collections, and it needs no state.
+	var state *pb.SnapshotState
+	if len(command.Files) > 0 {
+		var err error
+		if state, err = GetSnapshotState(t.tx, command.Files[0].CollectionId); err != nil {
+			return err
+		}
+		if command.VerifiesCopies {
+			return t.verifyCopies(state, command)
+		}
+	}
 	t.result.RetainUntilNs = map[uint32]int64{}
 	blobs := t.newBlobWriter()
 	defer blobs.cursor.Close()
@@ -75,13 +86,13 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 		}
 		switch action := command.Action; {
 		case action == pb.CopyAction_COPY_ACTION_RELEASE && isHeld:
-		case action == pb.CopyAction_COPY_ACTION_RELEASE && durableCopy.RetainUntilNs > t.entry.TimeNanos:
-			t.result.RetainUntilNs[uint32(i)] = durableCopy.RetainUntilNs
+		case action == pb.CopyAction_COPY_ACTION_RELEASE && GetRetainUntil(state, durableCopy) > t.entry.TimeNanos:
+			t.result.RetainUntilNs[uint32(i)] = GetRetainUntil(state, durableCopy)
 		case action == pb.CopyAction_COPY_ACTION_RELEASE:
 			err = t.releaseCopy(durableCopy, command.RetentionPeriodNs)
 		case action == pb.CopyAction_COPY_ACTION_RESTORE && (isReleased || durableCopy.PinRestorableUntilNs != 0),
 			action == pb.CopyAction_COPY_ACTION_RETAIN, isHeld:
-			err = t.keepCopy(durableCopy, file, command)
+			err = t.keepCopy(state, durableCopy, file, command)
 		case action == pb.CopyAction_COPY_ACTION_DELETE && isDue && !t.header.AreHoldsIncomplete:
 			t.result.AcceptedCount++
 			if err = errors.Join(blobs.detachCopy(durableCopy), t.cancelRelease(durableCopy)); err == nil {
@@ -99,9 +110,17 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 }
 
 // keepCopy cancels the release of durableCopy, and gives it the retention and the pin that command asks for.
-func (t *transaction) keepCopy(durableCopy *pb.DurableCopy, file *pb.FileVersion, command *pb.UpdateCopiesCommand) error {
+func (t *transaction) keepCopy(
+	state *pb.SnapshotState, durableCopy *pb.DurableCopy, file *pb.FileVersion, command *pb.UpdateCopiesCommand,
+) error {
 	durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, command.RetainUntilNs)
-	if command.PinsCopies && (!durableCopy.IsPinned || hasMetadata(file) && !IsPinnedAs(durableCopy, file, command.PinKind)) {
+	if command.PinsCopies && !IsSaved(state, durableCopy) && t.entry.Version >= version.Fenced {
+		durableCopy.UnverifiedIndex = t.entry.Index
+	}
+	// A degraded pin only keeps the copy, so it does not replace the pin of a concurrent protect.
+	replacesPin := hasMetadata(file) && !IsPinnedAs(durableCopy, file, command.PinKind) &&
+		(command.PinKind != pb.PinKind_PIN_KIND_DEGRADED || durableCopy.DeleteAfterNs != 0)
+	if command.PinsCopies && (!durableCopy.IsPinned || replacesPin) {
 		t.pinCopy(durableCopy, file, command.PinKind)
 	}
 	if command.Action == pb.CopyAction_COPY_ACTION_RESTORE && t.entry.Version >= version.Fenced {

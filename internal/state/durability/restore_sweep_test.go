@@ -29,16 +29,20 @@ func TestRestoreKeepsACopyThatAwaitsItsSweep(t *testing.T) {
 		for m.nowNanos += int64(2 * modelRetention); m.runMaintenance(); {
 		}
 	}
+	addHold := func() (removeHold func()) {
+		changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_OpenAttempt{OpenAttempt: "paper"}})
+		hold := &pb.HoldAddition{AttemptId: m.logIndex, Files: []*pb.FileVersion{newModelFile("a", 1)}}
+		end := &pb.HoldAttemptEnd{AttemptId: hold.AttemptId}
+		changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_AddHolds{AddHolds: hold}})
+		changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_CloseAttempt{CloseAttempt: end}})
+		removal := &pb.HoldRemoval{Generation: hold.AttemptId, Files: hold.Files, RetentionPeriodNs: int64(modelRetention)}
+		return func() { changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_RemoveHolds{RemoveHolds: removal}}) }
+	}
 	saveVersion(1)
-	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_OpenAttempt{OpenAttempt: "paper"}})
-	hold := &pb.HoldAddition{AttemptId: m.logIndex, Files: []*pb.FileVersion{newModelFile("a", 1)}}
-	end := &pb.HoldAttemptEnd{AttemptId: hold.AttemptId}
-	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_AddHolds{AddHolds: hold}})
-	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_CloseAttempt{CloseAttempt: end}})
+	removeHold := addHold()
 	saveVersion(2)
 	pruneAndSweep()
-	removal := &pb.HoldRemoval{Generation: hold.AttemptId, Files: hold.Files, RetentionPeriodNs: int64(modelRetention)}
-	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_RemoveHolds{RemoveHolds: removal}})
+	removeHold()
 
 	entry := kv.LogEntry{Index: m.logIndex + 1<<40, TimeNanos: m.nowNanos, Version: version.Supported}
 	require.NoError(t, durability.PrepareRestore(m.state, entry, m.logIndex))
@@ -48,6 +52,9 @@ func TestRestoreKeepsACopyThatAwaitsItsSweep(t *testing.T) {
 	pruneAndSweep()
 	require.Nil(t, m.getCopy("a", 2), "a version that is pruned after the restore")
 	require.NotNil(t, m.getCopy("a", 1))
+	addHold()()
+	pruneAndSweep()
+	require.NotNil(t, m.getCopy("a", 1), "after a hold that began and ended after the restore")
 
 	m.releaseCopy("a", 1)
 	pruneAndSweep()

@@ -67,7 +67,8 @@ func (u *collectionUpdate) closeStage() (hadEntries bool, err error) {
 
 func (u *collectionUpdate) abortStage() error {
 	stageID := u.state.OpenStage.GetId()
-	if hadEntries, err := u.closeStage(); err != nil || !hadEntries {
+	hadRetention := u.state.OpenStage.GetRetainUntilNs() != 0 && u.entry.Version >= version.Fenced
+	if hadEntries, err := u.closeStage(); err != nil || !hadEntries && !hadRetention {
 		return err
 	}
 	u.state.AbortedStageIds = append(u.state.AbortedStageIds, stageID)
@@ -158,20 +159,21 @@ func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, collectionRegion s
 		return false, err
 	}
 	// A released entry never equals a scanned one.
-	if isEqual && (!needsCopy || durableCopy != nil && IsKept(u.state, durableCopy)) {
-		if durableCopy == nil || durableCopy.RetainUntilNs >= stage.RetainUntilNs {
-			return false, nil
-		}
-		durableCopy.RetainUntilNs = stage.RetainUntilNs
+	isSaved := isEqual && (!needsCopy || durableCopy != nil && IsSaved(u.state, durableCopy))
+	if isSaved && (durableCopy == nil || GetRetainUntil(u.state, durableCopy) >= stage.RetainUntilNs) {
+		return false, nil
+	}
+	if needsCopy && w.entry.Version >= version.Fenced {
+		w.claimedPaths = append(w.claimedPaths, bytes.Clone(path))
+	}
+	if isSaved {
+		u.stageRetention(durableCopy)
 		return false, u.saveCopy(durableCopy)
 	}
 	if needsCopy && !hasCopy {
 		if durableCopy, err = w.linkEntry(file, collectionRegion); err != nil {
 			return false, err
 		}
-	}
-	if needsCopy && w.entry.Version >= version.Fenced {
-		w.claimedPaths = append(w.claimedPaths, bytes.Clone(path))
 	}
 	previous.addCounts(stage.Counts, previousFile, -1)
 	entry.addCounts(stage.Counts, file, 1)
@@ -240,8 +242,15 @@ func (u *collectionUpdate) scheduleStageExpiry() error {
 // claimCopy makes the open stage refer to durableCopy, which the caller then saves.
 func (u *collectionUpdate) claimCopy(durableCopy *pb.DurableCopy) error {
 	stage := u.state.OpenStage
+	// A copy without a reference is not kept before the commit anyway.
+	isUnverified := IsReferenced(u.state, durableCopy) && !IsSaved(u.state, durableCopy)
+	durableCopy.UnverifiedIndex = 0
+	if isUnverified && u.entry.Version >= version.Fenced {
+		durableCopy.UnverifiedIndex = stage.Id
+	}
 	durableCopy.WasInSnapshot = durableCopy.WasInSnapshot || isStageCommitted(u.state, durableCopy.StageId)
-	durableCopy.StageId, durableCopy.RetainUntilNs = stage.Id, max(durableCopy.RetainUntilNs, stage.RetainUntilNs)
+	durableCopy.StageId = stage.Id
+	u.stageRetention(durableCopy)
 	if durableCopy.DeleteAfterNs != 0 && u.entry.Version >= version.Fenced {
 		// The release can be undone until then, also if this stage never commits.
 		durableCopy.KeepUntilNs = max(durableCopy.KeepUntilNs, durableCopy.DeleteAfterNs)

@@ -140,7 +140,8 @@ func (s *Sweeper) planSweep(path []byte) (sweep pathSweep, err error) {
 		return sweep, err
 	}
 	for _, durableCopy := range copies {
-		if slices.Contains(s.State.AbortedStageIds, durableCopy.StageId) {
+		if aborted := s.State.AbortedStageIds; slices.Contains(aborted, durableCopy.StageId) ||
+			slices.Contains(aborted, durableCopy.RetentionStageId) {
 			sweep.unclaimedCopies = append(sweep.unclaimedCopies, durableCopy)
 		}
 		isShown := slices.ContainsFunc(hashes, func(hash []byte) bool { return bytes.Equal(hash, durableCopy.File.Hash) })
@@ -239,7 +240,12 @@ func (u *collectionUpdate) sweepPaths(paths [][]byte) (err error) {
 			err = cmp.Or(err, u.deleteKey(encodeEntryKey(u.collectionID, path, stageID)))
 		}
 		for _, durableCopy := range sweep.unclaimedCopies {
-			durableCopy.StageId = 0
+			if slices.Contains(sweeper.State.AbortedStageIds, durableCopy.StageId) {
+				durableCopy.StageId = 0
+			}
+			if slices.Contains(sweeper.State.AbortedStageIds, durableCopy.RetentionStageId) {
+				durableCopy.StagedRetainUntilNs, durableCopy.RetentionStageId = 0, 0
+			}
 			err = cmp.Or(err, u.saveCopy(durableCopy))
 		}
 		for _, durableCopy := range sweep.releasedCopies {

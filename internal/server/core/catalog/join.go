@@ -266,6 +266,9 @@ func newEntry(file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableC
 // sets the times that depend on its snapshots.
 func checkReference(entry *pb.Entry, durableCopy *pb.DurableCopy, references *durability.ReferenceReader) error {
 	lifetime, err := references.GetLifetime(durableCopy)
+	if err == nil {
+		entry.RetainUntilNs, err = references.GetRetainUntil(durableCopy)
+	}
 	entry.Durable = entry.Durable && lifetime.IsReferenced
 	entry.ProtectedNs, entry.DeleteAfterNs = lifetime.ProtectedNanos, lifetime.DeleteAfterNanos
 	return err

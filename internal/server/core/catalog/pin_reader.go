@@ -58,15 +58,19 @@ func (r *pinReader) describePin(entry *pb.Entry, durableCopy *pb.DurableCopy) er
 			return err
 		}
 	}
-	if entry.Superseded {
-		isRedundant, err := r.judge.HasRequiredRedundancy(r.tree.State, durableCopy)
-		if err != nil {
-			return err
-		}
-		if entry.PinKind = pb.PinKind_PIN_KIND_SUPERSEDED; !isRedundant {
-			entry.PinKind = pb.PinKind_PIN_KIND_DEGRADED
-		}
-	} else if entry.Durable && durability.IsOutsideSnapshots(durableCopy) {
+	isRedundant, err := r.judge.HasRequiredRedundancy(r.tree.State, durableCopy)
+	if err != nil {
+		return err
+	}
+	entry.IsUnverified = durability.IsKept(r.tree.State, durableCopy) && !durability.IsSaved(r.tree.State, durableCopy)
+	switch {
+	case entry.Superseded && isRedundant:
+		entry.PinKind = pb.PinKind_PIN_KIND_SUPERSEDED
+	case entry.Superseded:
+		entry.PinKind = pb.PinKind_PIN_KIND_DEGRADED
+	case !isRedundant:
+		entry.Durable = false
+	case entry.Durable && durability.IsOutsideSnapshots(durableCopy):
 		shown, err := r.base.FindFile(entry.File.Path, 0)
 		if err != nil {
 			return err

@@ -32,6 +32,12 @@ func (h *heartbeatTable) isRecent(storeID uint32, now time.Time) bool {
 	return now.Sub(h.lastTimes[storeID]) < storeTimeout
 }
 
+func (h *heartbeatTable) hasReportedSince(storeID uint32, startTime time.Time) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.lastTimes[storeID].After(startTime)
+}
+
 // getAges returns pb.ProbeResults.HeartbeatAgesNs.
 func (h *heartbeatTable) getAges() map[uint32]int64 {
 	h.mutex.Lock()

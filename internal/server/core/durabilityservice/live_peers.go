@@ -11,16 +11,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
-	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/downtime"
-	"github.com/fedstore/fedstore/internal/state/placement"
 )
-
-// maxDetectionTime is the silence by which a site is marked down, even after an election. A site that is still up
-// by then has lost only its link to this core.
-const maxDetectionTime = 2 * downtime.DetectionDelay
 
 // siteNode is a site's core, or the gateway that holds its key shares.
 type siteNode struct {
@@ -86,39 +78,17 @@ func (s *service) pingKeyHolder(ctx context.Context, site *pb.Site) error {
 	if len(targets) == 0 {
 		return errcode.New(errcode.Unavailable, "the directory lists no gateway for site %q", site.Name)
 	}
-	connection, err := s.dialer.GetConnection(targets[0], "")
+	return s.pingNode(ctx, targets[0])
+}
+
+// pingNode returns nil if a gateway or a store answers.
+func (s *service) pingNode(ctx context.Context, target transport.Target) error {
+	connection, err := s.dialer.GetConnection(target, "")
 	if err == nil {
 		_, err = pb.NewInstanceReporterClient(connection).GetInstance(ctx, &pb.Empty{}, grpc.WaitForReady(true))
 	}
-	if status.Code(err) == codes.Unimplemented { // The answer of a gateway of version 1.
+	if status.Code(err) == codes.Unimplemented { // The answer of a node of version 1.
 		return nil
 	}
 	return err
-}
-
-// waitForFailureDetector returns once the core of each online site has answered, or the site is marked down. It
-// precedes the reuse of a stripe, for which no store acknowledges anything.
-func (s *service) waitForFailureDetector(ctx context.Context) error {
-	if s.replica.GetVersion(raftgroup.Durability) < version.Fenced {
-		return nil
-	}
-	checkSites := func(isLive func(siteNode) bool) error {
-		table, err := s.loadSiteTable()
-		if err != nil {
-			return err
-		}
-		peers := s.replica.GetPeers()
-		for _, site := range table.Sites {
-			isSilent := site.Name != s.site && !isLive(siteNode{site.Name, principal.RoleCore})
-			if isSilent && placement.IsOnline(site.State) && time.Since(peers[site.Name].LastHeard) < maxDetectionTime {
-				return errcode.New(errcode.Unavailable, "site %q does not answer, and is not marked down yet", site.Name)
-			}
-		}
-		return nil
-	}
-	for {
-		if err := s.waitForLivePeers(ctx, checkSites); errcode.Get(err) != errcode.Unavailable || ctx.Err() != nil {
-			return err
-		}
-	}
 }

@@ -184,6 +184,14 @@ func (p *prober) getDueHistory(store *pb.StorageStore, interval time.Duration) *
 	return history
 }
 
+// isFailing reports whether this core's probes of store have failed for minFailureDuration.
+func (p *prober) isFailing(store *pb.StorageStore) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	history := p.histories[getProbeKey(store)]
+	return history != nil && history.isFailing
+}
+
 func (p *prober) listWarnings() []*pb.Warning {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -129,7 +129,9 @@ func (s *service) recordChange(user, action string, collection *pb.Collection, p
 }
 
 // ExtendRetention implements pb.DurabilityServer.
-func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetentionRequest) (*pb.ExtendRetentionResponse, error) {
+func (s *service) ExtendRetention(
+	ctx context.Context, request *pb.ExtendRetentionRequest,
+) (*pb.ExtendRetentionResponse, error) {
 	publisher, err := s.requirePublisher(ctx)
 	if err != nil || len(request.Files) == 0 {
 		return &pb.ExtendRetentionResponse{}, err
@@ -145,7 +147,9 @@ func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetenti
 		return nil, err
 	}
 	if s.replica.GetVersion(raftgroup.Durability) >= version.Fenced {
-		command.PinKind = request.PinKind
+		command.PinKind, command.VerifiesCopies = request.PinKind, request.VerifiesCopies
+	} else if request.VerifiesCopies {
+		return nil, errcode.New(errcode.Unavailable, "the manifests have yet to activate version %d", version.Fenced)
 	}
 	var paths [][]byte
 	for _, file := range request.Files {
@@ -158,74 +162,56 @@ func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetenti
 			Type: file.Type, Mode: file.Mode, MtimeNs: file.MtimeNs,
 		})
 	}
-	var degradedFile *pb.FileVersion
-	if command.PinsCopies && command.PinKind == pb.PinKind_PIN_KIND_SUPERSEDED {
-		if degradedFile, err = s.findDegradedCopy(ctx, collection.Id, command.Files); err != nil {
+	if command.VerifiesCopies {
+		if err := s.waitForHolders(ctx, s.newUnsavedCopyScanner(command.Files)); err != nil {
 			return nil, err
 		}
-		if degradedFile != nil {
-			command.PinKind = pb.PinKind_PIN_KIND_DEGRADED // The next protect checks each of these copies again.
+	}
+	// A degraded pin cancels a release, and saves nothing.
+	if command.PinKind != pb.PinKind_PIN_KIND_DEGRADED {
+		if err := s.waitForLossTolerance(ctx); err != nil {
+			return nil, err
 		}
 	}
-	if err := s.waitForLossTolerance(ctx); err != nil {
-		return nil, err
-	}
-	if err := s.recordChange(publisher.Owner, "retain", collection, paths); err != nil {
-		return nil, err
+	if !command.VerifiesCopies || command.RetainUntilNs != 0 {
+		if err := s.recordChange(publisher.Owner, "retain", collection, paths); err != nil {
+			return nil, err
+		}
 	}
 	result, logIndex, err := s.proposeCommand(ctx, newUpdateCopiesCommand(command))
 	if err != nil {
 		return nil, err
 	}
-	if absent := result.AbsentIndexes; len(absent) > 0 {
+	if absent := result.AbsentIndexes; len(absent) > 0 && !command.VerifiesCopies {
 		return nil, errcode.New(errcode.Unavailable, "the copy of %q was deleted during the protect", paths[absent[0]])
 	}
 	if err := s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex); err != nil {
 		return nil, err
 	}
-	if degradedFile != nil {
-		// The agent would retry errcode.Unavailable until the repair.
-		return nil, errcode.New(errcode.Conflict, "%q: its durable copy is kept, but lacks a site or a disk: "+
-			"run protect again when the copy is fully redundant", degradedFile.Path)
-	}
-	return &pb.ExtendRetentionResponse{}, s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
+	response := &pb.ExtendRetentionResponse{DegradedIndexes: result.RefusedIndexes, AbsentIndexes: result.AbsentIndexes}
+	return response, s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
 }
 
-// findDegradedCopy returns the first of files whose copy lacks the required redundancy, or nil. Unlike a listing,
-// it detects a failed site that is not marked down yet.
-func (s *service) findDegradedCopy(
-	ctx context.Context, collectionID uint64, files []*pb.FileVersion,
-) (*pb.FileVersion, error) {
-	if err := s.waitForFailureDetector(ctx); err != nil {
-		return nil, err
-	}
-	view := s.replica.OpenView(raftgroup.Durability)
-	defer view.Close()
-	table, err := durability.LoadSiteTable(view)
-	if err != nil {
-		return nil, err
-	}
-	judge, err := durability.NewReuseJudge(view, table, collectionID)
-	if err != nil || !judge.CanHaveDegradedCopies() {
-		return nil, err
-	}
-	state, err := durability.GetSnapshotState(view, collectionID)
-	if err != nil {
-		return nil, err
-	}
-	for _, file := range files {
-		durableCopy, err := durability.GetCopy(view, collectionID, file.Path, file.Hash)
+// newUnsavedCopyScanner scans those copies of files, which belong to one collection, that are not saved yet.
+func (s *service) newUnsavedCopyScanner(files []*pb.FileVersion) copyScanner {
+	return func(visit func(kv.Reader, *pb.DurableCopy) error) error {
+		view := s.replica.OpenView(raftgroup.Durability)
+		defer view.Close()
+		state, err := durability.GetSnapshotState(view, files[0].CollectionId)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if durableCopy == nil {
-			continue // Apply reports it as absent.
+		for _, file := range files {
+			durableCopy, err := durability.GetCopy(view, file.CollectionId, file.Path, file.Hash)
+			if durableCopy != nil && !durability.IsSaved(state, durableCopy) {
+				err = visit(view, durableCopy)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if isRedundant, err := judge.HasRequiredRedundancy(state, durableCopy); !isRedundant {
-			return file, err
-		}
+		return nil
 	}
-	return nil, nil
 }
 
 // listCopies returns the next batch of the versions within scope that have a durable copy.

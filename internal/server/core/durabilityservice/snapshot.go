@@ -63,6 +63,9 @@ func (s *service) CommitSnapshot(
 	if err := s.prepareCommit(ctx, collection, request.StageId); err != nil {
 		return err
 	}
+	if err := s.waitForClaimHolders(ctx, request, stream.Send); err != nil {
+		return err
+	}
 	if degraded, err := s.countDegradedClaims(request, stream.Send); err != nil {
 		return err
 	} else if degraded != nil {

@@ -470,7 +470,8 @@ func (p *diffPage) checkCopy(path []byte, isChanged bool) (needsClaim bool, _ er
 	if health == durability.CopyOffline {
 		p.progress.OfflinePath = file.Path
 	}
-	needsClaim = !durability.IsKept(p.tree.State, durableCopy) || durableCopy.RetainUntilNs < p.request.RetainUntilNs
+	needsClaim = !durability.IsSaved(p.tree.State, durableCopy) ||
+		durability.GetRetainUntil(p.tree.State, durableCopy) < p.request.RetainUntilNs
 	if isChanged || needsClaim {
 		p.savedFiles[uint32(p.batch.Count)] = file
 	}

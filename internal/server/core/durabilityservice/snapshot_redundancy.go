@@ -3,9 +3,12 @@ package durabilityservice
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -23,37 +26,65 @@ func (s *service) countDegradedClaims(
 	if err != nil || !judge.CanHaveDegradedCopies() {
 		return nil, err
 	}
-	tree, err := durability.NewTreeReader(state, request.CollectionId)
+	err = scanClaims(state, request, send, func(snapshots *pb.SnapshotState, durableCopy *pb.DurableCopy) error {
+		isRedundant, err := judge.HasRequiredRedundancy(snapshots, durableCopy)
+		if !isRedundant {
+			degraded = cmp.Or(degraded, &pb.TreeCounts{})
+		}
+		if !isRedundant && !durableCopy.File.Type.IsDirectory() {
+			degraded.FileCount++
+			degraded.TotalBytes += int64(durableCopy.File.Size)
+		}
+		return err
+	})
+	return degraded, err
+}
+
+// waitForClaimHolders is waitForHolders for the copies that countDegradedClaims checks.
+func (s *service) waitForClaimHolders(
+	ctx context.Context, request *pb.CommitSnapshotRequest, send func(*pb.CommitSnapshotProgress) error,
+) error {
+	state, err := durability.GetSnapshotState(s.replica.GetReader(raftgroup.Durability), request.CollectionId)
+	if err != nil || state.OpenStage.GetSweepDueNs() == 0 {
+		return err // The stage has no entry.
+	}
+	return s.waitForHolders(ctx, func(visit func(kv.Reader, *pb.DurableCopy) error) error {
+		view := s.replica.OpenView(raftgroup.Durability)
+		defer view.Close()
+		return scanClaims(view, request, send, func(_ *pb.SnapshotState, durableCopy *pb.DurableCopy) error {
+			return visit(view, durableCopy)
+		})
+	})
+}
+
+// scanClaims visits the copies that the commit of a stage would newly report as saved.
+func scanClaims(
+	view kv.Reader, request *pb.CommitSnapshotRequest, send func(*pb.CommitSnapshotProgress) error,
+	visit func(*pb.SnapshotState, *pb.DurableCopy) error,
+) (err error) {
+	tree, err := durability.NewTreeReader(view, request.CollectionId)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, tree.Close()) }()
 	stage := tree.State.OpenStage
-	countPath := func(path []byte) (isAccepted bool, _ error) {
+	visitPath := func(path []byte) (isAccepted bool, _ error) {
 		if bytes.Compare(path, stage.LastClaimedPath) > 0 {
 			return false, nil
 		}
 		copies, err := tree.ListCopies(path, nil)
 		for _, durableCopy := range copies {
-			isRedundant := true
-			if err == nil && durableCopy.StageId == stage.Id {
-				isRedundant, err = judge.HasRequiredRedundancy(tree.State, durableCopy)
-			}
-			if !isRedundant {
-				degraded = cmp.Or(degraded, &pb.TreeCounts{})
-			}
-			if !isRedundant && !durableCopy.File.Type.IsDirectory() {
-				degraded.FileCount++
-				degraded.TotalBytes += int64(durableCopy.File.Size)
+			if err == nil && durableCopy.StageId == stage.Id && !durability.IsSaved(tree.State, durableCopy) {
+				err = visit(tree.State, durableCopy)
 			}
 		}
 		return true, err
 	}
 	start, isDone := stage.GetFirstClaimedPath(), stage.GetId() != request.StageId
 	for err == nil && !isDone && bytes.Compare(start, stage.LastClaimedPath) <= 0 {
-		if start, isDone, err = scanTreePage(tree, start, false, countPath); err == nil {
+		if start, isDone, err = scanTreePage(tree, start, false, visitPath); err == nil {
 			err = send(&pb.CommitSnapshotProgress{})
 		}
 	}
-	return degraded, err
+	return err
 }

@@ -1,0 +1,113 @@
+package snapshots
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+type copyStatus struct {
+	Durable     bool
+	RetainUntil string `json:"retain_until"`
+}
+
+func (c *collection) getCopyStatus(operand string) (status copyStatus) {
+	c.t.Helper()
+	require.NoError(c.t, c.runCommand(0, "stat", operand, "--json").DecodeJSON(&status))
+	return status
+}
+
+// addToProject publishes a collection with one file, "table", and adds that to project.
+func (c *collection) addToProject(project, name string, size int) *collection {
+	added := &collection{Federation: c.Federation, t: c.t, name: name}
+	added.directory = c.WriteFiles(c.t, name, map[string][]byte{"table": simtest.GenerateBytes(1, size)})
+	c.runCommand(0, "publish", added.directory, "--name", name)
+	c.runCommand(0, "project", "add", project, name+":table")
+	return added
+}
+
+// With five sites, each stripe is at the owner's four partners until the store of site05 stops.
+func TestSavedFilesSurviveTwoLossesBesidesAStoreThatFailedBeforeTheExit(t *testing.T) {
+	t.Parallel()
+	c := &collection{Federation: simtest.Start(t, sim.NewTopology(5)), t: t}
+	for _, project := range []string{"failed", "running", "unsaved"} {
+		c.runCommand(0, "project", "create", project)
+	}
+	pinned, linked := c.addToProject("failed", "pinned", 100), c.addToProject("unsaved", "linked", 100)
+	pinned.protectPath(0, "")
+	linked.protectPath(0, "")
+	require.NoError(t, os.Link(linked.getPath("table"), linked.getPath("duplicate")))
+	c.runCommand(0, "unprotect", "pinned:table")
+	c.addToProject("running", "early", 100)
+	c.addToProject("running", "late", 8<<20)
+
+	require.NoError(t, c.SetLinkRate(ownerSite, 4))
+	var output bytes.Buffer
+	running := c.NewCommand(t.Context(), c.GetUserProfile(ownerSite), "protect", "running:")
+	running.Stdout, running.Stderr = &output, &output
+	require.NoError(t, running.Start())
+	simtest.WaitUntil(t, func() error {
+		if !c.getCopyStatus("early:table").Durable {
+			return errors.New("early:table has no copy")
+		}
+		return nil
+	})
+	require.NoError(t, c.KillTarget(t.Context(), "site05-store"))
+	require.NoError(t, c.SetLinkRate(ownerSite, 1000))
+	linked.protectPath(0, "duplicate")
+	require.NoError(t, running.Wait(), "%s", &output)
+	require.Contains(t, output.String(), "Saved 2 new files")
+
+	movedPath := pinned.directory + ".moved"
+	require.NoError(t, os.Rename(pinned.getPath("table"), movedPath))
+	failed, err := c.RunCommand(t.Context(), c.GetUserProfile(ownerSite), "protect", "failed:")
+	require.Contains(t, []int{4, 5}, failed.ExitCode, "%v", err) // 4 if the removal has been indexed.
+	require.NoError(t, os.Rename(movedPath, pinned.getPath("table")))
+	snapshotID := pinned.protectPath(0, "").SnapshotID
+	require.Equal(t, protectResult{SnapshotID: snapshotID}, pinned.protectPath(0, ""))
+
+	require.NoError(t, errors.Join(c.KillTarget(t.Context(), "site03-store"), c.KillTarget(t.Context(), "site04-store")))
+	for _, operand := range []string{"pinned:table", "linked:duplicate", "running:early/table", "running:late/table"} {
+		t.Run(operand, func(t *testing.T) {
+			c.RunAsUser(t, ownerSite, "cat", operand, "--source", "durable", "--timeout", "20s")
+		})
+	}
+
+	c.runCommand(0, "unprotect", "late:table")
+	c.WriteFiles(t, "early", map[string][]byte{"added": []byte("added")})
+	c.runCommand(0, "project", "add", "running", "early:added")
+	_, err = c.RunCommand(t.Context(), c.GetUserProfile(ownerSite), "protect", "running:", "--timeout", "3s")
+	require.Error(t, err, "two stores are left")
+	require.True(t, c.getCopyStatus("late:table").Durable, "the release is cancelled before any upload")
+}
+
+func TestFailedProtectCancelsReleasesAndSetsNoRetention(t *testing.T) {
+	t.Parallel()
+	topology := sim.NewTopology(5)
+	for i := range topology.Sites {
+		topology.Sites[i].Pledge = "4MiB"
+	}
+	c := &collection{Federation: simtest.Start(t, topology), t: t}
+	c.runCommand(0, "project", "create", "study")
+	survey := c.addToProject("study", "survey", 100)
+	survey.protectPath(0, "")
+	large := c.addToProject("study", "very-large", 20<<20)
+	require.NoError(t, os.Link(large.getPath("table"), survey.getPath("very-large")))
+	c.runCommand(0, "unprotect", "survey:table")
+	for _, operand := range []string{"survey:", "study:"} {
+		for range 2 { // The second protect finds a copy that is not released.
+			c.runCommand(6, "protect", operand, "--retain-until", "2200-01-01")
+			require.Equal(t, copyStatus{Durable: true}, c.getCopyStatus("survey:table"), operand)
+		}
+		c.runCommand(0, "unprotect", "survey:table")
+	}
+	c.runCommand(0, "protect", "study:survey", "--retain-until", "2200-01-01T12:00:00Z")
+	require.Contains(t, c.getCopyStatus("survey:table").RetainUntil, "2200")
+	c.runCommand(3, "unprotect", "survey:table")
+}
