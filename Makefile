@@ -12,7 +12,7 @@ PARALLEL = 1
 PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
 export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
 
-.PHONY: build chaos chaos-extended dist generate help planted python race reproductions skew test test-short verify
+.PHONY: build chaos chaos-extended chaos-scenarios dist generate help planted python race reproductions skew test test-short verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -74,6 +74,12 @@ chaos-extended: ## Run the fault campaign with the extended faults and without a
 	CGO_ENABLED=0 bin/chaos -build-fedstore bin/clock
 	bin/chaos -fedstore bin/clock/fedstore -extended-faults -no-operator -fault-duration 90s \
 		-seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results
+
+chaos-scenarios: ## Run the fault campaign's scenarios: opposite commands on stalled links, and departures
+	CGO_ENABLED=0 go build -o bin/ ./cmd/fedstore ./test/chaos
+	set -e; for scenario in opposite-commands departures; do \
+		bin/chaos -scenario $$scenario -seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results/$$scenario; \
+	done
 
 planted: ## Show that the checkers catch each bug in test/planted, or those named in BUGS
 	test/planted/run $(BUGS)

@@ -107,6 +107,10 @@ func (c *campaign) runPhases(ctx context.Context) error {
 	if err := c.startFederation(setupContext); err != nil {
 		return fmt.Errorf("start the federation: %w", err)
 	}
+	if scenario := c.options.Scenario; scenario != "" {
+		c.recorder.Record(history.Event{Kind: history.Scenario, Name: scenario})
+		return scenarios[scenario](c, ctx)
+	}
 	if err := c.createProjects(setupContext); err != nil {
 		return fmt.Errorf("create the projects: %w", err)
 	}
@@ -162,6 +166,9 @@ func (c *campaign) startFederation(ctx context.Context) error {
 		site := &topology.Sites[index]
 		roleIndex, pledgedBytes := slices.Index(c.sites, site.Name), uint64(defaultPledgeBytes)
 		site.Regions = getSiteRegions(roleIndex)
+		if c.options.Scenario == history.DeparturesScenario && roleIndex < collectionCount {
+			site.Regions = append(site.Regions, remainingRegion)
+		}
 		if roleIndex == siteCount-2 {
 			pledgedBytes = smallPledgeBytes
 		}

@@ -39,6 +39,8 @@ type Options struct {
 	// HasNoOperator lets the promised failure follow a minute of full margin in 'status', without 'fsck'
 	// or a declaration of a destroyed site's loss, and aims it at the sites and disks that cost most.
 	HasNoOperator bool
+	// Scenario, if set, names the sequence that replaces the random load and faults.
+	Scenario string
 	// KeepsAll keeps the history and logs of passed seeds too.
 	KeepsAll bool
 }

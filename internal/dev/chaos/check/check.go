@@ -39,6 +39,7 @@ var checkers = []struct {
 	{"project-trees", checkProjectTrees},
 	{"regions", checkRegions},
 	{"holds", checkHolds},
+	{"last-command", checkLastCommand},
 	{"placement", checkPlacement},
 	{"manifest-forks", checkManifestForks},
 	{"fragment-presence", checkFragmentPresence},

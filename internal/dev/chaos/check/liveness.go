@@ -114,16 +114,28 @@ func HasLoadCoverage(events []history.Event) bool {
 	return len(findMissedMinimums(events, history.Restore, history.AwaitRecovery)) == 0
 }
 
-func checkCoverage(events []history.Event) []Violation { return findMissedMinimums(events) }
+func checkCoverage(events []history.Event) []Violation {
+	for event := range selectEvents(events, history.Scenario) {
+		return checkScenarioCoverage(events, event.Name)
+	}
+	return findMissedMinimums(events)
+}
+
+func compareMinimums(
+	counts map[history.Kind]map[history.Outcome]int, minimums map[history.Kind]int, skippedKinds ...history.Kind,
+) []Violation {
+	var violations []Violation
+	for _, kind := range slices.Sorted(maps.Keys(minimums)) {
+		if count := counts[kind][history.OK]; count < minimums[kind] && !slices.Contains(skippedKinds, kind) {
+			violations = append(violations, newViolation(nil, "%d successful %s events, expected at least %d", count, kind, minimums[kind]))
+		}
+	}
+	return violations
+}
 
 func findMissedMinimums(events []history.Event, skippedKinds ...history.Kind) []Violation {
 	counts := CountOutcomes(classifyBlobEvents(events))
-	var violations []Violation
-	for _, kind := range slices.Sorted(maps.Keys(minSuccessCounts)) {
-		if count := counts[kind][history.OK]; count < minSuccessCounts[kind] && !slices.Contains(skippedKinds, kind) {
-			violations = append(violations, newViolation(nil, "%d successful %s events, expected at least %d", count, kind, minSuccessCounts[kind]))
-		}
-	}
+	violations := compareMinimums(counts, minSuccessCounts, skippedKinds...)
 	if count := counts[history.Resolve][history.Refused] + counts[history.Read][history.Refused]; count < minRefusalCount {
 		violations = append(violations, newViolation(nil, "%d refused fetches, expected at least %d", count, minRefusalCount))
 	}

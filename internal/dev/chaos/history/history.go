@@ -68,6 +68,20 @@ const (
 	RestoreHeld Kind = "restore-held" // it was read after the promised failure
 )
 
+// Events of the scenarios. The commands on one object do not overlap.
+const (
+	Scenario Kind = "scenario" // the history is one of the scenario Name
+	Command  Kind = "command"  // the command Detail made object Name give Hash, or nothing if that is empty
+	Observe  Kind = "observe"  // object Name gave Hash, or nothing
+	Leave    Kind = "leave"    // Site asked to leave
+)
+
+// The names of the scenarios.
+const (
+	OppositeCommandsScenario = "opposite-commands"
+	DeparturesScenario       = "departures"
+)
+
 // Faults and observations.
 const (
 	Setup           Kind = "setup"            // Site has Regions and PledgedBytes
