@@ -328,6 +328,11 @@ func testPublish(f fixture) {
 	f.requireExit(0, "protect", "unsaved:")
 	f.requireRegion("north", "unsaved:a")
 	require.Contains(f, f.requireExit(6, "publish", directory, "--name", "unsaved", "--region", "valley"), "never widens")
+
+	// The agent does not know of the unpublish when it gets another root.
+	f.requireExit(0, "unpublish", "unsaved")
+	require.NoError(f, os.CopyFS(directory+"-moved", os.DirFS(directory)))
+	f.requireExit(6, "publish", directory+"-moved", "--name", "unsaved", "--region", "valley")
 }
 
 func testProject(f fixture) {

@@ -63,9 +63,14 @@ func (a *agent) narrowCollection(
 ) (checkAgain func() error, err error) {
 	checkAgain = func() error { return nil }
 	known := a.findCollection(request.Name)
-	// The registration refuses another root.
-	if request.Region == "" || request.DryRun || known == nil || !known.Unpublished && string(known.Root) != root {
+	if request.Region == "" || request.DryRun || known == nil {
 		return checkAgain, nil
+	}
+	// Another root is refused unless the collection is unpublished, which known may not show yet.
+	if string(known.Root) != root {
+		if _, err := a.previewRegistration(ctx, request, root); err != nil {
+			return nil, err
+		}
 	}
 	p := &regionPolicy{agent: a, collection: known, name: known.Name, requestedRegion: request.Region, isForPublish: true}
 	if err := p.beginNarrowing(ctx); err != nil {
