@@ -58,25 +58,46 @@ func (c *Client) CheckExtraFiles(
 		expectedPaths[entry.Path], topNames[topName] = true, true
 	}
 	failures := &failureSummary{report: reportFailure}
-	visit := func(path string, entry fs.DirEntry, err error) error {
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		if err != nil || entry.IsDir() {
-			return cmp.Or(err, ctx.Err())
-		}
-		path, err = filepath.Rel(directory, path)
-		if err == nil && !expectedPaths[filepath.ToSlash(path)] {
-			failures.addFailure([]byte(filepath.ToSlash(path)), errcode.New(errcode.Corrupt, "%s has no such file", target.Name))
-		}
+	root, err := os.OpenRoot(directory)
+	if err != nil {
 		return err
 	}
+	defer root.Close()
+	visit := func(path string) {
+		if !expectedPaths[path] {
+			failures.addFailure([]byte(path), errcode.New(errcode.Corrupt, "%s has no such file", target.Name))
+		}
+	}
 	for _, topName := range slices.Sorted(maps.Keys(topNames)) {
-		if err := filepath.WalkDir(filepath.Join(directory, topName), visit); err != nil {
+		if err := walkFiles(ctx, root, topName, topName, visit); err != nil {
 			return err
 		}
 	}
 	return failures.getError(nil)
+}
+
+// walkFiles visits everything but directories within the entry name of parent, which has path. Unlike
+// filepath.WalkDir and fs.WalkDir, it accepts paths of any length and encoding.
+func walkFiles(ctx context.Context, parent *os.Root, name, path string, visit func(path string)) error {
+	switch info, err := parent.Lstat(name); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case !info.IsDir():
+		visit(path)
+		return ctx.Err()
+	}
+	directory, err := parent.OpenRoot(name)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	entries, err := fs.ReadDir(directory.FS(), ".")
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = walkFiles(ctx, directory, entries[i].Name(), path+"/"+entries[i].Name(), visit)
+	}
+	return err
 }
 
 func checkFile(ctx context.Context, root *os.Root, entry Entry) error {

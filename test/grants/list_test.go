@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 )
@@ -40,6 +41,13 @@ func checkPipedLists(s *study) {
 	check, copyPath := []string{"project", "check", s.project, output}, path+".copy"
 	require.NoError(s.t, os.Link(path, copyPath))
 	require.Contains(s.t, string(s.RequireExit(s.t, 5, s.GetUserProfile(owner), check...).Stderr), ".copy")
+	root, err := os.OpenRoot(output)
+	require.NoError(s.t, err)
+	defer root.Close()
+	longPath := s.collection + strings.Repeat("/\xff"+strings.Repeat("n", 200), 25)
+	require.NoError(s.t, root.MkdirAll(longPath, 0o755))
+	require.NoError(s.t, root.WriteFile(longPath+"/extra-file", nil, 0o600))
+	require.Contains(s.t, string(s.RequireExit(s.t, 5, s.GetUserProfile(owner), check...).Stderr), "extra-file")
 	check = append(check, "--allow-extra")
 	s.runAsOwner(check...)
 	require.NoError(s.t, os.Remove(path))
