@@ -46,6 +46,8 @@ type compactor struct {
 	limiter *bandwidth.Limiter
 	// getEngine is lazy, because most runs find no work.
 	getEngine func() *fetch.Engine
+	// limiter covers only the agent's own site.
+	readPacer, writePacer *partnerPacer
 }
 
 // Compact replaces stripes until the core plans no more. It leaves out a stripe that it cannot read and
@@ -56,7 +58,7 @@ func Compact(ctx context.Context, job Compaction) error {
 	c := &compactor{job, pb.NewCompactionsClient(runtime.Core), bandwidth.NewLimiter(runtime.Core),
 		sync.OnceValue(func() *fetch.Engine {
 			return fetch.NewEngine(fetch.NewRemote(runtime.Core, runtime.Dialer, runtime.Trust), coreTimeout)
-		})}
+		}), newPartnerPacer(job), newPartnerPacer(job)}
 	request := job.Request
 	request.CollectionId = job.Collection.Id
 	var firstFailure error
@@ -192,6 +194,9 @@ func (c *compactor) readRanges(
 	if err := c.limiter.WaitToReceive(ctx, byteCount); err != nil {
 		return err
 	}
+	if err := c.readPacer.waitForTransfer(ctx, stripe, uint64(byteCount)); err != nil {
+		return err
+	}
 	err := c.getEngine().ReadPayload(ctx, c.Collection.Name, stripe, ranges, visit)
 	if err == nil {
 		c.ReportWork()
@@ -256,6 +261,9 @@ func (c *compactor) writeTarget(
 		return err
 	}
 	paced := pacedPayload{payload, func(ctx context.Context, byteCount uint64) error {
+		if err := c.writePacer.waitForTransfer(ctx, stripe, min(byteCount, stripe.PayloadSize)); err != nil {
+			return err
+		}
 		share := min(byteCount, stripe.PayloadSize) * getStoredSize(stripe) / stripe.PayloadSize
 		return c.limiter.WaitToSend(ctx, int(share))
 	}}

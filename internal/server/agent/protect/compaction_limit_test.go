@@ -2,6 +2,8 @@ package protect
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,4 +16,17 @@ func TestRefusedPlansShrinkUntilTheirRegionIsLeftOut(t *testing.T) {
 	require.False(t, halveSourceCount(request, &pb.CompactionPlan{Sources: sources}), "the core ignores the limit")
 	require.True(t, halveSourceCount(request, &pb.CompactionPlan{Sources: sources[:1]}))
 	require.Equal(t, map[string]uint32{"north": 0}, request.MaxSourceCounts)
+}
+
+func TestCompactionKeepsToTheLowestBudgetOfItsSites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budgetBySite := map[string]uint64{"fast": 1000, "slow": 100}
+		pacer := &partnerPacer{getBudget: func(site string) uint64 { return budgetBySite[site] }, reportWork: func() {}}
+		stripe := &pb.Stripe{Groups: []*pb.Group{{Site: "fast"}, {Site: "slow"}, {Site: "fast"}, {Site: "fast"}}}
+		start := time.Now()
+		for range 3 {
+			require.NoError(t, pacer.waitForTransfer(t.Context(), stripe, 1000))
+		}
+		require.Equal(t, 10*time.Second, time.Since(start))
+	})
 }
