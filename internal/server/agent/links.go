@@ -210,12 +210,13 @@ type linkResolver struct {
 	// directories holds the paths that are known to be directories of the collection.
 	directories  map[string]bool
 	replaceEntry entryReplacer
+	mountProbes  *scan.MountProbes
 }
 
 func (u *updater) newLinkResolver(job scan.Job, collection *pb.Collection, replaceEntry entryReplacer) *linkResolver {
 	return &linkResolver{
 		job: job, root: string(collection.Root), publishRoots: u.agent.runtime.Config.PublishRoots,
-		directories: map[string]bool{}, replaceEntry: replaceEntry,
+		directories: map[string]bool{}, replaceEntry: replaceEntry, mountProbes: &u.mountProbes,
 	}
 }
 
@@ -337,7 +338,7 @@ func (r *linkResolver) resolveLink(link *resolvedLink) {
 func (r *linkResolver) handleReadError(link *resolvedLink, path string, components []string, err error) {
 	isAbsent := dataset.IsAbsent(err) || errors.Is(err, syscall.ENAMETOOLONG)
 	switch {
-	case isAbsent && !scan.IsOnMissingMount(r.job.Root, r.job.Cache, path):
+	case isAbsent && !scan.IsOnMissingMount(r.job.Root, r.job.Cache, r.mountProbes, path):
 		link.unresolvedReason = errLinkDangles
 		return
 	case r.job.Filter.IsSubtreeExcluded(path):

@@ -139,7 +139,8 @@ func (a *agent) isOnMissingMount(root *dataset.Directory, file *pb.FileVersion) 
 	defer database.Release()
 	cache := database.GetCollection(file.CollectionId)
 	if root != nil {
-		return scan.IsOnMissingMount(root, cache, string(file.Path))
+		probes := &a.getUpdater(a.getCollection(file.CollectionId).GetName()).mountProbes
+		return scan.IsOnMissingMount(root, cache, probes, string(file.Path))
 	}
 	mount, _ := cache.GetMount("")
 	return mount.Identity != "" && dataset.IsMountAbsent(string(a.getCollection(file.CollectionId).GetRoot()), mount.Depth)

@@ -41,7 +41,8 @@ type updater struct {
 	stageLock      *semaphore.Weighted
 	compactionLock compactionLock
 	// fileCalls holds the collection's running reads, by scans and by readers.
-	fileCalls watchdog.FileCalls
+	fileCalls   watchdog.FileCalls
+	mountProbes scan.MountProbes
 	// registrationError is set from a refused registration after a restore until the next that succeeds.
 	registrationError atomic.Pointer[error]
 	// isRegistrationUnconfirmed is set if the last registration failed, since it may still have committed.

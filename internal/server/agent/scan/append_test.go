@@ -49,5 +49,11 @@ func TestManyDeletedFilesAreNoMissingMountWhileALaterOneRemains(t *testing.T) {
 	root, err := dataset.OpenRoot([]string{"/"}, f.root)
 	require.NoError(t, err)
 	defer root.Close()
-	require.False(t, IsOnMissingMount(root, f.cache, "old-0"))
+	probes := &MountProbes{}
+	require.False(t, IsOnMissingMount(root, f.cache, probes, "old-0"))
+
+	// The probe allocates for each record, so the allocations show whether it is repeated.
+	require.NoError(t, os.Remove(f.getPath("z")))
+	allocationCount := testing.AllocsPerRun(20, func() { require.True(t, IsOnMissingMount(root, f.cache, probes, "old-0")) })
+	require.Less(t, allocationCount, float64(maxProbedFileCount))
 }

@@ -85,7 +85,7 @@ func (s *scanner) checkMountIdentity(path string) error {
 	if recorded.Identity != "" && current.Depth > recorded.Depth {
 		return errUnmountedAbove
 	}
-	if err := s.probeRecordedFiles(path); err != nil {
+	if err := s.mountProbes.runProbe(path, current, s.probeRecordedFiles); err != nil {
 		return err
 	}
 	return s.recordMount(path, directory)
@@ -122,11 +122,37 @@ func (s *scanner) probeRecordedFiles(path string) (result error) {
 	return result
 }
 
+// MountProbes remembers the mounts of one collection that lack its recorded files, since proving that takes a lookup
+// of every record. The zero value is ready, and safe for concurrent use.
+type MountProbes struct {
+	// probes has a func() error by mountKey.
+	probes sync.Map
+}
+
+type mountKey struct {
+	path  string
+	mount dataset.Mount
+}
+
+// runProbe returns probe(path), or errOtherMount if that was its result for mount before. p may be nil.
+func (p *MountProbes) runProbe(path string, mount dataset.Mount, probe func(path string) error) error {
+	if p == nil {
+		return probe(path)
+	}
+	key := mountKey{path, mount}
+	shared, _ := p.probes.LoadOrStore(key, sync.OnceValue(func() error { return probe(path) }))
+	err := shared.(func() error)()
+	if !errors.Is(err, errOtherMount) {
+		p.probes.Delete(key)
+	}
+	return err
+}
+
 // IsOnMissingMount reports whether the absence of path says nothing about its file, because a recorded mount that
 // contained it has gone. It changes nothing in cache.
-func IsOnMissingMount(root *dataset.Directory, cache statcache.Collection, path string) bool {
+func IsOnMissingMount(root *dataset.Directory, cache statcache.Collection, probes *MountProbes, path string) bool {
 	job := Job{Root: root, Cache: cache, Mode: ModeCount, Filter: &dataset.Filter{}, FileCalls: &watchdog.FileCalls{}}
-	s := &scanner{Job: job, snapshot: cache.OpenSnapshot()}
+	s := &scanner{Job: job, snapshot: cache.OpenSnapshot(), mountProbes: probes}
 	defer s.snapshot.Close()
 	mountPoints, _ := cache.ListMountPoints() // checkMountIdentity fails too.
 	return s.checkMountIdentity("") != nil || slices.ContainsFunc(mountPoints, func(mountPoint string) bool {

@@ -129,6 +129,8 @@ type scanner struct {
 	mountPoints []string
 	// mountChecks has checkMountIdentity for each of mountPoints. It runs only if the scan enters that mount.
 	mountChecks map[string]func() error
+	// mountProbes is set only by IsOnMissingMount. A scan probes again, and so notices files that have returned.
+	mountProbes *MountProbes
 	// ctimeSupports has a dataset.CtimeSupport by device.
 	ctimeSupports sync.Map
 	// targets holds the paths to examine. The path of the root is empty.
