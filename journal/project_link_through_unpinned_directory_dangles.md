@@ -8,7 +8,7 @@ fetched link dangles. No content is missing. Adding any file of `x` to the proje
 
 **Cause.** The agent does not send a link's traversed directories to the core that changes the project.
 
-**Status: open.** Sending `x` as a target would share all of its files. A project has no item for a directory
-without its entries, unless that directory is empty.
+**Fix.** The agent sends them, and `--links content` pins each as a parent directory, which shares none of its entries.
+A directory that was removed from the project stays out.
 
-**Test.** `test/reproductions/other/project_link_through_unpinned_directory_dangles.py`, an expected failure.
+**Tests.** `TestSnapshots/traversed`, `test/reproductions/other/project_link_through_unpinned_directory_dangles.py`.

@@ -139,6 +139,9 @@ func (l *resolvedLink) toMessage() *pb.ResolvedLink {
 	for _, target := range l.targets {
 		message.Targets = append(message.Targets, []byte(target))
 	}
+	for _, directory := range l.traversedDirectories {
+		message.TraversedDirectories = append(message.TraversedDirectories, []byte(directory))
+	}
 	if l.unresolvedReason != nil {
 		message.UnresolvedReason = l.unresolvedReason.Error()
 	}

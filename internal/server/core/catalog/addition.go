@@ -89,8 +89,11 @@ func (c *itemChange) stageAdditions(ctx context.Context, collections map[string]
 // permits the latest durable versions of a path without a current file.
 func (s *itemSource) stageSelector(ctx context.Context, selected *selector, fallsBackToDurable bool) error {
 	isCurrent := !selectsDurableVersions(s.message) && s.hasEntries(selected.path)
+	if !isCurrent && !selectsDurableVersions(s.message) {
+		selected.linkAbove = s.findLinkAbove(selected.path)
+	}
 	selected.isDurable = selectsDurableVersions(s.message) ||
-		!isCurrent && fallsBackToDurable && !s.isBeneathAddedFile(selected)
+		!isCurrent && fallsBackToDurable && !s.isBeneathAddedFile(selected) && selected.linkAbove == nil
 	reportedRoots := map[string]bool{}
 	getPolicy := func(path []byte) mergePolicy {
 		if selected.hasNestedSelector(path) {
@@ -148,6 +151,17 @@ func (s *itemSource) isBeneathAddedFile(selected *selector) bool {
 		}
 	}
 	return false
+}
+
+// findLinkAbove returns the indexed symbolic link that path passes through, or nil.
+func (s *itemSource) findLinkAbove(path []byte) []byte {
+	for ancestor := range names.WalkAncestors(path) {
+		// Close reports a failed read.
+		if entry, _ := findEntry(s.entries, ancestor); entry.GetType() == pb.EntryType_ENTRY_TYPE_SYMLINK {
+			return ancestor
+		}
+	}
+	return nil
 }
 
 // beginSelector records the rule of an addition when its first version shows whether it is a directory.

@@ -48,6 +48,7 @@ func (c *itemChange) checkLinks(ctx context.Context) error {
 		for _, name := range slices.Sorted(maps.Keys(c.sources)) {
 			checker := linkChecker{
 				itemSource: c.sources[name], completeDirectories: subtrees{}, acceptedLinks: map[*pb.FileVersion]bool{},
+				traversedDirectories: map[string]bool{},
 			}
 			if err := checker.checkCollection(ctx); err != nil {
 				return err
@@ -73,6 +74,8 @@ type linkChecker struct {
 	acceptedLinks map[*pb.FileVersion]bool
 	// completeDirectories holds the targets whose entries the project has.
 	completeDirectories subtrees
+	// traversedDirectories are those of batch, for pinTraversedDirectories.
+	traversedDirectories map[string]bool
 }
 
 // waitForStage makes the local replica hold all that has been staged.
@@ -209,7 +212,10 @@ func (l *linkChecker) checkBatch(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return l.pinTargets(ctx, linksByTarget)
+	if err := l.pinTargets(ctx, linksByTarget); err != nil {
+		return err
+	}
+	return l.pinTraversedDirectories(ctx)
 }
 
 func (l *linkChecker) reportUnresolved(path []byte, reason string) {
@@ -243,6 +249,11 @@ func (l *linkChecker) checkLink(
 	}
 	if command := commandorder.GetCommand(ctx); command != nil && len(resolved.Targets) > 0 {
 		command.AddLinkedCollection(l.collection.Name)
+	}
+	if policy == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && resolved.UnresolvedReason == "" {
+		for _, directory := range resolved.TraversedDirectories {
+			l.traversedDirectories[string(directory)] = true
+		}
 	}
 	for _, target := range resolved.Targets {
 		if err := names.ValidatePrefix(target); err != nil {

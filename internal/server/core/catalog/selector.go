@@ -24,6 +24,8 @@ type selector struct {
 	// isDurable is set if the selector matches durable versions instead of current ones.
 	isDurable   bool
 	isDirectory bool
+	// linkAbove is a symbolic link through which path may open a current file, so its saved versions do not match.
+	linkAbove []byte
 	// hasChanges is set if it has staged something, and hasLinks if it or a child has a link to check.
 	hasChanges, hasLinks bool
 	// fileCount omits directories.
@@ -104,7 +106,12 @@ func summarizeSelectors(selectors []*selector, failureFormat string) (fileCount 
 	for _, selected := range selectors {
 		if !selected.isMatched {
 			path := selected.getProjectPath()
-			failures = append(failures, &pb.FileFailure{Path: path, Failure: newRefusal(errcode.NotFound, failureFormat, path)})
+			refusal := newRefusal(errcode.NotFound, failureFormat, path)
+			if selected.linkAbove != nil {
+				refusal = newRefusal(errcode.NotFound, "%q passes through the symbolic link %q: name its path without "+
+					"links, or pin a saved version with --snapshot", path, selected.linkAbove)
+			}
+			failures = append(failures, &pb.FileFailure{Path: path, Failure: refusal})
 		} else if selected.parent == nil {
 			fileCount += selected.fileCount
 		}

@@ -1,0 +1,61 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// pinTraversedDirectories follows pinTargets. It pins, without their entries, the directories that the checked links
+// enter and leave with "..", since those links would otherwise dangle in a fetch.
+func (l *linkChecker) pinTraversedDirectories(ctx context.Context) error {
+	paths := slices.Sorted(maps.Keys(l.traversedDirectories))
+	clear(l.traversedDirectories)
+	if len(paths) == 0 || !l.hasTombstones {
+		return nil
+	}
+	if err := l.waitForStage(ctx); err != nil {
+		return err
+	}
+	for _, path := range paths {
+		directory, err := l.findUnpinnedDirectory([]byte(path))
+		if directory != nil && err == nil {
+			directory.Type = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+			l.stage.staged.OmittedPathCount++
+			err = l.stage.addFile(ctx, l.collection, directory)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findUnpinnedDirectory returns the indexed directory at path, unless path was removed from the project, or that has
+// an item within it or a leaf above it.
+func (l *linkChecker) findUnpinnedDirectory(path []byte) (_ *pb.FileVersion, err error) {
+	l.progress.addWork()
+	entry, err := findEntry(l.entries, path)
+	kind, _, _ := l.pathRules.GetRule(path)
+	if entry == nil || !entry.Type.IsDirectory() || kind == pb.PathRuleKind_PATH_RULE_KIND_REMOVED {
+		return nil, err
+	}
+	items, err := l.openItems(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, items.Close()) }()
+	for ancestor := range names.WalkAncestors(path) {
+		if item, err := findItem(items, ancestor); err != nil || item != nil && !isParent(item) {
+			return nil, err
+		}
+	}
+	if item, err := findFirstItem(items, path, nil); err != nil || item != nil {
+		return nil, err
+	}
+	return entry, nil
+}
