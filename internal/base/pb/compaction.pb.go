@@ -167,6 +167,8 @@ type ReplacedStripe struct {
 	IsUrgent bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// GarbageMark.is_resaved.
 	IsResaved bool `protobuf:"varint,7,opt,name=is_resaved,json=isResaved,proto3" json:"is_resaved,omitempty"`
+	// SwitchStripesCommand.has_manifest_copies.
+	HasManifestCopies bool `protobuf:"varint,8,opt,name=has_manifest_copies,json=hasManifestCopies,proto3" json:"has_manifest_copies,omitempty"`
 	// From the key; not stored.
 	StripeId      uint64 `protobuf:"varint,6,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -245,6 +247,13 @@ func (x *ReplacedStripe) GetIsResaved() bool {
 	return false
 }
 
+func (x *ReplacedStripe) GetHasManifestCopies() bool {
+	if x != nil {
+		return x.HasManifestCopies
+	}
+	return false
+}
+
 func (x *ReplacedStripe) GetStripeId() uint64 {
 	if x != nil {
 		return x.StripeId
@@ -261,7 +270,8 @@ type ExportedBackup struct {
 	// How long replaced stripes stay for it.
 	LifetimeNs int64 `protobuf:"varint,3,opt,name=lifetime_ns,json=lifetimeNs,proto3" json:"lifetime_ns,omitempty"`
 	// Set when it is stored.
-	TimeNs        int64 `protobuf:"varint,4,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	TimeNs        int64  `protobuf:"varint,4,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	LastStoreId   uint32 `protobuf:"varint,5,opt,name=last_store_id,json=lastStoreId,proto3" json:"last_store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,13 +334,22 @@ func (x *ExportedBackup) GetTimeNs() int64 {
 	return 0
 }
 
+func (x *ExportedBackup) GetLastStoreId() uint32 {
+	if x != nil {
+		return x.LastStoreId
+	}
+	return 0
+}
+
 // SwitchStripesCommand moves every reference from the sources to the targets, which its session has committed.
 type SwitchStripesCommand struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SourceStripeIds []uint64               `protobuf:"varint,1,rep,packed,name=source_stripe_ids,json=sourceStripeIds,proto3" json:"source_stripe_ids,omitempty"`
 	TargetStripeIds []uint64               `protobuf:"varint,2,rep,packed,name=target_stripe_ids,json=targetStripeIds,proto3" json:"target_stripe_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the core if three sites have the ManifestCopy of each target.
+	HasManifestCopies bool `protobuf:"varint,3,opt,name=has_manifest_copies,json=hasManifestCopies,proto3" json:"has_manifest_copies,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SwitchStripesCommand) Reset() {
@@ -375,6 +394,13 @@ func (x *SwitchStripesCommand) GetTargetStripeIds() []uint64 {
 		return x.TargetStripeIds
 	}
 	return nil
+}
+
+func (x *SwitchStripesCommand) GetHasManifestCopies() bool {
+	if x != nil {
+		return x.HasManifestCopies
+	}
+	return false
 }
 
 // ClearGarbageMarksCommand names stripes that had no unreferenced byte at log_index.
@@ -1286,7 +1312,7 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\bsince_ns\x18\x01 \x01(\x03R\asinceNs\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1d\n" +
 	"\n" +
-	"is_resaved\x18\x03 \x01(\bR\tisResaved\"\x85\x02\n" +
+	"is_resaved\x18\x03 \x01(\bR\tisResaved\"\xb5\x02\n" +
 	"\x0eReplacedStripe\x12\x1f\n" +
 	"\vreplaced_ns\x18\x01 \x01(\x03R\n" +
 	"replacedNs\x12(\n" +
@@ -1295,17 +1321,20 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\x11target_stripe_ids\x18\x04 \x03(\x04R\x0ftargetStripeIds\x12\x1b\n" +
 	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\x12\x1d\n" +
 	"\n" +
-	"is_resaved\x18\a \x01(\bR\tisResaved\x12\x1b\n" +
-	"\tstripe_id\x18\x06 \x01(\x04R\bstripeId\"\x8d\x01\n" +
+	"is_resaved\x18\a \x01(\bR\tisResaved\x12.\n" +
+	"\x13has_manifest_copies\x18\b \x01(\bR\x11hasManifestCopies\x12\x1b\n" +
+	"\tstripe_id\x18\x06 \x01(\x04R\bstripeId\"\xb1\x01\n" +
 	"\x0eExportedBackup\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12$\n" +
 	"\x0elast_stripe_id\x18\x02 \x01(\x04R\flastStripeId\x12\x1f\n" +
 	"\vlifetime_ns\x18\x03 \x01(\x03R\n" +
 	"lifetimeNs\x12\x17\n" +
-	"\atime_ns\x18\x04 \x01(\x03R\x06timeNs\"n\n" +
+	"\atime_ns\x18\x04 \x01(\x03R\x06timeNs\x12\"\n" +
+	"\rlast_store_id\x18\x05 \x01(\rR\vlastStoreId\"\xa4\x01\n" +
 	"\x14SwitchStripesCommand\x12*\n" +
 	"\x11source_stripe_ids\x18\x01 \x03(\x04R\x0fsourceStripeIds\x12*\n" +
-	"\x11target_stripe_ids\x18\x02 \x03(\x04R\x0ftargetStripeIds\"{\n" +
+	"\x11target_stripe_ids\x18\x02 \x03(\x04R\x0ftargetStripeIds\x124\n" +
+	"\x13has_manifest_copies\x18\x03 \x01(\bB\x04\x88\xb5\x18\x03R\x11hasManifestCopies\"{\n" +
 	"\x18ClearGarbageMarksCommand\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x1d\n" +
 	"\n" +

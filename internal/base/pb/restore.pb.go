@@ -203,9 +203,11 @@ type StoredStripes struct {
 	// Ascending, also across messages.
 	StripeIds []uint64 `protobuf:"varint,1,rep,packed,name=stripe_ids,json=stripeIds,proto3" json:"stripe_ids,omitempty"`
 	// The last message has the disks that were listed.
-	DiskIds       []uint64 `protobuf:"varint,2,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskIds []uint64 `protobuf:"varint,2,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	// Those of stripe_ids that have a ManifestCopy.
+	ManifestStripeIds []uint64 `protobuf:"varint,3,rep,packed,name=manifest_stripe_ids,json=manifestStripeIds,proto3" json:"manifest_stripe_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoredStripes) Reset() {
@@ -252,6 +254,112 @@ func (x *StoredStripes) GetDiskIds() []uint64 {
 	return nil
 }
 
+func (x *StoredStripes) GetManifestStripeIds() []uint64 {
+	if x != nil {
+		return x.ManifestStripeIds
+	}
+	return nil
+}
+
+// ManifestCopy describes a target of a compaction to the restore of an earlier backup.
+type ManifestCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With its fragment hashes.
+	Stripe *Stripe `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	// As in CommitStripeCommand.
+	Items         []byte `protobuf:"bytes,2,opt,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ManifestCopy) Reset() {
+	*x = ManifestCopy{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManifestCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManifestCopy) ProtoMessage() {}
+
+func (x *ManifestCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManifestCopy.ProtoReflect.Descriptor instead.
+func (*ManifestCopy) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ManifestCopy) GetStripe() *Stripe {
+	if x != nil {
+		return x.Stripe
+	}
+	return nil
+}
+
+func (x *ManifestCopy) GetItems() []byte {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+type GetManifestCopyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StripeId      uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManifestCopyRequest) Reset() {
+	*x = GetManifestCopyRequest{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManifestCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManifestCopyRequest) ProtoMessage() {}
+
+func (x *GetManifestCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManifestCopyRequest.ProtoReflect.Descriptor instead.
+func (*GetManifestCopyRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetManifestCopyRequest) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
 type CheckKeptGroupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StripeId      uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
@@ -262,7 +370,7 @@ type CheckKeptGroupRequest struct {
 
 func (x *CheckKeptGroupRequest) Reset() {
 	*x = CheckKeptGroupRequest{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +382,7 @@ func (x *CheckKeptGroupRequest) String() string {
 func (*CheckKeptGroupRequest) ProtoMessage() {}
 
 func (x *CheckKeptGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +395,7 @@ func (x *CheckKeptGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptGroupRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptGroupRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckKeptGroupRequest) GetStripeId() uint64 {
@@ -314,7 +422,7 @@ type CheckHistoryRequest struct {
 
 func (x *CheckHistoryRequest) Reset() {
 	*x = CheckHistoryRequest{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +434,7 @@ func (x *CheckHistoryRequest) String() string {
 func (*CheckHistoryRequest) ProtoMessage() {}
 
 func (x *CheckHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +447,7 @@ func (x *CheckHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CheckHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckHistoryRequest) GetLogIndex() uint64 {
@@ -359,7 +467,7 @@ type CheckHistoryResponse struct {
 
 func (x *CheckHistoryResponse) Reset() {
 	*x = CheckHistoryResponse{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +479,7 @@ func (x *CheckHistoryResponse) String() string {
 func (*CheckHistoryResponse) ProtoMessage() {}
 
 func (x *CheckHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +492,7 @@ func (x *CheckHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHistoryResponse.ProtoReflect.Descriptor instead.
 func (*CheckHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckHistoryResponse) GetReplacement() *Directory {
@@ -405,7 +513,7 @@ type AgentRegistrations struct {
 
 func (x *AgentRegistrations) Reset() {
 	*x = AgentRegistrations{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +525,7 @@ func (x *AgentRegistrations) String() string {
 func (*AgentRegistrations) ProtoMessage() {}
 
 func (x *AgentRegistrations) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +538,7 @@ func (x *AgentRegistrations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRegistrations.ProtoReflect.Descriptor instead.
 func (*AgentRegistrations) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AgentRegistrations) GetRegistrations() map[string]*AgentRegistrations_Registration {
@@ -450,7 +558,7 @@ type AgentNarrowings struct {
 
 func (x *AgentNarrowings) Reset() {
 	*x = AgentNarrowings{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +570,7 @@ func (x *AgentNarrowings) String() string {
 func (*AgentNarrowings) ProtoMessage() {}
 
 func (x *AgentNarrowings) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +583,7 @@ func (x *AgentNarrowings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentNarrowings.ProtoReflect.Descriptor instead.
 func (*AgentNarrowings) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AgentNarrowings) GetNarrowings() []*AgentNarrowings_Narrowing {
@@ -496,7 +604,7 @@ type AgentRegistrations_Registration struct {
 
 func (x *AgentRegistrations_Registration) Reset() {
 	*x = AgentRegistrations_Registration{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +616,7 @@ func (x *AgentRegistrations_Registration) String() string {
 func (*AgentRegistrations_Registration) ProtoMessage() {}
 
 func (x *AgentRegistrations_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +629,7 @@ func (x *AgentRegistrations_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRegistrations_Registration.ProtoReflect.Descriptor instead.
 func (*AgentRegistrations_Registration) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{7, 0}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *AgentRegistrations_Registration) GetCollection() *Collection {
@@ -550,7 +658,7 @@ type AgentNarrowings_Narrowing struct {
 
 func (x *AgentNarrowings_Narrowing) Reset() {
 	*x = AgentNarrowings_Narrowing{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +670,7 @@ func (x *AgentNarrowings_Narrowing) String() string {
 func (*AgentNarrowings_Narrowing) ProtoMessage() {}
 
 func (x *AgentNarrowings_Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +683,7 @@ func (x *AgentNarrowings_Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentNarrowings_Narrowing.ProtoReflect.Descriptor instead.
 func (*AgentNarrowings_Narrowing) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{8, 0}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *AgentNarrowings_Narrowing) GetRegion() string {
@@ -603,7 +711,7 @@ var File_fedstore_v1_restore_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x19fedstore/v1/sharing.proto\"L\n" +
+	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"L\n" +
 	"\x15ReplicaExtractRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -615,11 +723,17 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\x0eArchivedBackup\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\faccess_index\x18\x02 \x01(\x04R\vaccessIndex\x12)\n" +
-	"\x10durability_index\x18\x03 \x01(\x04R\x0fdurabilityIndex\"I\n" +
+	"\x10durability_index\x18\x03 \x01(\x04R\x0fdurabilityIndex\"y\n" +
 	"\rStoredStripes\x12\x1d\n" +
 	"\n" +
 	"stripe_ids\x18\x01 \x03(\x04R\tstripeIds\x12\x19\n" +
-	"\bdisk_ids\x18\x02 \x03(\x04R\adiskIds\"U\n" +
+	"\bdisk_ids\x18\x02 \x03(\x04R\adiskIds\x12.\n" +
+	"\x13manifest_stripe_ids\x18\x03 \x03(\x04R\x11manifestStripeIds\"Q\n" +
+	"\fManifestCopy\x12+\n" +
+	"\x06stripe\x18\x01 \x01(\v2\x13.fedstore.v1.StripeR\x06stripe\x12\x14\n" +
+	"\x05items\x18\x02 \x01(\fR\x05items\"5\n" +
+	"\x16GetManifestCopyRequest\x12\x1b\n" +
+	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\"U\n" +
 	"\x15CheckKeptGroupRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
@@ -650,9 +764,11 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\x12GetCachedDirectory\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory2\xb1\x01\n" +
 	"\x0eReplicaWitness\x12[\n" +
 	"\x11GetReplicaExtract\x12\".fedstore.v1.ReplicaExtractRequest\x1a .fedstore.v1.ReplicaExtractChunk0\x01\x12B\n" +
-	"\x0fGetNewestBackup\x12\x12.fedstore.v1.Empty\x1a\x1b.fedstore.v1.ArchivedBackup2\xa0\x01\n" +
+	"\x0fGetNewestBackup\x12\x12.fedstore.v1.Empty\x1a\x1b.fedstore.v1.ArchivedBackup2\xb6\x02\n" +
 	"\rStripeWitness\x12E\n" +
-	"\x11ListStoredStripes\x12\x12.fedstore.v1.Empty\x1a\x1a.fedstore.v1.StoredStripes0\x01\x12H\n" +
+	"\x11ListStoredStripes\x12\x12.fedstore.v1.Empty\x1a\x1a.fedstore.v1.StoredStripes0\x01\x12A\n" +
+	"\x10SaveManifestCopy\x12\x19.fedstore.v1.ManifestCopy\x1a\x12.fedstore.v1.Empty\x12Q\n" +
+	"\x0fGetManifestCopy\x12#.fedstore.v1.GetManifestCopyRequest\x1a\x19.fedstore.v1.ManifestCopy\x12H\n" +
 	"\x0eCheckKeptGroup\x12\".fedstore.v1.CheckKeptGroupRequest\x1a\x12.fedstore.v1.Empty2`\n" +
 	"\tHistories\x12S\n" +
 	"\fCheckHistory\x12 .fedstore.v1.CheckHistoryRequest\x1a!.fedstore.v1.CheckHistoryResponseB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
@@ -669,47 +785,55 @@ func file_fedstore_v1_restore_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_restore_proto_rawDescData
 }
 
-var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fedstore_v1_restore_proto_goTypes = []any{
 	(*ReplicaExtractRequest)(nil),           // 0: fedstore.v1.ReplicaExtractRequest
 	(*ReplicaExtractChunk)(nil),             // 1: fedstore.v1.ReplicaExtractChunk
 	(*ArchivedBackup)(nil),                  // 2: fedstore.v1.ArchivedBackup
 	(*StoredStripes)(nil),                   // 3: fedstore.v1.StoredStripes
-	(*CheckKeptGroupRequest)(nil),           // 4: fedstore.v1.CheckKeptGroupRequest
-	(*CheckHistoryRequest)(nil),             // 5: fedstore.v1.CheckHistoryRequest
-	(*CheckHistoryResponse)(nil),            // 6: fedstore.v1.CheckHistoryResponse
-	(*AgentRegistrations)(nil),              // 7: fedstore.v1.AgentRegistrations
-	(*AgentNarrowings)(nil),                 // 8: fedstore.v1.AgentNarrowings
-	(*AgentRegistrations_Registration)(nil), // 9: fedstore.v1.AgentRegistrations.Registration
-	nil,                                     // 10: fedstore.v1.AgentRegistrations.RegistrationsEntry
-	(*AgentNarrowings_Narrowing)(nil),       // 11: fedstore.v1.AgentNarrowings.Narrowing
-	(*Directory)(nil),                       // 12: fedstore.v1.Directory
-	(*Collection)(nil),                      // 13: fedstore.v1.Collection
-	(*Empty)(nil),                           // 14: fedstore.v1.Empty
+	(*ManifestCopy)(nil),                    // 4: fedstore.v1.ManifestCopy
+	(*GetManifestCopyRequest)(nil),          // 5: fedstore.v1.GetManifestCopyRequest
+	(*CheckKeptGroupRequest)(nil),           // 6: fedstore.v1.CheckKeptGroupRequest
+	(*CheckHistoryRequest)(nil),             // 7: fedstore.v1.CheckHistoryRequest
+	(*CheckHistoryResponse)(nil),            // 8: fedstore.v1.CheckHistoryResponse
+	(*AgentRegistrations)(nil),              // 9: fedstore.v1.AgentRegistrations
+	(*AgentNarrowings)(nil),                 // 10: fedstore.v1.AgentNarrowings
+	(*AgentRegistrations_Registration)(nil), // 11: fedstore.v1.AgentRegistrations.Registration
+	nil,                                     // 12: fedstore.v1.AgentRegistrations.RegistrationsEntry
+	(*AgentNarrowings_Narrowing)(nil),       // 13: fedstore.v1.AgentNarrowings.Narrowing
+	(*Stripe)(nil),                          // 14: fedstore.v1.Stripe
+	(*Directory)(nil),                       // 15: fedstore.v1.Directory
+	(*Collection)(nil),                      // 16: fedstore.v1.Collection
+	(*Empty)(nil),                           // 17: fedstore.v1.Empty
 }
 var file_fedstore_v1_restore_proto_depIdxs = []int32{
-	12, // 0: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.Directory
-	10, // 1: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
-	11, // 2: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
-	13, // 3: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
-	9,  // 4: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
-	14, // 5: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
-	0,  // 6: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
-	14, // 7: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
-	14, // 8: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
-	4,  // 9: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
-	5,  // 10: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
-	12, // 11: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
-	1,  // 12: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
-	2,  // 13: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
-	3,  // 14: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
-	14, // 15: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
-	6,  // 16: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	14, // 0: fedstore.v1.ManifestCopy.stripe:type_name -> fedstore.v1.Stripe
+	15, // 1: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.Directory
+	12, // 2: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
+	13, // 3: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
+	16, // 4: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
+	11, // 5: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
+	17, // 6: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
+	0,  // 7: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
+	17, // 8: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
+	17, // 9: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
+	4,  // 10: fedstore.v1.StripeWitness.SaveManifestCopy:input_type -> fedstore.v1.ManifestCopy
+	5,  // 11: fedstore.v1.StripeWitness.GetManifestCopy:input_type -> fedstore.v1.GetManifestCopyRequest
+	6,  // 12: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
+	7,  // 13: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
+	15, // 14: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
+	1,  // 15: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
+	2,  // 16: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
+	3,  // 17: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
+	17, // 18: fedstore.v1.StripeWitness.SaveManifestCopy:output_type -> fedstore.v1.Empty
+	4,  // 19: fedstore.v1.StripeWitness.GetManifestCopy:output_type -> fedstore.v1.ManifestCopy
+	17, // 20: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
+	8,  // 21: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
+	14, // [14:22] is the sub-list for method output_type
+	6,  // [6:14] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_restore_proto_init() }
@@ -719,6 +843,7 @@ func file_fedstore_v1_restore_proto_init() {
 	}
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_sharing_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -726,7 +851,7 @@ func file_fedstore_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_restore_proto_rawDesc), len(file_fedstore_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -274,6 +274,8 @@ var ReplicaWitness_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	StripeWitness_ListStoredStripes_FullMethodName = "/fedstore.v1.StripeWitness/ListStoredStripes"
+	StripeWitness_SaveManifestCopy_FullMethodName  = "/fedstore.v1.StripeWitness/SaveManifestCopy"
+	StripeWitness_GetManifestCopy_FullMethodName   = "/fedstore.v1.StripeWitness/GetManifestCopy"
 	StripeWitness_CheckKeptGroup_FullMethodName    = "/fedstore.v1.StripeWitness/CheckKeptGroup"
 )
 
@@ -284,6 +286,9 @@ const (
 // StripeWitness is served by stores.
 type StripeWitnessClient interface {
 	ListStoredStripes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoredStripes], error)
+	// SaveManifestCopy stores the copy beside the stripe's fragments, until those are deleted.
+	SaveManifestCopy(ctx context.Context, in *ManifestCopy, opts ...grpc.CallOption) (*Empty, error)
+	GetManifestCopy(ctx context.Context, in *GetManifestCopyRequest, opts ...grpc.CallOption) (*ManifestCopy, error)
 	// CheckKeptGroup, for stores, fails if this one must keep fragments of another group of the stripe.
 	CheckKeptGroup(ctx context.Context, in *CheckKeptGroupRequest, opts ...grpc.CallOption) (*Empty, error)
 }
@@ -315,6 +320,26 @@ func (c *stripeWitnessClient) ListStoredStripes(ctx context.Context, in *Empty, 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type StripeWitness_ListStoredStripesClient = grpc.ServerStreamingClient[StoredStripes]
 
+func (c *stripeWitnessClient) SaveManifestCopy(ctx context.Context, in *ManifestCopy, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, StripeWitness_SaveManifestCopy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *stripeWitnessClient) GetManifestCopy(ctx context.Context, in *GetManifestCopyRequest, opts ...grpc.CallOption) (*ManifestCopy, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ManifestCopy)
+	err := c.cc.Invoke(ctx, StripeWitness_GetManifestCopy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *stripeWitnessClient) CheckKeptGroup(ctx context.Context, in *CheckKeptGroupRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -332,6 +357,9 @@ func (c *stripeWitnessClient) CheckKeptGroup(ctx context.Context, in *CheckKeptG
 // StripeWitness is served by stores.
 type StripeWitnessServer interface {
 	ListStoredStripes(*Empty, grpc.ServerStreamingServer[StoredStripes]) error
+	// SaveManifestCopy stores the copy beside the stripe's fragments, until those are deleted.
+	SaveManifestCopy(context.Context, *ManifestCopy) (*Empty, error)
+	GetManifestCopy(context.Context, *GetManifestCopyRequest) (*ManifestCopy, error)
 	// CheckKeptGroup, for stores, fails if this one must keep fragments of another group of the stripe.
 	CheckKeptGroup(context.Context, *CheckKeptGroupRequest) (*Empty, error)
 	mustEmbedUnimplementedStripeWitnessServer()
@@ -346,6 +374,12 @@ type UnimplementedStripeWitnessServer struct{}
 
 func (UnimplementedStripeWitnessServer) ListStoredStripes(*Empty, grpc.ServerStreamingServer[StoredStripes]) error {
 	return status.Error(codes.Unimplemented, "method ListStoredStripes not implemented")
+}
+func (UnimplementedStripeWitnessServer) SaveManifestCopy(context.Context, *ManifestCopy) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SaveManifestCopy not implemented")
+}
+func (UnimplementedStripeWitnessServer) GetManifestCopy(context.Context, *GetManifestCopyRequest) (*ManifestCopy, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetManifestCopy not implemented")
 }
 func (UnimplementedStripeWitnessServer) CheckKeptGroup(context.Context, *CheckKeptGroupRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckKeptGroup not implemented")
@@ -382,6 +416,42 @@ func _StripeWitness_ListStoredStripes_Handler(srv interface{}, stream grpc.Serve
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type StripeWitness_ListStoredStripesServer = grpc.ServerStreamingServer[StoredStripes]
 
+func _StripeWitness_SaveManifestCopy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ManifestCopy)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StripeWitnessServer).SaveManifestCopy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StripeWitness_SaveManifestCopy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StripeWitnessServer).SaveManifestCopy(ctx, req.(*ManifestCopy))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _StripeWitness_GetManifestCopy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetManifestCopyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StripeWitnessServer).GetManifestCopy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StripeWitness_GetManifestCopy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StripeWitnessServer).GetManifestCopy(ctx, req.(*GetManifestCopyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _StripeWitness_CheckKeptGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CheckKeptGroupRequest)
 	if err := dec(in); err != nil {
@@ -407,6 +477,14 @@ var StripeWitness_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "fedstore.v1.StripeWitness",
 	HandlerType: (*StripeWitnessServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "SaveManifestCopy",
+			Handler:    _StripeWitness_SaveManifestCopy_Handler,
+		},
+		{
+			MethodName: "GetManifestCopy",
+			Handler:    _StripeWitness_GetManifestCopy_Handler,
+		},
 		{
 			MethodName: "CheckKeptGroup",
 			Handler:    _StripeWitness_CheckKeptGroup_Handler,

@@ -260,6 +260,8 @@ type NodeReport struct {
 	Maintenance *MaintenanceTimes `protobuf:"bytes,5,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	// Of the newest directory that the node has seen, which is a log index of its history.
 	DirectoryVersion uint64 `protobuf:"varint,20,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	// Of a store or gateway, by Raft group: the last committed log index that it has seen since its start.
+	CommittedIndexes []uint64 `protobuf:"varint,21,rep,packed,name=committed_indexes,json=committedIndexes,proto3" json:"committed_indexes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *NodeReport) GetDirectoryVersion() uint64 {
 	return 0
 }
 
+func (x *NodeReport) GetCommittedIndexes() []uint64 {
+	if x != nil {
+		return x.CommittedIndexes
+	}
+	return nil
+}
+
 var File_fedstore_v1_web_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_web_proto_rawDesc = "" +
@@ -357,7 +366,7 @@ const file_fedstore_v1_web_proto_rawDesc = "" +
 	"\bendpoint\x18\x01 \x01(\v2\x18.fedstore.v1.WebEndpointR\bendpoint\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\x95\x02\n" +
+	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xc2\x02\n" +
 	"\n" +
 	"NodeReport\x12\x1d\n" +
 	"\n" +
@@ -366,7 +375,8 @@ const file_fedstore_v1_web_proto_rawDesc = "" +
 	"\fstaleness_ns\x18\x03 \x01(\x03R\vstalenessNs\x120\n" +
 	"\bwarnings\x18\x04 \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x12?\n" +
 	"\vmaintenance\x18\x05 \x01(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12+\n" +
-	"\x11directory_version\x18\x14 \x01(\x04R\x10directoryVersion2\xa2\x01\n" +
+	"\x11directory_version\x18\x14 \x01(\x04R\x10directoryVersion\x12+\n" +
+	"\x11committed_indexes\x18\x15 \x03(\x04R\x10committedIndexes2\xa2\x01\n" +
 	"\tWebAccess\x12S\n" +
 	"\x12IssueS3Credentials\x12!.fedstore.v1.S3CredentialsRequest\x1a\x1a.fedstore.v1.S3Credentials\x12@\n" +
 	"\x10IssueConsoleLink\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.ConsoleLink2L\n" +
