@@ -9,7 +9,24 @@ that backup, with `--allow-data-loss`, could not read the other.
 **Cause.** The compaction moves the remaining file to a stripe that the export lacks. It waits for later backups at
 three cores, but not for another export.
 
-**Status: open.** `core restore` refuses such a backup by default. Waiting for the next export would delay erasures and
-narrowings past their promised times. Rebuilding the lost manifests from the new stripe's fragments was not tried.
+**Fix.** The stores of a target keep a copy of its manifest and items, and `core restore` moves the references of
+deleted stripes into such targets. Origin addresses survive every compaction, so no chain of switches is stored, and a
+copy lives exactly as long as its fragment. A source whose targets have copies at three sites no longer waits for the
+last export, so `compact` exits 0 at once again.
 
-**Test.** `test/reproductions/loss/exported_backup_loses_files_after_erasure.py`, an expected failure.
+| Other option | Why not |
+|---|---|
+| Wait for the next export | It delays erasures and narrowings past their promised times |
+| Take the targets from a surviving replica | With a replica, nobody needs the older backup |
+| Require the copies for every switch | A full disk or a slow link would then block an erasure |
+
+**Cost.** One call to each store of a target, for at most 5 s, and two small files there, which hold file names.
+
+**Still open.** The restore cannot use a target with a store that the backup lacks, nor content that a `protect` saved
+again. Their sources still wait for the last export, unless they hold erased or narrowed data. Compactions by cbb6760
+left no copies.
+
+**Tests.** `TestRestoreFollowsSuccessiveCompactions`, `TestCopiedManifestsEndTheRetentionOfSources`,
+`TestOnlyAStoredBackupEndsTheRetentionForThePreviousOne`, `testErasure`,
+`test/reproductions/loss/exported_backup_loses_files_after_erasure.py`, and
+`backup_lacks_store_of_compacted_stripe.py` beside it, an expected failure.

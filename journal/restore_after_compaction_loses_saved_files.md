@@ -15,9 +15,8 @@ copy is lost".
 **Fix.** `core restore` lists the stripes of the stores, and refuses a backup whose stripes are gone. Under version 3
 the log records the last export, and merged sources stay for it.
 
-**Cost.** `compact` exits with code 4 until the next export, for at most 7 days. An erasure, a narrowing or a re-saved
-file does not wait, so an older exported backup can still lose the neighbours of such data. Replaying switches from
-the fragments would close that, and was not tried.
+**Cost.** `compact` exited with code 4 until the next export, for at most 7 days, and an erasure did not wait.
+[Copies of the targets' manifests](exported_backup_loses_files_after_erasure.md) have since replaced most of that wait.
 
 **Tests.** `TestSourcesStayForTheLastExportedBackup`, `TestDeletedStripeDiffersFromAMovedOne`,
 `test/reproductions/loss/restore_after_compaction_loses_saved_files.py`.

@@ -87,7 +87,7 @@ func testErasure(f fixture) {
 	f.requireRestorable(ownerSite, "trial:a", map[string][]byte{"a": kept["a"]})
 	f.waitUntilConsistent()
 
-	// A backup that the compaction has requested restores what was kept, and an older one nothing that was released.
+	// A backup that the compaction has requested and an older one restore what was kept, and nothing that was released.
 	pattern := filepath.Join(f.federation.Directory, "sites", "*", "*", "core", "backups", "*.backup")
 	requested, err := filepath.Glob(pattern)
 	require.NoError(f, err)
@@ -96,12 +96,13 @@ func testErasure(f fixture) {
 	require.NoError(f, os.Link(slices.MaxFunc(requested, compareNames), newBackup))
 	for _, backup := range []string{newBackup, oldBackup} {
 		f.restoreBackup(backup, map[string][]string{oldBackup: {restoretest.CauseDeletedStripes}}[backup])
-		expected := map[string]string{newBackup: "trial:z", oldBackup: "small:file0"}[backup]
-		simtest.WaitUntil(f.T, func() error {
-			_, err := f.federation.RunCommand(f.Context(), f.federation.GetUserProfile(ownerSite),
-				"cat", expected, "--source", "durable", "--timeout", "10s")
-			return err
-		})
+		for _, expected := range map[string][]string{newBackup: {"trial:z"}, oldBackup: {"trial:z", "small:file0"}}[backup] {
+			simtest.WaitUntil(f.T, func() error {
+				_, err := f.federation.RunCommand(f.Context(), f.federation.GetUserProfile(ownerSite),
+					"cat", expected, "--source", "durable", "--timeout", "10s")
+				return err
+			})
+		}
 		if backup == newBackup {
 			f.waitUntilConsistent()
 		}

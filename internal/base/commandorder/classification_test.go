@@ -23,7 +23,8 @@ var unorderedMethods = map[string]string{
 		ResolveRegions ListRepairs ListStoreGroups AcquireBandwidth CheckStore CheckStripes GetReplicaStatus TrustDisk
 		BackUp ListSnapshots ListTags ListServingProjects IssueS3Credentials IssueConsoleLink GetNodeReport
 		GetSnapshotProgress ListRegionRules WatchLog RaiseLogSizes GetLogSizes
-		GetCachedDirectory GetReplicaExtract GetNewestBackup ListStoredStripes CheckHistory CheckKeptGroup`,
+		GetCachedDirectory GetReplicaExtract GetNewestBackup ListStoredStripes CheckHistory CheckKeptGroup
+		SaveManifestCopy GetManifestCopy`,
 	"it only calls other methods, and passes its command on": `Publish Protect Compact ScanPaths ResolveLinks EnrollUser
 		SignIn EnrollNode`,
 	"it names a protect session or a stage": `ReserveStripes ReassignGroups CommitStripe AbortStripe RenewSession

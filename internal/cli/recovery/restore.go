@@ -253,7 +253,8 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 }
 
 func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry kv.LogEntry) error {
-	if err := cmp.Or(r.checkBackup(ctx, tx), ctx.Err()); err != nil {
+	betterPath, err := r.findBetterResetReplica(tx)
+	if err != nil {
 		return err
 	}
 	for _, projectID := range r.untaggedProjectIDs {
@@ -275,7 +276,18 @@ func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry k
 	if err == nil && entry.Version >= version.Fenced {
 		_, err = durability.ApplyCommands(tx, entry, export)
 	}
-	return errors.Join(err, durability.PrepareRestore(tx, entry, r.backupIndexes[raftgroup.Durability]))
+	if err := errors.Join(err, durability.PrepareRestore(tx, entry, r.backupIndexes[raftgroup.Durability])); err != nil {
+		return err
+	}
+	stores, err := listStores(tx)
+	if err != nil {
+		return err
+	}
+	inventories := r.core.askStores(ctx, stores)
+	if err := r.core.recoverTargets(ctx, tx, entry, stores, inventories); err != nil {
+		return err
+	}
+	return cmp.Or(ctx.Err(), r.checkBackup(tx, inventories, betterPath))
 }
 
 func (r *restoration) formatText() string {

@@ -94,22 +94,33 @@ type storeInventories map[string]*pb.StoredStripes
 
 func getStoreAddress(group *pb.Group) string { return group.Store + "@" + group.Site }
 
+// listStores returns a group without fragments for each store of state.
+func listStores(state kv.Reader) (stores []*pb.Group, _ error) {
+	table, err := durability.LoadSiteTable(state)
+	if err != nil {
+		return nil, err
+	}
+	for _, site := range table.Sites {
+		for _, store := range site.Stores {
+			stores = append(stores, &pb.Group{Site: site.Name, Store: store.Name, StoreAddress: store.Address})
+		}
+	}
+	return stores, nil
+}
+
 // askStores omits the stores that do not answer.
-func (s stoppedCore) askStores(ctx context.Context, table *durability.SiteTable) storeInventories {
+func (s stoppedCore) askStores(ctx context.Context, stores []*pb.Group) storeInventories {
 	inventories := storeInventories{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, site := range table.Sites {
-		for _, store := range site.Stores {
-			group := &pb.Group{Site: site.Name, Store: store.Name, StoreAddress: store.Address}
-			calls.Go(func() {
-				if inventory, err := s.askStore(ctx, transport.GetStoreTarget(group)); err == nil {
-					mutex.Lock()
-					defer mutex.Unlock()
-					inventories[getStoreAddress(group)] = inventory
-				}
-			})
-		}
+	for _, group := range stores {
+		calls.Go(func() {
+			if inventory, err := s.askStore(ctx, transport.GetStoreTarget(group)); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				inventories[getStoreAddress(group)] = inventory
+			}
+		})
 	}
 	calls.Wait()
 	return inventories
@@ -129,6 +140,7 @@ func (s stoppedCore) askStore(ctx context.Context, target transport.Target) (*pb
 	client := pb.NewStripeWitnessClient(connection)
 	err = receiveStream(ctx, client.ListStoredStripes, &pb.Empty{}, func(part *pb.StoredStripes) error {
 		inventory.StripeIds, inventory.DiskIds = append(inventory.StripeIds, part.StripeIds...), part.DiskIds
+		inventory.ManifestStripeIds = append(inventory.ManifestStripeIds, part.ManifestStripeIds...)
 		return nil
 	})
 	return inventory, err
@@ -180,12 +192,7 @@ func (inventories storeInventories) listDeletingStores(stripe *pb.Stripe) (store
 }
 
 // checkStripes returns the reasons to refuse state for its referenced stripes that are deleted, or may be.
-func (r *restoration) checkStripes(ctx context.Context, state kv.Reader) (reasons []string, _ error) {
-	table, err := durability.LoadSiteTable(state)
-	if err != nil {
-		return nil, err
-	}
-	inventories := r.core.askStores(ctx, table)
+func (r *restoration) checkStripes(state kv.Reader, inventories storeInventories) (reasons []string, err error) {
 	deletedCount, hasDeleted, isSilent := 0, map[string]bool{}, map[string]bool{}
 	err = durability.ScanStripes(state, 0, func(stripe *pb.Stripe) error {
 		if stripe.ReferenceCount == 0 {
@@ -227,23 +234,20 @@ func (r *restoration) findBetterResetReplica(state kv.Reader) (string, error) {
 	return "", nil
 }
 
-// checkBackup names every reason for a refusal at once. state is the backup's durability group.
-func (r *restoration) checkBackup(ctx context.Context, state kv.Reader) error {
+// checkBackup names every reason for a refusal at once. state is the adapted durability group, and betterPath the
+// result of findBetterResetReplica.
+func (r *restoration) checkBackup(state kv.Reader, inventories storeInventories, betterPath string) error {
 	var reasons []string
 	if !r.options.allowsDataLoss {
 		if sources := listBetterSources(r.witnesses, r.backupIndexes); len(sources) > 0 {
 			reasons = append(reasons, fmt.Sprintf("later metadata is in %s: restore that instead ('fedstore core backup "+
 				"--allow-stale' copies a running core), or discard it with --allow-data-loss", strings.Join(sources, ", ")))
 		}
-		path, err := r.findBetterResetReplica(state)
-		if err != nil {
-			return err
-		}
-		if path != "" {
+		if betterPath != "" {
 			reasons = append(reasons, fmt.Sprintf("the reset replica of the core of %s has later copies: restore %q "+
-				"instead, or discard them with --allow-data-loss", r.core.Config.Site, path))
+				"instead, or discard them with --allow-data-loss", r.core.Config.Site, betterPath))
 		}
-		stripeReasons, err := r.checkStripes(ctx, state)
+		stripeReasons, err := r.checkStripes(state, inventories)
 		if err != nil {
 			return err
 		}

@@ -39,6 +39,9 @@ var (
 
 // disk is one configured path. Fields other than path and hold require diskSet.mutex.
 type disk struct {
+	// manifestMutex orders the write of a manifest copy with its deletion.
+	manifestMutex sync.Mutex
+
 	path string
 	// id is from the last valid label, and 0 if there never was one.
 	id    uint64

@@ -90,7 +90,12 @@ func (c *headerCache) saveChanges(files fileSystem) error {
 	for _, fingerprint := range c.current {
 		encoded = binary.LittleEndian.AppendUint64(encoded, fingerprint)
 	}
-	temporaryPath := c.path + replacementSuffix
+	return replaceFile(files, c.path, encoded)
+}
+
+// replaceFile syncs the file, but not its directory.
+func replaceFile(files fileSystem, path string, encoded []byte) error {
+	temporaryPath := path + replacementSuffix
 	_ = files.Remove(temporaryPath) // Create fails if it remains
 	created, err := files.Create(temporaryPath)
 	if err != nil {
@@ -100,5 +105,5 @@ func (c *headerCache) saveChanges(files fileSystem) error {
 	if err := errors.Join(err, created.Sync(), created.Close()); err != nil {
 		return err
 	}
-	return files.Rename(temporaryPath, c.path)
+	return files.Rename(temporaryPath, path)
 }

@@ -96,7 +96,7 @@ func (f heldFileSystem) runIfHeld(path string, change func() error) error {
 	for _, target := range f.disks.listAll() {
 		directory := filepath.Join(target.path, fragmentDirectoryName)
 		if strings.HasPrefix(path, directory+string(filepath.Separator)) ||
-			filepath.Dir(path) == filepath.Dir(directory) {
+			filepath.Dir(path) == filepath.Dir(directory) || filepath.Dir(path) == target.getManifestDirectory() {
 			if err := target.hold.confirmLock(directory); err != nil {
 				return err
 			}

@@ -237,6 +237,9 @@ func removeDeadFiles(disks *diskSet, view *stripeView, diskID uint64, target *di
 		disks.logDeletion(deadPath, "unreferenced", view)
 		hasRemoved = true
 	}
+	if err := disks.removeManifestCopy(target, view.stripeID); err != nil {
+		disks.logger.Warn("cannot delete the copy of a manifest", "stripe_id", view.stripeID, "error", err)
+	}
 	return hasRemoved, nil
 }
 

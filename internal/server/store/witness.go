@@ -10,7 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
-// maxStoredStripeCount keeps a pb.StoredStripes below 40 KiB.
+// maxStoredStripeCount keeps a pb.StoredStripes below 80 KiB.
 const maxStoredStripeCount = 4096
 
 // stripeWitness implements pb.StripeWitnessServer.
@@ -26,8 +26,12 @@ func (w stripeWitness) ListStoredStripes(_ *pb.Empty, stream pb.StripeWitness_Li
 	}
 	var listError error
 	diskIDs, message := slices.Sorted(maps.Keys(w.server.disks.listWritable())), &pb.StoredStripes{}
+	hasManifestCopy := w.server.findManifestCopies(ctx)
 	for entry := range w.server.listFiles(ctx, 0, func(err error) { listError = err }) {
 		message.StripeIds = append(message.StripeIds, entry.stripeID)
+		if hasManifestCopy[entry.stripeID] {
+			message.ManifestStripeIds = append(message.ManifestStripeIds, entry.stripeID)
+		}
 		if len(message.StripeIds) == maxStoredStripeCount {
 			if err := stream.Send(message); err != nil {
 				return err

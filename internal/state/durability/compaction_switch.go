@@ -34,13 +34,18 @@ type blobMove struct {
 	rangesByOrigin map[uint64][]*pb.BlobRange
 }
 
-// switchStripes changes nothing unless the sources still have references, and the targets hold all that
-// those refer to. The sources then stay, without references, until deleteReplacedStripes.
-func (t *transaction) switchStripes(caller sessionCaller, command *pb.SwitchStripesCommand) (err error) {
-	s := &stripeSwitch{
+// newStripeSwitch returns a switch whose cursor the caller must close.
+func (t *transaction) newStripeSwitch() *stripeSwitch {
+	return &stripeSwitch{
 		blobWriter: t.newBlobWriter(), blobMoves: map[string]*blobMove{}, movedCopies: map[string]*pb.DurableCopy{},
 		regionByStripe: map[uint64]string{},
 	}
+}
+
+// switchStripes changes nothing unless the sources still have references, and the targets hold all that
+// those refer to. The sources then stay, without references, until deleteReplacedStripes.
+func (t *transaction) switchStripes(caller sessionCaller, command *pb.SwitchStripesCommand) (err error) {
+	s := t.newStripeSwitch()
 	defer s.cursor.Close()
 	if s.targets, err = t.loadTargets(caller, command.TargetStripeIds); err != nil {
 		return err
@@ -62,7 +67,7 @@ func (t *transaction) switchStripes(caller sessionCaller, command *pb.SwitchStri
 			return err
 		}
 	}
-	return s.saveSwitch()
+	return s.saveSwitch(command)
 }
 
 func (t *transaction) loadTargets(caller sessionCaller, stripeIDs []uint64) (targets []*pb.Stripe, _ error) {
@@ -121,12 +126,17 @@ func (s *stripeSwitch) planExtentMove(item *pb.PackItem, owner *pb.DurableCopy, 
 	return nil
 }
 
-func (s *stripeSwitch) planBlobMove(user *Blob, sourceID uint64) error {
+func (s *stripeSwitch) getBlobMove(user *Blob) *blobMove {
 	move := s.blobMoves[string(user.Hash)]
 	if move == nil {
 		move = &blobMove{user, map[uint64][]*pb.BlobRange{}}
 		s.blobMoves[string(user.Hash)] = move
 	}
+	return move
+}
+
+func (s *stripeSwitch) planBlobMove(user *Blob, sourceID uint64) error {
+	move := s.getBlobMove(user)
 	if header := move.Blob.Blob; GetRangeStripeID(header.Root) == sourceID {
 		if header.Root, header.MaskedRecordKey = s.locations.locateRange(header.Root); header.Root == nil {
 			return newOmissionError(sourceID)
@@ -136,6 +146,10 @@ func (s *stripeSwitch) planBlobMove(user *Blob, sourceID uint64) error {
 	if err != nil {
 		return err
 	}
+	return s.planRangeMoves(move, inSource)
+}
+
+func (s *stripeSwitch) planRangeMoves(move *blobMove, inSource []*pb.BlobRange) error {
 	for _, moving := range inSource {
 		originID := moving.OriginStripeId
 		if move.rangesByOrigin[originID] == nil {
@@ -148,13 +162,13 @@ func (s *stripeSwitch) planBlobMove(user *Blob, sourceID uint64) error {
 		ranges := move.rangesByOrigin[originID]
 		index, _ := slices.BinarySearchFunc(ranges, moving, compareOrigins)
 		if ranges[index], _ = s.locations.locateRange(moving); ranges[index] == nil {
-			return newOmissionError(sourceID)
+			return newOmissionError(GetRangeStripeID(moving))
 		}
 	}
 	return nil
 }
 
-func (s *stripeSwitch) saveSwitch() error {
+func (s *stripeSwitch) saveSwitch(command *pb.SwitchStripesCommand) error {
 	replacements := make([]*pb.ReplacedStripe, len(s.sources))
 	for i, source := range s.sources {
 		// Before the moves, which mark the sources.
@@ -164,7 +178,7 @@ func (s *stripeSwitch) saveSwitch() error {
 		}
 		replacements[i] = &pb.ReplacedStripe{
 			ReplacedNs: s.entry.TimeNanos, GarbageSinceNs: mark.SinceNs, CollectionId: source.CollectionId,
-			IsResaved: mark.IsResaved,
+			IsResaved: mark.IsResaved, HasManifestCopies: command.HasManifestCopies,
 		}
 		for _, target := range s.targets {
 			if s.entry.Version >= version.Fenced {

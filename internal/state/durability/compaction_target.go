@@ -104,20 +104,32 @@ type targetTable struct {
 }
 
 func (t *transaction) loadTargetTable(targets []*pb.Stripe) (*targetTable, error) {
+	var items []*pb.PackItem
+	for _, target := range targets {
+		err := ScanPackItems(t.tx, target.Id, func(item *pb.PackItem) error {
+			items = append(items, item)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return newTargetTable(items), nil
+}
+
+func newTargetTable(items []*pb.PackItem) *targetTable {
 	table := &targetTable{
 		itemsByStripe: map[uint64][]*pb.PackItem{}, extents: map[extentKey]*pb.Extent{},
 		spansByStripe: map[uint64][]span{},
 	}
-	for _, target := range targets {
-		if err := ScanPackItems(t.tx, target.Id, table.addItem); err != nil {
-			return nil, err
-		}
+	for _, item := range items {
+		table.addItem(item)
 	}
 	slices.SortStableFunc(table.runs, func(a, b movedRun) int { return compareOrigins(a.BlobRange, b.BlobRange) })
-	return table, nil
+	return table
 }
 
-func (t *targetTable) addItem(item *pb.PackItem) error {
+func (t *targetTable) addItem(item *pb.PackItem) {
 	stripeID, offset, moved := item.Extent.StripeId, item.Extent.Offset, item.Record.GetMoved()
 	t.itemsByStripe[stripeID] = append(t.itemsByStripe[stripeID], item)
 	if item.Record == nil && !item.Abandoned {
@@ -130,7 +142,6 @@ func (t *targetTable) addItem(item *pb.PackItem) error {
 		}, moved.MaskedKey})
 		offset += run.Length
 	}
-	return nil
 }
 
 // locateRange returns blobRange at its position in a target, with its record's key, or nil.

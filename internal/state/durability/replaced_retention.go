@@ -95,7 +95,7 @@ func (t *transaction) recordErasure(collectionID uint64) error {
 func NewExportCommand(state kv.Reader, logIndex uint64, retentionPeriodNanos int64) (*pb.DurabilityCommand, error) {
 	header, err := GetHeader(state)
 	exported := &pb.ExportedBackup{
-		LogIndex: logIndex, LastStripeId: header.GetLastStripeId(),
+		LogIndex: logIndex, LastStripeId: header.GetLastStripeId(), LastStoreId: header.GetLastStoreId(),
 		LifetimeNs: min(retentionPeriodNanos, int64(CompactionDeadline)),
 	}
 	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_DeleteReplacedStripes{
@@ -136,11 +136,14 @@ func CheckReplacedDeletion(
 	}
 	exported := &pb.ExportedBackup{}
 	_, err := kv.GetMessage(reader, encodeKey(prefixExport), exported)
-	isNeeded := replaced.StripeId <= exported.LastStripeId && switchIndex > exported.LogIndex &&
+	isNeeded := switchIndex > exported.LogIndex &&
 		nowNanos-exported.TimeNs < exported.LifetimeNs && !kv.IsFutureTime(exported.TimeNs, nowNanos)
 	// Re-saved content may be deleted later. An export that precedes its garbage mark expires before CompactionDeadline.
 	canWait := replaced.GarbageSinceNs == 0 || replaced.IsResaved && exported.TimeNs <= replaced.GarbageSinceNs
 	if err != nil || !isNeeded || !canWait {
+		return err
+	}
+	if isNeeded, err := isNeededByBackup(reader, table, exported, replaced); !isNeeded || err != nil {
 		return err
 	}
 	erasureIndex, hasErasure, err := reader.Get(encodeKey(prefixExport, replaced.CollectionId))
@@ -150,6 +153,26 @@ func CheckReplacedDeletion(
 	return errcode.New(errcode.Unavailable, "the last 'fedstore core backup' needs the replaced stripes, so they stay "+
 		"until an administrator takes another, or until %s",
 		time.Unix(0, exported.TimeNs+exported.LifetimeNs).UTC().Format(time.RFC3339))
+}
+
+// isNeededByBackup reports whether replaced may have bytes of exported that its restore would find in no target.
+func isNeededByBackup(
+	reader kv.Reader, table *SiteTable, exported *pb.ExportedBackup, replaced *pb.ReplacedStripe,
+) (bool, error) {
+	source, err := GetStripeWithoutHashes(reader, replaced.StripeId)
+	if err != nil || replaced.StripeId > exported.LastStripeId && !source.GetIsCompacted() {
+		return false, err
+	}
+	isLaterStore := func(group *pb.Group) bool {
+		return table.GetStore(group.Site, group.Store).GetId() > exported.LastStoreId
+	}
+	for _, targetID := range replaced.TargetStripeIds {
+		target, err := GetStripeWithoutHashes(reader, targetID)
+		if err != nil || slices.ContainsFunc(target.GetGroups(), isLaterStore) {
+			return true, err
+		}
+	}
+	return !replaced.HasManifestCopies || replaced.IsResaved, nil
 }
 
 // IsRetention reports whether err, from CheckReplacedDeletion, is a reason to keep the stripe and no storage failure.

@@ -20,11 +20,11 @@ def run_scenario() -> None:
         federation.run_command("unprotect", "survey:released", site="site01")
         if not wait_until(lambda: "delete_after" not in federation.run_json("stat", "survey:released", site="site01"), 60):
             raise RuntimeError("the released copy is still listed after 60 s")
-        federation.run_command("compact", "survey", site="site01", check=IS_CONTROL)
+        federation.run_command("compact", "survey", site="site01")
         if IS_CONTROL:
             backup_path = export_backup(federation, "after")
         shutil.rmtree(root)
-        restore_backup(federation, backup_path)
+        restore_backup(federation, backup_path, deletes_replicas=True)
         result = federation.run_command("cat", "survey:kept", "--snapshot", 1, "--timeout", "20s", site="site01", check=False)
         check_promise(result.stdout == content, f"cat exited with code {result.returncode}: {result.stderr[-300:]!r}")
 

@@ -105,6 +105,13 @@ func addCompactionSources(state snapshot, reservation *pb.ReserveStripesCommand,
 
 // SwitchStripes implements pb.CompactionsServer.
 func (s *service) SwitchStripes(ctx context.Context, request *pb.SwitchStripesRequest) (*pb.Position, error) {
+	areCopied, err := s.copyTargetManifests(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if request.Command != nil {
+		request.Command.HasManifestCopies = areCopied && s.replica.GetVersion(raftgroup.Durability) >= version.Fenced
+	}
 	logIndex, err := s.proposeForSession(ctx, request.SessionId, &pb.DurabilityCommand{
 		Command: &pb.DurabilityCommand_SwitchStripes{SwitchStripes: request.Command},
 	})

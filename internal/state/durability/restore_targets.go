@@ -1,0 +1,166 @@
+package durability
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/blob"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// The stores of a compaction's target keep a copy of its manifest. A restore adds that stripe to an earlier backup,
+// and moves the references of deleted stripes into it. No compaction changes the origin address of a range or the
+// blocks of an extent, so the last of any number of successive targets suffices.
+
+// GetManifestCopy returns nil unless stripeID is a committed target. The groups have their stores' addresses.
+func GetManifestCopy(reader kv.Reader, table *SiteTable, stripeID uint64) (*pb.ManifestCopy, error) {
+	stripe, err := GetStripe(reader, stripeID)
+	if !stripe.GetIsCompacted() {
+		return nil, err
+	}
+	items, isCommitted, err := reader.Get(encodeKey(prefixItems, stripeID))
+	if !isCommitted {
+		return nil, err
+	}
+	table.Annotate(stripe)
+	return &pb.ManifestCopy{Stripe: stripe, Items: items}, nil
+}
+
+// TargetRecovery moves the references of deleted stripes to later targets. It follows PrepareRestore.
+type TargetRecovery struct {
+	tx    kv.Writer
+	entry kv.LogEntry
+	// sourceIDs has the deleted stripes by the content of their items.
+	sourceIDs map[blobKey][]uint64
+}
+
+// NewTargetRecovery returns the recovery of the referenced stripes with deletedIDs.
+func NewTargetRecovery(tx kv.Writer, entry kv.LogEntry, deletedIDs []uint64) (*TargetRecovery, error) {
+	r := &TargetRecovery{tx: tx, entry: entry, sourceIDs: map[blobKey][]uint64{}}
+	for _, stripeID := range deletedIDs {
+		err := ScanPackItems(tx, stripeID, func(item *pb.PackItem) error {
+			key := newBlobKey(item.File.CollectionId, item.File.Hash)
+			r.sourceIDs[key] = append(r.sourceIDs[key], stripeID)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+// AddTarget does nothing unless manifest has bytes of a deleted stripe, and the backup knows its stores.
+func (r *TargetRecovery) AddTarget(manifest *pb.ManifestCopy) error {
+	t, err := beginTransaction(r.tx, r.entry)
+	if err != nil {
+		return err
+	}
+	t.keepsFragments = true
+	target := manifest.Stripe
+	if known, err := GetStripeWithoutHashes(r.tx, target.Id); known != nil || err != nil {
+		return err
+	}
+	items, _ := parseItems(target, manifest.Items)
+	if len(items) == 0 || target.Id >= r.entry.Index || !t.addTargetDisks(target) {
+		return nil
+	}
+	s := t.newStripeSwitch()
+	defer s.cursor.Close()
+	s.targets, s.locations = []*pb.Stripe{target}, newTargetTable(items)
+	var sourceIDs []uint64
+	for _, item := range items {
+		sourceIDs = append(sourceIDs, r.sourceIDs[newBlobKey(target.CollectionId, item.File.Hash)]...)
+	}
+	slices.Sort(sourceIDs)
+	for _, sourceID := range slices.Compact(sourceIDs) {
+		if err := s.planRecovery(sourceID); err != nil {
+			return err
+		}
+	}
+	if len(s.blobMoves)+len(s.movedCopies) == 0 {
+		return nil
+	}
+	if err := t.saveRecoveredTarget(manifest); err != nil {
+		return err
+	}
+	err = errors.Join(t.saveSummary(target, getItemRange(items)),
+		t.indexForCompaction(target, len(items), s.locations.hasGarbage(target)), s.saveMovedCopies(), s.saveMovedBlobs())
+	if err != nil {
+		return err
+	}
+	return errors.Join(t.applyReferenceChanges(s.references), t.flushTable())
+}
+
+// addTargetDisks adds the disks that followed the backup to t.table, and reports whether target is then legal.
+func (t *transaction) addTargetDisks(target *pb.Stripe) bool {
+	target.RetiredGroups, target.PendingGroups = nil, nil
+	for _, group := range target.Groups {
+		store := t.editStore(group)
+		for _, fragment := range group.Fragments {
+			if store != nil && placement.GetDisk(store, fragment.DiskId) == nil {
+				store.Disks = append(store.Disks, &pb.StorageDisk{Id: fragment.DiskId})
+			}
+		}
+	}
+	return placement.Validate(target, t.table) == nil
+}
+
+// planRecovery is planMoves for the references whose bytes the one target has. The others stay in the source.
+func (s *stripeSwitch) planRecovery(sourceID uint64) error {
+	source, err := GetStripeWithoutHashes(s.tx, sourceID)
+	if source == nil || source.FormatVersion != s.targets[0].FormatVersion || source.KeyId != s.targets[0].KeyId {
+		return err
+	}
+	s.sources = append(s.sources, source)
+	if source.FormatVersion == blob.FormatVersion {
+		return ScanStripeBlobs(s.tx, source.CollectionId, sourceID, func(user *Blob) error {
+			ranges, err := user.ListRangesInStripe(s.tx, sourceID)
+			ranges = slices.DeleteFunc(slices.Clone(ranges), func(blobRange *pb.BlobRange) bool {
+				located, _ := s.locations.locateRange(blobRange)
+				return located == nil
+			})
+			if err != nil || len(ranges) == 0 {
+				return err
+			}
+			move := s.getBlobMove(user)
+			header := move.Blob.Blob
+			if root, maskedKey := s.locations.locateRange(header.Root); root != nil && GetRangeStripeID(header.Root) == sourceID {
+				header.Root, header.MaskedRecordKey = root, maskedKey
+			}
+			return s.planRangeMoves(move, ranges)
+		})
+	}
+	return scanLiveExtents(s.tx, sourceID, func(item *pb.PackItem, owner *pb.DurableCopy, extentIndex int) error {
+		if s.locations.locateExtent(item) == nil {
+			return nil
+		}
+		return s.planExtentMove(item, owner, extentIndex)
+	})
+}
+
+// saveRecoveredTarget reserves and commits the stripe of manifest. Its bytes are on the disks, so it needs no pledge.
+func (t *transaction) saveRecoveredTarget(manifest *pb.ManifestCopy) error {
+	target := manifest.Stripe
+	fragmentBytes, err := placement.GetFragmentBytes(target)
+	if err != nil {
+		return err
+	}
+	commit := &pb.CommitStripeCommand{PackCapsule: target.PackCapsule, Items: manifest.Items}
+	for i, group := range target.Groups {
+		t.table.AddUsage(group, int64(fragmentBytes))
+		for _, fragment := range group.Fragments {
+			commit.FragmentHashes = append(commit.FragmentHashes, fragment.Hash)
+			t.requireConfirmation(placement.GetDisk(t.editStore(group), fragment.DiskId), t.header.LastStripeId)
+		}
+		target.Groups[i] = newPlacement(group, group.Generation)
+	}
+	target.ReferenceCount, target.ReplacedLogIndex = 0, 0
+	t.header.ReservedStripeCount++
+	return errors.Join(t.addLayoutUsage(target, 1), addKeyUsage(t.header, target, 1),
+		t.saveManifest(&pb.ProtectSession{}, target, commit), t.saveStripe(target),
+		// The backup may have had its reservation, which PrepareRestore has deleted.
+		t.deleteKey(encodeKey(prefixDeletedStripe, target.Id)), t.deleteKey(encodeKey(prefixDeletedItems, target.Id)))
+}
