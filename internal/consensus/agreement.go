@@ -107,6 +107,39 @@ func (n *Node) WaitMajorityAgreement(ctx context.Context, group raftgroup.ID, in
 	return n.waitAgreement(ctx, d, func() (bool, error) { return n.hasMajority(d), n.CheckNotDissenting() })
 }
 
+// WaitReadAgreement is WaitMajorityAgreement for a read. If the voters have diverged and no side is a majority, it
+// also returns once every reachable voter has been compared and this replica is no dissenter.
+func (n *Node) WaitReadAgreement(ctx context.Context, group raftgroup.ID, index uint64) error {
+	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.Hashed {
+		return err
+	}
+	d := &demand{group: group, index: index, sites: n.GetStatus(group).Voters}
+	check := func() (bool, error) { return n.hasMajority(d) || n.areSidesKnown(d), n.CheckNotDissenting() }
+	n.comparison.mutex.Lock()
+	isAgreed, err := check()
+	n.comparison.mutex.Unlock()
+	if isAgreed || err != nil {
+		return err // A demand would wake the goroutine of every peer.
+	}
+	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
+	defer cancel()
+	return n.waitAgreement(ctx, d, check)
+}
+
+// areSidesKnown reports whether a site of d differs from this replica, and each other one agrees, differs or does
+// not answer. It requires the comparison's mutex.
+func (n *Node) areSidesKnown(d *demand) (hasMismatch bool) {
+	for _, site := range d.sites {
+		other := n.comparison.getPeer(site)
+		if findMismatch(n.comparison.mismatches, site, d.group) != nil {
+			hasMismatch = true
+		} else if site != n.config.Site && !other.hasFailed && other.agreedIndexes[d.group] < d.index {
+			return false
+		}
+	}
+	return hasMismatch
+}
+
 // WaitFullAgreement is WaitMajorityAgreement that also needs the agreement of every reachable core,
 // and the digest of the whole state. It fails while any replica of any group is known to differ.
 func (n *Node) WaitFullAgreement(ctx context.Context, group raftgroup.ID, index uint64) error {

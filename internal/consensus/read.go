@@ -67,7 +67,8 @@ func (n *Node) GetReadIndex(ctx context.Context, group raftgroup.ID) (uint64, er
 }
 
 // WaitLinearizable returns once the local state of each of groups includes every command
-// committed before the call. The groups share one round trip.
+// committed before the call, and other voters have had the same state. The groups share one round trip, and a
+// change since the last comparison adds another.
 func (n *Node) WaitLinearizable(ctx context.Context, groups ...raftgroup.ID) (err error) {
 	batches := make([]*readBatch, len(groups))
 	for i, group := range groups {
@@ -78,7 +79,7 @@ func (n *Node) WaitLinearizable(ctx context.Context, groups ...raftgroup.ID) (er
 	for i, group := range groups {
 		index, err := n.waitReadBatch(ctx, batches[i])
 		if err == nil {
-			err = n.WaitApplied(ctx, group, index)
+			err = n.WaitReadAgreement(ctx, group, index)
 		}
 		if err != nil {
 			return err

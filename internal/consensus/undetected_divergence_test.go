@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,22 +10,49 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 )
 
-// An expected failure: see journal/diverged_replica_answers_before_comparison.md.
+// divergeReplica commits an entry that only the replica of the site at siteIndex rejects, and returns its log index.
+func (c *cluster) divergeReplica(siteIndex int) uint64 {
+	ctx, group := makeContext(c.t), raftgroup.Durability
+	c.restartWithMachine(siteIndex, rejectDivergent)
+	node := c.sites[siteIndex].node
+	waitUntil(c.t, "the replica answers reads", func() bool { return node.WaitLinearizable(ctx, group) == nil })
+	result, _ := c.sites[0].node.Propose(ctx, consensus.Proposal{Group: group, Command: []byte("divergent")})
+	require.NotZero(c.t, result.Index)
+	return result.Index
+}
+
 func TestDivergedReplicaAnswersNoRead(t *testing.T) {
 	t.Parallel()
-	// A periodic comparison can precede the read of one attempt.
+	for name, siteIndex := range map[string]int{"a voter": 2, "a learner": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, ctx := startCluster(t, 4, 3), makeContext(t)
+			c.divergeReplica(siteIndex)
+			require.ErrorContains(t, c.sites[siteIndex].node.WaitLinearizable(ctx, raftgroup.Durability), "differs")
+			require.NoError(t, c.sites[1].node.WaitLinearizable(ctx, raftgroup.Durability))
+		})
+	}
+}
+
+func TestReadsContinueIfNoSideIsAMajority(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 2)
+	c.divergeReplica(1)
+	require.NoError(t, c.sites[0].node.WaitLinearizable(makeContext(t), raftgroup.Durability))
+	require.ErrorContains(t, c.sites[1].node.WaitLinearizable(makeContext(t), raftgroup.Durability), "differs")
+}
+
+// An expected failure: see journal/diverged_replica_answers_before_comparison.md.
+func TestDivergedReplicaAnswersNoLookup(t *testing.T) {
+	t.Parallel()
+	// A periodic comparison can precede the lookup of one attempt.
 	const attemptCount = 10
 	for range attemptCount {
-		c, ctx, group := startCluster(t, 4, 3), makeContext(t), raftgroup.Durability
-		c.restartWithMachine(3, rejectDivergent)
-		diverging := c.sites[3].node
-		waitUntil(t, "the learner answers reads", func() bool { return diverging.WaitLinearizable(ctx, group) == nil })
-		result, err := c.sites[0].node.Propose(ctx, consensus.Proposal{Group: group, Command: []byte("divergent")})
-		require.NoError(t, err)
-		readErr := diverging.WaitLinearizable(ctx, group)
-		c.waitForSides(3)
-		if readErr == nil {
-			t.Skipf("expected failure: a replica that diverged at index %d permitted a linearizable read", result.Index)
+		c := startCluster(t, 4, 3)
+		index := c.divergeReplica(3)
+		require.NoError(t, c.sites[3].node.WaitApplied(makeContext(t), raftgroup.Durability, index))
+		if c.sites[3].node.GetStaleness(raftgroup.Durability) < time.Hour {
+			t.Skipf("expected failure: a replica that diverged at index %d counts as current for lookups", index)
 		}
 	}
 	t.Fatalf("the expected failure is absent in %d attempts; update the known issues", attemptCount)

@@ -86,10 +86,13 @@ func (r *request) confirmGroups(ctx context.Context, groups ...raftgroup.ID) err
 	for _, group := range pending {
 		tasks.Go(func() error {
 			readIndex, err := r.replica.GetReadIndex(ctx, group)
+			if err == nil {
+				err = r.waitApplied(ctx, group, readIndex)
+			}
 			if err != nil {
 				return err
 			}
-			return r.waitApplied(ctx, group, readIndex)
+			return r.replica.WaitReadAgreement(ctx, group, readIndex)
 		})
 	}
 	if err := tasks.Wait(); err != nil {
