@@ -3,13 +3,20 @@
 **Found by** a review of the manual's limits (a model).
 
 **How it showed.** A replica with a faulty state machine rejected an entry that the others applied, and then permitted a
-linearizable read.
+linearizable read. It takes a faulty binary or machine, so unchanged programs cannot show it.
 
-**Cause.** A read waits for the commit index, but not for a comparison of the running hashes. A fault that all cores
-share is never a mismatch.
+**Cause.** A read waited for the commit index, but not for a comparison of the running hashes.
 
-**Status: open.** It takes a faulty binary or machine, so unchanged programs cannot show it. A comparison with a
-majority before each read would add a round trip to every authorization, and lookups could not answer during a partition.
-It was not tried.
+**Fix.** Every linearizable read, and so every authorization, also waits until a majority of the voters has had the same
+hash at its index. If the voters have diverged and no side is a majority, the side that is not outvoted still answers.
 
-**Test.** `TestDivergedReplicaAnswersNoRead`, an expected failure.
+**Cost.** One more round trip to a majority if the group has changed since the last comparison; it was not measured. A
+read now needs a majority that has applied its index, and not only logged it.
+
+**Still open.** A lookup (`ls`, `stat`, `find`) must answer without any other site, and a replica holds only its newest
+state, so a diverged one answers lookups until the next comparison. That was not tried. Entries after the read's index,
+and groups that an authorization reads without confirming them, are not compared either. A fault that all cores share
+is never a mismatch.
+
+**Tests.** `TestDivergedReplicaAnswersNoRead`, which was an expected failure before the fix, and
+`TestReadsContinueIfNoSideIsAMajority`. `TestDivergedReplicaAnswersNoLookup` is an expected failure.

@@ -7,7 +7,15 @@ project's files.
 
 **Cause.** Lookups use the local replica for up to an hour without a majority. Reads of content need one.
 
-**Status: open.** A replica that is cut off cannot learn of the revocation. It would have to refuse every listing,
-against their promise, or `revoke` would have to wait an hour for any absent site.
+**Status: open, and every fix breaks another promise.** Take two histories in which a site is cut off at the same moment.
+In one, the owner then revokes the grant; in the other, nothing happens. The site receives the same messages in both, so
+its `ls` gives the same answer in both.
+
+| Choice | Promise that it breaks |
+|---|---|
+| The site refuses | `ls`, `stat` and `find` answer during a partition, for up to an hour |
+| `revoke` waits until the site's hour is over | Writes need only a majority, and resume within 3 s of the loss of a leader |
+
+The names and hashes are those that the member could list before the revocation: the replica receives no later ones.
 
 **Test.** `test/reproductions/access/partitioned_replica_lists_names_after_revocation.py`, an expected failure.
