@@ -16,8 +16,8 @@ record, and then every second. Inferred; the control agrees.
 
 **Same mistake elsewhere.** an image of all disks loses records without bound (audit_omits_reads_after_site_image).
 
-**Fix.** Other cores learn the segment's size before the read is served; see audit_omits_reads_after_site_image.md
-for the cost and the remaining window. Syncing the inventory with each batch would not have covered an image of all
+**Fix.** Other cores learn the segment's size before the read is served; see
+[read_is_served_before_its_report](read_is_served_before_its_report.md) for the cost and the remaining window. Syncing the inventory with each batch would not have covered an image of all
 disks.
 
 **Test.** `TestSiteOnAnOldImageKnowsThatItsLogsLackRecords`, which fails without the fix, and

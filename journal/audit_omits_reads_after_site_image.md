@@ -26,7 +26,7 @@ acknowledgement unless one is less than a second old. The cost is one round trip
 read after an idle second; it was not measured. Waiting in every read would add that to all of them. What remains: a
 loss is not noticed if all lost reads came within a second of the image and the site failed before their report
 left, or if no other site acknowledges for a second, after which reads go on so that a sole voter still serves. The
-records are reported as lost, not recovered.
+records are reported as lost, not recovered. [A later fix](read_is_served_before_its_report.md) makes every read wait.
 
 **Test.** `TestSiteOnAnOldImageKnowsThatItsLogsLackRecords`, which fails without the fix, and
 `test/reproductions/wrong/audit_omits_reads_after_site_image.py`.

@@ -1,13 +1,17 @@
 package web
 
 import (
+	"errors"
+	"io"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 func TestS3RefusesToContinueWithAnotherVersion(t *testing.T) {
@@ -54,6 +58,35 @@ func TestS3RefusesToContinueWithAnotherVersion(t *testing.T) {
 	federation.RunAsUser(t, ownerSite, "project", "update", "study")
 	checkStatus(reader, http.StatusPreconditionFailed, "/data/retried", userAgent...)
 	checkStatus(lister, http.StatusPreconditionFailed, "/data/listed", userAgent...)
+}
+
+func TestS3ListingDoesNotHideAChangeFromABrokenDownload(t *testing.T) {
+	t.Parallel()
+	// The gateway's socket takes all of "buffered", but the client's does not.
+	files := map[string][]byte{
+		"aborted": simtest.GenerateBytes(1, 16<<20), "buffered": simtest.GenerateBytes(2, 1<<20),
+		"complete": simtest.GenerateBytes(3, 1<<20),
+	}
+	federation := startFederation(t, 2, files)
+	reader, userAgent := newS3Client(t, federation, readerSite), []string{"User-Agent", "aws-cli/1.45.11"}
+	replacements := map[string][]byte{}
+	for _, name := range []string{"aborted", "buffered", "complete"} {
+		replacements[name] = []byte("second")
+		response, err := reader.http.Do(reader.signRequest(t, http.MethodGet, "/study/data/"+name, userAgent...))
+		require.NoError(t, err)
+		if name == "complete" {
+			_, err = io.Copy(io.Discard, response.Body)
+		}
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+	}
+	federation.WriteFiles(t, "data", replacements)
+	federation.RunAsUser(t, ownerSite, "project", "update", "study")
+	require.Equal(t, http.StatusOK, reader.sendRequest(t, http.MethodGet, "/study").status)
+	for name, expected := range map[string]int{
+		"aborted": http.StatusPreconditionFailed, "buffered": http.StatusPreconditionFailed, "complete": http.StatusOK,
+	} {
+		assert.Equal(t, expected, reader.sendRequest(t, http.MethodGet, "/study/data/"+name, userAgent...).status, name)
+	}
 }
 
 func TestS3RevocationDuringAGetIsNotAnAbsentKey(t *testing.T) {

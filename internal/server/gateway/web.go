@@ -78,6 +78,7 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.S
 		}
 		server := &http.Server{
 			Handler: access, BaseContext: func(net.Listener) context.Context { return ctx },
+			ConnContext:       transport.WithWebConnection,
 			ReadHeaderTimeout: webRequestTimeout, IdleTimeout: webRequestTimeout, WriteTimeout: webReplyTimeout, MaxHeaderBytes: maxWebHeaderSize,
 			ErrorLog: slog.NewLogLogger(runtime.Logger.Handler(), slog.LevelError),
 		}

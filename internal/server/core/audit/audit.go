@@ -134,7 +134,7 @@ func (l *Log) Append(record *pb.AuditRecord) error {
 		err = joined.writeOnce()
 	}
 	if err == nil {
-		l.witnesses.ReportAppend()
+		err = l.witnesses.ReportAppend()
 	}
 	return err
 }

@@ -2,14 +2,20 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
+
+// deliveryTimeout is the time after which a reply that is still in the socket's buffer counts as broken.
+const deliveryTimeout = 2 * time.Minute
 
 func (c *call) newNoSuchKeyError() error {
 	return newError(http.StatusNotFound, "NoSuchKey", "%q is not a regular file in %q", c.target.Path, c.target.Name)
@@ -36,11 +42,43 @@ func (c *call) getObject() error {
 	if err != nil {
 		return cmp.Or(c.user.CheckAbsence(ctx, c.target.Name, err), c.newNoSuchKeyError())
 	}
+	if c.mayOverlayReplies() {
+		c.versions.downloads.recordRequest(newVersionRecord(c.key, c.target.Name, file.Entry))
+	}
 	reply, err := c.planReply(&file.Entry)
 	if err != nil {
 		return err
 	}
+	if !reply.IsPartial && !reply.IsValidated && c.mayOverlayReplies() {
+		return c.sendRepeatableReply(file, reply)
+	}
 	err = c.user.SendFile(ctx, c.response, file, reply)
+	return c.explainReadError(file, err)
+}
+
+// mayOverlayReplies reports whether the client repeats a GET whose connection has closed, and writes the reply over
+// the first one without truncating it.
+func (c *call) mayOverlayReplies() bool {
+	agent := c.request.UserAgent()
+	return c.request.Method == http.MethodGet &&
+		(strings.Contains(strings.ToLower(agent), "botocore") || strings.HasPrefix(agent, "aws-cli/"))
+}
+
+// sendRepeatableReply sends a whole file, which is in the downloadTable until the client has all of it.
+func (c *call) sendRepeatableReply(file *client.File, reply web.Reply) error {
+	downloads := &c.versions.downloads
+	begun, err := downloads.beginDownload(c.key, newVersionRecord(c.key, c.target.Name, file.Entry))
+	if begun == nil {
+		return cmp.Or(err, newError(http.StatusPreconditionFailed, "PreconditionFailed",
+			"these keys have an unfinished download of another version of %q; try again in %.0f s, or run "+
+				"`fedstore s3 credentials` for new keys", file.Path, repetitionTimeout.Seconds()))
+	}
+	isFinal := false // SendFile panics if it fails after the first byte.
+	defer func() { downloads.endDownload(begun, isFinal) }()
+	err = c.user.SendFile(c.request.Context(), c.response, file, reply)
+	ctx, cancel := context.WithTimeout(c.request.Context(), deliveryTimeout)
+	defer cancel()
+	isFinal = err != nil || transport.WaitForDelivery(ctx, c.response) == nil
 	return c.explainReadError(file, err)
 }
 
@@ -119,10 +157,9 @@ func (c *call) mayContinueOtherVersion(entry *client.Entry, reply web.Reply, lis
 		return !sent.isLatest || sent.hasOtherVersion, err
 	case reply.HasDateCondition && c.versions.mayLackRecords(c.key):
 		return true, nil
-	case c.request.Method == http.MethodGet && strings.Contains(strings.ToLower(c.request.UserAgent()), "botocore"),
-		c.request.Method == http.MethodGet && strings.HasPrefix(c.request.UserAgent(), "aws-cli/"):
-		// These clients repeat a GET whose connection has closed, and write the reply over the first one without
-		// truncating it. They precede a new download with a HEAD or a listing.
+	case c.mayOverlayReplies():
+		// A download can also break beyond a proxy, unseen by the downloadTable. These clients precede a new one
+		// with a HEAD or a listing.
 		if isListed {
 			return !listed.isLatest, nil
 		}

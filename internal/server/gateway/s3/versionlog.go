@@ -42,6 +42,7 @@ type VersionLog struct {
 	prunedDay atomic.Int64
 	witnesses *locallog.Witnesses
 	losses    lossDetector
+	downloads downloadTable
 }
 
 // diskShards is the state of the log on one metadata disk.
@@ -50,9 +51,10 @@ type diskShards [shardCount]versionShard
 // NewVersionLog returns the log kept under stateDirectories, without touching them.
 func NewVersionLog(stateDirectories []string, clock *identity.Clock) *VersionLog {
 	return &VersionLog{
-		clock:  clock,
-		mirror: mirrorlog.New(stateDirectories, versionLogDirectory),
-		shards: make([]diskShards, len(stateDirectories)),
+		clock:     clock,
+		mirror:    mirrorlog.New(stateDirectories, versionLogDirectory),
+		shards:    make([]diskShards, len(stateDirectories)),
+		downloads: downloadTable{mirror: mirrorlog.New(stateDirectories, downloadDirectory)},
 	}
 }
 
@@ -92,10 +94,10 @@ func (l *VersionLog) addVersions(
 	copyCount, err := l.mirror.ApplyToDisks(func(diskIndex int, directory string) error {
 		return l.shards[diskIndex].addRecords(filepath.Join(directory, filePrefix), recordsByShard, &isOtherFound)
 	})
-	if copyCount > 0 {
-		l.witnesses.ReportAppend()
+	if err = requireCopy(copyCount, err); err == nil {
+		err = l.witnesses.ReportAppend()
 	}
-	return isOtherFound.Load(), requireCopy(copyCount, err)
+	return isOtherFound.Load(), err
 }
 
 // requireCopy takes the results of ApplyToDisks.
@@ -128,5 +130,7 @@ func (l *VersionLog) removeExpiredFiles(now time.Time) {
 	if day := now.Unix() / (24 * 60 * 60); l.prunedDay.Swap(day) == day {
 		return
 	}
-	_ = l.mirror.RemoveFilesBefore(now.Add(-expiredRetention).UTC().Format(dayLayout))
+	for _, mirror := range []*mirrorlog.Log{l.mirror, l.downloads.mirror} {
+		_ = mirror.RemoveFilesBefore(now.Add(-expiredRetention).UTC().Format(dayLayout))
+	}
 }

@@ -17,16 +17,7 @@ import (
 )
 
 const (
-	// reportInterval separates the reports of a log that keeps growing.
-	reportInterval = 200 * time.Millisecond
-	// An append waits for its own report unless one that began within reportLifetime has been acknowledged. So
-	// another site knows that an image is outdated before a record that is this much later takes effect.
-	reportLifetime = time.Second
-	// After reportTimeout without an acknowledgement, appends do not wait for failurePause. A sole voter must serve
-	// reads without any other site.
-	reportTimeout = time.Second
-	failurePause  = 5 * time.Second
-	callTimeout   = 3 * time.Second
+	callTimeout = 3 * time.Second
 	// queryInterval separates the queries of a core that has not answered since this process started.
 	queryInterval = 5 * time.Second
 )
@@ -47,57 +38,46 @@ type Witnesses struct {
 	appended, stopped chan struct{}
 	// queriedSites has the names of the sites whose sizes the log has received.
 	queriedSites sync.Map
-	// isLoaded is set after a query that another site, or every core, has answered.
-	isLoaded atomic.Bool
-	// isUnacknowledged makes the next query repeat the latest report.
-	isUnacknowledged atomic.Bool
-	latestReport     atomic.Pointer[pb.LogSizes]
+	// isComplete is set after a query that every core has answered, and isLoaded also once another site has sent sizes.
+	isLoaded, isComplete atomic.Bool
 
 	mutex sync.Mutex
-	// nextReport is closed at the end of the first report that has not begun.
-	nextReport   chan struct{}
-	reportExpiry time.Time
+	// A report covers the first appendCount appends, as counted before it takes the sizes.
+	appendCount, acknowledgedCount uint64
+	// acknowledged is closed and replaced when acknowledgedCount rises.
+	acknowledged chan struct{}
+	// nearestSite was the first to acknowledge the latest acknowledged report.
+	nearestSite string
+	// pauseEnd is the time until which appends do not wait for an optional acknowledgement.
+	pauseEnd time.Time
 }
 
 // NewWitnesses returns witnesses whose Run the caller must start.
 func NewWitnesses(runtime *node.Runtime, log Log) *Witnesses {
 	return &Witnesses{
 		runtime: runtime, log: log,
-		appended: make(chan struct{}, 1), stopped: make(chan struct{}), nextReport: make(chan struct{}),
+		appended: make(chan struct{}, 1), stopped: make(chan struct{}), acknowledged: make(chan struct{}),
 	}
 }
 
-// ReportAppend is called after a record is durable, and before it takes effect.
-func (w *Witnesses) ReportAppend() {
-	if w == nil {
-		return
-	}
-	w.mutex.Lock()
-	report, isExpired := w.nextReport, time.Now().After(w.reportExpiry)
-	w.mutex.Unlock()
-	select {
-	case w.appended <- struct{}{}:
-	default:
-	}
-	if isExpired {
-		select {
-		case <-report:
-		case <-w.stopped:
-		}
-	}
-}
-
-// LoadSizes returns nil once the log has received the sizes that earlier processes reported.
+// LoadSizes returns nil once the log has received the sizes that earlier processes reported to the reachable sites, of
+// which there must be one.
 func (w *Witnesses) LoadSizes() error {
 	if w == nil || w.isLoaded.Load() {
 		return nil
 	}
-	w.querySites(context.Background())
-	if !w.isLoaded.Load() {
-		return errcode.New(errcode.Unavailable, "no other site has told %s whether its disks are current",
-			w.runtime.Principal)
+	if err := w.querySites(context.Background()); !w.isLoaded.Load() {
+		return err
 	}
 	return nil
+}
+
+// LoadAllSizes is LoadSizes for every site that is not lost. Any one can be the only site with the last report.
+func (w *Witnesses) LoadAllSizes() error {
+	if w == nil || w.isComplete.Load() {
+		return nil
+	}
+	return w.querySites(context.Background())
 }
 
 // Run is a node.Service.
@@ -107,75 +87,39 @@ func (w *Witnesses) Run(ctx context.Context) error {
 	defer close(w.stopped)
 	queries.Go(func() {
 		for range timing.Repeat(ctx, queryInterval, timing.Immediately, timing.FixedDelay) {
-			w.querySites(ctx)
+			_ = w.querySites(ctx) // LoadSizes reports it.
 		}
 	})
-	for {
-		select {
-		case <-w.appended:
-		case <-ctx.Done():
-			return nil
-		}
-		start := time.Now()
-		w.reportSizes(ctx)
-		_ = timing.Sleep(ctx, reportInterval-time.Since(start))
-	}
+	w.runReports(ctx)
+	return nil
 }
 
-func (w *Witnesses) reportSizes(ctx context.Context) {
-	w.mutex.Lock()
-	report, expiry := w.nextReport, time.Now().Add(reportLifetime)
-	w.nextReport = make(chan struct{})
-	w.mutex.Unlock()
-	defer close(report)
-
-	request := &pb.LogSizes{Sizes: w.log.TakeSizes()}
-	w.latestReport.Store(request)
-	ended := make(chan struct{})
-	markEnded := sync.OnceFunc(func() { close(ended) })
-	w.isUnacknowledged.Store(true)
-	markAcknowledged := sync.OnceFunc(func() {
-		w.isUnacknowledged.Store(false)
-		markEnded()
-	})
-	go func() {
-		defer markEnded()
-		w.callCores(ctx, func(ctx context.Context, site string, core pb.LogSizeWitnessClient) {
-			if _, err := core.RaiseLogSizes(ctx, request); err == nil && site != w.runtime.Principal.Site {
-				markAcknowledged()
-			}
-		})
-	}()
-	select {
-	case <-ended:
-	case <-time.After(reportTimeout):
-		expiry = time.Now().Add(failurePause)
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.reportExpiry = expiry
-}
-
-func (w *Witnesses) querySites(ctx context.Context) {
-	var hasRemoteAnswer, hasFailure atomic.Bool
+// querySites returns an error if a site has not answered.
+func (w *Witnesses) querySites(ctx context.Context) error {
+	var hasRemoteSizes atomic.Bool
+	var silentSite atomic.Pointer[string]
 	w.callCores(ctx, func(ctx context.Context, site string, core pb.LogSizeWitnessClient) {
-		if w.isUnacknowledged.Load() && site != w.runtime.Principal.Site {
-			if _, err := core.RaiseLogSizes(ctx, w.latestReport.Load()); err == nil {
-				w.isUnacknowledged.Store(false)
-			}
-		}
 		if _, isQueried := w.queriedSites.Load(site); !isQueried {
 			reply, err := core.GetLogSizes(ctx, &pb.Empty{})
-			if err != nil && !errcode.IsUnimplemented(err) {
-				hasFailure.Store(true)
+			if err != nil {
+				if !errcode.IsUnimplemented(err) { // An earlier release keeps no sizes.
+					silentSite.Store(&site)
+				}
 				return
 			}
 			w.log.RequireSizes(reply.GetSizes())
 			w.queriedSites.Store(site, true)
 		}
-		hasRemoteAnswer.CompareAndSwap(false, site != w.runtime.Principal.Site)
+		hasRemoteSizes.CompareAndSwap(false, site != w.runtime.Principal.Site)
 	})
-	w.isLoaded.CompareAndSwap(false, hasRemoteAnswer.Load() || !hasFailure.Load())
+	site := silentSite.Load()
+	w.isComplete.CompareAndSwap(false, site == nil)
+	w.isLoaded.CompareAndSwap(false, site == nil || hasRemoteSizes.Load())
+	if site != nil {
+		return errcode.New(errcode.Unavailable, "site %s has not told %s whether its disks are current",
+			*site, w.runtime.Principal)
+	}
+	return nil
 }
 
 // callCores runs call concurrently for every other core of a site that is not lost, and waits for all.

@@ -1,0 +1,41 @@
+package s3
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/mirrorlog"
+)
+
+func TestUnfinishedDownloadExcludesOtherVersions(t *testing.T) {
+	mirror := mirrorlog.New([]string{t.TempDir()}, downloadDirectory)
+	synctest.Test(t, func(t *testing.T) {
+		table := &downloadTable{mirror: mirror}
+		beginDownload := func(hash string) *download {
+			record := newVersionRecord(testKey, "bucket", client.Entry{Hash: hash})
+			table.recordRequest(record)
+			begun, err := table.beginDownload(testKey, record)
+			require.NoError(t, err)
+			return begun
+		}
+		first := beginDownload("first")
+		table.endDownload(beginDownload("first"), true)
+		require.Nil(t, beginDownload("second"), "a download is active")
+		table.endDownload(first, true)
+		table.endDownload(beginDownload("second"), false)
+		time.Sleep(time.Hour)
+		require.Nil(t, beginDownload("third"), "a download is broken")
+
+		table = &downloadTable{mirror: mirror}
+		require.Nil(t, beginDownload("third"), "the gateway has restarted")
+		time.Sleep(repetitionTimeout - time.Second)
+		require.Nil(t, beginDownload("third"), "the first refusal may have gone to another job")
+		time.Sleep(2 * time.Second)
+		table.endDownload(beginDownload("third"), true)
+		require.Empty(t, mirror.ListFiles())
+	})
+}
