@@ -106,6 +106,13 @@ func (n *Node) runSnapshotStream(ctx context.Context, transfer *snapshotTransfer
 			return ctx.Err()
 		}
 	}
+	if transfer.view == nil {
+		// The previous leader may still be sending. A stream that is refused for that has filled the socket's buffers
+		// by then, and its repetitions would take much of a slow link.
+		if _, err := transfer.client.GetSnapshotProgress(ctx, transfer.header); isReceiverBusy(err) {
+			return err
+		}
+	}
 	stream, err := transfer.client.SendSnapshot(ctx)
 	if err == nil && transfer.view == nil {
 		transfer.view, err = n.store.OpenView(group)

@@ -25,7 +25,8 @@ type partialSnapshot struct {
 	transferID, chunkCount uint64
 }
 
-// GetSnapshotProgress tells the sender of an interrupted transfer where to continue.
+// GetSnapshotProgress tells the sender of an interrupted transfer where to continue. It fails with errcode.Conflict
+// while the group is receiving a snapshot.
 func (s server) GetSnapshotProgress(
 	ctx context.Context, header *pb.RaftSnapshotHeader,
 ) (*pb.RaftSnapshotProgress, error) {
@@ -37,7 +38,7 @@ func (s server) GetSnapshotProgress(
 		return nil, err
 	}
 	if g.isReceiving.Load() {
-		return nil, errcode.New(errcode.Unavailable, "a snapshot stream of group %d is still open", g.id)
+		return nil, errcode.New(errcode.Conflict, "a snapshot stream of group %d is still open", g.id)
 	}
 	progress := &pb.RaftSnapshotProgress{}
 	if partial := g.interruptedSnapshot.Load(); partial != nil && partial.transferID == header.GetTransferId() {
@@ -55,7 +56,7 @@ func waitForProgress(
 	defer cancel()
 	for timing.Sleep(ctx, snapshotRetryDelay) == nil {
 		progress, err := client.GetSnapshotProgress(ctx, header, grpc.WaitForReady(true))
-		if !isInterruption(err) {
+		if !isInterruption(err) && !isReceiverBusy(err) {
 			return progress.GetChunkCount()
 		}
 	}
@@ -121,5 +122,7 @@ func (g *groupState) receiveSnapshot(
 	}
 	return nil, err
 }
+
+func isReceiverBusy(progressErr error) bool { return errcode.Get(progressErr) == errcode.Conflict }
 
 func isInterruption(err error) bool { return status.Code(err) == codes.Unavailable }
