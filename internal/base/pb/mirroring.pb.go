@@ -35,6 +35,8 @@ const (
 	PathRuleKind_PATH_RULE_KIND_LEGACY PathRuleKind = 3
 	// As NAMED, and an addition of a parent leaves it out. Only a removal creates this kind.
 	PathRuleKind_PATH_RULE_KIND_REMOVED PathRuleKind = 4
+	// NAMED, for a symbolic link that was pinned only as part of another link's chain. From federation version 3 on.
+	PathRuleKind_PATH_RULE_KIND_CHAIN_LINK PathRuleKind = 5
 )
 
 // Enum value maps for PathRuleKind.
@@ -45,13 +47,15 @@ var (
 		2: "PATH_RULE_KIND_FIXED",
 		3: "PATH_RULE_KIND_LEGACY",
 		4: "PATH_RULE_KIND_REMOVED",
+		5: "PATH_RULE_KIND_CHAIN_LINK",
 	}
 	PathRuleKind_value = map[string]int32{
-		"PATH_RULE_KIND_NAMED":    0,
-		"PATH_RULE_KIND_MIRRORED": 1,
-		"PATH_RULE_KIND_FIXED":    2,
-		"PATH_RULE_KIND_LEGACY":   3,
-		"PATH_RULE_KIND_REMOVED":  4,
+		"PATH_RULE_KIND_NAMED":      0,
+		"PATH_RULE_KIND_MIRRORED":   1,
+		"PATH_RULE_KIND_FIXED":      2,
+		"PATH_RULE_KIND_LEGACY":     3,
+		"PATH_RULE_KIND_REMOVED":    4,
+		"PATH_RULE_KIND_CHAIN_LINK": 5,
 	}
 )
 
@@ -451,13 +455,14 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\fcaller_roots\x18\x05 \x03(\v2..fedstore.v1.MirroringOptions.CallerRootsEntryR\vcallerRoots\x1a^\n" +
 	"\x10CallerRootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
-	"\x05value\x18\x02 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\x05value:\x028\x01*\x96\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\x05value:\x028\x01*\xb5\x01\n" +
 	"\fPathRuleKind\x12\x18\n" +
 	"\x14PATH_RULE_KIND_NAMED\x10\x00\x12\x1b\n" +
 	"\x17PATH_RULE_KIND_MIRRORED\x10\x01\x12\x18\n" +
 	"\x14PATH_RULE_KIND_FIXED\x10\x02\x12\x19\n" +
 	"\x15PATH_RULE_KIND_LEGACY\x10\x03\x12\x1a\n" +
-	"\x16PATH_RULE_KIND_REMOVED\x10\x04*[\n" +
+	"\x16PATH_RULE_KIND_REMOVED\x10\x04\x12\x1d\n" +
+	"\x19PATH_RULE_KIND_CHAIN_LINK\x10\x05*[\n" +
 	"\n" +
 	"LinkPolicy\x12\x16\n" +
 	"\x12LINK_POLICY_REFUSE\x10\x00\x12\x1b\n" +

@@ -165,8 +165,10 @@ type ResolvedLink struct {
 	UnresolvedReason string `protobuf:"bytes,4,opt,name=unresolved_reason,json=unresolvedReason,proto3" json:"unresolved_reason,omitempty"`
 	// The directories that the chain enters and leaves again with "..".
 	TraversedDirectories [][]byte `protobuf:"bytes,5,rep,name=traversed_directories,json=traversedDirectories,proto3" json:"traversed_directories,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The path at which a dangling chain would end. A snapshot may still have it.
+	AbsentTarget  []byte `protobuf:"bytes,6,opt,name=absent_target,json=absentTarget,proto3" json:"absent_target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolvedLink) Reset() {
@@ -230,6 +232,13 @@ func (x *ResolvedLink) GetUnresolvedReason() string {
 func (x *ResolvedLink) GetTraversedDirectories() [][]byte {
 	if x != nil {
 		return x.TraversedDirectories
+	}
+	return nil
+}
+
+func (x *ResolvedLink) GetAbsentTarget() []byte {
+	if x != nil {
+		return x.AbsentTarget
 	}
 	return nil
 }
@@ -311,13 +320,14 @@ const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12#\n" +
 	"\rfollows_links\x18\x03 \x01(\bR\ffollowsLinks\x12?\n" +
 	"\vcaller_root\x18\x04 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
-	"callerRoot\"\xb2\x01\n" +
+	"callerRoot\"\xd7\x01\n" +
 	"\fResolvedLink\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
 	"\atargets\x18\x03 \x03(\fR\atargets\x12+\n" +
 	"\x11unresolved_reason\x18\x04 \x01(\tR\x10unresolvedReason\x123\n" +
-	"\x15traversed_directories\x18\x05 \x03(\fR\x14traversedDirectories\"\x8f\x01\n" +
+	"\x15traversed_directories\x18\x05 \x03(\fR\x14traversedDirectories\x12#\n" +
+	"\rabsent_target\x18\x06 \x01(\fR\fabsentTarget\"\x8f\x01\n" +
 	"\fScanProgress\x12\x1d\n" +
 	"\n" +
 	"work_count\x18\x01 \x01(\x04R\tworkCount\x121\n" +
