@@ -101,8 +101,8 @@ func (s *Store) getDisk(directory string) diskguard.Directory {
 	return disk
 }
 
-// IsUsableSpare reports whether the parent of directory has any content. An empty parent is a
-// failed disk or an absent mount.
+// IsUsableSpare reports whether the parent of directory has any content but lost+found. An empty parent
+// is a failed or erased disk, or an absent mount.
 func IsUsableSpare(directory string) bool {
 	names, _ := diskguard.CallIn(diskguard.Directory{Path: directory, IsOptional: true}, func() ([]string, error) {
 		parent, err := os.Open(filepath.Dir(directory))
@@ -110,9 +110,9 @@ func IsUsableSpare(directory string) bool {
 			return nil, err
 		}
 		defer parent.Close()
-		return parent.Readdirnames(1)
+		return parent.Readdirnames(2)
 	})
-	return len(names) > 0
+	return slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" })
 }
 
 // Read returns the newest intact copy of name, or an error that matches fs.ErrNotExist. If

@@ -68,3 +68,12 @@ func TestSharesOfAnUnreadableFileAreKept(t *testing.T) {
 	}
 	requireAnyTwoYield(t, directories, "authority", secret)
 }
+
+func TestNewFileSystemGetsNoKeys(t *testing.T) {
+	store, directories := createSealedDisks(t, 4)
+	requireShareCount(t, store, 4)
+	unmountDisk(t, directories[3])
+	require.NoError(t, os.Mkdir(filepath.Join(filepath.Dir(directories[3]), "lost+found"), 0o700))
+	requireShareCount(t, store, 3)
+	require.NoDirExists(t, directories[3])
+}

@@ -369,6 +369,11 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	if err != nil || isPathInUse || node.Name != removed.Store {
 		return err
 	}
+	if len(node.Disks) > 1 {
+		if err := node.RemoveSpareDirectories(removed.Path); err != nil {
+			return err
+		}
+	}
 	return config.UpdateNode(configPath, func(current *config.Node) {
 		if len(current.Disks) > 1 {
 			current.Disks = slices.DeleteFunc(current.Disks, func(path string) bool { return path == removed.Path })

@@ -48,3 +48,24 @@ func (n *Node) AddSpareDirectories(diskPath string) error {
 	}
 	return nil
 }
+
+// RemoveSpareDirectories undoes AddSpareDirectories, so that no later file system at diskPath receives keys.
+func (n *Node) RemoveSpareDirectories(diskPath string) error {
+	nodes, err := n.ListSiteNodes()
+	if err != nil {
+		return err
+	}
+	isOnDisk := func(directory string) bool { return filepath.Dir(directory) == diskPath }
+	for _, node := range nodes {
+		if !slices.ContainsFunc(node.SpareDirectories, isOnDisk) {
+			continue
+		}
+		err := UpdateNode(node.Path, func(current *Node) {
+			current.SpareDirectories = slices.DeleteFunc(current.SpareDirectories, isOnDisk)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -36,3 +36,18 @@ func TestAddedDiskBecomesASpareOfTheNodesThatUseTheStoreDisks(t *testing.T) {
 		require.Equal(t, expected, actual.SpareDirectories)
 	}
 }
+
+func TestRunningNodeStopsWritingToTheSpareOnARemovedDisk(t *testing.T) {
+	disks := []string{t.TempDir(), t.TempDir()}
+	store := &config.Node{
+		Path: filepath.Join(t.TempDir(), "store.toml"), Role: principal.RoleStore, Site: "north", Name: "store", Disks: disks,
+		ListenAddress: "127.0.0.1:7400", AdvertiseAddress: "127.0.0.1:7400", StateDirectories: []string{t.TempDir()},
+		SpareDirectories: []string{filepath.Join(disks[0], "store"), filepath.Join(disks[1], "store")},
+	}
+	require.NoError(t, store.Save(store.Path))
+	require.NoError(t, store.RemoveSpareDirectories(disks[0]))
+	require.False(t, store.CanWriteSpare("federation", store.SpareDirectories[0]))
+	require.True(t, store.CanWriteSpare("federation", store.SpareDirectories[1]))
+	require.NoError(t, store.AddSpareDirectories(disks[0]))
+	require.True(t, store.CanWriteSpare("federation", store.SpareDirectories[0]))
+}

@@ -86,15 +86,23 @@ func (n *Node) ListOwnSpares(federation string) []string {
 	})
 }
 
-// CanWriteSpare reports whether the disk of spare is known to be the site's, or holds nothing.
+// CanWriteSpare reports whether the configuration file still has spare, and its disk is known to be the
+// site's or holds nothing.
 func (n *Node) CanWriteSpare(federation, spare string) bool {
-	owner := n.readSpareOwner(spare)
-	return !owner.isForeign(federation) && !owner.isUnverified
+	return len(n.selectWritableSpares(federation, []string{spare})) > 0
 }
 
 func (n *Node) selectSpares(spares []string) []string {
-	federation := n.findFederationID()
+	return n.selectWritableSpares(n.findFederationID(), spares)
+}
+
+func (n *Node) selectWritableSpares(federation string, spares []string) []string {
+	current, err := LoadNode(n.Path) // An invalid file is reported at the next start.
 	return slices.DeleteFunc(slices.Clone(spares), func(spare string) bool {
-		return !n.CanWriteSpare(federation, spare)
+		if err == nil && !slices.Contains(current.SpareDirectories, spare) {
+			return true
+		}
+		owner := n.readSpareOwner(spare)
+		return owner.isForeign(federation) || owner.isUnverified
 	})
 }
