@@ -110,4 +110,23 @@ func TestFailedProtectCancelsReleasesAndSetsNoRetention(t *testing.T) {
 	c.runCommand(0, "protect", "study:survey", "--retain-until", "2200-01-01T12:00:00Z")
 	require.Contains(t, c.getCopyStatus("survey:table").RetainUntil, "2200")
 	c.runCommand(3, "unprotect", "survey:table")
+
+	t.Run("undone", func(t *testing.T) {
+		testUndoCountsNoPrunedVersion(&collection{Federation: c.Federation, t: t, name: "undone"})
+	})
+}
+
+func testUndoCountsNoPrunedVersion(c *collection) {
+	c.publishFiles("table")
+	c.protectPath(0, "")
+	c.writeFiles(" corrected", "table")
+	c.protectPath(0, "")
+	countKeptVersions := func() int {
+		var result protectResult
+		require.NoError(c.t, c.runCommand(0, "unprotect", c.name+":table", "--undo", "--json").DecodeJSON(&result))
+		return result.FileCount
+	}
+	require.Equal(c.t, 2, countKeptVersions())
+	c.listSnapshots("prune", c.name, "--keep-last", "1")
+	require.Equal(c.t, 1, countKeptVersions())
 }

@@ -82,7 +82,8 @@ func (r *ReferenceReader) GetLifetime(durableCopy *pb.DurableCopy) (CopyLifetime
 	}
 	projectName, err := FindHold(r.reader, file.CollectionId, file.Path, file.Hash)
 	if projectName == "" {
-		lifetime.DeleteAfterNanos = endNanos
+		// endNanos is 0 if the copy's snapshots are deleted, and it awaits the sweep.
+		lifetime.DeleteAfterNanos = max(endNanos, durableCopy.ProtectedNs)
 	}
 	return lifetime, err
 }

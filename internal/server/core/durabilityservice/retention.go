@@ -271,12 +271,18 @@ func (s *service) updateCopyBatch(
 	if err != nil {
 		return nil, err
 	}
+	var isExpiring map[int]bool
+	if command.Action == pb.CopyAction_COPY_ACTION_RESTORE {
+		if isExpiring, err = s.findExpiringCopies(ctx, files, logIndex); err != nil {
+			return nil, err
+		}
+	}
 	for i, file := range files {
 		if project := result.HoldingProjects[uint32(i)]; project != "" {
 			refuse(file, heldVersionFormat, project)
 		} else if retainUntilNanos, isRetained := result.RetainUntilNs[uint32(i)]; isRetained {
 			refuse(file, "this version is retained until %s", time.Unix(0, retainUntilNanos).UTC().Format(time.RFC3339))
-		} else {
+		} else if !isExpiring[i] {
 			progress.FileCount++
 			progress.TotalBytes += file.Size
 		}
@@ -284,6 +290,33 @@ func (s *service) updateCopyBatch(
 	progress.Position = &pb.Position{Group: raftgroup.Durability, Index: logIndex}
 	progress.DeleteAfterNs = max(previous.DeleteAfterNs, result.DeleteAfterNs)
 	return progress, nil
+}
+
+// findExpiringCopies returns, by index, those of files that the undo at logIndex has not kept, such as the versions
+// of pruned snapshots. files belong to one collection.
+func (s *service) findExpiringCopies(
+	ctx context.Context, files []*pb.FileVersion, logIndex uint64,
+) (_ map[int]bool, err error) {
+	if err := s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex); err != nil {
+		return nil, err
+	}
+	view := s.replica.OpenView(raftgroup.Durability)
+	defer view.Close()
+	references := durability.NewReferenceReader(view, files[0].CollectionId)
+	defer func() { err = errors.Join(err, references.Close()) }()
+	isExpiring := map[int]bool{}
+	for i, file := range files {
+		durableCopy, err := durability.GetCopy(view, file.CollectionId, file.Path, file.Hash)
+		var lifetime durability.CopyLifetime
+		if durableCopy != nil {
+			lifetime, err = references.GetLifetime(durableCopy)
+		}
+		if err != nil {
+			return nil, err
+		}
+		isExpiring[i] = !lifetime.IsReferenced || lifetime.DeleteAfterNanos != 0
+	}
+	return isExpiring, nil
 }
 
 func newUpdateCopiesCommand(command *pb.UpdateCopiesCommand) *pb.DurabilityCommand {
