@@ -5,10 +5,20 @@
 **How it showed.** A disk was detached and removed, but not erased. After its site's loss and return, a repair gave the
 site another group of the same stripe.
 
-**Cause.** Placement knows only the manifests, and no store reaches a detached disk. A disk that returns as an old image
-has the same effect until its reconciliation.
+**Cause.** The manifest still listed the fragment as retired, but the planner ignored retired fragments on removed disks.
 
-**Status: open.** Barring the site from those stripes until `disk remove --erased` would stall repairs after every dead
-disk, and was not tried. An old image has its fragments before any program runs.
+**Fix.** Until `disk remove --erased`, such a site ranks behind all other targets for the stripe's other groups. If it is
+the only one, the scheduler copies the removed disk's own group back to it, which frees that group's site for the repair.
 
-**Test.** `test/reproductions/placement/detached_disk_keeps_second_group.py`, an expected failure.
+**Cost.** That exchange copies one more group, and the repair waits for it. An exchange that fails delays the repair by
+about a minute.
+
+**Still open.** The site gets the second group if the stripe has no margin left, if the alternatives keep failing, or if no
+exchange exists, as when two sites have the same group on removed disks. In the last case the only alternative is to stay
+degraded until somebody attests an erasure. That would break the promised recovery, in which the operator runs only
+`disk replace`, and a dead disk cannot be told from a detached one. A disk that returns as an old image has its fragments
+before any program runs.
+
+**Test.** `TestSiteWithARemovedDiskGetsNoOtherGroup`, `TestFailingExchangeDelaysARepairOnlyBriefly` and
+`test/reproductions/placement/detached_disk_keeps_second_group.py`. `TestKnownIssueOnlyTargetHasAnotherGroupOnARemovedDisk`
+is an expected failure.

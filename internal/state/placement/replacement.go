@@ -13,6 +13,9 @@ const failurePenalty = 3
 // overPledgePenalty ranks a move inside a site, whose pledge cannot hold both copies, behind the owner's site.
 const overPledgePenalty = 2
 
+// removedFragmentPenalty ranks a site for which HasRemovedFragment holds behind a store with two failures.
+const removedFragmentPenalty = 2*failurePenalty + 1
+
 // ListReplacements returns the legal new placements of one group of stripe, one per site, fastest
 // and least full first. It omits targets of last resort, such as the present store or one in FailedTargets,
 // unless there is no other. It does not charge the table.
@@ -34,6 +37,9 @@ func (p *Planner) ListReplacements(stripe *pb.Stripe, groupIndex int, fragmentBy
 			target, ok := p.newReplacement(stripe, groupIndex, site, store, fragmentBytes*uint64(fragmentCount))
 			if ok && p.assignDisks(store, diskIDs, excludedIDs, fragmentBytes) {
 				target.penalty += failurePenalty * p.CountStoreFailures(site.Name, store.Name)
+				if site.Name != stripe.Groups[groupIndex].Site && HasRemovedFragment(p.Table, stripe, groupIndex, site.Name) {
+					target.penalty += removedFragmentPenalty
+				}
 				replacements, diskIDsBySite[site] = append(replacements, target), diskIDs
 				break
 			}

@@ -217,6 +217,10 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 	var supplierGroupIndex uint32
 	for _, groupIndex := range groupIndexes {
 		target, load := p.selectTarget(job, groupIndex)
+		if isDeferred, isWaiting := p.deferForRemovedDisk(job, groupIndex, target); isDeferred {
+			isBlocked = isBlocked || isWaiting
+			continue
+		}
 		isWaiting, err := p.scheduleRoom(job, groupIndex, target)
 		if err != nil {
 			return false, err
@@ -250,6 +254,10 @@ func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool, _ er
 			continue // a spare disk takes the fragment, at no cost to the links
 		}
 		target, _ := p.selectTarget(job, groupIndex)
+		if isDeferred, isWaiting := p.deferForRemovedDisk(job, groupIndex, target); isDeferred {
+			isBlocked = isBlocked || isWaiting
+			continue
+		}
 		isWaiting, err := p.scheduleRoom(job, groupIndex, target)
 		if err != nil {
 			return false, err

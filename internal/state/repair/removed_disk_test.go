@@ -1,0 +1,81 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// removeDetachedDisk removes the first disk of group after its failure, so that it keeps its fragment.
+func (f *timedFixture) removeDetachedDisk(group *pb.Group) {
+	f.setFirstDiskFailed(group, true)
+	f.runRepairs(2)
+	diskID := group.Fragments[0].DiskId
+	for _, action := range []pb.DiskAction{pb.DiskAction_DISK_ACTION_EVACUATE, pb.DiskAction_DISK_ACTION_REMOVE} {
+		_, err := f.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{
+			ChangeDisk: &pb.ChangeDiskCommand{Site: group.Site, DiskId: diskID, Action: action},
+		}})
+		require.NoError(f.t, err)
+	}
+	require.True(f.t, placement.IsDiskRemoved(f.loadTable().GetStore(group.Site, group.Store), diskID))
+}
+
+// newRemovedDiskFixture returns one stripe with spareCount spare sites. One of them is site, which has a fragment of
+// group 0 on a removed disk.
+func newRemovedDiskFixture(t *testing.T, spareCount int) (f *timedFixture, site string) {
+	f = newTimedFixture(t, version.Fenced, slices.Repeat([]int{4}, 7)...)
+	require.Equal(t, 1, f.saveStripes(durabilitytest.Region, 1))
+	if spareCount == 1 {
+		f.setHolderState(f.getGroup(4), lost)
+		f.requireRepaired()
+	}
+	former := f.getGroup(0)
+	f.removeDetachedDisk(former)
+	f.setHolderState(former, lost)
+	f.requireRepaired()
+	f.Directory.Sites[f.loadTable().GetSite(former.Site).Id-1].PledgeBytes = 1 << 40 // It is the emptiest target.
+	f.setHolderState(former, up)
+	f.runRepairs(1)
+	return f, former.Site
+}
+
+func TestSiteWithARemovedDiskGetsNoOtherGroup(t *testing.T) {
+	for _, state := range []pb.SiteState{lost, pb.SiteState_SITE_STATE_DRAINING} {
+		for _, spareCount := range []int{1, 2} {
+			f, site := newRemovedDiskFixture(t, spareCount)
+			leaving := f.getGroup(1)
+			f.setHolderState(leaving, state)
+			f.runRepairs(3)
+			require.NotContains(t, []string{site, leaving.Site}, f.getGroup(1).Site)
+			require.Equal(t, spareCount == 1, f.getGroup(0).Site == site, "only the last spare site needs an exchange")
+			f.requireRepaired()
+		}
+	}
+}
+
+func TestFailingExchangeDelaysARepairOnlyBriefly(t *testing.T) {
+	f, site := newRemovedDiskFixture(t, 1)
+	f.setHolderState(f.getGroup(1), lost)
+	for range 10 {
+		for _, pending := range f.runPass(gracePeriod) {
+			f.finishTasks([]task{pending}, pending.Method != copyMethod)
+		}
+		f.confirmDeletions(site)
+	}
+	require.Equal(t, site, f.getGroup(1).Site)
+}
+
+// An expected failure: see journal/detached_disk_keeps_second_group.md.
+func TestKnownIssueOnlyTargetHasAnotherGroupOnARemovedDisk(t *testing.T) {
+	f, site := newRemovedDiskFixture(t, 1)
+	f.removeDetachedDisk(f.getGroup(0))
+	f.setHolderState(f.getGroup(1), lost)
+	f.runRepairs(1)
+	require.Equal(t, site, f.getGroup(1).Site)
+}
