@@ -22,6 +22,8 @@ const (
 	// slowCountDuration is the time above which a count of stripes is cached.
 	slowCountDuration = 50 * time.Millisecond
 	rateWindow        = time.Minute
+	// A repair has stalled if it finishes no group for minStallDuration plus twice its longest recent pause.
+	minStallDuration = 5 * time.Second
 )
 
 // countCache limits the counting of stripes to a tenth of one CPU when it has to scan.
@@ -186,6 +188,15 @@ func (m *rateMeter) getBytesPerSecond() uint64 {
 		return 0
 	}
 	first, last := m.samples[0], m.samples[len(m.samples)-1]
+	lastProgress, longestPause := first, time.Duration(0)
+	for _, sample := range m.samples {
+		if sample.repairedBytes != lastProgress.repairedBytes {
+			lastProgress, longestPause = sample, max(longestPause, sample.time.Sub(lastProgress.time))
+		}
+	}
+	if last.time.Sub(lastProgress.time) > minStallDuration+2*longestPause {
+		return 0
+	}
 	return uint64(float64(last.repairedBytes-first.repairedBytes) / max(last.time.Sub(first.time), controlInterval).Seconds())
 }
 
