@@ -92,10 +92,16 @@ func (v *stripeView) verifyFragment(ctx context.Context, disks *diskSet, header 
 type foundGroup map[uint64]*erasure.Header
 
 // findGroups returns the fragments on the store's disks that match the manifest, by group index.
-func (s *server) findGroups(view *stripeView) (map[int]foundGroup, error) {
+func (s *server) findGroups(ctx context.Context, view *stripeView) (map[int]foundGroup, error) {
 	groups := map[int]foundGroup{}
 	for diskID, source := range s.disks.listWritable() {
-		header, err := readHeaderPrefix(s.disks.files, source.getFragmentPath(view.stripeID))
+		// This is the first call of a repair or a correction to each disk, and must not hang with the stripe's lock.
+		header, err := callDisk(ctx, s.disks, diskID, func() (*erasure.Header, error) {
+			return readHeaderPrefix(s.disks.files, source.getFragmentPath(view.stripeID))
+		})
+		if errcode.Get(err) == errcode.Unavailable {
+			return nil, errcode.New(errcode.Unavailable, "disk %q has stopped responding: %w", source.path, err)
+		}
 		if err != nil && !isDamage(err) {
 			return nil, err
 		}
@@ -115,7 +121,7 @@ func (s *server) adoptMisplacedGroup(ctx context.Context, view *stripeView) (isA
 	if view.stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
 		return false, nil
 	}
-	groups, err := s.findGroups(view)
+	groups, err := s.findGroups(ctx, view)
 	if err != nil {
 		return false, err
 	}

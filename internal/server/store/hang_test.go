@@ -40,11 +40,14 @@ func TestHungDiskStopsNeitherDeletionsNorCorrections(t *testing.T) {
 	hung.checkStart = time.Now().Add(-2 * diskCheckTimeout)
 	f.server.disks.mutex.Unlock()
 	require.ErrorContains(t, <-correctionResult, "has stopped responding")
+	require.Eventually(t, func() bool { return f.server.locks.getHolder(corrected.Id) == nil },
+		waitTimeout, 5*time.Millisecond, "a correction that has only read releases its lock")
 
 	retireStripe(later)
 	f.waitUntil(func(state *storetest.State) bool {
 		return len(state.Deletions[testSite]) == len(stuck.Groups[0].Fragments)
 	})
 	require.Empty(t, f.listFragments(later))
+	// An expected failure: see journal/hung_call_keeps_stripe_lock.md.
 	require.NotNil(t, f.server.locks.getHolder(stuck.Id), "the blocked deletion keeps its lock")
 }
