@@ -50,6 +50,7 @@ func (c *Client) setExclusions(ctx context.Context, request *pb.PublishRequest, 
 		request.RemovedExcludes = append(request.RemovedExcludes, patterns...)
 	}
 	request.Excludes = names.MergeExclusions(remembered, added, request.RemovedExcludes)
+	request.InheritedExcludes = slices.DeleteFunc(remembered, func(p string) bool { return slices.Contains(added, p) })
 	return nil
 }
 

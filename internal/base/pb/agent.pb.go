@@ -28,6 +28,8 @@ type PublishRequest struct {
 	Root []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	// Added to the remembered patterns. An agent of version 1 replaces those unless this is empty.
 	Excludes []string `protobuf:"bytes,3,rep,name=excludes,proto3" json:"excludes,omitempty"`
+	// Those of excludes that the client has only read from the collection. One that was removed since stays removed.
+	InheritedExcludes []string `protobuf:"bytes,61,rep,name=inherited_excludes,json=inheritedExcludes,proto3" json:"inherited_excludes,omitempty"`
 	// Taken out of the remembered patterns.
 	RemovedExcludes []string `protobuf:"bytes,60,rep,name=removed_excludes,json=removedExcludes,proto3" json:"removed_excludes,omitempty"`
 	Region          string   `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
@@ -89,6 +91,13 @@ func (x *PublishRequest) GetRoot() []byte {
 func (x *PublishRequest) GetExcludes() []string {
 	if x != nil {
 		return x.Excludes
+	}
+	return nil
+}
+
+func (x *PublishRequest) GetInheritedExcludes() []string {
+	if x != nil {
+		return x.InheritedExcludes
 	}
 	return nil
 }
@@ -733,11 +742,12 @@ var File_fedstore_v1_agent_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1afedstore/v1/scanning.proto\"\xce\x02\n" +
+	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1afedstore/v1/scanning.proto\"\xfd\x02\n" +
 	"\x0ePublishRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
-	"\bexcludes\x18\x03 \x03(\tR\bexcludes\x12)\n" +
+	"\bexcludes\x18\x03 \x03(\tR\bexcludes\x12-\n" +
+	"\x12inherited_excludes\x18= \x03(\tR\x11inheritedExcludes\x12)\n" +
 	"\x10removed_excludes\x18< \x03(\tR\x0fremovedExcludes\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12+\n" +
