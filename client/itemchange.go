@@ -29,6 +29,8 @@ type itemChange struct {
 	failures *failureSummary
 	// isRefused is set once a failure of one path has kept a whole request from taking effect.
 	isRefused bool
+	// mayHaveCommitted is set once an attempt at the current request has ended without its outcome.
+	mayHaveCommitted atomic.Bool
 }
 
 func (c *Client) newItemChange(project string, options ItemOptions) *itemChange {
@@ -74,6 +76,7 @@ func (i *itemChange) sendRequest(ctx context.Context, call projectCall, paths []
 	if err != nil {
 		return err
 	}
+	i.mayHaveCommitted.Store(false)
 	reply, err := i.client.callProject(ctx, call, &pb.ProjectRequest{
 		Project: i.project, Paths: paths, AtNs: toNanos(i.options.At), SnapshotId: toSnapshotID(i.options.SnapshotID),
 		Mirroring: &pb.MirroringOptions{
@@ -81,7 +84,7 @@ func (i *itemChange) sendRequest(ctx context.Context, call projectCall, paths []
 		},
 	})
 	for _, failure := range reply.GetFailures() {
-		pathErr := errcode.FromFailure(failure.GetFailure())
+		pathErr := i.correctOutcome(errcode.FromFailure(failure.GetFailure()))
 		i.failures.addFailure(failure.GetPath(), pathErr)
 		// A path that matches nothing, or that stays in a tag, fails alone.
 		i.isRefused = i.isRefused || errcode.Get(pathErr) != errcode.NotFound && errcode.Get(pathErr) != errcode.Denied
@@ -94,7 +97,7 @@ func (i *itemChange) sendRequest(ctx context.Context, call projectCall, paths []
 	result.UnresolvedLinkCount += counts.GetUnresolvedLinkCount()
 	result.RetainingTags = slices.Compact(slices.Sorted(slices.Values(append(result.RetainingTags,
 		reply.GetRetainingTags()...))))
-	return err
+	return i.correctOutcome(err)
 }
 
 type projectStreamCall func(
@@ -134,7 +137,7 @@ func (i *itemChange) receiveReply(
 	attempt := func(ctx context.Context, _ int, clock *watchdog.Clock) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		stream, err := streamCall(ctx, request, option)
+		stream, err := streamCall(ctx, request, option, i.detectInterruptions(ctx))
 		for err == nil {
 			if reply, err = stream.Recv(); err != nil {
 				break
@@ -150,10 +153,11 @@ func (i *itemChange) receiveReply(
 		}
 		return err
 	}
-	explainStall := func(context.Context, *Client) error {
+	explainStall := func(ctx context.Context, _ *Client) error {
 		if progress.GetStallReason() == "" {
 			return nil
 		}
+		i.detectCommit(ctx, request)
 		return errcode.New(errcode.Unavailable, "%s", progress.StallReason)
 	}
 	getWorkCount := func() uint64 { return progress.GetWorkCount() }

@@ -65,6 +65,9 @@ func (r *request) removeItems(ctx context.Context, message *pb.ProjectRequest) (
 	if untagged.Project, removal.RemoveItems.Tag, err = names.ParseTaggedName(message.Project); err != nil {
 		return nil, err
 	}
+	if removal.RemoveItems.Paths, err = r.selectRemovablePaths(ctx, untagged); err != nil {
+		return nil, err
+	}
 	response, err := r.proposeProjectChange(ctx, r.caller, untagged, &pb.SharingCommand{Command: removal})
 	if err != nil {
 		return nil, err
@@ -85,6 +88,29 @@ func (r *request) removeItems(ctx context.Context, message *pb.ProjectRequest) (
 	refusals, err := r.listRefusedWithdrawals(ctx, project, selectors)
 	response.Failures = append(response.Failures, refusals...)
 	return response, err
+}
+
+// selectRemovablePaths omits a manager's paths in collections that the project lacks, for which the log would
+// reject the others too. It leaves every refusal of the whole request to the log.
+func (r *request) selectRemovablePaths(ctx context.Context, message *pb.ProjectRequest) ([]*pb.ProjectPath, error) {
+	selectPaths := func() []*pb.ProjectPath {
+		resolved, err := r.resolutions.resolveName(r.caller, message.Project)
+		if err != nil || resolved.RequireProject(sharing.RoleManager) != nil {
+			return message.Paths
+		}
+		paths := slices.DeleteFunc(slices.Clone(message.Paths), func(path *pb.ProjectPath) bool {
+			return !slices.ContainsFunc(resolved.collections, func(c *pb.Collection) bool { return c.Name == path.Collection })
+		})
+		if len(paths) == 0 {
+			return message.Paths
+		}
+		return paths
+	}
+	if len(selectPaths()) == len(message.Paths) {
+		return message.Paths, nil
+	}
+	err := r.confirmGroups(ctx, raftgroup.Access)
+	return selectPaths(), err
 }
 
 // countRemoval counts what selectors covered in the version before that of project.

@@ -49,3 +49,15 @@ func TestRepeatedAdditionRenewsWhatWasAddedBeneathARemovedPath(t *testing.T) {
 	f.requireListing(bob, &pb.ListRequest{Name: "study", Recursive: true},
 		"data/a/b/directory/new=2", "data/a/b/file=2", "data/a/top=2")
 }
+
+func TestPathOfAnUnknownCollectionFailsAloneInARemoval(t *testing.T) {
+	f := newFixture(t)
+	id := f.registerCollection("data")
+	f.publishFiles(newFile(id, "kept", 1), newFile(id, "removed", 1))
+	f.shareFiles("study", "data/kept", "data/removed")
+	response, err := f.connectClients(alice).RemoveItems(f.ctx, f.newProjectRequest("study", "header/path", "data/removed"))
+	require.NoError(t, err)
+	require.Len(t, response.Failures, 1)
+	require.Equal(t, "header/path", string(response.Failures[0].Path))
+	f.requireListing(bob, &pb.ListRequest{Name: "study", Recursive: true}, "data/kept=1")
+}
