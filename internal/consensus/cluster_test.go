@@ -87,6 +87,8 @@ type site struct {
 	refusedSite string
 	// beforeStart, if set, runs once server has its address.
 	beforeStart func()
+	// checkCall, if set, can refuse the calls that this site serves from its next start on.
+	checkCall func(method string) error
 }
 
 // startCluster starts siteCount sites, of which the first voterCount are voters.
@@ -126,10 +128,13 @@ func (c *cluster) startSite(index int) {
 	if s.beforeStart != nil {
 		s.beforeStart()
 	}
-	refusedSite := s.refusedSite
-	s.server.SetCallerCheck(func(_ context.Context, caller principal.Principal, _ string) error {
+	refusedSite, checkCall := s.refusedSite, s.checkCall
+	s.server.SetCallerCheck(func(_ context.Context, caller principal.Principal, method string) error {
 		if caller.Site == refusedSite {
 			return errcode.New(errcode.Unavailable, "the link is cut")
+		}
+		if checkCall != nil {
+			return checkCall(method)
 		}
 		return nil
 	})

@@ -86,6 +86,8 @@ type snapshotTransfer struct {
 	header *pb.RaftSnapshotHeader
 	// view is nil until the first stream is open.
 	view *raftstore.View
+	// awaitsAdmission is false for a receiver of an earlier release, which sends no metadata before its reply.
+	awaitsAdmission bool
 }
 
 func (t *snapshotTransfer) closeView() {
@@ -107,11 +109,11 @@ func (n *Node) runSnapshotStream(ctx context.Context, transfer *snapshotTransfer
 		}
 	}
 	if transfer.view == nil {
-		// The previous leader may still be sending. A stream that is refused for that has filled the socket's buffers
-		// by then, and its repetitions would take much of a slow link.
-		if _, err := transfer.client.GetSnapshotProgress(ctx, transfer.header); isReceiverBusy(err) {
+		_, err := transfer.client.GetSnapshotProgress(ctx, transfer.header)
+		if isReceiverBusy(err) {
 			return err
 		}
+		transfer.awaitsAdmission = err == nil
 	}
 	stream, err := transfer.client.SendSnapshot(ctx)
 	if err == nil && transfer.view == nil {
@@ -140,7 +142,13 @@ func (n *Node) sendState(ctx context.Context, stream pb.Raft_SendSnapshotClient,
 				return err
 			}
 		}
-		return stream.Send(chunk)
+		err := stream.Send(chunk)
+		if err == nil && chunk.GetHeader() != nil && transfer.awaitsAdmission {
+			// The previous leader may still be sending. Chunks of a stream that is refused for that would fill the
+			// socket's buffers, and its repetitions would take much of a slow link.
+			_, err = stream.Header()
+		}
+		return err
 	})
 }
 
@@ -193,6 +201,9 @@ func (s server) SendSnapshot(stream pb.Raft_SendSnapshotServer) error {
 		return errcode.New(errcode.Conflict, "site %q is already receiving a snapshot of group %d", n.config.Site, g.id)
 	}
 	defer g.isReceiving.Store(false)
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
 	n.storeMutex.RLock()
 	defer n.storeMutex.RUnlock()
 	if n.isStopped() {
