@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -30,6 +31,8 @@ const (
 	takeoverTimeout = 10 * time.Second
 	// refusalLifetime is five claims of a refused instance.
 	refusalLifetime = 10 * time.Second
+	// maxEpochLag is how long the local replica may lack a committed entry and still vouch for an epoch.
+	maxEpochLag = time.Second
 	// maxInstanceSize bounds an encoded pb.Instance, in bytes.
 	maxInstanceSize = 8 << 10
 )
@@ -65,7 +68,20 @@ func (s *instanceService) verifyCallerEpoch(ctx context.Context, caller principa
 		method == pb.Instances_ClaimEpoch_FullMethodName {
 		return nil
 	}
-	return membership.VerifyEpoch(s.core.replica.GetReader(raftgroup.Access), caller, transport.GetInstanceEpoch(ctx))
+	state, err := s.getEpochState(ctx)
+	if err != nil {
+		return err
+	}
+	return membership.VerifyEpoch(state, caller, transport.GetInstanceEpoch(ctx))
+}
+
+// getEpochState waits for a replica that is known to lag, whose core can still commit in other groups. One that is
+// cut off commits nothing.
+func (s *instanceService) getEpochState(ctx context.Context) (kv.Reader, error) {
+	if s.core.replica.GetLag(raftgroup.Access) > maxEpochLag {
+		return s.core.getCurrentState(ctx)
+	}
+	return s.core.replica.GetReader(raftgroup.Access), nil
 }
 
 func (s *instanceService) ClaimEpoch(ctx context.Context, claim *pb.ClaimEpochRequest) (*pb.ClaimEpochResponse, error) {
@@ -83,15 +99,18 @@ func (s *instanceService) ClaimEpoch(ctx context.Context, claim *pb.ClaimEpochRe
 	}
 	claim.Instance.PublicKey = certificate.Key
 	// The holder's periodic claim costs one local read.
-	record, err := membership.GetNodeRecord(s.core.replica.GetReader(raftgroup.Access), caller)
+	state, err := s.getEpochState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	record, err := membership.GetNodeRecord(state, caller)
 	if err == nil && s.claims.recordClaim(caller, record.Holder.GetId(), claim) {
 		return &pb.ClaimEpochResponse{IsDuplicated: true}, nil
 	}
 	if err != nil || record.Holder.GetId() == claim.Instance.Id && record.Epoch >= claim.PreviousEpoch {
 		return &pb.ClaimEpochResponse{Epoch: record.Epoch}, err
 	}
-	state, err := s.core.getCurrentState(ctx)
-	if err != nil {
+	if state, err = s.core.getCurrentState(ctx); err != nil {
 		return nil, err
 	}
 	if record, err = membership.GetNodeRecord(state, caller); err != nil {
