@@ -95,6 +95,10 @@ func TestCommandOrder(t *testing.T) {
 	addLink := []string{"project", "add", "study", "survey:link"}
 	prune := &pb.PruneSnapshotsRequest{Collection: "survey", Rules: &pb.PruneRules{KeepLastCount: 1}}
 	tag, name := &pb.TagRequest{Project: "study", Tag: "v1"}, &pb.ChangeNameRequest{Name: "survey"}
+	transfer := &pb.ChangeNameRequest{Name: "study", NewOwner: "bob@site01"}
+	update, addition := &pb.ProjectRequest{Project: "mirror"}, &pb.ProjectRequest{Project: "mirror", Paths: change.Paths}
+	federation.RunAsUser(t, site, "project", "create", "mirror")
+	federation.RunAsUser(t, site, "project", "add", "mirror", "survey:run2")
 	absence := &pb.BookAbsenceRequest{Site: site, DurationNs: 1e12}
 	disabling := &pb.SetUserDisabledRequest{Name: "bob", Disabled: true}
 	for _, late := range []struct {
@@ -115,6 +119,10 @@ func TestCommandOrder(t *testing.T) {
 		{user, pb.Catalog_RemoveItems_FullMethodName, change, []string{"project", "tag", "study", "v0"}},
 		{user, pb.Catalog_RemoveItems_FullMethodName, change, []string{"project", "update", "study"}},
 		{user, pb.Catalog_RevokeGrant_FullMethodName, change, []string{"grant", "study", "bob@site01"}},
+		{user, pb.Catalog_TransferName_FullMethodName, transfer, []string{"revoke", "study", "bob@site01"}},
+		{user, pb.Catalog_UpdateItems_FullMethodName, update, []string{"project", "update", "mirror"}},
+		{user, pb.Catalog_AddItems_FullMethodName, addition, []string{"project", "update", "mirror"}},
+		{user, pb.Catalog_AddItems_FullMethodName, addition, []string{"publish", root, "--name=survey", "--exclude=x"}},
 		{user, pb.Tags_DeleteTag_FullMethodName, tag, []string{"project", "tag", "study", "v1"}},
 		{user, pb.Tags_DeleteTag_FullMethodName, tag, []string{"project", "tag", "study", "v1"}}, // The tag exists.
 		{admin, pb.Membership_BookAbsence_FullMethodName, absence, []string{"site", "resume", site}},
@@ -129,6 +137,18 @@ func TestCommandOrder(t *testing.T) {
 	deliver := beginCall(t, user, pb.StorageMaintenance_UpdateCopies_FullMethodName, otherRelease)
 	federation.RunAsUser(t, site, "protect", "study:")
 	assert.NoError(t, deliver(), "the project has no file in run3")
+
+	// These commands leave the owner's rights, so that the late calls pass their proposer's check.
+	for _, changeRights := range []func(){
+		func() { federation.RunAsAdmin(t, site, "user", "enable", "researcher", "--keep-credentials") },
+		func() { federation.RunAsUser(t, site, "transfer", "survey", sim.GetUser(site)) },
+	} {
+		deliverRelease := beginCall(t, user, pb.StorageMaintenance_UpdateCopies_FullMethodName, release)
+		deliverPrune := beginCall(t, user, pb.Snapshots_PruneSnapshots_FullMethodName, prune)
+		changeRights()
+		assert.ErrorContains(t, deliverRelease(), "a concurrent command")
+		assert.ErrorContains(t, deliverPrune(), "a concurrent command")
+	}
 }
 
 // changeDirectory runs pairs of opposite commands on one directory of the collection and the project.

@@ -6,6 +6,7 @@
 package commandorder
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -29,6 +30,7 @@ type Command struct {
 	// rejection is the error with which the incoming call of a received command must fail, or nil.
 	rejection         error
 	linkedCollections []string
+	updatedPaths      [][]byte
 }
 
 type contextKey struct{}
@@ -148,4 +150,24 @@ func (c *Command) ListLinkedCollections() []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return slices.Clone(c.linkedCollections)
+}
+
+// SetUpdatedPaths states which paths of its project the incoming call compares. More than maxMarkedPathCount stand
+// for their collections.
+func (c *Command) SetUpdatedPaths(paths [][]byte) {
+	if len(paths) > maxMarkedPathCount {
+		for index, path := range paths {
+			paths[index], _, _ = bytes.Cut(path, []byte("/"))
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.updatedPaths = slices.CompactFunc(paths, bytes.Equal)
+}
+
+// GetUpdatedPaths returns the result of SetUpdatedPaths, which the caller must not change.
+func (c *Command) GetUpdatedPaths() [][]byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.updatedPaths
 }

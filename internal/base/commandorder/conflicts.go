@@ -10,13 +10,15 @@ import (
 
 // Call is what a core knows of a call besides its request.
 type Call struct {
-	CallerSite string
+	CallerSite, CallerName string
 	// CollectionID is that of the collection which the request names in its field "collection".
 	CollectionID uint64
 	// HasProposed states that this attempt of the call has had a proposal accepted.
 	HasProposed bool
 	// LinkedCollections is the result of Command.ListLinkedCollections.
 	LinkedCollections []string
+	// UpdatedPaths is the result of Command.GetUpdatedPaths.
+	UpdatedPaths [][]byte
 }
 
 func getSiteKeys(_ Call, request interface{ GetSite() string }) Keys {
@@ -33,6 +35,17 @@ func getUserKeys(call Call, request namedRequest) Keys {
 	return makeExclusiveKeys("user", call.CallerSite, request.GetName())
 }
 
+func getUserRestrictionKeys(call Call, request namedRequest) Keys {
+	keys := getUserKeys(call, request)
+	keys.MarkedInDurability = keys.Marked
+	return keys
+}
+
+// listAuthorityKeys returns the keys that durability has marked once the caller may no longer change collection.
+func listAuthorityKeys(call Call, collection string) []uint64 {
+	return slices.Concat(hashObject("owner", collection), hashObject("user", call.CallerSite, call.CallerName))
+}
+
 func getNodeKeys(call Call, request namedRequest) Keys {
 	return makeExclusiveKeys("node", call.CallerSite, request.GetName())
 }
@@ -41,7 +54,7 @@ func getRevocationKeys(call Call, request *pb.RevokeCredentialsRequest) Keys {
 	if request.NodeRole != "" {
 		return getNodeKeys(call, request)
 	}
-	return getUserKeys(call, request)
+	return getUserRestrictionKeys(call, request)
 }
 
 // getSignInKeys marks nothing, so that users cannot delay the commands that end their access.
@@ -55,16 +68,26 @@ func getDiskKeys(_ Call, request *pb.ChangeDiskCommand) Keys {
 
 func getPublishKeys(_ Call, request *pb.RegisterCollectionRequest) Keys {
 	keys := makeExclusiveKeys("publish", request.Name)
-	keys.Opposed = hashObject("unpublish", request.Name)
+	keys.Opposed, keys.CheckedAbsences = hashObject("unpublish", request.Name), hashAbsence("name", request.Name)
+	if request.ChangesOptions {
+		keys.Opposed = append(keys.Opposed, keys.Checked...) // A repetition would revert the later publish.
+		keys.MarkedByAttempt = hashObject("options", request.Name)
+	}
 	return keys
 }
 
 func getUnpublishKeys(_ Call, request *pb.ChangeNameRequest) Keys {
-	return Keys{Marked: hashObject("unpublish", request.Name), Checked: hashObject("publish", request.Name)}
+	return Keys{
+		Marked: hashObject("unpublish", request.Name), Checked: hashObject("publish", request.Name),
+		MarkedAbsences: hashAbsence("name", request.Name),
+	}
 }
 
 func getTransferKeys(_ Call, request *pb.ChangeNameRequest) Keys {
-	return makeExclusiveKeys("owner", request.Name)
+	keys := makeExclusiveKeys("owner", request.Name)
+	keys.Checked = slices.Concat(keys.Checked, hashObject("grant", request.Name, request.NewOwner))
+	keys.MarkedInDurability = keys.Marked
+	return keys
 }
 
 func getGrantKeys(_ Call, request *pb.ProjectRequest) Keys {
@@ -79,37 +102,69 @@ func getProjectSubtrees(request *pb.ProjectRequest) subtrees {
 	return selected
 }
 
-// getAdditionKeys checks nothing, because read_version fences an addition.
+// listCollectionAbsences returns a key for each collection that request names in its project.
+func listCollectionAbsences(request *pb.ProjectRequest) (keys []uint64) {
+	for _, path := range request.Paths {
+		keys = append(keys, hashAbsence("items", request.Project, path.Collection)...)
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// listOptionKeys returns the keys that a change of the exclusions marks, for the collections of projectPaths.
+func listOptionKeys(projectPaths [][]byte) (keys []uint64) {
+	for _, path := range projectPaths {
+		collection, _ := names.SplitProjectPath(path)
+		keys = append(keys, hashObject("options", collection)...)
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// getAdditionKeys checks no accepted removal, because read_version fences an addition.
 func getAdditionKeys(call Call, request *pb.ProjectRequest) Keys {
 	selected := getProjectSubtrees(request)
 	for _, collection := range call.LinkedCollections {
 		selected.paths = append(selected.paths, []byte(collection))
 	}
-	return Keys{Marked: selected.listMarkedKeys("add")}
+	return Keys{
+		Marked: selected.listMarkedKeys("add"), CheckedAbsences: listCollectionAbsences(request),
+		Checked: append(getProjectSubtrees(request).listCheckedKeys("update"), listOptionKeys(selected.paths)...),
+	}
 }
 
-func getItemUpdateKeys(_ Call, request *pb.ProjectRequest) Keys {
+// getItemUpdateKeys marks the compared paths, because an update without differences outdates no stage.
+func getItemUpdateKeys(call Call, request *pb.ProjectRequest) Keys {
 	if request.Mirroring.GetDryRun() {
 		return Keys{}
 	}
-	return Keys{Marked: subtrees{request.Project, [][]byte{nil}}.listMarkedKeys("add")}
+	whole, updated := subtrees{request.Project, [][]byte{nil}}, subtrees{request.Project, call.UpdatedPaths}
+	return Keys{
+		Marked: whole.listMarkedKeys("add"), MarkedByAttempt: updated.listMarkedKeys("update"),
+		Checked: append(updated.listCheckedKeys("update"), listOptionKeys(updated.paths)...),
+	}
 }
 
 func getRemovalKeys(_ Call, request *pb.ProjectRequest) Keys {
 	additionKeys := getProjectSubtrees(request).listCheckedKeys("add")
-	return Keys{Checked: append(additionKeys, hashObject("tag", request.Project)...)}
+	return Keys{
+		Checked:        append(additionKeys, hashObject("tag", request.Project)...),
+		MarkedAbsences: listCollectionAbsences(request),
+	}
 }
 
 // getTagKeys also marks the untagged name, because a removal from that withdraws from every tag.
 func getTagKeys(_ Call, request *pb.HoldProjectRequest) Keys {
 	name := names.JoinTaggedName(request.Project, request.Tag)
 	marked := slices.Concat(hashObject("tag", name), hashObject("tag", request.Project))
-	return Keys{Marked: marked, Opposed: hashObject("delete tag", name)}
+	return Keys{Marked: marked, Opposed: hashObject("delete tag", name), CheckedAbsences: hashAbsence("tag", name)}
 }
 
 func getTagDeletionKeys(_ Call, request *pb.TagRequest) Keys {
 	name := names.JoinTaggedName(request.Project, request.Tag)
-	return Keys{Marked: hashObject("delete tag", name), Checked: hashObject("tag", name)}
+	return Keys{
+		Marked: hashObject("delete tag", name), Checked: hashObject("tag", name), MarkedAbsences: hashAbsence("tag", name),
+	}
 }
 
 func getProtectKeys(selected subtrees) Keys {
@@ -149,8 +204,9 @@ func getPruneKeys(call Call, request *pb.PruneSnapshotsRequest) Keys {
 	}
 	undoKeys := subtrees{call.CollectionID, [][]byte{nil}}.listCheckedKeys("undo")
 	return Keys{
-		Marked:  hashObject("prune", call.CollectionID),
-		Checked: slices.Concat(hashObject("snapshots", call.CollectionID), undoKeys),
+		Marked: hashObject("prune", call.CollectionID),
+		Checked: slices.Concat(
+			hashObject("snapshots", call.CollectionID), undoKeys, listAuthorityKeys(call, request.Collection)),
 	}
 }
 
@@ -171,6 +227,7 @@ func getCopyUpdateKeys(call Call, request *pb.UpdateCopiesRequest) Keys {
 	} else {
 		keys.Opposed = append(keys.Opposed, selected.listCheckedKeys("protect")...)
 	}
+	keys.Checked = append(keys.Checked, listAuthorityKeys(call, request.Collection)...)
 	return keys
 }
 

@@ -22,10 +22,15 @@ const (
 // Keys are those of pb.CommandOrder. A collision of hashes only orders two unrelated commands.
 type Keys struct {
 	Marked, Checked, Opposed []uint64
+	// MarkedByAttempt are marked too, but depend on the state, so they do not identify the call.
+	MarkedByAttempt []uint64
 	// A removal that is refused because its object does not exist marks MarkedAbsences, and the call that creates
 	// the object checks them as CheckedAbsences. Any user can cause such a refusal, so the check ends once the call
 	// has been stale MaxStaleCount times.
 	MarkedAbsences, CheckedAbsences []uint64
+	// MarkedInDurability are marked there after a call of access has ended a right. Only a proposer checks rights for
+	// durability, so its late proposal would still apply.
+	MarkedInDurability []uint64
 }
 
 // IsEmpty reports whether the call conflicts with no other.

@@ -51,7 +51,7 @@ var rules = map[string]*Rule{
 	pb.Membership_DeclareSiteLost_FullMethodName:          newRule(access, AppliedOnce, getSiteKeys),
 	pb.Membership_ApproveSite_FullMethodName:              newRule(access, AppliedOnce, getApprovalKeys),
 	pb.Membership_AddUser_FullMethodName:                  newRule(access, AppliedOnce, getUserKeys),
-	pb.Membership_SetUserDisabled_FullMethodName:          newRule(access, AppliedOnce, getUserKeys),
+	pb.Membership_SetUserDisabled_FullMethodName:          newRule(access, AppliedOnce, getUserRestrictionKeys),
 	pb.Membership_RevokeCredentials_FullMethodName:        newRule(access, AppliedOnce, getRevocationKeys),
 	pb.Instances_RegisterNode_FullMethodName:              newRule(access, AppliedOnce, getNodeKeys),
 	pb.Instances_SelectInstance_FullMethodName:            newRule(access, AppliedOnce, getNodeKeys),

@@ -29,9 +29,11 @@ type RegisterCollectionRequest struct {
 	// Empty keeps the current patterns.
 	Excludes []string `protobuf:"bytes,3,rep,name=excludes,proto3" json:"excludes,omitempty"`
 	// Empty keeps the current region, or selects the site's default.
-	Region        string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Region string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
+	// The patterns or the region differ from those that the agent knows.
+	ChangesOptions bool `protobuf:"varint,70,opt,name=changes_options,json=changesOptions,proto3" json:"changes_options,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegisterCollectionRequest) Reset() {
@@ -90,6 +92,13 @@ func (x *RegisterCollectionRequest) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *RegisterCollectionRequest) GetChangesOptions() bool {
+	if x != nil {
+		return x.ChangesOptions
+	}
+	return false
 }
 
 type RegisterCollectionResponse struct {
@@ -440,12 +449,13 @@ var File_fedstore_v1_publishing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/publishing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x19fedstore/v1/sharing.proto\"w\n" +
+	"\x1cfedstore/v1/publishing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x19fedstore/v1/sharing.proto\"\xa0\x01\n" +
 	"\x19RegisterCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
 	"\bexcludes\x18\x03 \x03(\tR\bexcludes\x12\x16\n" +
-	"\x06region\x18\x04 \x01(\tR\x06region\"\xa2\x01\n" +
+	"\x06region\x18\x04 \x01(\tR\x06region\x12'\n" +
+	"\x0fchanges_options\x18F \x01(\bR\x0echangesOptions\"\xa2\x01\n" +
 	"\x1aRegisterCollectionResponse\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.fedstore.v1.CollectionR\n" +

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,6 +59,9 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	}
 	privatePaths, err := a.findPrivatePaths(root)
 	if err != nil {
+		return err
+	}
+	if err := a.checkRegionOrder(ctx, request); err != nil {
 		return err
 	}
 	reporter := &publishReporter{stream: stream, updater: updater}
@@ -122,6 +126,20 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	return checkRegionAgain()
 }
 
+// checkRegionOrder fails if a later command has overtaken request. A change of the region precedes the registration,
+// which would fail too late. The log checks the order of a registration without a root, and then refuses it.
+func (a *agent) checkRegionOrder(ctx context.Context, request *pb.PublishRequest) error {
+	known := a.findCollection(request.Name)
+	if request.DryRun || known == nil || request.Region == "" || request.Region == known.Region {
+		return nil
+	}
+	_, err := a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{Name: request.Name, ChangesOptions: true})
+	if errcode.Get(err) == errcode.Invalid {
+		return nil
+	}
+	return err
+}
+
 // registerCollection returns the collection with the request's options, and whether its index is
 // known to be empty. A dry run changes nothing, and gives a new collection the unused ID 0.
 func (a *agent) registerCollection(ctx context.Context, request *pb.PublishRequest, root string, reporter *publishReporter) (*pb.Collection, bool, error) {
@@ -137,6 +155,8 @@ func (a *agent) registerCollection(ctx context.Context, request *pb.PublishReque
 	}
 	response, err := a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{
 		Name: request.Name, Root: []byte(root), Excludes: excludes, Region: region,
+		ChangesOptions: region != "" && region != known.GetRegion() ||
+			len(excludes) > 0 && !slices.Equal(excludes, known.GetExcludes()),
 	})
 	u.isRegistrationUnconfirmed = err != nil
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -42,6 +43,15 @@ func (r *request) updateItems(ctx context.Context, message *pb.ProjectRequest) (
 	err = planned.visitUpdatedSources(ctx, func(source *itemSource) error { return source.planUpdateScan(ctx, scans) })
 	if err = errors.Join(err, planned.closeSources()); err != nil {
 		return nil, err
+	}
+	if command := commandorder.GetCommand(ctx); command != nil {
+		var paths [][]byte
+		for _, scan := range scans.scans {
+			for _, path := range scan.paths {
+				paths = append(paths, names.JoinProjectPath(scan.collection.Name, path))
+			}
+		}
+		command.SetUpdatedPaths(paths)
 	}
 	if response, err := r.runScans(ctx, scans); response != nil || err != nil {
 		return response, err

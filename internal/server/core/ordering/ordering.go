@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +58,8 @@ type attempt struct {
 	command     *commandorder.Command
 	getRequest  func() any
 	hasProposed atomic.Bool
+	// durabilityKeys is Keys.MarkedInDurability, or nil if that is empty.
+	durabilityKeys atomic.Pointer[[]uint64]
 }
 
 // orderCall implements transport.CallOrderer.
@@ -78,6 +81,21 @@ func (s *service) orderCall(
 	if rejection := a.command.GetRejection(); rejection != nil {
 		return rejection
 	}
+	if err != nil {
+		return err
+	}
+	return a.markInDurability(ctx)
+}
+
+func (a *attempt) markInDurability(ctx context.Context) error {
+	keys := a.durabilityKeys.Load()
+	if keys == nil || a.replica.GetVersion(raftgroup.Durability) < version.Fenced {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	order := &pb.CommandOrder{CallId: commandorder.NewID(), MarkedKeys: *keys}
+	_, err := a.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Order: order})
 	return err
 }
 
@@ -123,8 +141,13 @@ func (a *attempt) addOrder(ctx context.Context, proposal *consensus.Proposal) er
 	if err != nil || keys.IsEmpty() {
 		return err
 	}
+	if len(keys.MarkedInDurability) > 0 {
+		a.durabilityKeys.Store(&keys.MarkedInDurability)
+	}
 	header := a.command.GetHeader()
-	if a.rule.Flags&commandorder.EndsAccess != 0 && header.StaleCount >= commandorder.MaxStaleCount {
+	if header.StaleCount < commandorder.MaxStaleCount {
+		keys.Checked = slices.Concat(keys.Checked, keys.CheckedAbsences)
+	} else if a.rule.Flags&commandorder.EndsAccess != 0 {
 		keys.Checked = nil
 	}
 	method, _ := grpc.Method(ctx)
@@ -136,7 +159,8 @@ func (a *attempt) addOrder(ctx context.Context, proposal *consensus.Proposal) er
 	if a.replica.GetVersion(proposal.Group) >= version.Fenced {
 		proposal.Order = &pb.CommandOrder{
 			CallId: digest[:16], ReadIndex: header.ReadIndexes[proposal.Group],
-			MarkedKeys: keys.Marked, CheckedKeys: keys.Checked, OpposedKeys: keys.Opposed,
+			MarkedKeys: slices.Concat(keys.Marked, keys.MarkedByAttempt), AbsenceKeys: keys.MarkedAbsences,
+			CheckedKeys: keys.Checked, OpposedKeys: keys.Opposed,
 		}
 	}
 	return nil
@@ -147,8 +171,10 @@ func (a *attempt) getKeys(ctx context.Context) (commandorder.Keys, error) {
 	if err != nil {
 		return commandorder.Keys{}, err
 	}
-	call, request := commandorder.Call{CallerSite: caller.Site, HasProposed: a.hasProposed.Load()}, a.getRequest()
-	call.LinkedCollections = a.command.ListLinkedCollections()
+	call, request := commandorder.Call{
+		CallerSite: caller.Site, CallerName: caller.Name, HasProposed: a.hasProposed.Load(),
+		LinkedCollections: a.command.ListLinkedCollections(), UpdatedPaths: a.command.GetUpdatedPaths(),
+	}, a.getRequest()
 	if named, hasName := request.(interface{ GetCollection() string }); hasName {
 		// The handler has authorized the call, so the local replica has the collection.
 		call.CollectionID, err = sharing.GetCollectionID(a.replica.GetReader(raftgroup.Access), named.GetCollection())

@@ -99,6 +99,8 @@ type fixture struct {
 
 	mutex        sync.Mutex
 	commandCount int
+	// refusal is the error of the state machines.
+	refusal error
 	// serveNext, if set, replaces the one proposal of the next call.
 	serveNext func(propose func() error) error
 }
@@ -113,7 +115,7 @@ func newFixture(t *testing.T) *fixture {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.commandCount++
-		return nil, nil
+		return nil, f.refusal
 	}
 	f.replica = consensustest.StartSingleNode(t, []kv.ApplyFunc{countCommand, countCommand})
 	core := f.federation.NewServer(newPrincipal(principal.RoleCore))
@@ -234,6 +236,7 @@ func TestRetryAfterALostReplyDoesNotUndoTheOppositeCommand(t *testing.T) {
 	for pair, expected := range map[[2]call]errcode.Code{
 		{unprotect, undo}: errcode.Conflict, {undo, unprotect}: errcode.Conflict, {unprotect, protect}: errcode.Conflict,
 		{protect, unprotect}: errcode.Conflict, {publish, unpublish}: errcode.Conflict, {tag, deleteTag}: errcode.Conflict,
+		{{publish.name, &pb.RegisterCollectionRequest{Name: "survey", ChangesOptions: true}}, publish}: errcode.Conflict,
 		opposedCalls[0]: errcode.OK, opposedCalls[6]: errcode.OK,
 	} {
 		ctx := f.beginCommand()
@@ -253,6 +256,28 @@ func TestCallThatChangesNothingFencesAnEarlierOne(t *testing.T) {
 	require.NoError(t, f.sendCall(t.Context(), f.direct, tag))
 	require.True(t, commandorder.IsStale(f.sendCall(ctx, f.direct, deleteTag)))
 	require.Zero(t, f.getCommandCount())
+}
+
+func (f *fixture) setRefusal(refusal error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.refusal = refusal
+}
+
+func TestRemovalOfAnAbsentObjectFencesItsCreationButCannotBlockIt(t *testing.T) {
+	f := newFixture(t)
+	for _, pair := range [][2]call{
+		{publish, unpublish}, {tag, deleteTag}, {{"AddItems", makeItemRequest("a")}, {"RemoveItems", makeItemRequest("")}},
+	} {
+		ctx := f.beginCommand()
+		for attemptIndex := range commandorder.MaxStaleCount + 1 {
+			f.setRefusal(errcode.New(errcode.NotFound, "the object does not exist"))
+			require.Equal(t, errcode.NotFound, errcode.Get(f.runCommand(pair[1])))
+			f.setRefusal(nil)
+			err := f.sendCall(ctx, f.direct, pair[0])
+			require.Equal(t, attemptIndex == commandorder.MaxStaleCount, err == nil, "%v, attempt %d", pair, attemptIndex)
+		}
+	}
 }
 
 func TestCommandBetweenTwoBatches(t *testing.T) {
