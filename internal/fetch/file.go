@@ -44,7 +44,7 @@ type file struct {
 	isComplete            bool
 	// hasRestarted is set once a resumed file has failed verification and been started afresh.
 	hasRestarted bool
-	// isUnlisted is set if the entry was absent when the job's listing was refreshed.
+	// isUnlisted is set if the entry or its copy was absent when the job's listing was refreshed.
 	isUnlisted bool
 	// isMispredicted is set once the pages of the blob have not confirmed the predicted offset of a block.
 	isMispredicted bool

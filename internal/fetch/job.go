@@ -182,8 +182,9 @@ func (j *job) refreshListing() {
 		for _, entry := range page.GetEntries() {
 			for ; len(remaining) > 0 && bytes.Compare(remaining[0].entry.GetPath(), entry.GetPath()) <= 0; remaining = remaining[1:] {
 				known := remaining[0].entry
-				listed[remaining[0]] = bytes.Equal(known.GetPath(), entry.GetPath()) && bytes.Equal(known.GetFile().GetHash(), entry.GetFile().GetHash())
-				if listed[remaining[0]] && validateExtents(entry) == nil {
+				listed[remaining[0]] = bytes.Equal(known.GetPath(), entry.GetPath()) && bytes.Equal(known.GetFile().GetHash(), entry.GetFile().GetHash()) &&
+					validateExtents(entry) == nil
+				if listed[remaining[0]] {
 					remaining[0].entry = entry
 				}
 			}
@@ -210,6 +211,10 @@ func (j *job) refreshListing() {
 	for i, err := range j.relocateCopies(unlisted) {
 		listed[unlisted[i]] = err == nil
 		unlisted[i].reviseDenial(err)
+	}
+	// A file that has become unreadable explains the denial of the others, whose read it may have authorized.
+	if slices.ContainsFunc(unlisted, func(f *file) bool { return !listed[f] && !f.isUnlisted }) {
+		j.denialRetryCount = 0
 	}
 	hasRetried := false
 	for _, f := range j.files {

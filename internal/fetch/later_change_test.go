@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -63,4 +64,30 @@ func TestPatternSelectsMissingEntriesThatMayBeDirectories(t *testing.T) {
 	}
 	filter := Subset{MatchesPath: func(string) bool { return false }}.NewFilter()
 	require.Equal(t, entries[:2], filter.selectEntries(entries))
+}
+
+func TestFilesThatLoseTheirCopiesDuringAFetchFailAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakeFederation()
+		expectedPaths := []string{"a", "b", "c", "d", "e"}
+		for _, path := range append(expectedPaths, "kept") {
+			f.addFile(1, path, 1000)
+		}
+		f.protectBlobs(1 << 20)
+		f.authorize = func(_ string, file *pb.FileVersion) error {
+			index := slices.Index(expectedPaths, string(file.GetPath()))
+			if index < 0 {
+				return nil
+			}
+			f.entries[index] = &pb.Entry{Path: f.entries[index].Path, File: file, IsWithdrawn: true}
+			return errcode.New(errcode.Denied, "%q is not shared", file.Path)
+		}
+		var failedPaths []string
+		require.NoError(t, NewEngine(f, testTimeout).FetchDirectory(t.Context(), DirectoryRequest{
+			Query: &pb.ResolveFetchRequest{Name: "data"}, OutputDirectory: t.TempDir(), Counters: &Counters{},
+			Source:        SourceDurable,
+			ReportFailure: func(path []byte, _ error) { failedPaths = append(failedPaths, string(path)) },
+		}))
+		require.ElementsMatch(t, expectedPaths, failedPaths)
+	})
 }
