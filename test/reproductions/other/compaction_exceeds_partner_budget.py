@@ -1,6 +1,6 @@
 """P35, P12: a compaction keeps to the repair budget of each site.
 
-Trigger: a site that holds groups has a lower budget than the owner's. With --control, the owner's is as low.
+Trigger: a site that holds groups has a lower budget than the owner's. With --control, the owner's limits each share.
 """
 import os
 import time
@@ -18,9 +18,11 @@ def run_scenario() -> None:
             root = federation.write_files("survey", {name: os.urandom(16 << 20)})
             federation.run_command("publish", root, "--name", "survey", site="site01")
             federation.run_command("protect", "survey:", site="site01")
-        for number in range(1 if IS_CONTROL else 2, 6):
+        for number in range(2, 6):
             site = f"site{number:02d}"
             federation.run_command("site", "set", site, "--repair-mbit", BUDGET_MBIT, site=site, role="admin")
+        if IS_CONTROL:
+            federation.run_command("site", "set", "site01", "--repair-mbit", 5 * BUDGET_MBIT, site="site01", role="admin")
         time.sleep(3)
 
         start_time = time.monotonic()

@@ -191,13 +191,13 @@ func (c *compactor) readRanges(
 	for _, current := range ranges {
 		byteCount += current.Size
 	}
-	if err := c.limiter.WaitToReceive(ctx, byteCount); err != nil {
+	stopReports := c.reportWhileWaiting()
+	err := cmp.Or(c.limiter.WaitToReceive(ctx, byteCount), c.readPacer.waitForTransfer(ctx, stripe, uint64(byteCount)))
+	stopReports()
+	if err != nil {
 		return err
 	}
-	if err := c.readPacer.waitForTransfer(ctx, stripe, uint64(byteCount)); err != nil {
-		return err
-	}
-	err := c.getEngine().ReadPayload(ctx, c.Collection.Name, stripe, ranges, visit)
+	err = c.getEngine().ReadPayload(ctx, c.Collection.Name, stripe, ranges, visit)
 	if err == nil {
 		c.ReportWork()
 	}
@@ -261,6 +261,7 @@ func (c *compactor) writeTarget(
 		return err
 	}
 	paced := pacedPayload{payload, func(ctx context.Context, byteCount uint64) error {
+		defer c.reportWhileWaiting()()
 		if err := c.writePacer.waitForTransfer(ctx, stripe, min(byteCount, stripe.PayloadSize)); err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ func TestRefusedPlansShrinkUntilTheirRegionIsLeftOut(t *testing.T) {
 func TestCompactionKeepsToTheLowestBudgetOfItsSites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budgetBySite := map[string]uint64{"fast": 1000, "slow": 100}
-		pacer := &partnerPacer{getBudget: func(site string) uint64 { return budgetBySite[site] }, reportWork: func() {}}
+		pacer := &partnerPacer{getBudget: func(site string) uint64 { return budgetBySite[site] }}
 		stripe := &pb.Stripe{Groups: []*pb.Group{{Site: "fast"}, {Site: "slow"}, {Site: "fast"}, {Site: "fast"}}}
 		start := time.Now()
 		for range 3 {
