@@ -44,6 +44,8 @@ type resolvedLink struct {
 	isDirectory bool
 	// unresolvedReason is one of the errLink errors if the chain does not end in the collection.
 	unresolvedReason error
+	// absentTarget, if set, is where a chain that dangles would end.
+	absentTarget string
 	// readErr is set if the last target could not be examined, so that the chain may continue beyond it.
 	readErr error
 	// traversedDirectories are those that the chain enters and leaves again with "..".
@@ -233,9 +235,10 @@ func (r *linkResolver) selectEntry(path string) (pb.EntryType, []byte, error) {
 	return entryType, presentText, err
 }
 
-// readEntry returns the type of the entry at path, and its text if it is a link.
+// readEntry returns the type of the entry at path, and its text if it is a link. Without a root, every entry is a
+// directory.
 func (r *linkResolver) readEntry(path string) (entryType pb.EntryType, text []byte, err error) {
-	if path == "" || r.directories[path] {
+	if path == "" || r.directories[path] || r.job.Root == nil {
 		return pb.EntryType_ENTRY_TYPE_DIRECTORY, nil, nil
 	}
 	parentPath, name := dataset.SplitPath(path)
@@ -336,10 +339,14 @@ func (r *linkResolver) resolveLink(link *resolvedLink) {
 
 // handleReadError ends the chain of link at path, before its remaining components.
 func (r *linkResolver) handleReadError(link *resolvedLink, path string, components []string, err error) {
+	target := filepath.Join(path, filepath.Join(components...))
 	isAbsent := dataset.IsAbsent(err) || errors.Is(err, syscall.ENAMETOOLONG)
 	switch {
 	case isAbsent && !scan.IsOnMissingMount(r.job.Root, r.job.Cache, r.mountProbes, path):
 		link.unresolvedReason = errLinkDangles
+		if !slices.Contains(components, "..") && !r.job.Filter.IsSubtreeExcluded(target) {
+			link.absentTarget = target
+		}
 		return
 	case r.job.Filter.IsSubtreeExcluded(path):
 		link.unresolvedReason = errLinkExcluded
@@ -347,7 +354,6 @@ func (r *linkResolver) handleReadError(link *resolvedLink, path string, componen
 	case isAbsent:
 		err = errMissingMount
 	}
-	target := filepath.Join(path, filepath.Join(components...))
 	if slices.Contains(components, "..") || len(target) > names.MaxPathSize {
 		target = path
 	}

@@ -135,7 +135,7 @@ func (s scanningServer) ResolveLinks(request *pb.ScanRequest, stream scanStream)
 
 func (l *resolvedLink) toMessage() *pb.ResolvedLink {
 	hash := content.Sum(l.text)
-	message := &pb.ResolvedLink{Path: []byte(l.path), Hash: hash[:]}
+	message := &pb.ResolvedLink{Path: []byte(l.path), Hash: hash[:], AbsentTarget: []byte(l.absentTarget)}
 	for _, target := range l.targets {
 		message.Targets = append(message.Targets, []byte(target))
 	}

@@ -177,7 +177,8 @@ func (s *itemSource) beginSelector(selected *selector, first *pb.FileVersion) {
 		if directoryKind, _, _ := s.pathRules.GetRule(directory); directoryKind != kind || selected.isDurable {
 			kind = pb.PathRuleKind_PATH_RULE_KIND_NAMED
 		}
-		if previous, _, _ := s.pathRules.GetRule(selected.path); previous == kind {
+		if previous, _, _ := s.pathRules.GetRule(selected.path); previous == kind ||
+			previous == pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK && selected.isLinkTarget {
 			return
 		}
 	}

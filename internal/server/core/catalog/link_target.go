@@ -96,6 +96,20 @@ func (l *linkChecker) compareTarget(ctx context.Context, target []byte) (state t
 	return state, err
 }
 
+// resolveInSnapshot completes a chain that dangles in the file system if the selected snapshot has its target.
+func (l *linkChecker) resolveInSnapshot(ctx context.Context, link *pb.ResolvedLink) error {
+	if size := len(link.AbsentTarget); size == 0 || size > names.MaxPathSize || !selectsDurableVersions(l.message) {
+		return nil
+	}
+	return l.scanDurableVersions(ctx, link.AbsentTarget, func(file *pb.FileVersion) error {
+		l.progress.addWork()
+		if link.UnresolvedReason != "" && names.IsWithin(file.Path, link.AbsentTarget) {
+			link.Targets, link.UnresolvedReason = append(link.Targets, link.AbsentTarget), ""
+		}
+		return nil
+	})
+}
+
 // scanSource visits the versions within path that the request selects.
 func (s *itemSource) scanSource(ctx context.Context, path []byte, visit func(*pb.FileVersion) error) error {
 	if selectsDurableVersions(s.message) {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // pinTraversedDirectories follows pinTargets. It pins, without their entries, the directories that the checked links
@@ -58,4 +60,14 @@ func (l *linkChecker) findUnpinnedDirectory(path []byte) (_ *pb.FileVersion, err
 		return nil, err
 	}
 	return entry, nil
+}
+
+// recordChainLink keeps the link at path from adding its whole target, in this request and, if the project did not
+// have the link before, in updates.
+func (l *linkChecker) recordChainLink(path []byte, isNewItem bool) {
+	l.chainLinks[string(path)] = true
+	kind, _, _ := l.pathRules.GetRule(path)
+	if isNewItem && kind == pb.PathRuleKind_PATH_RULE_KIND_NAMED && l.replica.GetVersion(raftgroup.Access) >= version.Fenced {
+		l.addRule(path, pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK, 0)
+	}
 }

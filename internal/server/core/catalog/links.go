@@ -48,7 +48,7 @@ func (c *itemChange) checkLinks(ctx context.Context) error {
 		for _, name := range slices.Sorted(maps.Keys(c.sources)) {
 			checker := linkChecker{
 				itemSource: c.sources[name], completeDirectories: subtrees{}, acceptedLinks: map[*pb.FileVersion]bool{},
-				traversedDirectories: map[string]bool{},
+				traversedDirectories: map[string]bool{}, chainLinks: map[string]bool{},
 			}
 			if err := checker.checkCollection(ctx); err != nil {
 				return err
@@ -76,6 +76,8 @@ type linkChecker struct {
 	completeDirectories subtrees
 	// traversedDirectories are those of batch, for pinTraversedDirectories.
 	traversedDirectories map[string]bool
+	// chainLinks are the links that pinTargets has pinned by their own paths.
+	chainLinks map[string]bool
 }
 
 // waitForStage makes the local replica hold all that has been staged.
@@ -236,6 +238,11 @@ func (l *linkChecker) checkLink(
 ) error {
 	policy := l.message.Mirroring.GetLinkPolicy()
 	isCurrent := bytes.Equal(resolved.GetHash(), link.Hash)
+	if isCurrent {
+		if err := l.resolveInSnapshot(ctx, resolved); err != nil {
+			return err
+		}
+	}
 	if isCurrent && resolved.UnresolvedReason != "" {
 		l.reportUnresolved(link.Path, resolved.UnresolvedReason)
 	}
@@ -246,6 +253,11 @@ func (l *linkChecker) checkLink(
 		return l.refuseLink(link,
 			"this version of the symbolic link is "+
 				"no longer at its origin, so its target is unknown: --links keep pins links unchecked")
+	}
+	// The link that leads here has among its own targets all that it needs from this one.
+	if kind, _, _ := l.pathRules.GetRule(link.Path); kind == pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK ||
+		l.chainLinks[string(link.Path)] {
+		return nil
 	}
 	if command := commandorder.GetCommand(ctx); command != nil && len(resolved.Targets) > 0 {
 		command.AddLinkedCollection(l.collection.Name)
@@ -297,16 +309,20 @@ func (l *linkChecker) pinTargets(ctx context.Context, linksByTarget map[string][
 	}
 	l.renewFixedRules(targets)
 	for _, target := range slices.Sorted(maps.Keys(targets)) {
-		selected := &selector{collectionName: l.collection.Name, path: []byte(target)}
+		selected := &selector{collectionName: l.collection.Name, path: []byte(target), isLinkTarget: true}
 		if root, _ := targets.findRoot(selected.path); len(root) < len(target) {
 			continue
 		}
+		addedCount := l.mirroring.Counts.AddedCount
 		if err := l.stageSelector(ctx, selected, false); err != nil {
 			return err
 		}
 		if !selected.isMatched {
 			l.reportUnresolved(linksByTarget[target], "its target is not published")
 			continue
+		}
+		if selected.hasLinks && !selected.isDirectory {
+			l.recordChainLink(selected.path, l.mirroring.Counts.AddedCount > addedCount)
 		}
 		if selected.hasLinks && selected.hasChanges {
 			l.pendingRoots = append(l.pendingRoots, selected.path)

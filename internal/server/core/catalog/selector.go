@@ -24,6 +24,8 @@ type selector struct {
 	// isDurable is set if the selector matches durable versions instead of current ones.
 	isDurable   bool
 	isDirectory bool
+	// isLinkTarget is set unless the request names the selector.
+	isLinkTarget bool
 	// linkAbove is a symbolic link through which path may open a current file, so its saved versions do not match.
 	linkAbove []byte
 	// hasChanges is set if it has staged something, and hasLinks if it or a child has a link to check.
