@@ -9,7 +9,8 @@ survey:patients --region north` exited 0 with fragments of the first object outs
 dangles, and the earlier directory of a traversed link.
 
 **Fix.** The agent reads the saved versions of links from their fragments, and follows every combination of versions
-along a chain. Each target that has a copy gets a rule, which is confirmed with the others.
+along a chain. Each target that has a copy gets a rule, which is confirmed with the others. The narrowing of a project
+with links does the same.
 
 **Cost.** A narrowing of a path with links lists its whole collection once or twice, and keeps its saved links in
 memory. A combination of versions that no snapshot had can restrict a file needlessly. A former target in an unrelated

@@ -53,6 +53,15 @@ func testFormerTargets(f fixture) {
 	f.requireRegion("valley", "former:v1/public")
 	versions := f.federation.RunAsUser(f.T, ownerSite, "ls", "former:o/deleted", "--versions", "--json")
 	require.Contains(f, string(versions.Stdout), `"region":"north"`)
+
+	f.publishFiles("former", "p/first", "p/second")
+	f.setLink(directory, "pinned", "p/first")
+	f.requireExit(0, "protect", "former:pinned")
+	f.setLink(directory, "pinned", "p/second")
+	f.requireExit(0, "project", "create", "versioned")
+	f.requireExit(0, "project", "add", "versioned", "former:pinned", "--links", "content")
+	f.requireExit(0, "protect", "versioned:former/pinned", "--region", "north")
+	f.requireRegion("north", "former:p/first", "former:p/second")
 }
 
 func testPinnedLinkFailsAlone(f fixture) {

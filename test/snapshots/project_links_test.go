@@ -35,3 +35,34 @@ func testPinnedLinkThroughDirectories(c *collection) {
 	require.Equal(c.t, []string{c.name + "/links/README", c.name + "/links/link", c.name + "/y/target"},
 		c.listPaths(c.getProject()+":"))
 }
+
+func testChainLinkSharesNoNeighbour(c *collection) {
+	c.publishFiles("paper/text", "v1/figure", "v1/private", "unlinked")
+	require.NoError(c.t, errors.Join(os.Symlink("v1", c.getPath("latest")),
+		os.Symlink("../latest/figure", c.getPath("paper/figure")), os.Symlink("../absent", c.getPath("paper/dangling"))))
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":paper", ":unlinked", "--links", "content")
+	c.runProjectCommand(0, "update", "--links", "content")
+	root := c.getProject() + ":" + c.name
+	require.Equal(c.t, []string{c.name + "/v1/figure"}, c.listPaths(root+"/v1"))
+
+	// A protect of the project's path follows the same chain.
+	require.Contains(c.t, string(c.runCommand(0, "protect", root+"/paper").Stderr), "paper/dangling")
+	require.Equal(c.t, []string{"latest", "paper/dangling", "paper/figure", "paper/text", "v1/figure"},
+		c.listPaths(c.name+":", "--snapshot", "0"))
+
+	c.runProjectCommand(0, "add", ":latest", "--links", "content")
+	c.requireItem("v1/private", "")
+}
+
+func testSnapshotHasDroppedTarget(c *collection) {
+	c.publishFiles("data/notes", "objects/key")
+	require.NoError(c.t, errors.Join(os.Symlink("../objects/key", c.getPath("data/link")),
+		os.Symlink("../objects/absent", c.getPath("data/dangling"))))
+	c.protectPath(0, "")
+	require.NoError(c.t, os.RemoveAll(c.getPath("objects")))
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(1, "add", ":data", "--snapshot", "1")
+	c.runProjectCommand(0, "add", ":data", "--snapshot", "1", "--links", "content")
+	c.requireItem("objects/key", "")
+}

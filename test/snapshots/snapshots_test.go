@@ -129,6 +129,7 @@ func TestSnapshots(t *testing.T) {
 		"large": testLargeTree, "linked-release": testLinksKeepSnapshotDirectories,
 		"fixed-files": testSnapshotFilesStayPinned,
 		"longest":     testLongestPathInAProject, "repeated-add": testRepeatedAdditionRenewsLinkTargets,
+		"alias": testChainLinkSharesNoNeighbour, "dropped": testSnapshotHasDroppedTarget,
 		"through-link": testAdditionThroughLink, "traversed": testPinnedLinkThroughDirectories,
 		"reverted": testProjectProtectOfARevertedFile, "times": testTimesOfCopies,
 		"retyped": testProjectProtectKeepsItsMetadata, "audited": testCancelledReleaseIsAudited,

@@ -26,11 +26,30 @@ const (
 
 // linkHistory resolves the saved versions of symbolic links.
 type linkHistory struct {
-	policy *regionPolicy
-	// job comes from prepareJob.
+	agent      *agent
+	collection *pb.Collection
+	// job comes from prepareJob or prepareRootlessJob.
 	job            scan.Job
 	engine         *fetch.Engine
 	versionsByPath map[string][]*pb.FileVersion
+}
+
+func (a *agent) newLinkHistory(
+	collection *pb.Collection, job scan.Job, versionsByPath map[string][]*pb.FileVersion,
+) *linkHistory {
+	engine := fetch.NewEngine(fetch.NewRemote(a.runtime.Core, a.runtime.Dialer, a.runtime.Trust), linkReadTimeout)
+	job.Filter = &dataset.Filter{} // A target may have been saved before its exclusion.
+	return &linkHistory{a, collection, job, engine, versionsByPath}
+}
+
+// prepareRootlessJob is prepareJob for a linkHistory that ignores the file system. It needs no runExclusive.
+func (u *updater) prepareRootlessJob(collection *pb.Collection) (job scan.Job, release func(), _ error) {
+	database, err := u.agent.cache.Acquire()
+	if err != nil {
+		return job, nil, err
+	}
+	job = scan.Job{Cache: database.GetCollection(collection.Id), WorkCount: &u.workCount, Tasks: &scan.Tasks{}}
+	return job, func() { job.Tasks.ReleaseAfterTasks(database.Release) }, nil
 }
 
 // scanCopies visits every version within path that has a copy, released ones included.
@@ -53,10 +72,7 @@ func (p *regionPolicy) scanCopies(ctx context.Context, path string, visit func(*
 
 // loadLinkHistory lists the saved versions of the links within path, except lost ones.
 func (p *regionPolicy) loadLinkHistory(ctx context.Context, job scan.Job, path string) (*linkHistory, error) {
-	runtime := p.agent.runtime
-	engine := fetch.NewEngine(fetch.NewRemote(runtime.Core, runtime.Dialer, runtime.Trust), linkReadTimeout)
-	job.Filter = &dataset.Filter{} // A target may have been saved before its exclusion.
-	h := &linkHistory{p, job, engine, map[string][]*pb.FileVersion{}}
+	h := p.agent.newLinkHistory(p.collection, job, map[string][]*pb.FileVersion{})
 	return h, p.scanCopies(ctx, path, func(entry *pb.Entry) {
 		if file := entry.File; file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK && !entry.IsCopyLost {
 			h.versionsByPath[string(file.Path)] = append(h.versionsByPath[string(file.Path)], file)
@@ -69,7 +85,7 @@ func (h *linkHistory) readText(ctx context.Context, link *pb.FileVersion) ([]byt
 	if text, err := h.job.Cache.GetLinkText(link.Hash); text != nil || err != nil {
 		return text, err
 	}
-	text, err := h.engine.ReadLinkText(ctx, h.policy.collection.Name, link)
+	text, err := h.engine.ReadLinkText(ctx, h.collection.Name, link)
 	if errcode.Get(err) == errcode.Denied {
 		return nil, nil
 	} else if err != nil {
@@ -82,13 +98,20 @@ func (h *linkHistory) readText(ctx context.Context, link *pb.FileVersion) ([]byt
 // resolveVersions follows the links at paths through every combination of the present and the saved versions of the
 // links in their chains. Any other entry, even an absent one, counts as a directory.
 func (h *linkHistory) resolveVersions(ctx context.Context, paths []string) ([]resolvedLink, error) {
+	return h.resolveConcurrently(ctx, paths, h.listChains)
+}
+
+// resolveConcurrently joins the results of listChains for paths.
+func (h *linkHistory) resolveConcurrently(
+	ctx context.Context, paths []string, listChains func(context.Context, string) ([]resolvedLink, error),
+) ([]resolvedLink, error) {
 	chains := make([][]resolvedLink, len(paths))
 	err := h.job.Tasks.RunTask(ctx, func() error {
 		tasks, ctx := errgroup.WithContext(ctx)
 		tasks.SetLimit(maxLinkReadCount)
 		for i, path := range paths {
 			tasks.Go(func() (err error) {
-				chains[i], err = h.listChains(ctx, path)
+				chains[i], err = listChains(ctx, path)
 				return err
 			})
 		}
@@ -108,9 +131,9 @@ type textChoice struct {
 
 // listChains is a depth-first search, in which each resolution uses the first text of every choice.
 func (h *linkHistory) listChains(ctx context.Context, linkPath string) (chains []resolvedLink, err error) {
-	u := h.policy.agent.getUpdater(h.policy.collection.Name)
+	u := h.agent.getUpdater(h.collection.Name)
 	var choices []textChoice
-	resolver := u.newLinkResolver(h.job, h.policy.collection, func(path string, presentText []byte) ([]byte, bool) {
+	resolver := u.newLinkResolver(h.job, h.collection, func(path string, presentText []byte) ([]byte, bool) {
 		index := slices.IndexFunc(choices, func(choice textChoice) bool { return choice.path == path })
 		if index < 0 {
 			texts, readErr := h.listTexts(ctx, path, presentText)

@@ -30,6 +30,8 @@ type protectTarget struct {
 	path []byte
 	// links is set for a snapshot.
 	links *linkRegions
+	// linked is set for a path of a project that has symbolic links.
+	linked *linkedItems
 	// unverified is set for a project from version.Fenced on. It has the files that this pass must verify and retain.
 	unverified *fileQueue
 }
@@ -94,7 +96,7 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 			return err
 		}
 	}
-	regions, err := j.beginRegionPolicy(ctx, j.request, target.collection, target.path)
+	regions, err := j.beginRegionPolicy(ctx, j.request, target)
 	if err != nil {
 		return err
 	}

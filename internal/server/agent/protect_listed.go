@@ -112,7 +112,7 @@ func (j *protectJob) newRetentionBatches(ctx context.Context, retainUntilNanos i
 func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget) error {
 	var paths [][]byte
 	byteCount, batchesByKind := 0, j.newRetentionBatches(ctx, 0, true)
-	for entry, err := range j.listEntries(ctx, j.newListRequest(target)) {
+	for entry, err := range j.listItems(ctx, j.newListRequest(target), target.linked) {
 		if errcode.Get(err) == errcode.NotFound {
 			break // The next listing decides whether that is an error.
 		} else if err != nil {
@@ -164,7 +164,7 @@ func (j *protectJob) saveListedFiles(
 	unverified := &fileBatch{send: target.unverified.addFiles}
 	var offlineErr error
 	listUnsavedFiles := func(yield func(*pb.FileVersion, error) bool) {
-		for entry, err := range j.listEntries(ctx, j.newListRequest(target)) {
+		for entry, err := range j.listItems(ctx, j.newListRequest(target), target.linked) {
 			// A project still names a collection after all its items have been removed.
 			if errcode.Get(err) == errcode.NotFound && len(j.request.Path) == 0 && len(target.path) > 0 {
 				return

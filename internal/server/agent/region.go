@@ -29,6 +29,8 @@ type regionPolicy struct {
 	// name is the collection's or a project's, and path is within it.
 	name string
 	path []byte
+	// linked is that of the protectTarget.
+	linked *linkedItems
 	// linkTargets, if set, are paths of the collection that replace name and path.
 	linkTargets [][]byte
 	// requestedRegion may be empty.
@@ -47,12 +49,15 @@ type regionPolicy struct {
 	rules *pb.ResolveRegionsResponse
 }
 
-// beginRegionPolicy precedes the scan and the uploads for path, which is within request.Name. Without a
+// beginRegionPolicy precedes the scan and the uploads for target. Without a
 // requested region it returns at once. ctx must last until confirmRegions has returned.
 func (a *agent) beginRegionPolicy(
-	ctx context.Context, request *pb.ProtectRequest, collection *pb.Collection, path []byte,
+	ctx context.Context, request *pb.ProtectRequest, target *protectTarget,
 ) (*regionPolicy, error) {
-	p := &regionPolicy{agent: a, collection: collection, name: request.Name, path: path, requestedRegion: request.Region}
+	p := &regionPolicy{
+		agent: a, collection: target.collection, name: request.Name, path: target.path, linked: target.linked,
+		requestedRegion: request.Region,
+	}
 	return p, p.beginNarrowing(ctx)
 }
 
@@ -140,7 +145,11 @@ func (p *regionPolicy) confirmRegions(ctx context.Context) error {
 	case p.requestedRegion == "" && !p.getRules().HasWiderStripes:
 		return nil
 	}
-	err := p.cancelIfRefused(ctx, p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_CONFIRM))
+	err := p.narrowFormerProjectTargets(ctx)
+	if err == nil {
+		err = p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_CONFIRM)
+	}
+	err = p.cancelIfRefused(ctx, err)
 	if err != nil || p.requestedRegion == "" || p.isForPublish {
 		return err
 	}
@@ -317,7 +326,7 @@ func (p *regionPolicy) listRulePaths(ctx context.Context) iter.Seq2[[][]byte, er
 				}
 				paths = nil
 			}
-			if entry.File.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY {
+			if p.getsRule(entry.File) {
 				paths = append(paths, entry.File.Path)
 			}
 		}
@@ -325,11 +334,18 @@ func (p *regionPolicy) listRulePaths(ctx context.Context) iter.Seq2[[][]byte, er
 	}
 }
 
+// getsRule reports whether a project's narrowing covers item. A rule on a traversed link would restrict the whole
+// directory that it leads to.
+func (p *regionPolicy) getsRule(item *pb.FileVersion) bool {
+	return item.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY &&
+		(p.linked == nil || isCovered(p.linked.scopes, string(item.Path)))
+}
+
 // listTarget iterates over a project's items, or a collection's files and copies. It may yield none.
 func (p *regionPolicy) listTarget(ctx context.Context) iter.Seq2[*pb.Entry, error] {
 	return func(yield func(*pb.Entry, error) bool) {
 		query := &pb.ListRequest{Name: p.name, Path: p.path, IncludeVersions: p.name == p.collection.Name}
-		for entry, err := range p.agent.listEntries(ctx, query) {
+		for entry, err := range p.agent.listItems(ctx, query, p.linked) {
 			if errcode.Get(err) == errcode.NotFound || !yield(entry, err) {
 				return
 			}

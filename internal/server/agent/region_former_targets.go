@@ -26,8 +26,47 @@ func (l *linkRegions) bindFormerTargets(ctx context.Context, update indexUpdate)
 		return err
 	}
 	defer release()
-	linkByTarget, err := p.findFormerTargets(ctx, job)
-	maps.DeleteFunc(linkByTarget, func(target, _ string) bool { return l.isRequested(target) })
+	if job.Counts.LinkCount.Load() == 0 {
+		if history, err := p.loadLinkHistory(ctx, job, string(p.path)); err != nil || len(history.versionsByPath) == 0 {
+			return err
+		}
+	}
+	return l.beginFormerRules(ctx, job, map[string]scan.Scope{string(p.path): scan.ScopeSubtree})
+}
+
+// narrowFormerProjectTargets is bindFormerTargets with its confirmation, for the narrowing of a project with links.
+func (p *regionPolicy) narrowFormerProjectTargets(ctx context.Context) error {
+	if p.name == p.collection.Name || p.requestedRegion == "" || p.agent.isRegionInside(p.collection.Region, p.requestedRegion) {
+		return nil
+	}
+	requested, hasLink := map[string]scan.Scope{}, false
+	u := p.agent.getUpdater(p.collection.Name)
+	for entry, err := range p.listTarget(ctx) {
+		if err != nil {
+			return err
+		}
+		u.workCount.Add(1)
+		if p.getsRule(entry.File) {
+			requested[string(entry.File.Path)] = scan.ScopeSubtree
+			hasLink = hasLink || entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK
+		}
+	}
+	if !hasLink {
+		return nil
+	}
+	job, release, err := u.prepareRootlessJob(p.collection)
+	if err != nil {
+		return err
+	}
+	defer release()
+	l := &linkRegions{policy: p, regionByTarget: map[string]string{}}
+	return l.finishRules(ctx, l.beginFormerRules(ctx, job, requested))
+}
+
+func (l *linkRegions) beginFormerRules(ctx context.Context, job scan.Job, requested map[string]scan.Scope) error {
+	p := l.policy
+	linkByTarget, err := p.findFormerTargets(ctx, job, requested)
+	maps.DeleteFunc(linkByTarget, func(target, _ string) bool { return l.regionByTarget[target] != "" })
 	if err != nil || len(linkByTarget) == 0 {
 		return err
 	}
@@ -49,18 +88,15 @@ func (l *linkRegions) bindFormerTargets(ctx context.Context, update indexUpdate)
 	return err
 }
 
-// findFormerTargets lists the whole collection only if the requested path has, or has had, a link.
-func (p *regionPolicy) findFormerTargets(ctx context.Context, job scan.Job) (linkByTarget map[string]string, _ error) {
-	if job.Counts.LinkCount.Load() == 0 {
-		if history, err := p.loadLinkHistory(ctx, job, string(p.path)); err != nil || len(history.versionsByPath) == 0 {
-			return nil, err
-		}
-	}
+// findFormerTargets lists the whole collection, because a chain may pass through any of its links.
+func (p *regionPolicy) findFormerTargets(
+	ctx context.Context, job scan.Job, requested map[string]scan.Scope,
+) (linkByTarget map[string]string, _ error) {
 	history, err := p.loadLinkHistory(ctx, job, "")
 	if err != nil {
 		return nil, err
 	}
-	closure := newLinkClosure(map[string]scan.Scope{string(p.path): scan.ScopeSubtree})
+	closure := newLinkClosure(requested)
 	addLinks := func(linkPaths []string) error {
 		links, err := history.resolveVersions(ctx, linkPaths)
 		closure.addLinks(links)

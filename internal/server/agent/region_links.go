@@ -58,7 +58,7 @@ func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) erro
 	}
 	var linkPaths []string
 	hasUnsavedFile, hashByLink, isUnsavedLink := false, map[string][]byte{}, map[string]bool{}
-	for entry, err := range j.listEntries(ctx, &pb.ListRequest{Name: p.name, Path: p.path, IsForProtect: true}) {
+	for entry, err := range j.listItems(ctx, &pb.ListRequest{Name: p.name, Path: p.path, IsForProtect: true}, p.linked) {
 		if errcode.Get(err) == errcode.NotFound {
 			break // The listing for the uploads decides whether that is an error.
 		} else if err != nil {
@@ -260,7 +260,8 @@ func (l *linkRegions) beginRules(ctx context.Context, linkRegion string, targets
 	}
 	regionByTarget := map[string]string{}
 	for i, target := range targets {
-		needsConfirmation := p.requestedRegion != "" && !names.IsWithin([]byte(target), p.path)
+		needsConfirmation := p.requestedRegion != "" &&
+			(p.name != p.collection.Name || !names.IsWithin([]byte(target), p.path))
 		if (required[i] != present[i] || needsConfirmation) && l.regionByTarget[target] != required[i] {
 			regionByTarget[target] = required[i]
 		}

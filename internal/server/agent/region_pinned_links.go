@@ -97,7 +97,7 @@ func (l *linkRegions) refusePossibleTargets(ctx context.Context, p *regionPolicy
 // listUnsavedPaths returns the files of p's project that have no durable copy, as paths of the collection.
 func (p *regionPolicy) listUnsavedPaths(ctx context.Context) ([]string, error) {
 	var paths []string
-	for entry, err := range p.agent.listEntries(ctx, &pb.ListRequest{Name: p.name, Path: p.path, IsForProtect: true}) {
+	for entry, err := range p.agent.listItems(ctx, &pb.ListRequest{Name: p.name, Path: p.path, IsForProtect: true}, p.linked) {
 		if err != nil {
 			return nil, err
 		}
