@@ -148,7 +148,14 @@ func (a *agent) registerCollection(ctx context.Context, request *pb.PublishReque
 		return collection, collection.GetId() == 0, err
 	}
 	u, known := a.getUpdater(request.Name), a.findCollection(request.Name)
-	excludes := names.MergeExclusions(known.GetExcludes(), request.Excludes, request.RemovedExcludes)
+	var current *pb.Collection
+	if len(request.InheritedExcludes) > 0 {
+		var err error
+		if current, err = a.readCollection(ctx, request.Name); errcode.Get(err) == errcode.Unavailable {
+			return nil, false, err // The registration reports a refusal.
+		}
+	}
+	excludes := names.MergeExclusions(known.GetExcludes(), listAddedExclusions(request, current), request.RemovedExcludes)
 	region := request.Region
 	if region == "" && u.registrationError.Load() != nil {
 		region = known.GetRegion() // The restored one may be wider.

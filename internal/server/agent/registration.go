@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -83,8 +84,17 @@ func (a *agent) previewRegistration(
 		collection = current
 	}
 	collection.Root = []byte(root)
-	collection.Excludes = names.MergeExclusions(current.GetExcludes(), request.Excludes, request.RemovedExcludes)
+	added := listAddedExclusions(request, current)
+	collection.Excludes = names.MergeExclusions(current.GetExcludes(), added, request.RemovedExcludes)
 	return collection, err
+}
+
+// listAddedExclusions omits the patterns that the client read from the collection, and that current, if not nil, lacks.
+func listAddedExclusions(request *pb.PublishRequest, current *pb.Collection) []string {
+	return slices.DeleteFunc(slices.Clone(request.Excludes), func(pattern string) bool {
+		return current != nil && slices.Contains(request.InheritedExcludes, pattern) &&
+			!slices.Contains(current.Excludes, pattern)
+	})
 }
 
 // getAliasFileName names the state file that holds a root, a NUL byte, and the path with symbolic links through which
