@@ -18,5 +18,6 @@ from the newest directory, because the installed certificates must work.
 **A wrong guess.** The first version did not refuse a backup for a better reset replica, since the administrator had
 set that aside. The restoring core is always reset, so a sole survivor lost its later copies silently.
 
-**Limits.** The witnesses are trusted, as voters are. A replica counts as current if it has the newest directory, so
-one that was cut off seconds before the failure counts too. Reset replicas at other sites are not read.
+**Limits.** The witnesses are trusted, as voters are. A replica counts as current if it has the newest directory and
+[the entries that gateways remember](restore_takes_away_site_for_current.md), so one that was cut off seconds before the
+failure counts too once they have restarted. Reset replicas at other sites are not read.

@@ -18,6 +18,9 @@ func TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica(t *testing.T) {
 	}
 	topology.Sites[4].Regions = []string{"valley"}
 	f := &federation{Federation: simtest.Start(t, topology), t: t}
+	f.RunAsUser(t, owner, "publish", f.WriteFiles(t, "data", map[string][]byte{"file": nil}), "--name", "data")
+	f.RunAsUser(t, owner, "project", "create", "study")
+	f.RunAsUser(t, owner, "project", "add", "study", "data:")
 	backup := f.takeBackup()
 	f.RunAsAdmin(t, "site03", "user", "disable", "researcher")
 	f.RunAsAdmin(t, "site04", "user", "revoke-credentials", "researcher")
@@ -37,6 +40,12 @@ func TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica(t *testing.T) {
 	f.WriteFiles(t, "survey", map[string][]byte{"patients/b": []byte("second")})
 	simtest.WaitUntil(t, func() error { return f.RunJSON(ctx, f.GetUserProfile(owner), &struct{}{}, "protect", "survey:") })
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "stat", "survey:secret")
+	for _, command := range []string{"grant", "transfer"} {
+		refusal := f.RequireExit(t, 3, f.GetUserProfile(owner), command, "study", sim.GetUser("site02"))
+		require.Contains(t, string(refusal.Stderr), "--confirm-restored-files")
+	}
+	f.RunAsUser(t, owner, "grant", "study", sim.GetUser("site02"), "--confirm-restored-files")
+	f.RunAsUser(t, owner, "grant", "study", sim.GetUser("site05"))
 	stripes := simtest.DecodeLines[struct{ Region string }](t, f.RunAsAdmin(t, owner, "stripe", "list", "--json"))
 	require.NotEmpty(t, stripes)
 	for _, stripe := range stripes {

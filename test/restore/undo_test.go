@@ -36,6 +36,7 @@ func TestSiteReturnsFromAMistakenRestore(t *testing.T) {
 		"--without-site", "site01,site02,site03,site04,site05", "--allow-unknown-restrictions")
 	require.NoError(t, f.StartTarget(ctx, site+"-core"))
 	waitForSuccess(f.GetUserProfile(site), "project", "create", "mistaken")
+	mistakenAdmin := filepath.Join(t.TempDir(), "admin")
 	require.NoError(t, os.Remove(fragmentPath))
 	simtest.WaitUntil(t, func() error {
 		// The check fails, but makes the store rebuild the fragment under the restored history.
@@ -43,6 +44,7 @@ func TestSiteReturnsFromAMistakenRestore(t *testing.T) {
 		_, err := os.Stat(fragmentPath)
 		return err
 	})
+	waitForSuccess(mistakenAdmin, "site", "create-admin", "--config", f.getConfigPath(site, "gateway"))
 
 	resetCore()
 	require.NoError(t, f.HealPartitions())
@@ -60,4 +62,5 @@ func TestSiteReturnsFromAMistakenRestore(t *testing.T) {
 		}
 		return nil
 	})
+	f.RequireExit(t, 3, mistakenAdmin, "core", "status")
 }

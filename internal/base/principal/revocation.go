@@ -1,8 +1,11 @@
 package principal
 
 import (
+	"math"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 )
 
 var revocationHints = map[Role]string{
@@ -25,4 +28,13 @@ func VerifyNotRevoked(site *pb.Site, principal Principal) error {
 		}
 	}
 	return nil
+}
+
+// ClearUndoneGeneration gives principal generation 0, which every revocation covers, if its credentials were issued
+// in a later history than that of directoryVersion: after a restore that was undone. math.MaxUint64 is no log index.
+func ClearUndoneGeneration(principal Principal, directoryVersion uint64) Principal {
+	if principal.Generation != math.MaxUint64 && raftgroup.IsLaterHistory(principal.Generation, directoryVersion) {
+		principal.Generation = 0
+	}
+	return principal
 }

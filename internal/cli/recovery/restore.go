@@ -249,6 +249,9 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 	}
 	revoked, err := sharing.PrepareRestore(tx, entry)
 	r.RevokedGrants = append([]sharing.RevokedGrant{}, revoked...)
+	if err == nil && !hasCurrentReplica(r.witnesses) {
+		err = sharing.RequireConfirmations(tx, entry)
+	}
 	return errors.Join(err, membership.PrepareRestore(tx, entry, r.core.Config.Site), keyepoch.PrepareRestore(tx, entry))
 }
 
@@ -297,6 +300,7 @@ func (r *restoration) formatText() string {
 	if !hasCurrentReplica(r.witnesses) {
 		text.WriteString("so may be later " + unknownRestrictions + "; repeat them before granting again, " +
 			"and any later 'user add' and 'agent enroll'\n")
+		text.WriteString("the first grant of each project needs --confirm-restored-files\n")
 	}
 	text.WriteString("pending releases are cancelled: no copy is deleted until its owner repeats " +
 		"'unprotect' or 'snapshot prune'\n")

@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/backup"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -64,12 +65,31 @@ func getKnownIndex(witnesses []*witness) (index uint64) {
 	return index
 }
 
-// hasCurrentReplica reports whether a replica has the newest directory that any node has seen. The directory
-// changes when a core becomes unreachable, so that replica took part until the majority was lost.
+// hasCurrentReplica reports whether a replica has the newest directory and the last entries that any node has seen.
+// Gateways forget the entries when they restart. The directory changes when a core becomes unreachable, but only if
+// its site was up, so the replica of any other site needs the entries of a gateway whose site was up.
 func hasCurrentReplica(witnesses []*witness) bool {
 	knownIndex := getKnownIndex(witnesses)
-	return slices.ContainsFunc(witnesses, func(w *witness) bool {
-		return w.replica != nil && w.directoryVersion == knownIndex
+	return slices.ContainsFunc(witnesses, func(candidate *witness) bool {
+		if candidate.replica == nil || candidate.directoryVersion != knownIndex {
+			return false
+		}
+		wasUp := func(site string) bool {
+			return membership.FindSite(candidate.directory, site).GetState() == pb.SiteState_SITE_STATE_UP
+		}
+		isWitnessed := wasUp(candidate.site)
+		for _, w := range witnesses {
+			for group, index := range w.committedIndexes {
+				if index == 0 || !raftgroup.IsSameHistory(index, knownIndex) {
+					continue
+				}
+				if index > candidate.replica.extracts[group].Index {
+					return false
+				}
+				isWitnessed = isWitnessed || wasUp(w.site)
+			}
+		}
+		return isWitnessed
 	})
 }
 

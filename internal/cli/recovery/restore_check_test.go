@@ -31,8 +31,28 @@ func TestDeletedStripeDiffersFromAMovedOne(t *testing.T) {
 	require.Empty(t, storeInventories{"s@a": holding, "s@b": holding}.listSilentGroups(stripe))
 }
 
+func newReplicaWitness(site string) *witness {
+	directory := &pb.Directory{Sites: []*pb.Site{
+		{Name: "up", State: pb.SiteState_SITE_STATE_UP}, {Name: "away", State: pb.SiteState_SITE_STATE_AWAY},
+	}}
+	state := &replica{extracts: [2]*backup.Extract{{Index: 7}, {Index: 9}}}
+	return &witness{site: site, directory: directory, directoryVersion: 5, replica: state}
+}
+
+func TestReplicaThatMayLackAnEntryIsNotCurrent(t *testing.T) {
+	isCurrent := func(site, gatewaySite string, committed backup.Indexes) bool {
+		return hasCurrentReplica([]*witness{newReplicaWitness(site), {site: gatewaySite, committedIndexes: committed}})
+	}
+	require.True(t, isCurrent("up", "up", backup.Indexes{7, 9}))
+	require.False(t, isCurrent("up", "up", backup.Indexes{8, 9}))
+	require.False(t, isCurrent("up", "up", backup.Indexes{7, 10}))
+	require.True(t, isCurrent("away", "up", backup.Indexes{7, 9}))
+	require.False(t, isCurrent("away", "away", backup.Indexes{7, 9}))
+	require.False(t, isCurrent("away", "up", backup.Indexes{}))
+}
+
 func TestReplicaThatMissedADirectoryIsNotCurrent(t *testing.T) {
-	replica := &witness{directoryVersion: 5, replica: &replica{}}
+	replica := newReplicaWitness("up")
 	require.True(t, hasCurrentReplica([]*witness{replica, {directoryVersion: 5}}))
 	require.False(t, hasCurrentReplica([]*witness{replica, {directoryVersion: 6}}))
 	require.False(t, hasCurrentReplica([]*witness{{directoryVersion: 5}}))

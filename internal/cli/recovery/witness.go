@@ -34,6 +34,8 @@ type witness struct {
 	// directory is nil for a node that predates pb.DirectoryWitness, which reports only directoryVersion.
 	directory        *pb.Directory
 	directoryVersion uint64
+	// committedIndexes are the last log indexes that a gateway has seen, or zeros.
+	committedIndexes backup.Indexes
 	// failure is set if the node runs, but has not answered every call.
 	failure error
 	// The fields of a core. Each may be nil.
@@ -146,6 +148,7 @@ func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*wi
 	callContext, cancelCalls := context.WithTimeout(ctx, diskReadTimeout)
 	defer cancelCalls()
 	node := &witness{site: target.Peer.Site, directoryVersion: report.GetDirectoryVersion()}
+	copy(node.committedIndexes[:], report.GetCommittedIndexes())
 	node.directory, err = pb.NewDirectoryWitnessClient(connection).GetCachedDirectory(callContext, &pb.Empty{})
 	node.failure = getFailure(err)
 	if target.Peer.Role != principal.RoleCore {

@@ -31,6 +31,7 @@ func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterfa
 		reply, err := pb.NewLogWitnessClient(core).WatchLog(ctx, known)
 		if err == nil {
 			known = reply
+			r.committedEntries.Store(reply)
 		}
 		return err
 	}

@@ -47,6 +47,9 @@ func (r reporter) GetNodeReport(ctx context.Context, _ *pb.Empty) (*pb.NodeRepor
 
 		DirectoryVersion: r.runtime.Trust.GetDirectory().GetVersion(),
 	}
+	for _, entry := range r.runtime.committedEntries.Load().GetEntries() {
+		report.CommittedIndexes = append(report.CommittedIndexes, entry.GetIndex())
+	}
 	if r.getStaleness != nil {
 		report.StalenessNs = int64(r.getStaleness())
 	}

@@ -22,7 +22,12 @@ def run_scenario() -> None:
         if federation.run_command("cat", "study:survey/secret", site="site02", check=False).returncode != 3:
             raise RuntimeError("the removed file is not denied before the restore")
         restore_backup(federation, backup_path, deletes_replicas=not IS_CONTROL)
-        federation.run_command("grant", "study", "researcher@site02", site="site01")
+        grant = federation.run_command("grant", "study", "researcher@site02", site="site01", check=IS_CONTROL)
+        if b"--confirm-restored-files" in grant.stderr:
+            result = federation.run_command("cat", "study:survey/secret", site="site02", check=False)
+            check_promise(result.stdout != secret, "the member reads the removed file after a refused grant")
+            federation.run_command("project", "remove", "study", "survey/secret", site="site01")
+            federation.run_command("grant", "study", "researcher@site02", "--confirm-restored-files", site="site01")
         federation.run_command("cat", "study:survey/public", site="site02")
         result = federation.run_command("cat", "study:survey/secret", site="site02", check=False)
         check_promise(result.stdout != secret, "the member reads the removed file")

@@ -43,7 +43,7 @@ type Request struct {
 
 // RestoreBackup first runs the restore without an overriding flag, and returns the JSON result of the run that
 // succeeds. Two causes of a refusal depend on timing, so it accepts them only if the disks confirm them: a scheduled
-// backup that is ahead of request.BackupPath, and a directory that committed while the cores were being killed.
+// backup that is ahead of request.BackupPath, and an entry that committed while the cores were being killed.
 func RestoreBackup(t testing.TB, federation *simtest.Federation, request Request) sim.CommandResult {
 	t.Helper()
 	configPath := filepath.Join(federation.Directory, "sites", request.Site, "config", "core.toml")
@@ -75,8 +75,9 @@ func RestoreBackup(t testing.TB, federation *simtest.Federation, request Request
 	}
 	if strings.Contains(refusal, "--allow-unknown-restrictions") {
 		// The refused restore has cached the newest directory of the surviving nodes.
-		require.Greater(t, loadTrust(t, configuration).GetDirectory().GetVersion(),
-			readResetDirectoryVersion(t, configuration), "refused although the reset replica is current: %s", refusal)
+		isStale := loadTrust(t, configuration).GetDirectory().GetVersion() > readResetDirectoryVersion(t, configuration)
+		require.True(t, isStale || isOtherReplicaAhead(t, federation, configuration),
+			"refused although the reset replica is current: %s", refusal)
 		// Without a current replica, a gateway answers for its stopped core only under --allow-data-loss.
 		flags = []string{"--allow-data-loss", "--allow-unknown-restrictions"}
 	}
@@ -95,9 +96,7 @@ func loadTrust(t testing.TB, configuration *config.Node) *identity.Trust {
 // readResetDirectoryVersion returns the highest directory version in the reset replicas of a core.
 func readResetDirectoryVersion(t testing.TB, configuration *config.Node) (directoryVersion uint64) {
 	t.Helper()
-	trust := loadTrust(t, configuration)
-	replica := core.NewReplicaConfig(trust.GetSite(configuration.Site), trust.GetDirectory().GetIndexShardCount(),
-		configuration.StateDirectories, slog.New(slog.DiscardHandler))
+	replica := newReplicaConfig(t, configuration)
 	roots := consensus.ListResetReplicas(replica)
 	require.NotEmpty(t, roots)
 	for _, root := range roots {
@@ -109,4 +108,32 @@ func readResetDirectoryVersion(t testing.TB, configuration *config.Node) (direct
 		require.NoError(t, err, root)
 	}
 	return directoryVersion
+}
+
+func newReplicaConfig(t testing.TB, configuration *config.Node) consensus.Config {
+	t.Helper()
+	trust := loadTrust(t, configuration)
+	return core.NewReplicaConfig(trust.GetSite(configuration.Site), trust.GetDirectory().GetIndexShardCount(),
+		configuration.StateDirectories, slog.New(slog.DiscardHandler))
+}
+
+// isOtherReplicaAhead reports whether another site's reset replica has an entry that those of a core lack.
+func isOtherReplicaAhead(t testing.TB, federation *simtest.Federation, configuration *config.Node) bool {
+	t.Helper()
+	replica := newReplicaConfig(t, configuration)
+	allRoots, err := filepath.Glob(filepath.Join(federation.Directory, "sites", "*", "*", "core", "raft.reset-*"))
+	require.NoError(t, err)
+	return slices.ContainsFunc([]raftgroup.ID{raftgroup.Access, raftgroup.Durability}, func(group raftgroup.ID) bool {
+		getLastIndex := func(roots []string) (lastIndex uint64) {
+			for _, root := range roots {
+				// An unreadable replica shows no entry.
+				_ = consensus.ReadResetReplica(replica, root, group, func(_ kv.Reader, index uint64) error {
+					lastIndex = max(lastIndex, index)
+					return nil
+				})
+			}
+			return lastIndex
+		}
+		return getLastIndex(allRoots) > getLastIndex(consensus.ListResetReplicas(replica))
+	})
 }

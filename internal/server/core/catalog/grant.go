@@ -22,6 +22,11 @@ func (s *server) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.
 	if _, _, err := principal.ParseAddress(grant.User); err != nil {
 		return nil, err
 	}
+	if !message.ConfirmsRestoredFiles {
+		if err := s.requireConfirmedFiles(ctx, r.caller.GetAddress(), message.Project); err != nil {
+			return nil, err
+		}
+	}
 	// The state machine of version 1 does not check the delegation.
 	if grant.Role == pb.GrantRole_GRANT_ROLE_MANAGER && s.replica.GetVersion(raftgroup.Access) < version.Hashed {
 		if err := r.checkDelegation(ctx, message.Project, grant); err != nil {

@@ -24,14 +24,19 @@ func VerifyNotRevoked(reader kv.Reader, subject principal.Principal) error {
 	return principal.VerifyNotRevoked(FindSite(directory, subject.Site), subject)
 }
 
-// VerifyAccess returns errcode.Denied if the credentials of principal are revoked, or if the user
+// VerifyAccess returns errcode.Denied if the credentials of subject are revoked, or if the user
 // with address, for whom it acts, is disabled.
-func VerifyAccess(reader kv.Reader, principal principal.Principal, address string) error {
+func VerifyAccess(reader kv.Reader, subject principal.Principal, address string) error {
 	user, err := GetUser(reader, address)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(VerifyEnabled(user), VerifyNotRevoked(reader, principal))
+	directory, err := GetDirectory(reader)
+	if err != nil {
+		return err
+	}
+	subject = principal.ClearUndoneGeneration(subject, directory.Version)
+	return cmp.Or(VerifyEnabled(user), principal.VerifyNotRevoked(FindSite(directory, subject.Site), subject))
 }
 
 // revokeCredentials also deletes the unused tokens, from which new credentials could be obtained.

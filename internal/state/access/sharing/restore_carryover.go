@@ -167,7 +167,14 @@ func (c *carryOver) restrictProject(later *pb.Project) error {
 	if project.GetName() != later.Name {
 		return err
 	}
-	hasAction, err := c.copyHistory(project.Id, project.Id, "remove", "transfer", "delete-tag")
+	actions := []string{"remove", "transfer", "delete-tag"}
+	// What an earlier restore could not know is missing from later too.
+	if isUnconfirmed, err := NeedsConfirmation(c.later, later); err != nil {
+		return err
+	} else if isUnconfirmed {
+		actions = append(actions, "restore")
+	}
+	hasAction, err := c.copyHistory(project.Id, project.Id, actions...)
 	if err == nil && hasAction["delete-tag"] {
 		err = c.deleteTags(project)
 	}

@@ -1,0 +1,23 @@
+package principal
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+func TestRevocationCoversTheGenerationsOfAnUndoneRestore(t *testing.T) {
+	const restoreIndex = 1 << 41
+	site := &pb.Site{Revocations: []*pb.CredentialRevocation{{Role: string(RoleUser), Name: "alice", MinGeneration: 50}}}
+	verifyGeneration := func(generation, directoryVersion uint64) error {
+		user := Principal{Role: RoleUser, Name: "alice", Generation: generation}
+		return VerifyNotRevoked(site, ClearUndoneGeneration(user, directoryVersion))
+	}
+	require.Error(t, verifyGeneration(restoreIndex, 50))
+	require.NoError(t, verifyGeneration(60, 50))
+	require.NoError(t, verifyGeneration(restoreIndex+1, restoreIndex))
+	require.NoError(t, verifyGeneration(math.MaxUint64, 50))
+}
