@@ -14,6 +14,12 @@ import (
 
 func TestSiteReturnsFromAMistakenRestore(t *testing.T) {
 	t.Parallel()
+	t.Run("unreachable sites", func(t *testing.T) { testMistakenRestore(t, false) })
+	t.Run("lost sites", func(t *testing.T) { testMistakenRestore(t, true) })
+}
+
+func testMistakenRestore(t *testing.T, declaresSitesLost bool) {
+	t.Parallel()
 	f, ctx := startFederation(t, 5, 2), t.Context()
 	f.saveCollection("data")
 	fragments := f.listFragments()
@@ -45,6 +51,11 @@ func TestSiteReturnsFromAMistakenRestore(t *testing.T) {
 		return err
 	})
 	waitForSuccess(mistakenAdmin, "site", "create-admin", "--config", f.getConfigPath(site, "gateway"))
+	for _, other := range []string{"site01", "site02", "site03", "site04", "site05"} {
+		if declaresSitesLost && other != site {
+			f.RunAsAdmin(t, site, "site", "declare-lost", other)
+		}
+	}
 
 	resetCore()
 	require.NoError(t, f.HealPartitions())

@@ -1,7 +1,9 @@
 package web
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -54,6 +56,18 @@ func startSecondGateway(t *testing.T, f *simtest.Federation) {
 	f.RunAsUser(t, readerSite, "cat", "study:data/unsaved") // It updates the profile's list of gateways.
 }
 
+// newApprovalProbe gives one of the two approvals of an expulsion at the reader's site, and succeeds while it counts.
+func newApprovalProbe(t *testing.T, f *simtest.Federation) accessProbe {
+	f.RunAsAdmin(t, readerSite, "site", "expel", "site05")
+	return func(ctx context.Context) (bool, error) {
+		result, err := f.RunCommand(ctx, f.GetAdminProfile(ownerSite), "site", "requests", "--json")
+		if err != nil || bytes.Contains(result.Stdout, []byte("site05-expel")) {
+			return false, err
+		}
+		return true, errors.New("the request has no approval")
+	}
+}
+
 // openInterfaces obtains every credential and handle that the reader can keep. The keys are the table's columns.
 func openInterfaces(t *testing.T, f *simtest.Federation) map[string]accessProbe {
 	profile := f.GetUserProfile(readerSite)
@@ -83,6 +97,7 @@ func openInterfaces(t *testing.T, f *simtest.Federation) map[string]accessProbe 
 		"agent":   newFileProbe("data/unsaved", client.SourceOrigin),
 		"stores":  newFileProbe("data/saved", client.SourceDurable),
 	}
+	probes["approval"] = newApprovalProbe(t, f)
 	var endpoints [2]string
 	probes["s3"], probes["console"], endpoints[0] = newGatewayProbes(t, f)
 	startSecondGateway(t, f)

@@ -3,6 +3,7 @@ package web
 import (
 	"context"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,22 +14,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 // accessTable has a row for each way of ending the reader's access, and a column for each probe of openInterfaces.
 // "denied" never succeeds and is refused; "fails" never succeeds, but may time out; "kept" is not affected.
 const accessTable = `
-	command             cat     agent   stores  s3      console s3-2    console-2 grant   publish
-	revoke              denied  denied  denied  denied  denied  denied  denied    denied  kept
-	project-remove      denied  denied  denied  denied  denied  denied  denied    kept    kept
-	unpublish           denied  denied  kept    denied  denied  denied  denied    kept    kept
-	transfer            denied  denied  denied  denied  denied  denied  denied    denied  kept
-	disable             denied  denied  denied  denied  denied  denied  denied    denied  denied
-	revoke-credentials  denied  denied  denied  denied  denied  denied  denied    denied  denied
-	revoke-node         kept    kept    kept    kept    kept    denied  denied    kept    kept
-	expel               denied  fails   fails   fails   fails   fails   fails     denied  fails
-	replace-authority   denied  fails   fails   fails   fails   fails   fails     denied  fails`
+	command             cat     agent   stores  s3      console s3-2    console-2 grant   publish approval
+	revoke              denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
+	project-remove      denied  denied  denied  denied  denied  denied  denied    kept    kept    kept
+	unpublish           denied  denied  kept    denied  denied  denied  denied    kept    kept    kept
+	transfer            denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
+	disable             denied  denied  denied  denied  denied  denied  denied    denied  denied  kept
+	revoke-credentials  denied  denied  denied  denied  denied  denied  denied    denied  denied  kept
+	revoke-node         kept    kept    kept    kept    kept    denied  denied    kept    kept    kept
+	expel               denied  fails   fails   fails   fails   fails   fails     denied  fails   denied
+	replace-authority   denied  fails   fails   fails   fails   fails   fails     denied  fails   denied`
 
 // unservedTimeout is how long a probe that may time out is given to succeed.
 const unservedTimeout = 3 * time.Second
@@ -115,6 +117,31 @@ func checkCells(t *testing.T, phase string, probes map[string]accessProbe, cells
 	running.Wait()
 }
 
+// restoreBackup restores path at the owner's site, whose core stops last and so has every change.
+func restoreBackup(t *testing.T, f *simtest.Federation, path string) {
+	sites := []string{readerSite, "site03", "site04", "site05", ownerSite}
+	for _, site := range sites {
+		require.NoError(t, f.KillTarget(t.Context(), site+"-core"))
+		f.RunAsAdmin(t, site, "core", "reset", "--config", getConfigPath(f, site, "core"))
+	}
+	restoretest.RestoreBackup(t, f, restoretest.Request{Site: ownerSite, BackupPath: path, GoneSites: []string{readerSite}})
+	for _, site := range slices.Backward(sites) {
+		require.NoError(t, f.StartTarget(t.Context(), site+"-core"))
+	}
+}
+
+// repeatGrant does what an owner does after a restore. A grant to a disabled or expelled user is refused.
+func repeatGrant(t *testing.T, f *simtest.Federation) {
+	simtest.WaitUntil(t, func() error {
+		result, err := f.RunCommand(t.Context(), f.GetUserProfile(ownerSite),
+			"grant", "study", sim.GetUser(readerSite), "--role", "manager", "--confirm-restored-files")
+		if result.ExitCode == 3 {
+			return nil
+		}
+		return err
+	})
+}
+
 func TestEveryEndOfAccessHoldsAtEveryInterface(t *testing.T) {
 	t.Parallel()
 	lines := strings.Split(strings.TrimSpace(accessTable), "\n")
@@ -140,6 +167,8 @@ func TestEveryEndOfAccessHoldsAtEveryInterface(t *testing.T) {
 			require.ElementsMatch(t, columns, slices.Collect(maps.Keys(probes)))
 			endAccess := change.prepareChange(t, f)
 			checkCells(t, "before", probes, before)
+			backupPath := filepath.Join(t.TempDir(), "backup")
+			f.RunAsAdmin(t, ownerSite, "core", "backup", backupPath)
 
 			if change.needsReaderSite {
 				endAccess()
@@ -157,6 +186,13 @@ func TestEveryEndOfAccessHoldsAtEveryInterface(t *testing.T) {
 			require.NoError(t, f.StartTarget(t.Context(), readerSite))
 			after["console"] = "fails" // A restart ends every session.
 			checkCells(t, "restarted", probes, after)
+
+			restoreBackup(t, f, backupPath)
+			if row[0] != "revoke" && row[0] != "transfer" {
+				repeatGrant(t, f)
+			}
+			after["approval"] = "denied" // A restore ends every pending approval.
+			checkCells(t, "restored", probes, after)
 		})
 	}
 }

@@ -250,7 +250,7 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 	revoked, err := sharing.PrepareRestore(tx, entry)
 	r.RevokedGrants = append([]sharing.RevokedGrant{}, revoked...)
 	if err == nil && !hasCurrentReplica(r.witnesses) {
-		err = sharing.RequireConfirmations(tx, entry)
+		err = errors.Join(sharing.RequireConfirmations(tx, entry), membership.DropSignInPermissions(tx))
 	}
 	return errors.Join(err, membership.PrepareRestore(tx, entry, r.core.Config.Site), keyepoch.PrepareRestore(tx, entry))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/backup"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -246,8 +247,16 @@ func (r *restoration) checkStripes(state kv.Reader, inventories storeInventories
 // findBetterResetReplica returns the path of the newest reset replica that has saved more than state, or "".
 func (r *restoration) findBetterResetReplica(state kv.Reader) (string, error) {
 	for _, later := range slices.Backward(r.listLaterReplicas(raftgroup.Durability)) {
-		hasSaves, err := durability.HasLaterSaves(state, later.extracts[raftgroup.Durability])
-		if err != nil || hasSaves && later.resetPath != "" {
+		if later.resetPath == "" {
+			continue
+		}
+		hasSaves := false
+		err := consensus.ReadResetReplica(r.core.replica, later.resetPath, raftgroup.Durability,
+			func(laterState kv.Reader, _ uint64) (err error) {
+				hasSaves, err = durability.HasLaterSaves(state, laterState)
+				return err
+			})
+		if err != nil || hasSaves {
 			return later.resetPath, err
 		}
 	}

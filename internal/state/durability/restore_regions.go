@@ -14,7 +14,7 @@ func ListExtractedKeyPrefixes() [][]byte {
 	return [][]byte{{prefixRegions}, {prefixSnapshotState}, {prefixHeader}}
 }
 
-// HasLaterSaves reports whether later, a state that is ahead of backup, has further stripes or snapshots.
+// HasLaterSaves reports whether later, a state that is ahead of backup, has further stripes, snapshots or copies.
 func HasLaterSaves(backup, later kv.Reader) (hasSaves bool, _ error) {
 	header, err := GetHeader(backup)
 	laterHeader, laterError := GetHeader(later)
@@ -28,6 +28,16 @@ func HasLaterSaves(backup, later kv.Reader) (hasSaves bool, _ error) {
 			hasSaves = hasSaves || laterState.LastSnapshotId > state.GetLastSnapshotId()
 			return err
 		})
+	if hasSaves || err != nil {
+		return hasSaves, err
+	}
+	err = kv.ScanPrefix(later, encodeKey(prefixCopy), func(key, _ []byte) error {
+		if _, found, err := backup.Get(key); found || err != nil {
+			return err
+		}
+		hasSaves = true
+		return kv.ErrStopScan
+	})
 	return hasSaves, err
 }
 

@@ -101,3 +101,15 @@ func TestCopiesOfATagThatARestoreDeletesArePinned(t *testing.T) {
 	require.True(t, f.getCopy(held).IsPinned)
 	require.False(t, f.getCopy(other).IsPinned)
 }
+
+func TestLinkedCopyIsALaterSave(t *testing.T) {
+	f, file := newBlobFixture(t), newFile("a", 10)
+	f.saveBlobs(wideRegion, file)
+	backup := f.state.Clone()
+	for _, expected := range []bool{false, true} {
+		actual, err := durability.HasLaterSaves(backup, f.state)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		require.Empty(t, f.linkFiles(renameFile(file, "b")))
+	}
+}

@@ -2,10 +2,12 @@ package federation
 
 import (
 	"context"
+	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -32,8 +34,74 @@ func (s *service) CheckHistory(_ context.Context, request *pb.CheckHistoryReques
 func (s *service) runHistoryChecks(ctx context.Context) {
 	for range timing.Repeat(ctx, detectorInterval, timing.FixedDelay) {
 		replacement := s.findReplacementDirectory(s.runtime.Trust.GetDirectory().GetVersion())
+		if replacement == nil {
+			replacement = s.findDirectoryOfLostSites(ctx)
+		}
 		if err := s.runtime.Trust.AbandonHistory(replacement); err != nil {
 			s.runtime.Logger.Warn("cannot replace the directory of an undone restore", "error", err)
 		}
 	}
+}
+
+// minLostSiteCount sites must report the surviving history, because a single one may be stolen or have recovered alone.
+const minLostSiteCount = 2
+
+// findDirectoryOfLostSites is for an empty core whose cached directory counts the surviving history's sites as lost,
+// so that it cannot catch up. It returns nil while any other site may still have a replica of the cached history.
+func (s *service) findDirectoryOfLostSites(ctx context.Context) (replacement *pb.Directory) {
+	cached := s.runtime.Trust.GetDirectory()
+	if !raftgroup.IsLaterHistory(cached.GetVersion(), 0) || s.replica.GetAppliedIndex(raftgroup.Access) != 0 {
+		return nil
+	}
+	var lostSites []*pb.Site
+	for _, site := range cached.Sites {
+		switch {
+		case site.Name == s.runtime.Principal.Site || site.Expelled:
+		case site.State == pb.SiteState_SITE_STATE_LOST:
+			lostSites = append(lostSites, site)
+		case !s.hasLeftHistory(ctx, site, cached.Version):
+			return nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerPollTimeout)
+	defer cancel()
+	directories := make([]*pb.Directory, len(lostSites))
+	var calls sync.WaitGroup
+	for i, site := range lostSites {
+		calls.Go(func() {
+			if connection, err := s.runtime.Dialer.GetConnection(transport.GetCoreTarget(site), ""); err == nil {
+				// Only a core with a majority answers this call.
+				directories[i], _ = pb.NewMembershipClient(connection).ReturnSite(ctx, &pb.Empty{})
+			}
+		})
+	}
+	calls.Wait()
+	answerCount := 0
+	for _, directory := range directories {
+		if directory != nil && raftgroup.IsLaterHistory(cached.Version, directory.Version) {
+			replacement = directory
+			answerCount++
+		}
+	}
+	if answerCount < min(minLostSiteCount, len(cached.Sites)-1) {
+		return nil
+	}
+	return replacement
+}
+
+// hasLeftHistory reports whether the core of site answers, and is empty or follows a history before cachedVersion.
+func (s *service) hasLeftHistory(ctx context.Context, site *pb.Site, cachedVersion uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerPollTimeout)
+	defer cancel()
+	connection, err := s.runtime.Dialer.GetConnection(transport.GetCoreTarget(site), "")
+	if err != nil {
+		return false
+	}
+	status, _ := pb.NewReplicaAdministrationClient(connection).GetReplicaStatus(ctx, &pb.ReplicaStatusRequest{})
+	if len(status.GetGroups()) > 0 {
+		return raftgroup.IsLaterHistory(cachedVersion, status.Groups[raftgroup.Access].AppliedIndex)
+	}
+	// The surviving history may count this site as lost, which leaves only the public calls.
+	directory, err := pb.NewMembershipClient(connection).GetDirectory(ctx, &pb.GetDirectoryRequest{})
+	return err == nil && raftgroup.IsLaterHistory(cachedVersion, directory.Version)
 }

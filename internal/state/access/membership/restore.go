@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -41,4 +43,16 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 		t.deletePrefix([]byte(approvalPrefix)),
 		tx.DeleteRange([]byte(userTokenPrefix), kv.GetPrefixEnd([]byte(userTokenPrefix))),
 		tx.Set([]byte(publisherCountKey), binary.BigEndian.AppendUint64(nil, entry.Index)))
+}
+
+// DropSignInPermissions is for a restore without a current replica, since each may have been used or revoked.
+func DropSignInPermissions(tx kv.Writer) error {
+	return kv.ScanPrefix(tx, []byte(userPrefix), func(key, value []byte) error {
+		user := &pb.User{}
+		if err := proto.Unmarshal(value, user); err != nil || !user.MayBindAccount {
+			return err
+		}
+		user.MayBindAccount = false
+		return kv.SetMessage(tx, key, user)
+	})
 }

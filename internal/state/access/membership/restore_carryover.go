@@ -191,8 +191,15 @@ func (c *carryOver) copyUsers(site *pb.Site, later kv.Reader) error {
 	return kv.ScanPrefix(later, getMemberKey(userPrefix, site.Name, ""), func(key, value []byte) error {
 		user, laterUser := &pb.User{}, &pb.User{}
 		_, err := kv.GetMessage(c, key, user)
-		if err := cmp.Or(err, proto.Unmarshal(value, laterUser)); err != nil || laterUser.Version <= user.Version {
+		if err := cmp.Or(err, proto.Unmarshal(value, laterUser)); err != nil || laterUser.Version < user.Version {
 			return err
+		}
+		// The end of this permission and a new session keep the version.
+		if laterUser.Version == user.Version {
+			laterUser.MayBindAccount = laterUser.MayBindAccount && user.MayBindAccount
+			if laterUser.SessionTimeNs < user.SessionTimeNs {
+				laterUser.SealedSession, laterUser.SessionTimeNs = user.SealedSession, user.SessionTimeNs
+			}
 		}
 		if laterUser.Disabled && !user.Disabled {
 			c.addChange("user %s is disabled", laterUser.Address)

@@ -120,3 +120,28 @@ func TestRestoreDoesNotRepeatACancelledLeave(t *testing.T) {
 	require.False(t, m.getSite("site06").Leaving)
 	require.Equal(t, pb.SiteState_SITE_STATE_UP, m.getSite("site06").State)
 }
+
+func TestRestoreRevivesNoPermissionToSignIn(t *testing.T) {
+	state := kv.NewMemory()
+	entry := kv.LogEntry{Version: version.Fenced}
+	builder := &membershiptest.Builder{T: t, Execute: func(command *pb.MembershipCommand) ([]byte, error) {
+		entry.Index++
+		return membership.Apply(state, entry, command)
+	}}
+	builder.CreateFederation(1, &pb.Site{Name: "a"})
+	builder.AddUser("a", "ada")
+	withReplica, withoutReplica := state.Clone(), state.Clone()
+	mayBindAccount := func(reader kv.Reader) bool {
+		user, err := membership.GetUser(reader, "ada@a")
+		require.NoError(t, err)
+		return user.MayBindAccount
+	}
+	for _, expected := range []bool{true, false} {
+		_, err := membership.CarryOver(withReplica, nil, []kv.Reader{state})
+		require.NoError(t, err)
+		require.Equal(t, expected, mayBindAccount(withReplica))
+		builder.RevokeCredentials("a", membership.AdminName)
+	}
+	require.NoError(t, membership.DropSignInPermissions(withoutReplica))
+	require.False(t, mayBindAccount(withoutReplica))
+}
