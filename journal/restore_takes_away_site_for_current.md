@@ -7,10 +7,11 @@ a flag, which discarded a later copy and a later removal that three stopped core
 
 **Cause.** A replica counted as current if it had the newest directory, which does not change when such a site stops.
 
-**Fix.** Gateways report the last committed indexes that they have seen, and a current replica must have them. Since
+**Fix.** Gateways report the indexes of the last commands that they have seen, and a current replica must have them. Since
 they forget those at a restart, the replica of a site that was not up also needs such a report from a site that was.
 
-**Cost.** Any entry that commits after the restoring core has stopped, even that of an election, causes a refusal
-until a core that has it runs.
+**Cost.** Any command that commits after the restoring core has stopped causes a refusal until a core that has it runs.
+
+**Failed attempt.** Comparing applied indexes refused replicas that lacked only the empty entry of an election.
 
 **Tests.** `TestReplicaThatMayLackAnEntryIsNotCurrent`, `test/reproductions/loss/restore_takes_away_site_for_current.py`.

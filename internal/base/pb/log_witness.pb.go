@@ -23,10 +23,12 @@ const (
 
 // CommittedEntries has one committed entry of each of the first Raft groups, in their order.
 type CommittedEntries struct {
-	state         protoimpl.MessageState    `protogen:"open.v1"`
-	Entries       []*CommittedEntries_Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState    `protogen:"open.v1"`
+	Entries []*CommittedEntries_Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// By group: the index of the last command that the core has applied since its start, or 0.
+	CommandIndexes []uint64 `protobuf:"varint,20,rep,packed,name=command_indexes,json=commandIndexes,proto3" json:"command_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommittedEntries) Reset() {
@@ -62,6 +64,13 @@ func (*CommittedEntries) Descriptor() ([]byte, []int) {
 func (x *CommittedEntries) GetEntries() []*CommittedEntries_Entry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *CommittedEntries) GetCommandIndexes() []uint64 {
+	if x != nil {
+		return x.CommandIndexes
 	}
 	return nil
 }
@@ -122,9 +131,10 @@ var File_fedstore_v1_log_witness_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_log_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfedstore/v1/log_witness.proto\x12\vfedstore.v1\"\x84\x01\n" +
+	"\x1dfedstore/v1/log_witness.proto\x12\vfedstore.v1\"\xad\x01\n" +
 	"\x10CommittedEntries\x12=\n" +
-	"\aentries\x18\x01 \x03(\v2#.fedstore.v1.CommittedEntries.EntryR\aentries\x1a1\n" +
+	"\aentries\x18\x01 \x03(\v2#.fedstore.v1.CommittedEntries.EntryR\aentries\x12'\n" +
+	"\x0fcommand_indexes\x18\x14 \x03(\x04R\x0ecommandIndexes\x1a1\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index2V\n" +

@@ -260,7 +260,7 @@ type NodeReport struct {
 	Maintenance *MaintenanceTimes `protobuf:"bytes,5,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	// Of the newest directory that the node has seen, which is a log index of its history.
 	DirectoryVersion uint64 `protobuf:"varint,20,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	// Of a store or gateway, by Raft group: the last committed log index that it has seen since its start.
+	// Of a store or gateway, by Raft group: the log index of the last command that it has seen since its start.
 	CommittedIndexes []uint64 `protobuf:"varint,21,rep,packed,name=committed_indexes,json=committedIndexes,proto3" json:"committed_indexes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -34,7 +34,7 @@ type witness struct {
 	// directory is nil for a node that predates pb.DirectoryWitness, which reports only directoryVersion.
 	directory        *pb.Directory
 	directoryVersion uint64
-	// committedIndexes are the last log indexes that a gateway has seen, or zeros.
+	// committedIndexes are those of the last commands that a gateway has seen, or zeros.
 	committedIndexes backup.Indexes
 	// failure is set if the node runs, but has not answered every call.
 	failure error

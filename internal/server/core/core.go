@@ -56,13 +56,14 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	federationID := runtime.Trust.GetDirectory().GetFederationId()
 	config.Dialer, config.SpareDirectories = runtime.Dialer, runtime.Config.ListOwnSpares(federationID)
 	config.CanWriteSpare = func(spare string) bool { return runtime.Config.CanWriteSpare(federationID, spare) }
+	commandIndexes := logwitness.TrackCommands(config.Machines)
 	replica, err := openReplica(runtime, config)
 	if err != nil {
 		return nil, err
 	}
 	replica.Register(runtime.Server)
 	ordering.Register(runtime.Server, replica)
-	logwitness.Register(runtime.Server, replica)
+	logwitness.Register(runtime.Server, replica, commandIndexes)
 	runtime.AddWarnings(replica.ListDiskWarnings)
 	runtime.ServeReports(func() (staleness time.Duration) {
 		for group := range config.Machines {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
@@ -31,7 +32,7 @@ func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterfa
 		reply, err := pb.NewLogWitnessClient(core).WatchLog(ctx, known)
 		if err == nil {
 			known = reply
-			r.committedEntries.Store(reply)
+			r.raiseCommandIndexes(reply.CommandIndexes)
 		}
 		return err
 	}
@@ -45,6 +46,15 @@ func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterfa
 			_ = timing.Sleep(ctx, ownCoreWatchTimeout)
 		} else if err != nil && watchCore(anyCore, otherCoreWatchTimeout) != nil {
 			_ = timing.Sleep(ctx, witnessRetryDelay-time.Since(start))
+		}
+	}
+}
+
+// raiseCommandIndexes also lowers an index of an undone restore. A restarted core reports lower indexes too.
+func (r *Runtime) raiseCommandIndexes(indexes []uint64) {
+	for group, index := range indexes[:min(len(indexes), len(r.commandIndexes))] {
+		if known := r.commandIndexes[group].Load(); index > known || index != 0 && raftgroup.IsLaterHistory(known, index) {
+			r.commandIndexes[group].Store(index)
 		}
 	}
 }

@@ -54,8 +54,8 @@ type Runtime struct {
 	servingMutex sync.RWMutex
 	// stateFailure is the error of the last repair of State.
 	stateFailure atomic.Pointer[error]
-	// committedEntries is the last reply that witnessLog has received.
-	committedEntries atomic.Pointer[pb.CommittedEntries]
+	// commandIndexes has the last command of the access and the durability group that witnessLog has seen.
+	commandIndexes [2]atomic.Uint64
 }
 
 // Open loads the node's credentials and cached directory. It opens no connection.

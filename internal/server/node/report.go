@@ -47,8 +47,8 @@ func (r reporter) GetNodeReport(ctx context.Context, _ *pb.Empty) (*pb.NodeRepor
 
 		DirectoryVersion: r.runtime.Trust.GetDirectory().GetVersion(),
 	}
-	for _, entry := range r.runtime.committedEntries.Load().GetEntries() {
-		report.CommittedIndexes = append(report.CommittedIndexes, entry.GetIndex())
+	for group := range r.runtime.commandIndexes {
+		report.CommittedIndexes = append(report.CommittedIndexes, r.runtime.commandIndexes[group].Load())
 	}
 	if r.getStaleness != nil {
 		report.StalenessNs = int64(r.getStaleness())

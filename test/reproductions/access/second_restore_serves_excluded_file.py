@@ -54,12 +54,12 @@ def run_scenario() -> None:
             result = federation.run_command("cat", "study:survey/secret", "--timeout", "20s", site="site03", check=False)
             return result.stdout == b"password"
 
-        federation.run_command("grant", "study", "researcher@site03", site="site01")
+        federation.run_command("grant", "study", "researcher@site03", "--confirm-restored-files", site="site01")
         federation.run_command("cat", "study:survey/notes", site="site03")
         assert not is_secret_served(), "the excluded file is served before the restore"
 
         restore_backup(federation, backup_path)
-        federation.run_command("grant", "study", "researcher@site03", site="site01")
+        federation.run_command("grant", "study", "researcher@site03", "--confirm-restored-files", site="site01")
         wait_until(lambda: False, 25)  # The agent repeats its registrations.
         federation.run_command("cat", "study:survey/notes", site="site03")
         check_promise(not is_secret_served(), "25 s after the restore, the agent serves the excluded file to a member")

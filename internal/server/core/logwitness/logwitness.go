@@ -23,12 +23,13 @@ const (
 
 type service struct {
 	pb.UnimplementedLogWitnessServer
-	replica *consensus.Node
+	replica  *consensus.Node
+	commands *CommandIndexes
 }
 
 // Register adds the service and the check of profiles to server.
-func Register(server *transport.Server, replica *consensus.Node) {
-	pb.RegisterLogWitnessServer(server, service{replica: replica})
+func Register(server *transport.Server, replica *consensus.Node, commands *CommandIndexes) {
+	pb.RegisterLogWitnessServer(server, service{replica: replica, commands: commands})
 	// An old replica does not know the caller's instance epoch.
 	server.SetPublic(pb.LogWitness_WatchLog_FullMethodName)
 	server.SetCallerCheck(func(ctx context.Context, _ principal.Principal, _ string) error {
@@ -64,6 +65,7 @@ func (s service) WatchLog(ctx context.Context, known *pb.CommittedEntries) (*pb.
 	applied := &pb.CommittedEntries{}
 	for group := range witnessedGroupCount {
 		applied.Entries = append(applied.Entries, s.replica.GetAppliedEntry(group))
+		applied.CommandIndexes = append(applied.CommandIndexes, s.commands[group].Load())
 	}
 	return applied, nil
 }
