@@ -56,6 +56,16 @@ func testMistakenRestore(t *testing.T, declaresSitesLost bool) {
 			f.RunAsAdmin(t, site, "site", "declare-lost", other)
 		}
 	}
+	if declaresSitesLost {
+		require.NoError(t, f.HealPartitions())
+		simtest.WaitUntil(t, func() error {
+			result, _ := f.RunCommand(ctx, mistakenAdmin, "status", "--json", "--timeout", "5s")
+			if !strings.Contains(string(result.Stdout), "the cores of the lost sites site0") {
+				return errors.New("status does not name the other history")
+			}
+			return nil
+		})
+	}
 
 	resetCore()
 	require.NoError(t, f.HealPartitions())

@@ -5,13 +5,14 @@ Trigger: the backup is taken while a `protect PROJECT:` uploads its last stripe.
 import json
 import os
 import shutil
+from typing import Any
 
 from harness import IS_CONTROL, check_promise, run_reproduction, start_federation, wait_until
 
 
 def run_scenario() -> None:
     with start_federation(5) as federation:
-        def get_stripe_counts() -> dict[str, int]:
+        def get_stripe_counts() -> Any:
             result = federation.run_command("status", "--json", "--timeout", "5s", site="site02", role="admin", check=False)
             status = json.loads(result.stdout) if result.returncode == 0 else {}
             return status["stripes"] if status.get("durable_writes_ready") else {}

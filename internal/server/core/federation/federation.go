@@ -41,6 +41,8 @@ type service struct {
 	nodeReports atomic.Pointer[[]nodeReport]
 	// getBackupTime returns the zero time while the core has no backup.
 	getBackupTime func() time.Time
+	// sitesWithEarlierHistory is the string that runLostSiteProbes stores.
+	sitesWithEarlierHistory atomic.Value
 }
 
 // New registers the Membership service and gives replica the cached directory. addReleases completes
@@ -58,6 +60,7 @@ func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() ti
 	runtime.AddCollector(s.collectMetrics)
 	runtime.AddHealthCheck(s.checkHealth)
 	runtime.AddWarnings(s.listNodeWarnings)
+	runtime.AddWarnings(s.listHistoryWarnings)
 	pb.RegisterClockServer(runtime.Server, clockService{replica: replica})
 	runtime.Server.SetPublic(pb.Clock_GetVoterTime_FullMethodName)
 	runtime.AddWarnings(replica.ListReplicationWarnings)
@@ -75,6 +78,7 @@ func (s *service) runLoops(ctx context.Context) error {
 	group.Go(func() { s.feedReplica(ctx) })
 	group.Go(func() { s.followPeers(ctx) })
 	group.Go(func() { s.runHistoryChecks(ctx) })
+	group.Go(func() { s.runLostSiteProbes(ctx) })
 	group.Go(func() { s.runReachReports(ctx) })
 	group.Go(func() { s.runAddressExchanges(ctx) })
 	group.Go(func() { s.runDetector(ctx) })

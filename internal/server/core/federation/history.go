@@ -2,7 +2,11 @@ package federation
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -43,6 +47,8 @@ func (s *service) runHistoryChecks(ctx context.Context) {
 	}
 }
 
+const lostSiteProbeInterval = 5 * time.Second
+
 // minLostSiteCount sites must report the surviving history, because a single one may be stolen or have recovered alone.
 const minLostSiteCount = 2
 
@@ -53,40 +59,74 @@ func (s *service) findDirectoryOfLostSites(ctx context.Context) (replacement *pb
 	if !raftgroup.IsLaterHistory(cached.GetVersion(), 0) || s.replica.GetAppliedIndex(raftgroup.Access) != 0 {
 		return nil
 	}
-	var lostSites []*pb.Site
 	for _, site := range cached.Sites {
-		switch {
-		case site.Name == s.runtime.Principal.Site || site.Expelled:
-		case site.State == pb.SiteState_SITE_STATE_LOST:
-			lostSites = append(lostSites, site)
-		case !s.hasLeftHistory(ctx, site, cached.Version):
+		isPeer := site.Name != s.runtime.Principal.Site && site.State != pb.SiteState_SITE_STATE_LOST
+		if isPeer && !s.hasLeftHistory(ctx, site, cached.Version) {
 			return nil
 		}
 	}
+	// Only a core with a majority answers ReturnSite.
+	directories := s.askLostSites(ctx, func(ctx context.Context, peer pb.MembershipClient) (*pb.Directory, error) {
+		return peer.ReturnSite(ctx, &pb.Empty{})
+	})
+	if len(directories) < min(minLostSiteCount, len(cached.Sites)-1) {
+		return nil
+	}
+	for _, directory := range directories {
+		if directory.Version > replacement.GetVersion() {
+			replacement = directory
+		}
+	}
+	return replacement
+}
+
+// askLostSites returns, by site, the answers of lost sites that are of an earlier history than the cached directory.
+func (s *service) askLostSites(
+	ctx context.Context, getDirectory func(context.Context, pb.MembershipClient) (*pb.Directory, error),
+) map[string]*pb.Directory {
 	ctx, cancel := context.WithTimeout(ctx, peerPollTimeout)
 	defer cancel()
-	directories := make([]*pb.Directory, len(lostSites))
+	cached, directories := s.runtime.Trust.GetDirectory(), map[string]*pb.Directory{}
+	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for i, site := range lostSites {
+	for _, site := range cached.Sites {
+		if site.State != pb.SiteState_SITE_STATE_LOST || site.Expelled || !raftgroup.IsLaterHistory(cached.Version, 0) {
+			continue
+		}
 		calls.Go(func() {
-			if connection, err := s.runtime.Dialer.GetConnection(transport.GetCoreTarget(site), ""); err == nil {
-				// Only a core with a majority answers this call.
-				directories[i], _ = pb.NewMembershipClient(connection).ReturnSite(ctx, &pb.Empty{})
+			connection, err := s.runtime.Dialer.GetConnection(transport.GetCoreTarget(site), "")
+			if err != nil {
+				return
+			}
+			directory, err := getDirectory(ctx, pb.NewMembershipClient(connection))
+			if err == nil && raftgroup.IsLaterHistory(cached.Version, directory.Version) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				directories[site.Name] = directory
 			}
 		})
 	}
 	calls.Wait()
-	answerCount := 0
-	for _, directory := range directories {
-		if directory != nil && raftgroup.IsLaterHistory(cached.Version, directory.Version) {
-			replacement = directory
-			answerCount++
-		}
+	return directories
+}
+
+// runLostSiteProbes finds the lost sites that still follow an earlier history, since no Raft message reaches them.
+func (s *service) runLostSiteProbes(ctx context.Context) {
+	for range timing.Repeat(ctx, lostSiteProbeInterval, timing.FixedDelay) {
+		directories := s.askLostSites(ctx, func(ctx context.Context, peer pb.MembershipClient) (*pb.Directory, error) {
+			return peer.GetDirectory(ctx, &pb.GetDirectoryRequest{})
+		})
+		s.sitesWithEarlierHistory.Store(strings.Join(slices.Sorted(maps.Keys(directories)), ", "))
 	}
-	if answerCount < min(minLostSiteCount, len(cached.Sites)-1) {
+}
+
+func (s *service) listHistoryWarnings() []*pb.Warning {
+	sites, _ := s.sitesWithEarlierHistory.Load().(string)
+	if sites == "" {
 		return nil
 	}
-	return replacement
+	return []*pb.Warning{{Kind: "histories_differ", IsCritical: true, Message: "the cores of the lost sites " + sites +
+		" run with a history from before the last 'fedstore core restore'; stop them, and run 'fedstore core reset' there"}}
 }
 
 // hasLeftHistory reports whether the core of site answers, and is empty or follows a history before cachedVersion.
