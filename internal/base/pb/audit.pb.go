@@ -53,8 +53,10 @@ type AuditRecord struct {
 	StageId uint64 `protobuf:"varint,112,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
 	// A restore had no current replica, so it may have undone removals. The next grant needs the owner's confirmation.
 	NeedsConfirmation bool `protobuf:"varint,113,opt,name=needs_confirmation,json=needsConfirmation,proto3" json:"needs_confirmation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Of a read: the ID of name, which can go to another project after a restore. Earlier releases logged none.
+	NameId        uint64 `protobuf:"varint,114,opt,name=name_id,json=nameId,proto3" json:"name_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRecord) Reset() {
@@ -197,6 +199,13 @@ func (x *AuditRecord) GetNeedsConfirmation() bool {
 		return x.NeedsConfirmation
 	}
 	return false
+}
+
+func (x *AuditRecord) GetNameId() uint64 {
+	if x != nil {
+		return x.NameId
+	}
+	return 0
 }
 
 type ReadAuditRequest struct {
@@ -390,7 +399,7 @@ var File_fedstore_v1_audit_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/audit.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xd5\x03\n" +
+	"\x17fedstore/v1/audit.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xee\x03\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -412,7 +421,8 @@ const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"expires_ns\x18n \x01(\x03R\texpiresNs\x12'\n" +
 	"\x0fproject_version\x18o \x01(\x04R\x0eprojectVersion\x12\x19\n" +
 	"\bstage_id\x18p \x01(\x04R\astageId\x12-\n" +
-	"\x12needs_confirmation\x18q \x01(\bR\x11needsConfirmation\"|\n" +
+	"\x12needs_confirmation\x18q \x01(\bR\x11needsConfirmation\x12\x17\n" +
+	"\aname_id\x18r \x01(\x04R\x06nameId\"|\n" +
 	"\x10ReadAuditRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\x12\x12\n" +

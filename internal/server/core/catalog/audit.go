@@ -19,6 +19,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
@@ -47,7 +48,7 @@ func (s *server) runAuditRepairs(ctx context.Context) {
 // recordRead completes record and returns once it is durable.
 func (s *server) recordRead(resolved *resolution, record *pb.AuditRecord) error {
 	record.User, record.Name, record.IsProject, record.Site = resolved.User, resolved.Name, resolved.Project != nil, s.runtime.Principal.Site
-	record.Tag = resolved.tag.GetName()
+	record.Tag, record.NameId = resolved.tag.GetName(), resolved.GetID()
 	record.ProjectVersion = resolved.Project.GetVersion()
 	return s.auditLog.Append(record)
 }
@@ -228,6 +229,9 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 		request: r, resolved: resolved, path: message.Path, historyIDs: historyIDs,
 		seeds: cache.New[uint64, *seedContent](maxCachedSeedPathCount),
 	}
+	if err := filter.loadCreationTime(); err != nil {
+		return err
+	}
 	if len(message.Path) > 0 {
 		if err := filter.loadHashes(ctx, message.Name); err != nil {
 			return err
@@ -243,6 +247,11 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 		}
 		return pager.sendIfDue()
 	})
+	if err != nil {
+		return err
+	}
+	pager.page.UnreachableSites, err = membership.ListSitesLostInRestores(r.replica.GetReader(raftgroup.Access),
+		message.SinceNs-int64(identity.MaxClockSkew))
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -29,6 +30,8 @@ type auditFilter struct {
 	path []byte
 	// historyIDs are the name and, for a collection, its projects.
 	historyIDs []uint64
+	// creationNanos is set for a project that was created after a restore.
+	creationNanos int64
 
 	// changes holds, by project, the additions and removals that concern path, oldest first.
 	changes map[string][]*pathChange
@@ -187,10 +190,40 @@ func (f *auditFilter) isPublished(stageID uint64) (bool, error) {
 	return slices.ContainsFunc(f.visibilities, func(v *sharing.Visibility) bool { return v.IsPublished(stageID) }), nil
 }
 
+func (f *auditFilter) loadCreationTime() error {
+	projectID := f.resolved.Project.GetId()
+	if !raftgroup.IsLaterHistory(projectID, 0) {
+		return nil
+	}
+	return sharing.ScanHistory(f.replica.GetReader(raftgroup.Access), projectID, func(record *pb.AuditRecord) error {
+		f.creationNanos = record.TimeNs
+		return kv.ErrStopScan
+	})
+}
+
+// isOfLostNamesake reports whether record concerns an earlier holder of the name, which a restore has lost. A lost
+// collection is not told from its successor, because its agent publishes it again under a new ID.
+func (f *auditFilter) isOfLostNamesake(record *pb.AuditRecord) bool {
+	switch project := f.resolved.Project; {
+	case record.Site == "":
+		return false
+	case project == nil:
+		return record.IsProject && record.Name == f.resolved.Name
+	case record.NameId != 0:
+		return record.NameId != project.Id
+	default:
+		return record.TimeNs < f.creationNanos && record.StageId == 0
+	}
+}
+
 // filterRecord visits what the audit reports of record, which it modifies.
 func (f *auditFilter) filterRecord(record *pb.AuditRecord, visit func(*pb.AuditRecord) error) error {
+	if f.isOfLostNamesake(record) {
+		return nil
+	}
 	selected, hasPaths := f.getPath(record), len(record.Paths) > 0
-	isRelevant := !record.IsProject || len(f.path) == 0 || f.mayHoldPath(record.Name, 0)
+	isHistoryLost := record.NameId != 0 && !slices.Contains(f.historyIDs, record.NameId)
+	isRelevant := !record.IsProject || isHistoryLost || len(f.path) == 0 || f.mayHoldPath(record.Name, 0)
 	switch {
 	case record.StageId != 0 && record.Site == "":
 		record.OmittedPathCount = 0 // A site's log has those paths.
@@ -203,7 +236,7 @@ func (f *auditFilter) filterRecord(record *pb.AuditRecord, visit func(*pb.AuditR
 			return err
 		}
 	case record.Action == "fetch" && record.IsProject && len(f.path) > 0:
-		isRelevant = f.mayHoldPath(record.Name, record.ProjectVersion)
+		isRelevant = isHistoryLost || f.mayHoldPath(record.Name, record.ProjectVersion)
 	}
 	record.Paths = slices.DeleteFunc(record.Paths, func(path []byte) bool {
 		return !names.IsWithin(path, selected) && (!isRelevant || !names.IsWithin(selected, path))

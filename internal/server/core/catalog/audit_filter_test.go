@@ -36,3 +36,27 @@ func TestAuditKeepsTheSeedOfADeletedStripeAndSkipsAnUnpublishedStage(t *testing.
 	}))
 	require.Equal(t, []string{"deleted"}, users)
 }
+
+func TestReadOfALostProjectIsReportedOnlyForItsCollection(t *testing.T) {
+	f := newFixture(t)
+	f.publishFiles(newFile(f.registerCollection("data"), "a", 1))
+	f.shareFiles("study", "data/a")
+	require.NoError(t, f.server.auditLog.Append(&pb.AuditRecord{
+		User: "lost", Action: "fetch", Name: "study", NameId: 1000, IsProject: true, Site: "site01",
+		Paths: [][]byte{[]byte("data")},
+	}))
+	for request, expected := range map[*pb.ReadAuditRequest]bool{
+		{Name: "study"}: false, {Name: "data", Path: []byte("b")}: true,
+	} {
+		pages, err := f.connectClients(alice).ReadAudit(f.ctx, request)
+		require.NoError(t, err)
+		isReported := false
+		require.NoError(t, receivePages(pages, func(page *pb.AuditPage) error {
+			for _, record := range page.Records {
+				isReported = isReported || record.User == "lost"
+			}
+			return nil
+		}))
+		require.Equal(t, expected, isReported, request.Name)
+	}
+}

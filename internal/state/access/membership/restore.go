@@ -38,7 +38,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 	}
 	directory.LastSiteId = max(directory.LastSiteId, uint32(len(directory.Sites))) + maxSiteCount
 	_, err = t.changeState(site, pb.SiteState_SITE_STATE_UP)
-	return errors.Join(err,
+	return errors.Join(err, t.markLaterSitesLost(),
 		tx.DeleteRange([]byte(admissionPrefix), kv.GetPrefixEnd([]byte(admissionPrefix))),
 		t.deletePrefix([]byte(approvalPrefix)),
 		tx.DeleteRange([]byte(userTokenPrefix), kv.GetPrefixEnd([]byte(userTokenPrefix))),

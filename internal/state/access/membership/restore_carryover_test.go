@@ -41,6 +41,7 @@ func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
 	replaced.CaCertificate, replaced.CoreAddress, replaced.Revocations = []byte("new"), "moved:7400", nil
 	expelled.ExpulsionIndex, expelled.Expelled = newest.Version, true
 	departed.Leaving, departed.Retired = true, true
+	newest.Sites = append(newest.Sites, &pb.Site{Name: "later"})
 
 	_, err = membership.CarryOver(backup, []*pb.Directory{older, nil, newest, older}, nil)
 	require.NoError(t, err)
@@ -62,6 +63,11 @@ func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
 	require.Equal(t, "new", string(restored.Sites[1].CaCertificate))
 	require.Equal(t, "moved:7400", restored.Sites[1].CoreAddress)
 	require.True(t, membership.HasLeft(restored.Sites[3]))
+	for sinceNanos, expected := range [][]string{{"later"}, nil} {
+		actual, err := membership.ListSitesLostInRestores(backup, int64(sinceNanos))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
 }
 
 func TestRestoreTakesUsersAndAgentsFromALaterReplica(t *testing.T) {

@@ -39,6 +39,42 @@ func (c *carryOver) saveLaterSites(directories []*pb.Directory) error {
 	return nil
 }
 
+func scanLaterSites(reader kv.Reader, visit func(*pb.Site) error) error {
+	return kv.ScanPrefix(reader, []byte(laterSitePrefix), func(_, value []byte) error {
+		site := &pb.Site{}
+		if err := proto.Unmarshal(value, site); err != nil {
+			return err
+		}
+		return visit(site)
+	})
+}
+
+func (t *transaction) markLaterSitesLost() error {
+	return scanLaterSites(t, func(site *pb.Site) error {
+		if site.State == pb.SiteState_SITE_STATE_LOST {
+			return nil
+		}
+		site.State, site.StateSinceNs = pb.SiteState_SITE_STATE_LOST, t.entry.TimeNanos
+		return kv.SetMessage(t, []byte(laterSitePrefix+site.Name), site)
+	})
+}
+
+// ListSitesLostInRestores returns the sites that were members at or after sinceNanos, that a restored backup lacked,
+// and that have not been admitted again.
+func ListSitesLostInRestores(reader kv.Reader, sinceNanos int64) (names []string, _ error) {
+	directory, err := GetDirectory(reader)
+	if err != nil {
+		return nil, err
+	}
+	err = scanLaterSites(reader, func(site *pb.Site) error {
+		if site.StateSinceNs >= sinceNanos && FindSite(directory, site.Name) == nil {
+			names = append(names, site.Name)
+		}
+		return nil
+	})
+	return names, err
+}
+
 // restoreRevocations gives site, which has just been admitted, the revocations that it had before a restore.
 func (t *transaction) restoreRevocations(site *pb.Site) error {
 	earlier := &pb.Site{}
