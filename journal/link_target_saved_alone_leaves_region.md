@@ -14,7 +14,8 @@ the targets that it saves, so it neither moves nor fails unrelated data.
 
 **Cost.** One `stat` of every restricted entry in each such protect, and memory for the rules. A hung mount in a
 restricted path blocks it, and `protect PROJECT:` with unsaved files waits for a running scan. A collection with one
-region pays nothing.
+region pays nothing. With 10,000 restricted links and 20,000 rules, the protect of another file took 1.0 s instead of
+0.2 s (two runs each, on a loaded machine).
 
 **Not fixed** (from reading the code). A link that the agent cannot read, as on a missing mount, binds nothing. Nor does
 any while the agent's core is of an earlier release, which cannot list rules. The next protect of the link moves the

@@ -14,7 +14,8 @@ with links does the same.
 
 **Cost.** A narrowing of a path with links lists its whole collection once or twice, and keeps its saved links in
 memory. A combination of versions that no snapshot had can restrict a file needlessly. A former target in an unrelated
-region now gives exit code 6, until that version of the link has been pruned and has expired.
+region now gives exit code 6, until that version of the link has been pruned and has expired. With 10,000 links of two
+versions each, a narrowing took 40 s instead of 13 s (one run each, on a loaded machine).
 
 **Not fixed** (from reading the code). A version of a link whose copy is lost or has expired cannot be read. A former
 link to its own ancestor does not narrow that ancestor.
