@@ -2468,6 +2468,8 @@ type DurabilityCommand struct {
 	// The next two fields are set for the commands of a protect session.
 	SessionId   uint64 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	PublisherId uint64 `protobuf:"varint,3,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
+	// For a command that can pin copies: its proposer's applied index. It supersedes no pin with a greater log index.
+	ProposerIndex uint64 `protobuf:"varint,60,opt,name=proposer_index,json=proposerIndex,proto3" json:"proposer_index,omitempty"`
 	// Types that are valid to be assigned to Command:
 	//
 	//	*DurabilityCommand_SyncSites
@@ -2546,6 +2548,13 @@ func (x *DurabilityCommand) GetSessionId() uint64 {
 func (x *DurabilityCommand) GetPublisherId() uint64 {
 	if x != nil {
 		return x.PublisherId
+	}
+	return 0
+}
+
+func (x *DurabilityCommand) GetProposerIndex() uint64 {
+	if x != nil {
+		return x.ProposerIndex
 	}
 	return 0
 }
@@ -3259,12 +3268,13 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\bpin_kind\x185 \x01(\x0e2\x14.fedstore.v1.PinKindB\x04\x88\xb5\x18\x03R\apinKind\x12-\n" +
 	"\x0fverifies_copies\x186 \x01(\bB\x04\x88\xb5\x18\x03R\x0everifiesCopies\x12C\n" +
 	"\rbegun_release\x183 \x01(\v2\x18.fedstore.v1.PathReleaseB\x04\x88\xb5\x18\x02R\fbegunRelease\x12)\n" +
-	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xc3\x0f\n" +
+	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xf0\x0f\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x12!\n" +
-	"\fpublisher_id\x18\x03 \x01(\x04R\vpublisherId\x12>\n" +
+	"\fpublisher_id\x18\x03 \x01(\x04R\vpublisherId\x12+\n" +
+	"\x0eproposer_index\x18< \x01(\x04B\x04\x88\xb5\x18\x03R\rproposerIndex\x12>\n" +
 	"\n" +
 	"sync_sites\x18\x04 \x01(\v2\x1d.fedstore.v1.SyncSitesCommandH\x00R\tsyncSites\x12D\n" +
 	"\fupdate_store\x18\x05 \x01(\v2\x1f.fedstore.v1.UpdateStoreCommandH\x00R\vupdateStore\x12S\n" +

@@ -1550,6 +1550,7 @@ type CopyPin struct {
 	// Only type, mode and mtime_ns, which the key of a copy lacks. Absent if the command had none.
 	File          *FileVersion `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	Kind          PinKind      `protobuf:"varint,3,opt,name=kind,proto3,enum=fedstore.v1.PinKind" json:"kind,omitempty"`
+	LogIndex      uint64       `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1603,6 +1604,13 @@ func (x *CopyPin) GetKind() PinKind {
 		return x.Kind
 	}
 	return PinKind_PIN_KIND_CURRENT
+}
+
+func (x *CopyPin) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
 }
 
 var File_fedstore_v1_manifest_proto protoreflect.FileDescriptor
@@ -1738,11 +1746,12 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x123\n" +
 	"\tfragments\x18\x04 \x03(\v2\x15.fedstore.v1.FragmentR\tfragments\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"z\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"\x97\x01\n" +
 	"\aCopyPin\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12(\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x14.fedstore.v1.PinKindR\x04kind*D\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x14.fedstore.v1.PinKindR\x04kind\x12\x1b\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex*D\n" +
 	"\vStripeState\x12\x19\n" +
 	"\x15STRIPE_STATE_RESERVED\x10\x00\x12\x1a\n" +
 	"\x16STRIPE_STATE_COMMITTED\x10\x01*\x93\x01\n" +
