@@ -24,6 +24,7 @@ const maxProxyResponseSize = 8 << 10
 type Proxy struct {
 	url     *url.URL
 	noProxy []string
+	logins  *loginBackoff
 }
 
 // ParseProxy parses http://[USER:PASSWORD@]HOST:PORT, or "" for no proxy. Each entry of noProxy
@@ -37,7 +38,7 @@ func ParseProxy(proxyURL string, noProxy []string) (Proxy, error) {
 		// Everything before an at sign may be a password.
 		return Proxy{}, errcode.New(errcode.Invalid, "proxy %q is not of the form http://HOST:PORT", proxyURL[strings.LastIndex(proxyURL, "@")+1:])
 	}
-	return Proxy{url: parsed, noProxy: noProxy}, nil
+	return Proxy{url: parsed, noProxy: noProxy, logins: &loginBackoff{}}, nil
 }
 
 func (p Proxy) isDirect(address string) bool {
@@ -65,6 +66,9 @@ func (p Proxy) Dial(ctx context.Context, address string) (net.Conn, error) {
 	var dialer net.Dialer
 	if p.isDirect(address) {
 		return dialer.DialContext(ctx, "tcp", address)
+	}
+	if err := p.logins.checkBackoff(); err != nil {
+		return nil, fmt.Errorf("proxy %s: %w", p.url.Host, err)
 	}
 	connection, err := dialer.DialContext(ctx, "tcp", p.url.Host)
 	if err == nil {
@@ -107,7 +111,12 @@ func (p Proxy) requestTunnel(connection net.Conn, address string) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("CONNECT failed with status %.80q", response.Status)
+		err = fmt.Errorf("CONNECT failed with status %.80q", response.Status)
 	}
-	return nil
+	if p.url.User != nil && response.StatusCode == http.StatusProxyAuthRequired {
+		p.logins.recordLogin(err)
+	} else {
+		p.logins.recordLogin(nil)
+	}
+	return err
 }
