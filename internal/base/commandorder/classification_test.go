@@ -28,7 +28,7 @@ var unorderedMethods = map[string]string{
 	"it only calls other methods, and passes its command on": `Publish Protect Compact ScanPaths ResolveLinks EnrollUser
 		SignIn EnrollNode`,
 	"it names a protect session or a stage": `ReserveStripes ReassignGroups CommitStripe AbortStripe RenewSession
-		EndSession LinkCopies SwitchStripes StageScan`,
+		EndSession SwitchStripes StageScan`,
 	"it names the epoch, generation, version or index that it has read": `PublishChanges
 		ClaimEpoch SubmitKeyCommand ReturnSite ApproveRelease ConfirmDeletions FinishRepairs ReportDamage AdoptGroup
 		PlanCompaction FinishCompaction RecordExport GetStorageSites`,
@@ -40,7 +40,7 @@ var unorderedMethods = map[string]string{
 // unorderedVariants is the same for the log commands that are not in orderedVariants.
 var unorderedVariants = map[string]string{
 	"it names a protect session, a stage or an attempt": `reserve_stripes reassign_groups commit_stripe abort_stripe
-		renew_session end_session link_copies switch_stripes stage_entries stage_items abandon_stages change_holds`,
+		renew_session end_session switch_stripes stage_entries stage_items abandon_stages change_holds`,
 	"it names the epoch, generation, version or index that it has read": `apply_changes clear_collection key claim_epoch
 		set_site_state set_voters sync_sites activate_version reserve_repairs finish_repairs report_damage adopt_group
 		confirm_deletions clear_garbage_marks delete_replaced_stripes approve_release prune_items`,

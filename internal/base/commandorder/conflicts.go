@@ -182,11 +182,23 @@ func getRetentionKeys(_ Call, request *pb.ExtendRetentionRequest) Keys {
 	if request.VerifiesCopies && request.RetainUntilNs == 0 {
 		return Keys{} // It neither cancels nor prevents a release.
 	}
-	var selected subtrees
-	for _, file := range request.Files {
+	return getProtectKeys(getFileSubtrees(request.Files))
+}
+
+func getFileSubtrees(files []*pb.FileVersion) (selected subtrees) {
+	for _, file := range files {
 		selected.name, selected.paths = file.CollectionId, append(selected.paths, file.Path)
 	}
-	return getProtectKeys(selected)
+	return selected
+}
+
+// getLinkKeys marks nothing, because MarkProtectedPaths precedes the call. A release aborts the stage of a snapshot,
+// but not the session of a project.
+func getLinkKeys(_ Call, request *pb.LinkCopiesRequest) Keys {
+	if request.Purpose != pb.SessionPurpose_SESSION_PURPOSE_PROJECT {
+		return Keys{}
+	}
+	return Keys{Checked: getFileSubtrees(request.Files).listCheckedKeys("release")}
 }
 
 // getProtectedPathKeys checks nothing, because the call has no effect but its marks.

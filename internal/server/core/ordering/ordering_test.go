@@ -76,6 +76,9 @@ var opposedCalls = [][2]call{
 	{{"DeclareStoreLost", &pb.DeclareStoreLostRequest{}}, {"DeclareStoreLost", &pb.DeclareStoreLostRequest{}}},
 	{unprotect, undo}, {undo, unprotect}, {unprotect, protect}, {protect, unprotect},
 	{{"ExtendRetention", &pb.ExtendRetentionRequest{Files: []*pb.FileVersion{{Path: []byte("run1/a")}}}}, unprotect},
+	{{"LinkCopies", &pb.LinkCopiesRequest{
+		Files: []*pb.FileVersion{{Path: []byte("run1/a")}}, Purpose: pb.SessionPurpose_SESSION_PURPOSE_PROJECT,
+	}}, unprotect},
 	{unprotect, {"MarkProtectedPaths", &pb.MarkProtectedPathsRequest{Paths: [][]byte{[]byte("run1/a")}}}},
 	{{"RemoveItems", makeItemRequest("a")}, tag},
 	{{"RemoveItems", makeItemRequest("a")}, {"UpdateItems", &pb.ProjectRequest{Project: "study"}}},
