@@ -7,10 +7,9 @@ crashed. `unprotect` exited 0. The link recovered, the release was cancelled, an
 
 **Cause.** `LinkCopies` counted as fenced by its session. A release aborts a snapshot's stage, but no session.
 
-**Fix.** A project's `LinkCopies` checks the release marks of its files. `CommitStripe` is still not ordered, so a
-project's last upload can commit after an `unprotect`; that was not reproduced, and it can only keep data.
+**Fix.** A project's `LinkCopies` checks the release marks of its files.
 
-**Cost.** A `protect PROJECT:` starts again if an `unprotect` of its files overtakes it.
+**Cost.** A `protect PROJECT:` exits 1 if an `unprotect` of its files overtakes it.
 
 **Tests.** `TestLateCallOfEveryOrderedMethodIsRejected`,
 `test/reproductions/wrong/interrupted_project_protect_overrides_unprotect.py`.

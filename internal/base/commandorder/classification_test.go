@@ -27,7 +27,7 @@ var unorderedMethods = map[string]string{
 		SaveManifestCopy GetManifestCopy`,
 	"it only calls other methods, and passes its command on": `Publish Protect Compact ScanPaths ResolveLinks EnrollUser
 		SignIn EnrollNode`,
-	"it names a protect session or a stage": `ReserveStripes ReassignGroups CommitStripe AbortStripe RenewSession
+	"it names a protect session or a stage": `ReserveStripes ReassignGroups AbortStripe RenewSession
 		EndSession SwitchStripes StageScan`,
 	"it names the epoch, generation, version or index that it has read": `PublishChanges
 		ClaimEpoch SubmitKeyCommand ReturnSite ApproveRelease ConfirmDeletions FinishRepairs ReportDamage AdoptGroup
@@ -39,7 +39,7 @@ var unorderedMethods = map[string]string{
 
 // unorderedVariants is the same for the log commands that are not in orderedVariants.
 var unorderedVariants = map[string]string{
-	"it names a protect session, a stage or an attempt": `reserve_stripes reassign_groups commit_stripe abort_stripe
+	"it names a protect session, a stage or an attempt": `reserve_stripes reassign_groups abort_stripe
 		renew_session end_session switch_stripes stage_entries stage_items abandon_stages change_holds`,
 	"it names the epoch, generation, version or index that it has read": `apply_changes clear_collection key claim_epoch
 		set_site_state set_voters sync_sites activate_version reserve_repairs finish_repairs report_damage adopt_group

@@ -201,9 +201,23 @@ func getLinkKeys(_ Call, request *pb.LinkCopiesRequest) Keys {
 	return Keys{Checked: getFileSubtrees(request.Files).listCheckedKeys("release")}
 }
 
-// getProtectedPathKeys checks nothing, because the call has no effect but its marks.
+func getCommitKeys(call Call, request *pb.CommitStripeRequest) Keys {
+	link := &pb.LinkCopiesRequest{Purpose: request.Purpose}
+	for _, item := range request.Items {
+		if item.GetFile() != nil {
+			link.Files = append(link.Files, item.File)
+		}
+	}
+	return getLinkKeys(call, link)
+}
+
+// getProtectedPathKeys checks nothing for a snapshot, whose stage omits what is released.
 func getProtectedPathKeys(_ Call, request *pb.MarkProtectedPathsRequest) Keys {
-	return Keys{Marked: subtrees{request.CollectionId, request.Paths}.listMarkedKeys("protect")}
+	selected := subtrees{request.CollectionId, request.Paths}
+	if request.IsForProject {
+		return getProtectKeys(selected)
+	}
+	return Keys{Marked: selected.listMarkedKeys("protect")}
 }
 
 func getSnapshotKeys(_ Call, request *pb.CommitSnapshotRequest) Keys {

@@ -75,6 +75,7 @@ var rules = map[string]*Rule{
 	pb.Durability_ExtendRetention_FullMethodName:          newRule(durability, 0, getRetentionKeys),
 	pb.Durability_MarkProtectedPaths_FullMethodName:       newRule(durability, 0, getProtectedPathKeys),
 	pb.Blobs_LinkCopies_FullMethodName:                    newRule(durability, 0, getLinkKeys),
+	pb.Durability_CommitStripe_FullMethodName:             newRule(durability, 0, getCommitKeys),
 	pb.Snapshots_OpenStage_FullMethodName:                 newRule(durability, 0, getStageKeys),
 	pb.Snapshots_CommitSnapshot_FullMethodName:            newRule(durability, 0, getSnapshotKeys),
 	pb.Snapshots_PruneSnapshots_FullMethodName:            newRule(durability, 0, getPruneKeys),
@@ -96,7 +97,7 @@ var orderedVariants = map[protoreflect.Name]bool{
 	"delete_tag": true,
 
 	"change_disk": true, "update_store": true, "update_copies": true, "open_stage": true, "commit_stage": true,
-	"prune_snapshots": true, "narrow_region": true, "link_copies": true,
+	"prune_snapshots": true, "narrow_region": true, "link_copies": true, "commit_stripe": true,
 }
 
 // IsOrderedVariant reports whether the log command message, which may be nil, is one of orderedVariants.

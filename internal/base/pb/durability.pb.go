@@ -722,8 +722,10 @@ type CommitStripeRequest struct {
 	// The writer's hashes, by group and then by fragment.
 	FragmentHashes   [][]byte                `protobuf:"bytes,5,rep,name=fragment_hashes,json=fragmentHashes,proto3" json:"fragment_hashes,omitempty"`
 	Acknowledgements []*GroupAcknowledgement `protobuf:"bytes,6,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the session. It decides with which commands the commit is ordered.
+	Purpose       SessionPurpose `protobuf:"varint,70,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitStripeRequest) Reset() {
@@ -796,6 +798,13 @@ func (x *CommitStripeRequest) GetAcknowledgements() []*GroupAcknowledgement {
 		return x.Acknowledgements
 	}
 	return nil
+}
+
+func (x *CommitStripeRequest) GetPurpose() SessionPurpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return SessionPurpose_SESSION_PURPOSE_BASE
 }
 
 type CommitStripeResponse struct {
@@ -1097,7 +1106,9 @@ type MarkProtectedPathsRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
 	// Files and subtrees that a protect is about to compare with their copies.
-	Paths         [][]byte `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	Paths [][]byte `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	// The paths are a project's files, so no stage notices their release.
+	IsForProject  bool `protobuf:"varint,70,opt,name=is_for_project,json=isForProject,proto3" json:"is_for_project,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,6 +1155,13 @@ func (x *MarkProtectedPathsRequest) GetPaths() [][]byte {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *MarkProtectedPathsRequest) GetIsForProject() bool {
+	if x != nil {
+		return x.IsForProject
+	}
+	return false
 }
 
 type GetStripeRequest struct {
@@ -2217,7 +2235,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\rgroup_indexes\x18\x04 \x03(\rR\fgroupIndexes\x12\x1f\n" +
 	"\vavoid_sites\x18\x05 \x03(\tR\n" +
 	"avoidSites\x12\x1a\n" +
-	"\boptional\x18\x06 \x01(\bR\boptional\"\x99\x02\n" +
+	"\boptional\x18\x06 \x01(\bR\boptional\"\xd0\x02\n" +
 	"\x13CommitStripeRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1b\n" +
@@ -2225,7 +2243,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\fpack_capsule\x18\x03 \x01(\fR\vpackCapsule\x12+\n" +
 	"\x05items\x18\x04 \x03(\v2\x15.fedstore.v1.PackItemR\x05items\x12'\n" +
 	"\x0ffragment_hashes\x18\x05 \x03(\fR\x0efragmentHashes\x12M\n" +
-	"\x10acknowledgements\x18\x06 \x03(\v2!.fedstore.v1.GroupAcknowledgementR\x10acknowledgements\"\x96\x01\n" +
+	"\x10acknowledgements\x18\x06 \x03(\v2!.fedstore.v1.GroupAcknowledgementR\x10acknowledgements\x125\n" +
+	"\apurpose\x18F \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\"\x96\x01\n" +
 	"\x14CommitStripeResponse\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x121\n" +
@@ -2246,10 +2265,11 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x0fverifies_copies\x184 \x01(\bR\x0everifiesCopies\"k\n" +
 	"\x17ExtendRetentionResponse\x12)\n" +
 	"\x10degraded_indexes\x18\x01 \x03(\rR\x0fdegradedIndexes\x12%\n" +
-	"\x0eabsent_indexes\x18\x02 \x03(\rR\rabsentIndexes\"V\n" +
+	"\x0eabsent_indexes\x18\x02 \x03(\rR\rabsentIndexes\"|\n" +
 	"\x19MarkProtectedPathsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x14\n" +
-	"\x05paths\x18\x02 \x03(\fR\x05paths\"\xa5\x01\n" +
+	"\x05paths\x18\x02 \x03(\fR\x05paths\x12$\n" +
+	"\x0eis_for_project\x18F \x01(\bR\fisForProject\"\xa5\x01\n" +
 	"\x10GetStripeRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\"\n" +
 	"\rmin_log_index\x18\x02 \x01(\x04R\vminLogIndex\x12#\n" +
@@ -2447,61 +2467,62 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	32, // 5: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
 	33, // 6: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
 	34, // 7: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	35, // 8: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
-	36, // 9: fedstore.v1.ExtendRetentionRequest.pin_kind:type_name -> fedstore.v1.PinKind
-	32, // 10: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	33, // 11: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	37, // 12: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
-	17, // 13: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	38, // 14: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
-	27, // 15: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	28, // 16: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
-	32, // 17: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	39, // 18: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	40, // 19: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	20, // 20: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	21, // 21: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	29, // 22: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	41, // 23: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	25, // 24: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	42, // 25: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	43, // 26: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	24, // 27: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	23, // 28: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
-	44, // 29: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
-	1,  // 30: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	45, // 31: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 32: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 33: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 34: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 35: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 36: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 37: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 38: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 39: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	14, // 40: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
-	15, // 41: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	18, // 42: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	45, // 43: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 44: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 45: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	45, // 46: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 47: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	16, // 48: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 49: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	45, // 50: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	45, // 51: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	46, // 52: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	13, // 53: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.ExtendRetentionResponse
-	45, // 54: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
-	16, // 55: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	19, // 56: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	22, // 57: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	44, // [44:58] is the sub-list for method output_type
-	30, // [30:44] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	30, // 8: fedstore.v1.CommitStripeRequest.purpose:type_name -> fedstore.v1.SessionPurpose
+	35, // 9: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
+	36, // 10: fedstore.v1.ExtendRetentionRequest.pin_kind:type_name -> fedstore.v1.PinKind
+	32, // 11: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	33, // 12: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	37, // 13: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	17, // 14: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
+	38, // 15: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
+	27, // 16: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	28, // 17: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
+	32, // 18: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	39, // 19: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	40, // 20: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	20, // 21: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	21, // 22: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	29, // 23: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	41, // 24: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	25, // 25: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	42, // 26: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	43, // 27: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	24, // 28: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	23, // 29: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
+	44, // 30: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
+	1,  // 31: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	45, // 32: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 33: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 34: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 35: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 36: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 37: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 38: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 39: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 40: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	14, // 41: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
+	15, // 42: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	18, // 43: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	45, // 44: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 45: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 46: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	45, // 47: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 48: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	16, // 49: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 50: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	45, // 51: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	45, // 52: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	46, // 53: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	13, // 54: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.ExtendRetentionResponse
+	45, // 55: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
+	16, // 56: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	19, // 57: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	22, // 58: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	45, // [45:59] is the sub-list for method output_type
+	31, // [31:45] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }

@@ -47,7 +47,9 @@ func (j *protectJob) saveWithoutSnapshot(ctx context.Context, target *protectTar
 // markProtectedPaths keeps an unprotect that timed out earlier from releasing paths later. It must precede the
 // comparison of paths with their copies, which then sees any release that came first.
 func (j *protectJob) markProtectedPaths(ctx context.Context, collectionID uint64, paths ...[]byte) error {
-	request := &pb.MarkProtectedPathsRequest{CollectionId: collectionID, Paths: paths}
+	request := &pb.MarkProtectedPathsRequest{
+		CollectionId: collectionID, Paths: paths, IsForProject: j.findCollection(j.request.Name).GetId() != collectionID,
+	}
 	_, err := protect.CallCore(ctx, pb.NewDurabilityClient(j.runtime.Core).MarkProtectedPaths, request)
 	if errcode.IsUnimplemented(err) {
 		return nil // The core's release predates federation version 3, and so marks.

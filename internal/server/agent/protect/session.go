@@ -118,7 +118,7 @@ func (s *session) reassignGroup(ctx context.Context, request *pb.ReassignGroupsR
 }
 
 func (s *session) commitStripe(ctx context.Context, request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
-	request.SessionId = s.template.SessionId
+	request.SessionId, request.Purpose = s.template.SessionId, s.template.Purpose
 	return CallCore(ctx, s.durability.CommitStripe, request)
 }
 

@@ -144,14 +144,17 @@ func (a *attempt) addOrder(ctx context.Context, proposal *consensus.Proposal) er
 	if len(keys.MarkedInDurability) > 0 {
 		a.durabilityKeys.Store(&keys.MarkedInDurability)
 	}
-	header := a.command.GetHeader()
+	header, identifyingKeys := a.command.GetHeader(), keys.Marked
+	if len(identifyingKeys) == 0 {
+		identifyingKeys = keys.Checked
+	}
 	if header.StaleCount < commandorder.MaxStaleCount {
 		keys.Checked = slices.Concat(keys.Checked, keys.CheckedAbsences)
 	} else if a.rule.Flags&commandorder.EndsAccess != 0 {
 		keys.Checked = nil
 	}
 	method, _ := grpc.Method(ctx)
-	digest := sha256.Sum256(fmt.Appendf(nil, "%x %s %x", header.Id, method, keys.Marked))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%x %s %x", header.Id, method, identifyingKeys))
 	if a.rule.Flags&commandorder.AppliedOnce != 0 && proposal.RequestID == nil && proposal.Message != nil &&
 		!a.hasProposed.Load() {
 		proposal.RequestID = digest[:16]

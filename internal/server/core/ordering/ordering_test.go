@@ -40,6 +40,13 @@ func makeCopyUpdate(action pb.CopyAction, path string) call {
 	return call{"UpdateCopies", &pb.UpdateCopiesRequest{Action: action, Path: []byte(path)}}
 }
 
+func makeProjectCommit(path string) call {
+	return call{"CommitStripe", &pb.CommitStripeRequest{
+		Items:   []*pb.PackItem{{File: &pb.FileVersion{Path: []byte(path)}}},
+		Purpose: pb.SessionPurpose_SESSION_PURPOSE_PROJECT,
+	}}
+}
+
 var (
 	resume    = call{"ResumeSite", &pb.SiteRequest{Site: "site02"}}
 	addUser   = call{"AddUser", &pb.AddUserRequest{Name: "bob"}}
@@ -79,6 +86,7 @@ var opposedCalls = [][2]call{
 	{{"LinkCopies", &pb.LinkCopiesRequest{
 		Files: []*pb.FileVersion{{Path: []byte("run1/a")}}, Purpose: pb.SessionPurpose_SESSION_PURPOSE_PROJECT,
 	}}, unprotect},
+	{makeProjectCommit("run1/a"), unprotect},
 	{unprotect, {"MarkProtectedPaths", &pb.MarkProtectedPathsRequest{Paths: [][]byte{[]byte("run1/a")}}}},
 	{{"RemoveItems", makeItemRequest("a")}, tag},
 	{{"RemoveItems", makeItemRequest("a")}, {"UpdateItems", &pb.ProjectRequest{Project: "study"}}},
@@ -236,10 +244,12 @@ func TestLateCallOfEveryOrderedMethodIsRejected(t *testing.T) {
 
 func TestRetryAfterALostReplyDoesNotUndoTheOppositeCommand(t *testing.T) {
 	f := newFixture(t)
+	projectPaths := &pb.MarkProtectedPathsRequest{Paths: [][]byte{[]byte("run1/a")}, IsForProject: true}
 	for pair, expected := range map[[2]call]errcode.Code{
 		{unprotect, undo}: errcode.Conflict, {undo, unprotect}: errcode.Conflict, {unprotect, protect}: errcode.Conflict,
 		{protect, unprotect}: errcode.Conflict, {publish, unpublish}: errcode.Conflict, {tag, deleteTag}: errcode.Conflict,
 		{{publish.name, &pb.RegisterCollectionRequest{Name: "survey", ChangesOptions: true}}, publish}: errcode.Conflict,
+		{{"MarkProtectedPaths", projectPaths}, unprotect}:                                              errcode.Conflict,
 		opposedCalls[0]: errcode.OK, opposedCalls[6]: errcode.OK,
 	} {
 		ctx := f.beginCommand()
@@ -281,6 +291,14 @@ func TestRemovalOfAnAbsentObjectFencesItsCreationButCannotBlockIt(t *testing.T) 
 			require.Equal(t, attemptIndex == commandorder.MaxStaleCount, err == nil, "%v, attempt %d", pair, attemptIndex)
 		}
 	}
+}
+
+func TestCommitOfOtherFilesDoesNotHideAReleaseFromAProject(t *testing.T) {
+	f := newFixture(t)
+	ctx := f.beginCommand()
+	require.NoError(t, f.runCommand(unprotect))
+	require.NoError(t, f.sendCall(ctx, f.direct, makeProjectCommit("run2/a")))
+	require.True(t, commandorder.IsStale(f.sendCall(ctx, f.direct, makeProjectCommit("run1/a"))))
 }
 
 func TestCommandBetweenTwoBatches(t *testing.T) {
