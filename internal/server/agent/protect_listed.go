@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -114,6 +115,23 @@ func (j *protectJob) newRetentionBatches(ctx context.Context, retainUntilNanos i
 func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget) error {
 	var paths [][]byte
 	byteCount, batchesByKind := 0, j.newRetentionBatches(ctx, 0, true)
+	releasedByKind := make([][]*pb.FileVersion, len(batchesByKind))
+	// The mark precedes the pins, because it refuses a repetition that would undo a later release.
+	claimPaths := func() error {
+		if err := j.markProtectedPaths(ctx, target.collection.Id, paths...); err != nil {
+			return err
+		}
+		for kind, files := range releasedByKind {
+			for batch := range slices.Chunk(files, retentionBatchSize) {
+				if err := batchesByKind[kind].send(batch); err != nil {
+					return err
+				}
+			}
+		}
+		clear(releasedByKind)
+		paths, byteCount = nil, 0
+		return nil
+	}
 	for entry, err := range j.listItems(ctx, j.newListRequest(target), target.linked) {
 		if errcode.Get(err) == errcode.NotFound {
 			break // The next listing decides whether that is an error.
@@ -129,23 +147,17 @@ func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget
 			if j.federationVersion < version.Fenced {
 				j.reporter.addExistingCopy(entry) // A pin has no kind, so it saves the copy.
 			}
-			if err := batchesByKind[kind].addFile(entry.File); err != nil {
-				return err
-			}
+			releasedByKind[kind] = append(releasedByKind[kind], entry.File)
 		}
 		_, path := names.SplitProjectPath(entry.Path)
 		paths, byteCount = append(paths, path), byteCount+len(entry.Path)
 		if byteCount >= maxScannedPathBytes {
-			if err := j.markProtectedPaths(ctx, target.collection.Id, paths...); err != nil {
+			if err := claimPaths(); err != nil {
 				return err
 			}
-			paths, byteCount = nil, 0
 		}
 	}
-	if err := flushBatches(batchesByKind); err != nil {
-		return err
-	}
-	return j.markProtectedPaths(ctx, target.collection.Id, paths...)
+	return claimPaths()
 }
 
 func (j *protectJob) newListRequest(target *protectTarget) *pb.ListRequest {
