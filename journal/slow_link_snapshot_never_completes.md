@@ -19,6 +19,4 @@ streams.
 **Tests.** `TestKeepaliveClosesACutLinkButNotASlowOne`,
 `test/reproductions/hang/slow_link_snapshot_never_completes.py`.
 
-**Still open.** In one run at a load of about 120 on 32 cores, two shards still lagged after 66 MB, without any failed
-transfer. The script held on a quiet machine. The cause is unknown; changes of leader that restart a snapshot are a
-guess. The script is listed as an intermittent failure.
+On an overloaded machine the script then failed for [another reason](elections_waste_slow_link.md).

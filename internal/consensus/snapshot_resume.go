@@ -106,6 +106,10 @@ func (g *groupState) receiveSnapshot(
 		if g.node.isStopped() {
 			return nil, errStopped
 		}
+		if index := header.GetState().GetIndex(); g.appliedIndex.Load() >= index && header.GetTerm() < g.getStatus().Term {
+			return nil, errcode.New(errcode.Conflict, "a later leader has brought site %q past index %d",
+				g.node.config.Site, index)
+		}
 		if chunk, streamErr = stream.Recv(); streamErr == nil {
 			partial.chunkCount++
 		}
