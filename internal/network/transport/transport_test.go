@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -344,7 +345,11 @@ func TestAgentRestart(t *testing.T) {
 	require.Equal(t, errcode.Unavailable, errcode.Get(err))
 
 	startEchoServer(federation, agentNode, nil)
-	_, err = readResponse(t.Context(), dialer, agent.Target, "GET", "/address", nil, 0)
+	// The gateway can register a connection of the stopped agent late, which ends the wait of startEchoServer early.
+	require.Eventually(t, func() bool {
+		_, err = readResponse(t.Context(), dialer, agent.Target, "GET", "/address", nil, 0)
+		return err == nil || !strings.Contains(err.Error(), "the agent is not connected to its gateway")
+	}, time.Minute, time.Millisecond)
 	require.NoError(t, err)
 }
 
