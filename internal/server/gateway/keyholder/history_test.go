@@ -31,4 +31,13 @@ func TestHoldersJoinNoAttemptThatRepeatsAnActivatedEpoch(t *testing.T) {
 	runAttempt()
 	require.Zero(t, s.getState().GetCurrent().GetEpoch(), "two sharings have the same epoch")
 	require.Same(t, share, s.participants[0].shares.getShare(1))
+
+	// A holder acts on a state that predates its share only if that share's history was undone.
+	holder, earlier := s.participants[0], &pb.KeyState{}
+	for _, isAbandoned := range []bool{false, true} {
+		holder.isAbandoned = func(uint64) bool { return isAbandoned }
+		require.NoError(t, holder.reconcileState(t.Context(), earlier))
+		require.Equal(t, isAbandoned, holder.shares.keyState.Load() == earlier)
+		require.Same(t, share, holder.shares.getShare(1))
+	}
 }

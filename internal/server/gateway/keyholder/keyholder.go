@@ -42,7 +42,10 @@ func New(runtime *node.Runtime) (node.Service, error) {
 			len(keys) > 0 && !slices.ContainsFunc(keys, isMissing))
 		return nil
 	})
-	holder := &participant{site: runtime.Principal.Site, shares: shares, keys: pb.NewKeysClient(runtime.Core), logger: runtime.Logger}
+	holder := &participant{
+		site: runtime.Principal.Site, shares: shares, keys: pb.NewKeysClient(runtime.Core), logger: runtime.Logger,
+		isAbandoned: runtime.Trust.IsAbandoned,
+	}
 	return func(ctx context.Context) error {
 		states := make(chan *pb.KeyState, 1)
 		go server.watchKeyState(ctx, runtime, states)

@@ -23,6 +23,8 @@ type participant struct {
 	shares *shareStore
 	keys   pb.KeysClient
 	logger *slog.Logger
+	// isAbandoned reports whether an epoch follows a restore that was undone. Its share is kept.
+	isAbandoned func(epoch uint64) bool
 	// isStandby is set while the gateway is not its site's first. It then submits nothing.
 	isStandby bool
 
@@ -44,7 +46,7 @@ type session struct {
 
 // reconcileState records the outcomes of earlier attempts and submits the site's next step.
 func (p *participant) reconcileState(ctx context.Context, state *pb.KeyState) error {
-	if state.GetLastEpoch() < p.shares.getNewestEpoch() {
+	if state.GetLastEpoch() < p.shares.getNewestEpoch(p.isAbandoned) {
 		return nil // the state predates a stored share, and says nothing about it
 	}
 	held := p.shares.getShare(state.GetAttempt().GetEpoch())

@@ -149,9 +149,12 @@ func (s *shareStore) getStoredShare(epoch *pb.KeyEpoch) *pb.StoredKeyShare {
 	return nil
 }
 
-func (s *shareStore) getNewestEpoch() (epoch uint64) {
+// getNewestEpoch omits the epochs for which isAbandoned is true.
+func (s *shareStore) getNewestEpoch(isAbandoned func(epoch uint64) bool) (epoch uint64) {
 	for _, held := range s.listShares() {
-		epoch = max(epoch, held.getEpoch())
+		if !isAbandoned(held.getEpoch()) {
+			epoch = max(epoch, held.getEpoch())
+		}
 	}
 	return epoch
 }

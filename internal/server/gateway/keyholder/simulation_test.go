@@ -82,7 +82,10 @@ func (s *simulation) startParticipant(site string, state *statedir.Store) *parti
 	logger := slog.New(slog.DiscardHandler)
 	shares, err := loadShares(state, logger)
 	require.NoError(s, err)
-	return &participant{site: site, shares: shares, keys: simulatedKeysClient{simulation: s, site: site}, logger: logger}
+	return &participant{
+		site: site, shares: shares, keys: simulatedKeysClient{simulation: s, site: site}, logger: logger,
+		isAbandoned: func(uint64) bool { return false },
+	}
 }
 
 func (s *simulation) getDirectory() *pb.Directory {
