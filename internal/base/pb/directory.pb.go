@@ -451,8 +451,10 @@ type Directory struct {
 	FederationVersion uint32 `protobuf:"varint,10,opt,name=federation_version,json=federationVersion,proto3" json:"federation_version,omitempty"`
 	// The version that was active before the restore of an older backup. Every site supports it.
 	LostFederationVersion uint32 `protobuf:"varint,70,opt,name=lost_federation_version,json=lostFederationVersion,proto3" json:"lost_federation_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The last version that changed anything on which a departure or the choice of voters depends. 0 stands for version.
+	TopologyVersion uint64 `protobuf:"varint,71,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -558,6 +560,13 @@ func (x *Directory) GetFederationVersion() uint32 {
 func (x *Directory) GetLostFederationVersion() uint32 {
 	if x != nil {
 		return x.LostFederationVersion
+	}
+	return 0
+}
+
+func (x *Directory) GetTopologyVersion() uint64 {
+	if x != nil {
+		return x.TopologyVersion
 	}
 	return 0
 }
@@ -775,7 +784,7 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x14CredentialRevocation\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\xd9\x03\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\x8a\x04\n" +
 	"\tDirectory\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -789,7 +798,8 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"lastSiteId\x123\n" +
 	"\x12federation_version\x18\n" +
 	" \x01(\rB\x04\x88\xb5\x18\x02R\x11federationVersion\x12<\n" +
-	"\x17lost_federation_version\x18F \x01(\rB\x04\x88\xb5\x18\x03R\x15lostFederationVersion\"\x82\x02\n" +
+	"\x17lost_federation_version\x18F \x01(\rB\x04\x88\xb5\x18\x03R\x15lostFederationVersion\x12/\n" +
+	"\x10topology_version\x18G \x01(\x04B\x04\x88\xb5\x18\x03R\x0ftopologyVersion\"\x82\x02\n" +
 	"\x04User\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12\x18\n" +

@@ -1053,7 +1053,8 @@ type ExtendRetentionResponse struct {
 	// Their copies lack a site or a disk.
 	DegradedIndexes []uint32 `protobuf:"varint,1,rep,packed,name=degraded_indexes,json=degradedIndexes,proto3" json:"degraded_indexes,omitempty"`
 	// They have no pinned copy, or it is released.
-	AbsentIndexes []uint32 `protobuf:"varint,2,rep,packed,name=absent_indexes,json=absentIndexes,proto3" json:"absent_indexes,omitempty"`
+	AbsentIndexes []uint32  `protobuf:"varint,2,rep,packed,name=absent_indexes,json=absentIndexes,proto3" json:"absent_indexes,omitempty"`
+	Position      *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1098,6 +1099,13 @@ func (x *ExtendRetentionResponse) GetDegradedIndexes() []uint32 {
 func (x *ExtendRetentionResponse) GetAbsentIndexes() []uint32 {
 	if x != nil {
 		return x.AbsentIndexes
+	}
+	return nil
+}
+
+func (x *ExtendRetentionResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
 	}
 	return nil
 }
@@ -2262,10 +2270,11 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\vpins_copies\x182 \x01(\bR\n" +
 	"pinsCopies\x12/\n" +
 	"\bpin_kind\x183 \x01(\x0e2\x14.fedstore.v1.PinKindR\apinKind\x12'\n" +
-	"\x0fverifies_copies\x184 \x01(\bR\x0everifiesCopies\"k\n" +
+	"\x0fverifies_copies\x184 \x01(\bR\x0everifiesCopies\"\x9e\x01\n" +
 	"\x17ExtendRetentionResponse\x12)\n" +
 	"\x10degraded_indexes\x18\x01 \x03(\rR\x0fdegradedIndexes\x12%\n" +
-	"\x0eabsent_indexes\x18\x02 \x03(\rR\rabsentIndexes\"|\n" +
+	"\x0eabsent_indexes\x18\x02 \x03(\rR\rabsentIndexes\x121\n" +
+	"\bposition\x18\x03 \x01(\v2\x15.fedstore.v1.PositionR\bposition\"|\n" +
 	"\x19MarkProtectedPathsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12$\n" +
@@ -2447,16 +2456,16 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*GroupAcknowledgement)(nil),      // 34: fedstore.v1.GroupAcknowledgement
 	(*FileVersion)(nil),               // 35: fedstore.v1.FileVersion
 	(PinKind)(0),                      // 36: fedstore.v1.PinKind
-	(*Subject)(nil),                   // 37: fedstore.v1.Subject
-	(*Group)(nil),                     // 38: fedstore.v1.Group
-	(SiteState)(0),                    // 39: fedstore.v1.SiteState
-	(*MaintenanceTimes)(nil),          // 40: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),                 // 41: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),           // 42: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                   // 43: fedstore.v1.Warning
-	(*CompactionStatus)(nil),          // 44: fedstore.v1.CompactionStatus
-	(*Empty)(nil),                     // 45: fedstore.v1.Empty
-	(*Position)(nil),                  // 46: fedstore.v1.Position
+	(*Position)(nil),                  // 37: fedstore.v1.Position
+	(*Subject)(nil),                   // 38: fedstore.v1.Subject
+	(*Group)(nil),                     // 39: fedstore.v1.Group
+	(SiteState)(0),                    // 40: fedstore.v1.SiteState
+	(*MaintenanceTimes)(nil),          // 41: fedstore.v1.MaintenanceTimes
+	(*KeyStatus)(nil),                 // 42: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),           // 43: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                   // 44: fedstore.v1.Warning
+	(*CompactionStatus)(nil),          // 45: fedstore.v1.CompactionStatus
+	(*Empty)(nil),                     // 46: fedstore.v1.Empty
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
@@ -2470,59 +2479,60 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	30, // 8: fedstore.v1.CommitStripeRequest.purpose:type_name -> fedstore.v1.SessionPurpose
 	35, // 9: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
 	36, // 10: fedstore.v1.ExtendRetentionRequest.pin_kind:type_name -> fedstore.v1.PinKind
-	32, // 11: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	33, // 12: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	37, // 13: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
-	17, // 14: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	38, // 15: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
-	27, // 16: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	28, // 17: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
-	32, // 18: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	39, // 19: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	40, // 20: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	20, // 21: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	21, // 22: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	29, // 23: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	41, // 24: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	25, // 25: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	42, // 26: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	43, // 27: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	24, // 28: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	23, // 29: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
-	44, // 30: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
-	1,  // 31: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	45, // 32: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 33: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 34: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 35: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 36: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 37: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 38: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 39: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 40: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	14, // 41: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
-	15, // 42: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	18, // 43: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	45, // 44: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 45: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 46: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	45, // 47: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 48: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	16, // 49: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 50: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	45, // 51: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	45, // 52: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	46, // 53: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	13, // 54: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.ExtendRetentionResponse
-	45, // 55: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
-	16, // 56: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	19, // 57: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	22, // 58: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	45, // [45:59] is the sub-list for method output_type
-	31, // [31:45] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	37, // 11: fedstore.v1.ExtendRetentionResponse.position:type_name -> fedstore.v1.Position
+	32, // 12: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	33, // 13: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	38, // 14: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	17, // 15: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
+	39, // 16: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
+	27, // 17: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	28, // 18: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
+	32, // 19: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	40, // 20: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	41, // 21: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	20, // 22: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	21, // 23: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	29, // 24: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	42, // 25: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	25, // 26: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	43, // 27: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	44, // 28: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	24, // 29: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	23, // 30: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
+	45, // 31: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
+	1,  // 32: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	46, // 33: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 34: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 35: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 36: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 37: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 38: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 39: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 40: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 41: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	14, // 42: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
+	15, // 43: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	18, // 44: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	46, // 45: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 46: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 47: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	46, // 48: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 49: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	16, // 50: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 51: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	46, // 52: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	46, // 53: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	37, // 54: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	13, // 55: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.ExtendRetentionResponse
+	46, // 56: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
+	16, // 57: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	19, // 58: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	22, // 59: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	46, // [46:60] is the sub-list for method output_type
+	32, // [32:46] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
