@@ -15,6 +15,7 @@ ends a former leader's stream once it has passed that index.
 |---|---|
 | Only the question | 62, 42 |
 | Also the admission | 52, 42, 42 |
+| Also the end of a former leader's stream | 46, 41 |
 
 **Cost.** Two round trips before each snapshot.
 
