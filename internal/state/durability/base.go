@@ -29,16 +29,47 @@ func IsOutsideSnapshots(durableCopy *pb.DurableCopy) bool {
 func hasMetadata(file *pb.FileVersion) bool { return file.Mode != 0 || file.MtimeNs != 0 }
 
 // pinCopy makes a project's protect refer to durableCopy as the content of file. The caller then saves it.
-func (t *transaction) pinCopy(durableCopy *pb.DurableCopy, file *pb.FileVersion, kind pb.PinKind) {
+func (t *transaction) pinCopy(durableCopy *pb.DurableCopy, file *pb.FileVersion, kind pb.PinKind) error {
 	durableCopy.IsPinned = true
 	if t.entry.Version < version.Fenced {
-		return
+		return nil
 	}
-	pin := &pb.CopyPin{TimeNs: t.entry.TimeNanos, Kind: kind}
+	laterNanos, err := t.findLaterPin(file)
+	if laterNanos != math.MaxInt64 {
+		// The command is late, so the version that another protect has saved meanwhile stays the latest.
+		durableCopy.ProtectedNs = min(durableCopy.ProtectedNs, laterNanos-1)
+		if kind == pb.PinKind_PIN_KIND_CURRENT {
+			kind = pb.PinKind_PIN_KIND_SUPERSEDED
+		}
+	}
+	pin := &pb.CopyPin{TimeNs: t.entry.TimeNanos, Kind: kind, LogIndex: t.entry.Index}
 	if hasMetadata(file) {
 		pin.File = &pb.FileVersion{Type: file.Type, Mode: file.Mode, MtimeNs: file.MtimeNs}
 	}
 	durableCopy.Pins = append(durableCopy.Pins, pin)
+	return err
+}
+
+// findLaterPin returns the first time at which another version of the path of file was pinned as current after the
+// command was proposed, or math.MaxInt64.
+func (t *transaction) findLaterPin(file *pb.FileVersion) (timeNanos int64, _ error) {
+	timeNanos = math.MaxInt64
+	if t.proposerIndex == 0 || t.proposerIndex+1 == t.entry.Index {
+		return timeNanos, nil
+	}
+	err := kv.ScanPrefix(t.tx, encodeCopyKey(file.CollectionId, file.Path, nil), func(key, value []byte) error {
+		other := &pb.DurableCopy{}
+		if err := proto.Unmarshal(value, other); err != nil || bytes.HasSuffix(key, file.Hash) {
+			return err
+		}
+		for _, pin := range other.Pins {
+			if pin.Kind == pb.PinKind_PIN_KIND_CURRENT && pin.LogIndex > t.proposerIndex {
+				timeNanos = min(timeNanos, pin.TimeNs)
+			}
+		}
+		return nil
+	})
+	return timeNanos, err
 }
 
 // IsPinnedAs reports whether a project's protect last saved durableCopy, which may be nil, with the type, mode and

@@ -115,7 +115,9 @@ func (w *copyWriter) addCopy(file *pb.FileVersion, saved copyContent, isNew bool
 		return w.saveCopy(durableCopy)
 	case pb.SessionPurpose_SESSION_PURPOSE_PROJECT:
 		durableCopy.SessionId, w.claimedPaths = w.sessionID, append(w.claimedPaths, file.Path)
-		w.pinCopy(durableCopy, file, pb.PinKind_PIN_KIND_CURRENT)
+		if err := w.pinCopy(durableCopy, file, pb.PinKind_PIN_KIND_CURRENT); err != nil {
+			return err
+		}
 		if w.entry.Version >= version.Fenced {
 			durableCopy.UnverifiedIndex = w.entry.Index
 		}

@@ -84,6 +84,7 @@ func ApplyCommands(tx kv.Writer, entry kv.LogEntry, commands ...*pb.DurabilityCo
 
 func (t *transaction) executeCommand(command *pb.DurabilityCommand) error {
 	caller := sessionCaller{sessionID: command.SessionId, publisherID: command.PublisherId}
+	t.proposerIndex = command.ProposerIndex
 	switch command := command.Command.(type) {
 	case *pb.DurabilityCommand_SyncSites:
 		return t.syncSites(command.SyncSites)
@@ -145,6 +146,8 @@ type transaction struct {
 	entry  kv.LogEntry
 	header *pb.DurabilityHeader
 	table  *SiteTable
+	// proposerIndex is that of the command, or 0.
+	proposerIndex uint64
 	// changedSites names the sites of table that flushTable must store.
 	changedSites map[string]bool
 	// markedStripeIDs have got their garbage mark from this entry.

@@ -121,7 +121,9 @@ func (t *transaction) keepCopy(
 	replacesPin := hasMetadata(file) && !IsPinnedAs(durableCopy, file, command.PinKind) &&
 		(command.PinKind != pb.PinKind_PIN_KIND_DEGRADED || durableCopy.DeleteAfterNs != 0)
 	if command.PinsCopies && (!durableCopy.IsPinned || replacesPin) {
-		t.pinCopy(durableCopy, file, command.PinKind)
+		if err := t.pinCopy(durableCopy, file, command.PinKind); err != nil {
+			return err
+		}
 	}
 	if command.Action == pb.CopyAction_COPY_ACTION_RESTORE && t.entry.Version >= version.Fenced {
 		durableCopy.IsPinned = durableCopy.IsPinned || durableCopy.PinRestorableUntilNs > t.entry.TimeNanos

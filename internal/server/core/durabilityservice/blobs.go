@@ -110,6 +110,12 @@ func (s *service) LinkCopies(ctx context.Context, request *pb.LinkCopiesRequest)
 				collection.Id, file.CollectionId)
 		}
 	}
+	// The command's proposer_index must follow the pins of earlier protects.
+	if request.Purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT {
+		if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.waitForFailureDetector(ctx); err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
@@ -110,7 +111,12 @@ func (s *service) proposeCommand(ctx context.Context, command *pb.DurabilityComm
 
 // proposeRequest is proposeCommand, except that a repeated requestID gets the result of the first.
 func (s *service) proposeRequest(ctx context.Context, requestID []byte, command *pb.DurabilityCommand) (*pb.DurabilityResult, uint64, error) {
-	command.FormatVersion = durability.GetFormatVersion(s.replica.GetVersion(raftgroup.Durability))
+	activeVersion := s.replica.GetVersion(raftgroup.Durability)
+	command.FormatVersion = durability.GetFormatVersion(activeVersion)
+	canPin := command.GetCommitStripe() != nil || command.GetLinkCopies() != nil || command.GetUpdateCopies().GetPinsCopies()
+	if canPin && activeVersion >= version.Fenced {
+		command.ProposerIndex = s.replica.GetAppliedIndex(raftgroup.Durability)
+	}
 	outcome, err := s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: command, RequestID: requestID})
 	if err != nil {
 		return nil, 0, err
