@@ -49,6 +49,22 @@ func TestBrokenLinkToTheLeaderChangesNothing(t *testing.T) {
 	})
 }
 
+func TestSiteLeavesDespiteBrokenLinksOfTheLeaders(t *testing.T) {
+	t.Parallel()
+	f := startFederation(t, 7, "")
+	// One site may lead both groups. Its replica of another group is then the stale one.
+	leaders := []string{f.getLeader("durability"), f.getLeader("access")}
+	for shard := 0; leaders[0] == leaders[1]; shard++ {
+		require.Less(t, shard, 600, "one site keeps leading every group")
+		time.Sleep(100 * time.Millisecond)
+		leaders[1] = f.getLeader(fmt.Sprint("index-", shard%2))
+	}
+	require.NoError(t, f.AddPartition(sim.Partition{Sites: leaders[:1], Others: leaders[1:]}))
+	isLeader := func(site string) bool { return slices.Contains(leaders, site) }
+	leaving := slices.DeleteFunc([]string{"site05", "site06", "site07"}, isLeader)[0]
+	f.RunAsAdmin(t, leaving, "site", "leave", leaving, "--timeout", simtest.Timeout.String())
+}
+
 func TestSiteThatSeldomRunsIsLost(t *testing.T) {
 	t.Parallel()
 	const site, maxOutageCount = "site05", 6

@@ -41,8 +41,9 @@ type diskJSON struct {
 	// Unconfirmed is set until the store has reconciled the disk after its return, or after a restore.
 	Unconfirmed bool `json:"unconfirmed"`
 	// hasFailed also holds for a failed disk in the state "evacuating".
-	hasFailed bool
-	siteState pb.SiteState
+	hasFailed     bool
+	isStoreOnline bool
+	siteState     pb.SiteState
 }
 
 func getDiskState(site *pb.StorageSite, store *pb.StorageStore, disk *pb.StorageDisk) string {
@@ -68,7 +69,7 @@ func newDiskJSON(site *pb.StorageSite, store *pb.StorageStore, disk *pb.StorageD
 	return diskJSON{
 		ID: disk.Id, Site: site.Name, Store: store.Name, Path: disk.Path, State: getDiskState(site, store, disk),
 		CapacityBytes: disk.CapacityBytes, UsedBytes: disk.UsedBytes, Unconfirmed: placement.IsUnconfirmed(disk, 0),
-		hasFailed: disk.Failed, siteState: site.State,
+		hasFailed: disk.Failed, isStoreOnline: placement.IsStoreOnline(site, store), siteState: site.State,
 	}
 }
 
@@ -195,6 +196,10 @@ func (s session) addDisk(ctx context.Context, path, configPath, storeName string
 	label, _ := disklabel.Read(path) // assignDisk reports a failure.
 	for _, disk := range disks {
 		if !disk.hasFailed && disk.ID == label.ID && (!label.IsBound() || label.Node == disk.Store) {
+			if disk.State == "evacuating" {
+				return diskJSON{}, errcode.New(errcode.Conflict,
+					"%q is disk %d, which is being removed; 'fedstore disk remove --cancel %[2]d' keeps it", path, disk.ID)
+			}
 			return disk, nil
 		}
 	}
@@ -323,6 +328,19 @@ func (s session) attestErasure(ctx context.Context, diskID uint64) error {
 	return err
 }
 
+// getOfflineStoreBlocker describes the wait for the deletions on an emptied disk, which isErased ends.
+func (s session) getOfflineStoreBlocker(ctx context.Context, disk diskJSON, isErased bool) (blocker, error) {
+	if isErased {
+		// A conflict means that the store has returned.
+		if err := s.attestErasure(ctx, disk.ID); err != nil && errcode.Get(err) != errcode.Conflict {
+			return blocker{}, err
+		}
+	}
+	const format = "%s is offline, and has yet to delete the old fragments of disk %d; start it, " +
+		"run 'fedstore node declare-lost %[1]s', or erase the disk and add --erased"
+	return blocker{description: fmt.Sprintf(format, disk.Store, disk.ID)}, nil
+}
+
 // removeDisk returns once the core has forgotten the disk. It then deletes the disk's path from
 // the configuration at configPath, if any, unless another disk has it or it is the last.
 func (s session) removeDisk(ctx context.Context, diskID uint64, configPath string, isErased bool) error {
@@ -350,6 +368,9 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 			status, err := s.getStatus(ctx)
 			if restore := status.GetRestore(); err != nil || restore != nil && !restore.IsReleased {
 				return blocker{description: durability.NewUnreleasedError(restore.GetRestoreId()).Error()}, err
+			}
+			if !disk.isStoreOnline {
+				return s.getOfflineStoreBlocker(ctx, disk, isErased)
 			}
 		}
 		return newFragmentBlocker(fmt.Sprint("disk ", diskID), disk.UsedBytes, disk.Site, disk.siteState), nil

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -12,12 +13,13 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/statustext"
 	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/network/coreclient"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 func newSiteListCommand(environment *command.Environment) *cobra.Command {
 	return newCommand(environment, "list", "List the sites with their states and pledges", cobra.NoArgs, func(ctx context.Context, s session, _ []string) error {
-		status, err := s.getStatus(ctx)
+		status, err := s.getCurrentStatus(ctx)
 		if err != nil {
 			return err
 		}
@@ -36,6 +38,18 @@ func newSiteListCommand(environment *command.Environment) *cobra.Command {
 	})
 }
 
+// getCurrentStatus also asks a random voter if the usual core is stale, as it stays without a link to a leader.
+func (s session) getCurrentStatus(ctx context.Context) (*pb.FederationStatus, error) {
+	status, err := s.getStatus(ctx)
+	if err != nil || status.Current || len(status.Voters) == 0 {
+		return status, err
+	}
+	ctx, cancel := s.WithTimeout(ctx)
+	defer cancel()
+	voter := coreclient.New(s.Dialer, s.Trust, status.Voters[rand.IntN(len(status.Voters))])
+	return pb.NewDurabilityClient(voter).GetFederationStatus(ctx, &pb.Empty{})
+}
+
 func newSiteLeaveCommand(environment *command.Environment) *cobra.Command {
 	summary := "Move your site's fragments, vote and key share to other sites; 'site resume' cancels"
 	return newCommand(environment, "leave SITE", summary, cobra.ExactArgs(1), func(ctx context.Context, s session, arguments []string) error {
@@ -47,7 +61,7 @@ func newSiteLeaveCommand(environment *command.Environment) *cobra.Command {
 		}
 		var site *pb.SiteStatus
 		err := s.waitUntilDone(ctx, func() (blocker, error) {
-			status, err := s.getStatus(ctx)
+			status, err := s.getCurrentStatus(ctx)
 			if err != nil {
 				return blocker{}, err
 			}

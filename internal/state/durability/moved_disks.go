@@ -107,9 +107,16 @@ func canConfirmDeletions(site *pb.StorageSite, store *pb.StorageStore, diskID ui
 	})
 }
 
-// PlanErasureConfirmation returns the command that confirms the next deletions of a removed disk of site, or nil if
-// none is left.
+// PlanErasureConfirmation returns the command that confirms the next deletions of a disk of site, or nil if none is
+// left. The disk must be removed, or evacuated at a store that is offline.
 func PlanErasureConfirmation(reader kv.Reader, site *pb.StorageSite, diskID uint64) (*pb.DurabilityCommand, error) {
+	for _, store := range site.GetStores() {
+		disk := placement.GetDisk(store, diskID)
+		if disk.GetEvacuating() && !disk.Failed && disk.UsedBytes == 0 && !placement.IsStoreOnline(site, store) {
+			deletions, err := ListDeletions(reader, &pb.StorageStore{Id: store.Id, Disks: []*pb.StorageDisk{disk}}, MaxDeletionBatchSize)
+			return newConfirmation(site, store, deletions), err
+		}
+	}
 	storeIndex := slices.IndexFunc(site.GetStores(), func(store *pb.StorageStore) bool {
 		return placement.IsDiskRemoved(store, diskID)
 	})
@@ -117,9 +124,14 @@ func PlanErasureConfirmation(reader kv.Reader, site *pb.StorageSite, diskID uint
 		return nil, errcode.New(errcode.Conflict, "disk %d of site %q is not removed", diskID, site.GetName())
 	}
 	deletions, err := ListFormerDeletions(reader, site, []*pb.StorageDisk{{Id: diskID}}, MaxDeletionBatchSize)
+	return newConfirmation(site, site.Stores[storeIndex], deletions), err
+}
+
+// newConfirmation returns nil for no deletions.
+func newConfirmation(site *pb.StorageSite, store *pb.StorageStore, deletions []*pb.FragmentDeletion) *pb.DurabilityCommand {
 	if len(deletions) == 0 {
-		return nil, err
+		return nil
 	}
-	command := &pb.ConfirmDeletionsCommand{Site: site.Name, Store: site.Stores[storeIndex].Name, Deletions: deletions}
-	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ConfirmDeletions{ConfirmDeletions: command}}, nil
+	command := &pb.ConfirmDeletionsCommand{Site: site.Name, Store: store.Name, Deletions: deletions}
+	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ConfirmDeletions{ConfirmDeletions: command}}
 }

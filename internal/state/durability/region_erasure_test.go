@@ -84,3 +84,24 @@ func TestNarrowingWaitsForTheDeletionsOfVersion1(t *testing.T) {
 	}
 	require.Empty(t, f.requireStep("m", confirmStep))
 }
+
+func TestErasureEmptiesAnEvacuatedDiskOnlyWhileItsStoreIsOffline(t *testing.T) {
+	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	diskID := f.abortWideStripe("m").Fragments[0].DiskId
+	f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{
+		ChangeDisk: &pb.ChangeDiskCommand{Site: outsideSite, DiskId: diskID, Action: pb.DiskAction_DISK_ACTION_EVACUATE},
+	}})
+	site := f.loadTable().GetSite(outsideSite)
+	_, err := durability.PlanErasureConfirmation(f.state, site, diskID)
+	require.Equal(t, errcode.Conflict, errcode.Get(err))
+
+	store := site.Stores[0]
+	store.Down = true
+	command, err := durability.PlanErasureConfirmation(f.state, site, diskID)
+	require.NoError(t, err)
+	require.Len(t, command.GetConfirmDeletions().GetDeletions(), 1)
+	f.requireApplied(command)
+	isEmpty, err := durability.IsDiskEmpty(f.state, store, &pb.StorageDisk{Id: diskID})
+	require.NoError(t, err)
+	require.True(t, isEmpty)
+}

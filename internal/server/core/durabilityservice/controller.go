@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -41,6 +42,8 @@ type controller struct {
 	// directoryVersion is the latest that this core has, since directorySeenAt.
 	directoryVersion uint64
 	directorySeenAt  time.Time
+	// lastDepartureCheck is the time of the last check by completeOverdueDepartures.
+	lastDepartureCheck time.Time
 }
 
 type renewal struct {
@@ -91,12 +94,28 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 		// A leader without a link to the access leader never sees the directory change.
 		isCurrent := c.replica.GetStaleness(raftgroup.Durability) <= maxObservationGap
 		if isCurrent && now.Sub(c.directorySeenAt) > leaderSyncTimeout {
-			err = errors.Join(err, c.syncSites(ctx))
+			err = errors.Join(err, c.syncSites(ctx), c.completeOverdueDepartures(ctx, state, now))
 		}
 		return err
 	}
 	return errors.Join(err, c.syncSites(ctx), c.expireSessions(ctx, now), c.removeEmptyDisks(ctx, state),
 		c.completeLeaves(ctx, state), c.completeExpulsions(ctx, state))
+}
+
+// completeOverdueDepartures stands in for a leader whose replica of some group is stale behind a broken link. Only
+// from version 3 does the log reject the second of two departures that were checked against one directory.
+func (c *controller) completeOverdueDepartures(ctx context.Context, state snapshot, now time.Time) error {
+	if c.replica.GetVersion(raftgroup.Access) < version.Fenced || now.Sub(c.lastDepartureCheck) < leaderSyncTimeout {
+		return nil
+	}
+	for group := range c.replica.GetGroupCount() {
+		if c.replica.GetStaleness(raftgroup.ID(group)) > maxObservationGap {
+			return nil
+		}
+	}
+	c.lastDepartureCheck = now
+	defer c.expulsionWarnings.Store(nil) // `status` has the leader's.
+	return errors.Join(c.completeLeaves(ctx, state), c.completeExpulsions(ctx, state))
 }
 
 // syncSites copies the local directory into the durability group if it is newer, and waits for the

@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 // These durations affect progress only. The state machine decides whether a step is safe.
@@ -26,6 +27,8 @@ const (
 	joinGracePeriod = 3 * time.Second
 	// phaseTimeout is the time without progress after which a deal or confirm phase is abandoned.
 	phaseTimeout = 20 * time.Second
+	// brokenLinkDelay exceeds the time in which a site that most voters cannot reach is marked down.
+	brokenLinkDelay = 15 * time.Second
 	// passInterval is the longest time between two passes, when no entry is applied.
 	passInterval    = 500 * time.Millisecond
 	proposalTimeout = 10 * time.Second
@@ -79,11 +82,17 @@ func (c *coordinator) runPass(ctx context.Context) error {
 	if c.replica.GetVersion(raftgroup.Access) < version.Hashed {
 		logNanos = max(logNanos, state.GetCurrent().GetActivatedNs()) // A log that is ahead stays so.
 	}
-	command := chooseCommand(observation{
+	observed := observation{
 		state: state, directory: directory, now: time.Unix(0, logNanos), idleTime: now.Sub(c.stateSince),
 		evidence:    c.monitor.getEvidence(keyepoch.ListKeys(state)),
 		silentSites: c.monitor.listSilentSites(time.Duration(directory.GetRepairGracePeriodNs())),
-	})
+	}
+	for _, site := range c.monitor.listSilentSites(brokenLinkDelay) {
+		if time.Since(c.replica.GetPeers()[site].LastAnswered) > brokenLinkDelay {
+			observed.presumeRunning(site)
+		}
+	}
+	command := chooseCommand(observed)
 	if command == nil {
 		return nil
 	}
@@ -105,6 +114,16 @@ type observation struct {
 	now         time.Time
 	// idleTime is how long state has not changed.
 	idleTime time.Duration
+}
+
+// presumeRunning lets attempts wait for a holder that only this core cannot reach, since it joins them through
+// another core. A site that lacks a share stays absent, because attempts would finish without it and repeat.
+func (o observation) presumeRunning(site string) {
+	lacksShare := func(key *pb.KeyEpoch) bool { return !keyepoch.HasShare(key, site) }
+	if placement.IsOnline(membership.FindSite(o.directory, site).GetState()) &&
+		!slices.Contains(o.silentSites, site) && !slices.ContainsFunc(keyepoch.ListKeys(o.state), lacksShare) {
+		o.evidence[site] = nil
+	}
 }
 
 func (o observation) getVersion() uint32 { return version.Decode(o.directory.GetFederationVersion()) }
