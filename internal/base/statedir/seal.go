@@ -126,6 +126,9 @@ func (s *Store) formatSharing(shareCount int) string {
 func (s *Store) SetSpares(spares []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.formerSpares = slices.DeleteFunc(slices.Concat(s.formerSpares, s.spares), func(spare string) bool {
+		return slices.Contains(spares, spare)
+	})
 	s.spares = spares
 }
 
@@ -173,9 +176,14 @@ func (s *Store) updateKey(renewsKey bool) (createdID string, shareCount int) {
 	return key.id, writtenCount
 }
 
-// eraseShares overwrites and removes the file name in every directory. The next Seal repeats a failure.
+// eraseShares overwrites and removes the file name in every directory, also of spares that are no longer used.
+// The next Seal repeats a failure in a directory that is.
 func (s *Store) eraseShares(name string) {
-	for _, directory := range s.directories {
+	directories := slices.Clone(s.directories[:s.primaryCount])
+	for _, spare := range slices.Concat(s.spares, s.formerSpares) {
+		directories = append(directories, filepath.Join(spare, subdirectory))
+	}
+	for _, directory := range directories {
 		_ = s.getDisk(directory).RunCall(func() error { return eraseFile(filepath.Join(directory, name)) })
 	}
 }

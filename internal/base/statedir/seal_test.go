@@ -132,3 +132,18 @@ func TestFewerThanThreeDisksKeepWholeCopies(t *testing.T) {
 	requireShareCount(t, store, 3)
 	requireWholeCopies(New(directories[:2]...))
 }
+
+func TestSparesThatAreRemovedTogetherYieldNothing(t *testing.T) {
+	for _, removeSpares := range []func(*Store, []string){
+		(*Store).SetSpares,
+		func(store *Store, kept []string) { store.SelectSpares = func([]string) []string { return kept } },
+	} {
+		store, directories := createSealedDisks(t, 5)
+		requireShareCount(t, store, 5)
+		removeSpares(store, directories[4:])
+		requireShareCount(t, store, 3)
+		_, err := readFromCopies(t, "authority", directories[2:4]...)
+		require.ErrorIs(t, err, ErrSealed)
+		requireAnyTwoYield(t, []string{directories[0], directories[1], directories[4]}, "authority", secret)
+	}
+}

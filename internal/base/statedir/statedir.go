@@ -52,6 +52,8 @@ type Store struct {
 	mutex        sync.Mutex // serializes all operations
 	// spares are the configured ones, of which each operation uses those that SelectSpares returns.
 	spares []string
+	// formerSpares were removed by SetSpares. They receive no write, but lose their superseded shares.
+	formerSpares []string
 	// SelectSpares, if set before the first use, returns those of spares that may be read and written now.
 	SelectSpares func(spares []string) []string
 	// key seals writes. It is nil until Seal, or a sealed file, has set it.
