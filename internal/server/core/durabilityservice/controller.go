@@ -39,7 +39,7 @@ type controller struct {
 	// expulsionIndex is that of the latest approved expulsion, which this core first saw at expulsionSeenAt.
 	expulsionIndex  uint64
 	expulsionSeenAt time.Time
-	// directoryVersion is the latest that this core has, since directorySeenAt.
+	// directoryVersion is the result of getAwaitedVersion since directorySeenAt.
 	directoryVersion uint64
 	directorySeenAt  time.Time
 	// lastDepartureCheck is the time of the last check by completeOverdueDepartures.
@@ -78,7 +78,7 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 	if index := membership.GetLastExpulsionIndex(c.trust.GetDirectory()); index != c.expulsionIndex {
 		c.expulsionIndex, c.expulsionSeenAt = index, now
 	}
-	if version := c.trust.GetDirectory().GetVersion(); version != c.directoryVersion {
+	if version := getAwaitedVersion(c.trust.GetDirectory()); version != c.directoryVersion {
 		c.directoryVersion, c.directorySeenAt = version, now
 	}
 	c.chargeConsensusTraffic(now)
@@ -116,6 +116,17 @@ func (c *controller) completeOverdueDepartures(ctx context.Context, state snapsh
 	c.lastDepartureCheck = now
 	defer c.expulsionWarnings.Store(nil) // `status` has the leader's.
 	return errors.Join(c.completeLeaves(ctx, state), c.completeExpulsions(ctx, state))
+}
+
+// getAwaitedVersion returns the version of directory whose change restarts the wait for the leader. During a departure
+// only the topology counts, so that no site can extend the wait.
+func getAwaitedVersion(directory *pb.Directory) uint64 {
+	for _, site := range directory.GetSites() {
+		if site.Leaving && !membership.HasLeft(site) {
+			return membership.GetTopologyVersion(directory)
+		}
+	}
+	return directory.GetVersion()
 }
 
 // syncSites copies the local directory into the durability group if it is newer, and waits for the

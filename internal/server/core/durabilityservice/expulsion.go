@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -51,7 +52,7 @@ func (s *service) listLeaderWarnings() (warnings []*pb.Warning) {
 // findExpulsionBlocker describes what depends on site, or returns "".
 func (c *controller) findExpulsionBlocker(state snapshot, site *pb.Site) (string, error) {
 	header, err := durability.GetHeader(state)
-	if err != nil || header.DirectoryVersion < c.trust.GetDirectory().GetVersion() {
+	if err != nil || header.DirectoryVersion < membership.GetTopologyVersion(c.trust.GetDirectory()) {
 		return "the durability group lacks the latest directory", err
 	}
 	keys, evidence, err := c.keyMonitor.GetKeys()

@@ -110,3 +110,24 @@ func TestLeaveOfASiteThatWasDeclaredLostIsCancelledUntilItIsComplete(t *testing.
 		require.Equal(t, errcode.Denied, f.resumeSite("g"))
 	}
 }
+
+func TestOnlyATopologyChangeInvalidatesACheckedDeparture(t *testing.T) {
+	f := newApprovalFixture(t)
+	f.entry.Version = version.Fenced
+	require.Zero(t, f.approveRequest("f-expel", "a", "b", "c"))
+	require.Zero(t, f.approveRequest("g-expel", "a", "b", "c"))
+	changeOwnSite := func() {
+		require.Zero(t, f.applyCommand("g", &pb.MembershipCommand{Command: &pb.MembershipCommand_UpdateSite{
+			UpdateSite: &pb.UpdateSiteRequest{Site: "g", PledgeBytes: new(f.entry.Index << 30)},
+		}}))
+		f.revokeCredentials("g", "admin")
+		f.requestLeave("g")
+	}
+	voters := &pb.SetVotersCommand{ExpectedVersion: f.entry.Index, Voters: []string{"a", "b", "c"}}
+	changeOwnSite()
+	require.Zero(t, f.applyCommand("a", &pb.MembershipCommand{Command: &pb.MembershipCommand_SetVoters{SetVoters: voters}}))
+	checkedVersion := f.entry.Index
+	changeOwnSite()
+	require.Zero(t, f.completeLeave("g", checkedVersion))
+	require.Equal(t, errcode.Conflict, f.completeLeave("f", checkedVersion))
+}

@@ -181,5 +181,8 @@ func (t *transaction) saveDirectory() (*pb.Directory, error) {
 		t.directory.FederationVersion = t.entry.Version
 	}
 	t.directory.PeakSiteCount = max(t.directory.PeakSiteCount, uint32(countSites(t.directory, isMember)))
+	if err := t.updateTopologyVersion(); err != nil {
+		return nil, err
+	}
 	return t.directory, kv.SetMessage(t, []byte(directoryKey), t.directory)
 }

@@ -272,7 +272,7 @@ func (t *transaction) completeLeave(name string, checkedVersion uint64) (*pb.Dir
 	if !site.Leaving {
 		return nil, errcode.New(errcode.Conflict, "site %s is not leaving", name)
 	}
-	if checkedVersion != 0 && checkedVersion != t.directory.Version {
+	if checkedVersion != 0 && !t.hasTopologyOf(checkedVersion) {
 		return nil, errcode.New(errcode.Conflict, "the departure of site %s was checked at directory version %d, not %d",
 			name, checkedVersion, t.directory.Version)
 	}
@@ -348,7 +348,7 @@ func (t *transaction) setSiteState(command *pb.SetSiteStateCommand) (*pb.Directo
 }
 
 func (t *transaction) setVoters(command *pb.SetVotersCommand) (*pb.Directory, error) {
-	if command.ExpectedVersion != t.directory.Version {
+	if !t.hasTopologyOf(command.ExpectedVersion) {
 		return nil, errcode.New(errcode.Conflict, "the directory has version %d, expected %d", t.directory.Version, command.ExpectedVersion)
 	}
 	if len(command.Voters) < 1 || len(command.Voters) > MaxVoterCount {
