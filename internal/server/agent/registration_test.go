@@ -162,3 +162,19 @@ func TestCommandsFailAfterThePublishedLinkIsRetargeted(t *testing.T) {
 	f.requirePublish()
 	require.NoError(t, f.scanPath(collectionID, ""))
 }
+
+func TestScanOfAnUnpublishedCollectionKeepsTheNextEpoch(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	_, collectionID := f.publishSampleFiles()
+	f.unpublishCollection()
+	require.ErrorContains(t, f.scanPath(collectionID, ""), "is unpublished")
+	getIndex := func() uint64 {
+		view := f.replica.OpenView(raftgroup.GetIndexID(0))
+		defer view.Close()
+		return view.AppliedIndex
+	}
+	expectedIndex := getIndex()
+	require.ErrorContains(t, f.scanPath(collectionID, ""), "is unpublished")
+	require.Equal(t, expectedIndex, getIndex(), "the scan began another epoch")
+}

@@ -159,6 +159,10 @@ func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.
 
 // updateIndex runs a scan within runExclusive, and returns once its changes are committed.
 func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Position, error) {
+	// The core would refuse its batches, and so end the epoch of the other collections.
+	if update.collection.Unpublished {
+		return nil, errcode.New(errcode.NotFound, "collection %q is unpublished", u.name)
+	}
 	job, release, err := u.prepareJob(ctx, update)
 	if err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
 const (
@@ -65,7 +66,7 @@ func (r *request) runScans(ctx context.Context, plan *scanPlan) (*pb.ProjectResp
 	var mutex sync.Mutex
 	var unscanned []*pb.Collection
 	var positions []*pb.Position
-	var otherGroups []raftgroup.ID
+	var otherGroups, withdrawnGroups []raftgroup.ID
 	tasks, tasksCtx := errgroup.WithContext(ctx)
 	tasks.SetLimit(maxConcurrentScanCount)
 	for _, id := range slices.Sorted(maps.Keys(plan.scans)) {
@@ -76,9 +77,12 @@ func (r *request) runScans(ctx context.Context, plan *scanPlan) (*pb.ProjectResp
 		}
 		tasks.Go(func() error {
 			position, err := r.scanPaths(tasksCtx, scan, plan.options)
+			isWithdrawn := errcode.IsRefusal(err) && r.hasStoppedIndexing(tasksCtx, id)
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
+			case isWithdrawn:
+				withdrawnGroups = append(withdrawnGroups, raftgroup.GetIndexID(scan.collection.Shard))
 			case errors.Is(err, errOldAgent):
 				unscanned = append(unscanned, scan.collection)
 			case err != nil:
@@ -100,7 +104,18 @@ func (r *request) runScans(ctx context.Context, plan *scanPlan) (*pb.ProjectResp
 			return nil, err
 		}
 	}
-	return nil, r.confirmGroups(ctx, otherGroups...)
+	return nil, r.confirmGroups(ctx, append(otherGroups, withdrawnGroups...)...)
+}
+
+// hasStoppedIndexing reports whether an unpublish or a transfer of the collection has committed by now.
+func (s *server) hasStoppedIndexing(ctx context.Context, collectionID uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, maxConsensusWait)
+	defer cancel()
+	if s.replica.WaitLinearizable(ctx, raftgroup.Access) != nil {
+		return false
+	}
+	collection, err := sharing.GetCollection(s.replica.GetReader(raftgroup.Access), collectionID)
+	return err == nil && !s.isIndexedByAgent(collection)
 }
 
 // isIndexedByAgent is false for an unpublished or transferred collection, whose entries no longer change.
