@@ -3,14 +3,17 @@ package mainjob
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
 func TestImpossiblePlacementIsRefused(t *testing.T) {
@@ -69,10 +72,25 @@ func TestNarrowingACollectionMovesAnEarlierCopy(t *testing.T) {
 	listStripes := func() string { return string(federation.RunAsAdmin(t, origin, "stripe", "list", "--json").Stdout) }
 	require.Contains(t, listStripes(), `"region":"valley"`)
 
-	federation.RunAsUser(t, origin, "publish", source, "--name", "data", "--region", "north")
+	requireRecordedPosition(t, federation, "1", "publish", source, "--name", "data", "--region", "north")
 	require.NotContains(t, listStripes(), `"region":"valley"`)
 	require.Equal(t, []byte{1}, federation.RunAsUser(t, origin, "cat", "data:wide", "--source", "durable").Stdout)
-	federation.RunAsUser(t, origin, "protect", "data:", "--region", "north")
+	requireRecordedPosition(t, federation, "[2-9]", "protect", "data:", "--region", "north")
+
+	federation.RunAsUser(t, origin, "project", "create", "study")
+	federation.RunAsUser(t, origin, "project", "add", "study", "data:wide")
+	requireRecordedPosition(t, federation, "1", "protect", "study:")
+}
+
+// requireRecordedPosition runs a command, which must record a position of a Raft group that matches groupPattern.
+func requireRecordedPosition(t *testing.T, federation *simtest.Federation, groupPattern string, arguments ...string) {
+	t.Helper()
+	directory := filepath.Join(federation.GetUserProfile(origin), profile.PositionsDirectory)
+	require.NoError(t, os.RemoveAll(directory))
+	federation.RunAsUser(t, origin, arguments...)
+	paths, err := filepath.Glob(filepath.Join(directory, groupPattern+"-*"))
+	require.NoError(t, err)
+	assert.NotEmpty(t, paths, "positions of group %s after %q", groupPattern, arguments)
 }
 
 func TestSmallFederationRefusesDurableWrites(t *testing.T) {

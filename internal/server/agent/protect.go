@@ -100,6 +100,7 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 	if err != nil {
 		return err
 	}
+	regions.reportPosition = j.reporter.addPosition
 	switch hasSnapshots := j.federationVersion >= version.Hashed; {
 	case isProject && hasSnapshots:
 		regions.linkErr = j.bindProjectLinks(ctx, regions)

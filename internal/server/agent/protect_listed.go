@@ -93,7 +93,9 @@ func flushBatches(batches []*fileBatch) error {
 func (j *protectJob) extendRetention(
 	ctx context.Context, request *pb.ExtendRetentionRequest,
 ) (*pb.ExtendRetentionResponse, error) {
-	return protect.CallCore(ctx, pb.NewDurabilityClient(j.runtime.Core).ExtendRetention, request)
+	response, err := protect.CallCore(ctx, pb.NewDurabilityClient(j.runtime.Core).ExtendRetention, request)
+	j.reporter.addPosition(response.GetPosition())
+	return response, err
 }
 
 // newRetentionBatches returns a batch for each pb.PinKind.

@@ -101,6 +101,15 @@ func (r *protectReporter) beginStage() func(*pb.StageScanProgress) {
 	}
 }
 
+// addPosition passes position, which may be nil, to the client, so that its lookups show the write.
+func (r *protectReporter) addPosition(position *pb.Position) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if position != nil {
+		r.totals.Positions = append(r.totals.Positions, position)
+	}
+}
+
 // addExistingCopy reports a listed version that is saved without an upload or a link.
 func (r *protectReporter) addExistingCopy(entry *pb.Entry) {
 	r.mutex.Lock()
@@ -209,7 +218,7 @@ func (r *protectReporter) addCommit(progress *pb.CommitSnapshotProgress) {
 	r.totals.FileCount -= min(r.totals.FileCount, uint64(progress.GetDegraded().GetFileCount()))
 	r.totals.TotalBytes -= min(r.totals.TotalBytes, uint64(progress.GetDegraded().GetTotalBytes()))
 	if progress.Snapshot != nil {
-		r.totals.SnapshotId, r.totals.Positions = progress.Snapshot.Id, []*pb.Position{progress.Position}
+		r.totals.SnapshotId, r.totals.Positions = progress.Snapshot.Id, append(r.totals.Positions, progress.Position)
 	}
 }
 

@@ -101,6 +101,7 @@ func (j *protectJob) scanInEpoch(
 			return errcode.New(errcode.Other, "the scan could not read over %d paths, so no snapshot is recorded", len(failed.paths))
 		}
 		position, err := update.epoch.session.Flush(ctx)
+		j.reporter.addPosition(position)
 		for len(paths)+len(traversedDirectories) > 0 && err == nil {
 			request := &pb.StageScanRequest{CollectionId: update.collection.Id, FailedPaths: failed.paths, IndexPosition: position}
 			request.Candidates, candidates = candidates, nil

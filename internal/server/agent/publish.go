@@ -66,7 +66,7 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	}
 	reporter := &publishReporter{stream: stream, updater: updater}
 	stopReports := timing.RepeatInBackground(progressInterval, reporter.sendProgress)
-	checkRegionAgain, err := a.narrowCollection(ctx, request, root)
+	checkRegionAgain, err := a.narrowCollection(ctx, request, root, reporter)
 	if err != nil {
 		stopReports()
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/region"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
@@ -36,6 +37,8 @@ type regionPolicy struct {
 	// requestedRegion may be empty.
 	requestedRegion string
 	isForPublish    bool
+	// reportPosition, if set, receives a position that includes the rules and moves of a confirmed narrowing.
+	reportPosition func(*pb.Position)
 	// loadRules sets rules or unruled, once.
 	loadRules func() error
 	// unruled is set if the federation has no region rules yet.
@@ -64,7 +67,7 @@ func (a *agent) beginRegionPolicy(
 // narrowCollection precedes the registration of request, and returns once no stripe of a known collection
 // is outside the requested region. The caller runs checkAgain after the registration.
 func (a *agent) narrowCollection(
-	ctx context.Context, request *pb.PublishRequest, root string,
+	ctx context.Context, request *pb.PublishRequest, root string, reporter *publishReporter,
 ) (checkAgain func() error, err error) {
 	checkAgain = func() error { return nil }
 	known := a.findCollection(request.Name)
@@ -78,6 +81,7 @@ func (a *agent) narrowCollection(
 		}
 	}
 	p := &regionPolicy{agent: a, collection: known, name: known.Name, requestedRegion: request.Region, isForPublish: true}
+	p.reportPosition = func(position *pb.Position) { reporter.addPosition(position, false) }
 	if err := p.beginNarrowing(ctx); err != nil {
 		return nil, err
 	}
@@ -150,6 +154,11 @@ func (p *regionPolicy) confirmRegions(ctx context.Context) error {
 		err = p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_CONFIRM)
 	}
 	err = p.cancelIfRefused(ctx, err)
+	if err == nil && p.requestedRegion != "" && p.reportPosition != nil {
+		if _, err = p.requestRegions(ctx, nil, 0); err == nil {
+			p.reportPosition(&pb.Position{Group: raftgroup.Durability, Index: p.getRules().LogIndex})
+		}
+	}
 	if err != nil || p.requestedRegion == "" || p.isForPublish {
 		return err
 	}

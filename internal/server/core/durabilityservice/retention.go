@@ -188,7 +188,10 @@ func (s *service) ExtendRetention(
 	if err := s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex); err != nil {
 		return nil, err
 	}
-	response := &pb.ExtendRetentionResponse{DegradedIndexes: result.RefusedIndexes, AbsentIndexes: result.AbsentIndexes}
+	response := &pb.ExtendRetentionResponse{
+		DegradedIndexes: result.RefusedIndexes, AbsentIndexes: result.AbsentIndexes,
+		Position: &pb.Position{Group: raftgroup.Durability, Index: logIndex},
+	}
 	return response, s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
 }
 
