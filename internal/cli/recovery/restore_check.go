@@ -193,8 +193,17 @@ func (inventories storeInventories) listSilentGroups(stripe *pb.Stripe) []*pb.Gr
 
 // listDeletingStores returns the stores whose working disks lack their group of stripe, if that shows the stripe
 // to be deleted and not moved by a repair: no store that answers has it, or too few stores can have it.
-func (inventories storeInventories) listDeletingStores(stripe *pb.Stripe) (stores []string) {
-	holderCount, unknownCount := inventories.countHolders(stripe.Id), uint32(0)
+func (inventories storeInventories) listDeletingStores(stripe *pb.Stripe) []string {
+	stores, unknownCount := inventories.listLackingStores(stripe)
+	holderCount := inventories.countHolders(stripe.Id)
+	if holderCount > 0 && holderCount+unknownCount >= stripe.Layout.GetDataGroupCount() {
+		return nil
+	}
+	return stores
+}
+
+// listLackingStores returns the stores whose working disks lack their group of stripe, and the number that cannot tell.
+func (inventories storeInventories) listLackingStores(stripe *pb.Stripe) (stores []string, unknownCount uint32) {
 	for _, group := range stripe.Groups {
 		inventory := inventories[getStoreAddress(group)]
 		isListed := func(fragment *pb.Fragment) bool { return slices.Contains(inventory.GetDiskIds(), fragment.DiskId) }
@@ -206,10 +215,7 @@ func (inventories storeInventories) listDeletingStores(stripe *pb.Stripe) (store
 			unknownCount++
 		}
 	}
-	if holderCount > 0 && holderCount+unknownCount >= stripe.Layout.GetDataGroupCount() {
-		return nil
-	}
-	return stores
+	return stores, unknownCount
 }
 
 // checkStripes returns the reasons to refuse state for its referenced stripes that are deleted, or may be.

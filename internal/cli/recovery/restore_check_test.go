@@ -26,6 +26,13 @@ func TestDeletedStripeDiffersFromAMovedOne(t *testing.T) {
 	inventories["s@e"] = holding
 	require.Empty(t, inventories.listDeletingStores(stripe))
 
+	require.True(t, inventories.mayBeDeleted(stripe), "two holders may have one fragment each")
+	require.False(t, inventories.isTargetBetter(stripe, 2))
+	require.True(t, storeInventories{"s@a": holding, "s@b": holding}.isTargetBetter(stripe, 3))
+	require.False(t, storeInventories{"s@a": holding}.isTargetBetter(stripe, 2))
+	inventories["s@b"], inventories["s@c"] = holding, holding
+	require.False(t, inventories.mayBeDeleted(stripe), "a repair has moved one group")
+
 	require.Equal(t, stripe.Groups, storeInventories{}.listSilentGroups(stripe))
 	require.Equal(t, stripe.Groups[2:], storeInventories{"s@a": holding, "s@b": lacking}.listSilentGroups(stripe))
 	require.Empty(t, storeInventories{"s@a": holding, "s@b": holding}.listSilentGroups(stripe))

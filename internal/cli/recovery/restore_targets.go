@@ -15,7 +15,8 @@ import (
 func (s stoppedCore) recoverTargets(
 	ctx context.Context, tx kv.Writer, entry kv.LogEntry, stores []*pb.Group, inventories storeInventories,
 ) error {
-	var deletedIDs []uint64
+	// sourceHolderCounts has the stripes that may be deleted, with 0 for those that have too few holders to decode.
+	sourceHolderCounts := map[uint64]uint32{}
 	holdersByTarget := map[uint64][]*pb.Group{}
 	for _, store := range stores {
 		for _, stripeID := range inventories[getStoreAddress(store)].GetManifestStripeIds() {
@@ -25,14 +26,16 @@ func (s stoppedCore) recoverTargets(
 	err := durability.ScanStripes(tx, 0, func(stripe *pb.Stripe) error {
 		delete(holdersByTarget, stripe.Id)
 		if stripe.ReferenceCount > 0 && inventories.countHolders(stripe.Id) < stripe.Layout.GetDataGroupCount() {
-			deletedIDs = append(deletedIDs, stripe.Id)
+			sourceHolderCounts[stripe.Id] = 0
+		} else if stripe.ReferenceCount > 0 && inventories.mayBeDeleted(stripe) {
+			sourceHolderCounts[stripe.Id] = inventories.countHolders(stripe.Id)
 		}
 		return nil
 	})
-	if err != nil || len(deletedIDs) == 0 || len(holdersByTarget) == 0 {
+	if err != nil || len(sourceHolderCounts) == 0 || len(holdersByTarget) == 0 {
 		return err
 	}
-	recovery, err := durability.NewTargetRecovery(tx, entry, deletedIDs)
+	recovery, err := durability.NewTargetRecovery(tx, entry, slices.Sorted(maps.Keys(sourceHolderCounts)))
 	if err != nil {
 		return err
 	}
@@ -42,11 +45,28 @@ func (s stoppedCore) recoverTargets(
 		if manifest == nil || len(inventories.listDeletingStores(manifest.Stripe)) > 0 {
 			continue
 		}
-		if err := recovery.AddTarget(manifest); err != nil {
+		replacesSource := func(sourceID uint64) bool {
+			return inventories.isTargetBetter(manifest.Stripe, sourceHolderCounts[sourceID])
+		}
+		if err := recovery.AddTarget(manifest, replacesSource); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// mayBeDeleted reports whether stripe has fewer holders than groups, and a store lacks it on a working disk. A holder
+// may then have only the fragment of a disk that was absent during the deletion.
+func (inventories storeInventories) mayBeDeleted(stripe *pb.Stripe) bool {
+	stores, _ := inventories.listLackingStores(stripe)
+	return len(stores) > 0 && int(inventories.countHolders(stripe.Id)) < len(stripe.Groups)
+}
+
+// isTargetBetter compares target with a source that may be deleted. sourceHolderCount is 0 if that cannot be decoded.
+func (inventories storeInventories) isTargetBetter(target *pb.Stripe, sourceHolderCount uint32) bool {
+	holderCount := inventories.countHolders(target.Id)
+	return sourceHolderCount == 0 || holderCount >= target.Layout.GetDataGroupCount() &&
+		(holderCount > sourceHolderCount || !inventories.mayBeDeleted(target))
 }
 
 // findManifestCopy returns nil if none of stores answers with the copy.

@@ -52,8 +52,9 @@ func NewTargetRecovery(tx kv.Writer, entry kv.LogEntry, deletedIDs []uint64) (*T
 	return r, nil
 }
 
-// AddTarget does nothing unless manifest has bytes of a deleted stripe, and the backup knows its stores.
-func (r *TargetRecovery) AddTarget(manifest *pb.ManifestCopy) error {
+// AddTarget does nothing unless manifest has bytes of a deleted stripe for which replacesSource is true, and the backup
+// knows its stores.
+func (r *TargetRecovery) AddTarget(manifest *pb.ManifestCopy, replacesSource func(sourceID uint64) bool) error {
 	t, err := beginTransaction(r.tx, r.entry)
 	if err != nil {
 		return err
@@ -76,6 +77,9 @@ func (r *TargetRecovery) AddTarget(manifest *pb.ManifestCopy) error {
 	}
 	slices.Sort(sourceIDs)
 	for _, sourceID := range slices.Compact(sourceIDs) {
+		if !replacesSource(sourceID) {
+			continue
+		}
 		if err := s.planRecovery(sourceID); err != nil {
 			return err
 		}

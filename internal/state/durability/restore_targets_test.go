@@ -30,7 +30,7 @@ func (f blobFixture) restoreWithTargets(backup kv.Reader, deletedIDs ...uint64) 
 	recovery, err := durability.NewTargetRecovery(f.state, f.entry, deletedIDs)
 	require.NoError(f.t, err)
 	for _, manifest := range manifests {
-		require.NoError(f.t, recovery.AddTarget(manifest))
+		require.NoError(f.t, recovery.AddTarget(manifest, func(uint64) bool { return true }))
 	}
 	f.checkState()
 }
