@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -141,6 +142,28 @@ func TestSpareStandsInUntilTheDiskReturns(t *testing.T) {
 	requireCopies(t, roots, "1.log", "before on the spare")
 	require.NoFileExists(t, filepath.Join(spares[0], "1.log"))
 	require.NoError(t, mirror.Close())
+}
+
+func TestMembersLeaveSparesThatAreTakenOutOfUse(t *testing.T) {
+	t.Parallel()
+	roots, removed, remaining := makeRoots(t), makeRoots(t), makeRoots(t)
+	options, isRemoved := makeOptions(roots, slices.Concat(removed, remaining)), false
+	options.IsSpareUsable = func(spare string) bool { return !isRemoved || slices.Contains(remaining, spare) }
+	mirror, err := mirrorfs.Open(options)
+	require.NoError(t, err)
+	log := writeFile(t, mirror, "1.log", "before")
+	for _, root := range roots {
+		require.NoError(t, os.RemoveAll(filepath.Dir(root)))
+		require.Eventually(t, func() bool { return mirror.Check() == nil && mirror.GetMemberCount() == 2 }, time.Minute, 100*time.Millisecond)
+	}
+	isRemoved = true
+	for range removed {
+		require.NoError(t, mirror.Check())
+	}
+	require.Equal(t, 2, mirror.GetMemberCount())
+	appendContent(t, log, " and after")
+	require.NoError(t, mirror.Close())
+	requireCopies(t, remaining, "1.log", "before and after")
 }
 
 func TestSparesRevealADroppedMemberThatReturnsAlone(t *testing.T) {

@@ -64,17 +64,22 @@ func (f *FS) Check() error {
 			f.tryRebuild(root)
 		}
 	}
+	// A member on a spare that was taken out of use stays until another has replaced it.
+	outgoing := slices.DeleteFunc(slices.Clone(f.spares), func(spare string) bool {
+		return !f.isMember(spare) || f.isSpareUsable(spare)
+	})
+	requiredCount := f.GetTargetCount() + len(outgoing)
 	if f.GetMemberCount() >= f.GetTargetCount() {
 		f.degradedAt = time.Time{}
 	} else if f.degradedAt.IsZero() {
 		f.degradedAt = time.Now()
 	}
 	for _, spare := range f.spares {
-		if f.GetMemberCount() < f.GetTargetCount() && time.Since(f.degradedAt) >= spareDelay && !f.isMember(spare) && f.createSpare(spare) == nil {
+		if f.GetMemberCount() < requiredCount && time.Since(f.degradedAt) >= spareDelay && !f.isMember(spare) && f.createSpare(spare) == nil {
 			f.tryRebuild(spare)
 		}
 	}
-	if err := errors.Join(f.retireSpare(), f.renewStamp(stampInterval)); err != nil {
+	if err := errors.Join(f.retireSpare(outgoing), f.renewStamp(stampInterval)); err != nil {
 		return err
 	}
 	f.writeWitnesses()
@@ -106,8 +111,8 @@ func (f *FS) createSpare(spare string) error {
 	return errors.Join(f.base.MkdirAll(spare, 0o700), f.syncDirectory(parent), f.syncDirectory(f.base.PathDir(parent)))
 }
 
-// retireSpare removes a spare from the mirror once a root has taken its place again.
-func (f *FS) retireSpare() error {
+// retireSpare removes a spare from the mirror once another member has taken its place, one of outgoing first.
+func (f *FS) retireSpare(outgoing []string) error {
 	if f.GetMemberCount() <= f.GetTargetCount() {
 		return nil
 	}
@@ -116,7 +121,10 @@ func (f *FS) retireSpare() error {
 	f.labelMutex.Lock()
 	defer f.labelMutex.Unlock()
 	members := f.getMembers()
-	i := slices.IndexFunc(members, func(m *member) bool { return slices.Contains(f.spares, m.root) })
+	if len(outgoing) == 0 {
+		outgoing = f.spares
+	}
+	i := slices.IndexFunc(members, func(m *member) bool { return slices.Contains(outgoing, m.root) })
 	if i < 0 || len(members) <= f.GetTargetCount() {
 		return nil
 	}

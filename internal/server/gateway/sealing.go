@@ -10,7 +10,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
 
@@ -24,10 +23,6 @@ func newSealingService(runtime *node.Runtime) node.Service {
 	runtime.AddWarnings(func() []*pb.Warning { return *warnings.Load() })
 	return func(ctx context.Context) error {
 		for range timing.Repeat(ctx, sealingInterval, timing.Immediately, timing.FixedDelay) {
-			// `disk add` extends spare_directories. An invalid file is reported at the next start.
-			if current, err := config.LoadNode(runtime.Config.Path); err == nil && runtime.State.SelectSpares != nil {
-				runtime.State.SetSpares(current.SpareDirectories)
-			}
 			if version.Decode(runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed {
 				current := listSealingWarnings(runtime.State.Seal(false))
 				warnings.Store(&current)

@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/relay"
 )
 
@@ -170,6 +171,10 @@ func (r *Runtime) repairMirrors(ctx context.Context) {
 	failing := metrics.NewGauge(prometheus.GaugeOpts{Name: "fedstore_state_directory_failing", Help: "1 if a state directory cannot be written."})
 	wasFailing := false
 	for range timing.Repeat(ctx, mirrorRepairInterval, timing.Immediately, timing.FixedDelay) {
+		// `disk add` and `disk remove` change spare_directories. An invalid file is reported at the next start.
+		if current, err := config.LoadNode(r.Config.Path); err == nil && r.State.SelectSpares != nil {
+			r.State.SetSpares(current.SpareDirectories)
+		}
 		copyCount, err := r.State.Repair()
 		copies.Set(float64(copyCount))
 		if err != nil && !wasFailing {

@@ -1,0 +1,14 @@
+# A running core and store keep no keys on replaced disks
+
+**Found by** an independent test of the fixes of stores and disks (a model).
+
+**How it showed.** Every fragment disk was replaced at a new path. After the loss of both metadata disks, the core and the
+store found no credentials.
+
+**Cause.** Only the gateway read added `spare_directories` while it ran.
+
+**Fix.** Every node reads them before it repairs its key files. The core's Raft mirror still takes new spares only at a
+start; `status` warns when it lacks a member.
+
+**Tests.** `TestRunningNodesCopyTheirKeysToAReplacementAtANewPath`, and
+`test/reproductions/other/replaced_disks_leave_core_without_spare.py`.
