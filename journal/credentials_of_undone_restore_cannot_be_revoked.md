@@ -12,8 +12,7 @@ kept working.
 **Cost.** Until a server has the directory of a real restore, it refuses the later profiles of a name that was ever
 revoked.
 
-**Limit, from reading.** A further restore can start above the undone history, and such a profile then needs another
-revocation.
+A further restore [revived such profiles](restore_revives_credentials_of_undone_restore.md), which is fixed too.
 
 **Tests.** `TestRevocationCoversTheGenerationsOfAnUndoneRestore`, `TestSiteReturnsFromAMistakenRestore`,
 `test/reproductions/access/credentials_of_undone_restore_cannot_be_revoked.py`.

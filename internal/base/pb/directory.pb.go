@@ -453,8 +453,10 @@ type Directory struct {
 	LostFederationVersion uint32 `protobuf:"varint,70,opt,name=lost_federation_version,json=lostFederationVersion,proto3" json:"lost_federation_version,omitempty"`
 	// The last version that changed anything on which a departure or the choice of voters depends. 0 stands for version.
 	TopologyVersion uint64 `protobuf:"varint,71,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The log indexes that restores have skipped.
+	SkippedIndexes []*SkippedIndexes `protobuf:"bytes,72,rep,name=skipped_indexes,json=skippedIndexes,proto3" json:"skipped_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -571,6 +573,68 @@ func (x *Directory) GetTopologyVersion() uint64 {
 	return 0
 }
 
+func (x *Directory) GetSkippedIndexes() []*SkippedIndexes {
+	if x != nil {
+		return x.SkippedIndexes
+	}
+	return nil
+}
+
+// SkippedIndexes lie between two histories. Only a restore that was undone can have used them.
+type SkippedIndexes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest index of which the restore knew.
+	KnownIndex uint64 `protobuf:"varint,1,opt,name=known_index,json=knownIndex,proto3" json:"known_index,omitempty"`
+	// The first index after the restore.
+	RestoreIndex  uint64 `protobuf:"varint,2,opt,name=restore_index,json=restoreIndex,proto3" json:"restore_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkippedIndexes) Reset() {
+	*x = SkippedIndexes{}
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedIndexes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedIndexes) ProtoMessage() {}
+
+func (x *SkippedIndexes) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedIndexes.ProtoReflect.Descriptor instead.
+func (*SkippedIndexes) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SkippedIndexes) GetKnownIndex() uint64 {
+	if x != nil {
+		return x.KnownIndex
+	}
+	return 0
+}
+
+func (x *SkippedIndexes) GetRestoreIndex() uint64 {
+	if x != nil {
+		return x.RestoreIndex
+	}
+	return 0
+}
+
 type User struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// NAME@SITE.
@@ -592,7 +656,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +668,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +681,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *User) GetAddress() string {
@@ -685,7 +749,7 @@ type Publisher struct {
 
 func (x *Publisher) Reset() {
 	*x = Publisher{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +761,7 @@ func (x *Publisher) String() string {
 func (*Publisher) ProtoMessage() {}
 
 func (x *Publisher) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +774,7 @@ func (x *Publisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publisher.ProtoReflect.Descriptor instead.
 func (*Publisher) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Publisher) GetId() uint64 {
@@ -784,7 +848,7 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x14CredentialRevocation\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\x8a\x04\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\xd6\x04\n" +
 	"\tDirectory\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -799,7 +863,12 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x12federation_version\x18\n" +
 	" \x01(\rB\x04\x88\xb5\x18\x02R\x11federationVersion\x12<\n" +
 	"\x17lost_federation_version\x18F \x01(\rB\x04\x88\xb5\x18\x03R\x15lostFederationVersion\x12/\n" +
-	"\x10topology_version\x18G \x01(\x04B\x04\x88\xb5\x18\x03R\x0ftopologyVersion\"\x82\x02\n" +
+	"\x10topology_version\x18G \x01(\x04B\x04\x88\xb5\x18\x03R\x0ftopologyVersion\x12J\n" +
+	"\x0fskipped_indexes\x18H \x03(\v2\x1b.fedstore.v1.SkippedIndexesB\x04\x88\xb5\x18\x03R\x0eskippedIndexes\"V\n" +
+	"\x0eSkippedIndexes\x12\x1f\n" +
+	"\vknown_index\x18\x01 \x01(\x04R\n" +
+	"knownIndex\x12#\n" +
+	"\rrestore_index\x18\x02 \x01(\x04R\frestoreIndex\"\x82\x02\n" +
 	"\x04User\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12\x18\n" +
@@ -834,26 +903,28 @@ func file_fedstore_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fedstore_v1_directory_proto_goTypes = []any{
 	(SiteState)(0),               // 0: fedstore.v1.SiteState
 	(*Site)(nil),                 // 1: fedstore.v1.Site
 	(*Outage)(nil),               // 2: fedstore.v1.Outage
 	(*CredentialRevocation)(nil), // 3: fedstore.v1.CredentialRevocation
 	(*Directory)(nil),            // 4: fedstore.v1.Directory
-	(*User)(nil),                 // 5: fedstore.v1.User
-	(*Publisher)(nil),            // 6: fedstore.v1.Publisher
+	(*SkippedIndexes)(nil),       // 5: fedstore.v1.SkippedIndexes
+	(*User)(nil),                 // 6: fedstore.v1.User
+	(*Publisher)(nil),            // 7: fedstore.v1.Publisher
 }
 var file_fedstore_v1_directory_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.Site.state:type_name -> fedstore.v1.SiteState
 	3, // 1: fedstore.v1.Site.revocations:type_name -> fedstore.v1.CredentialRevocation
 	2, // 2: fedstore.v1.Site.outages:type_name -> fedstore.v1.Outage
 	1, // 3: fedstore.v1.Directory.sites:type_name -> fedstore.v1.Site
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: fedstore.v1.Directory.skipped_indexes:type_name -> fedstore.v1.SkippedIndexes
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_directory_proto_init() }
@@ -868,7 +939,7 @@ func file_fedstore_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_directory_proto_rawDesc), len(file_fedstore_v1_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

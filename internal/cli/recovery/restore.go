@@ -109,6 +109,7 @@ const unknownRestrictions = "removals from projects, transfers, exclusions, regi
 type restoreOptions struct {
 	afterIndex                uint64
 	ignoredSites              []string
+	storeAddresses            map[string]string
 	allowsDataLoss            bool
 	allowsUnknownRestrictions bool
 }
@@ -123,6 +124,8 @@ type restoration struct {
 	untaggedProjectIDs []uint64
 	projects           []*pb.Project
 	updatedProjects    []updatedProject
+	// hasUnknownRestrictions is set if no replica knows all that followed the backup.
+	hasUnknownRestrictions bool
 
 	BackupTime    time.Time              `json:"backup_time"`
 	RevokedGrants []sharing.RevokedGrant `json:"revoked_grants"`
@@ -157,6 +160,8 @@ cancelled. Fragments written after the backup are kept, but owners must run 'pro
 	flags := subcommand.Flags()
 	flags.Uint64Var(&options.afterIndex, "after-index", 0, "continue above this log index, which a store's warning names")
 	flags.StringSliceVar(&options.ignoredSites, "without-site", nil, "sites that are gone for good and need not answer")
+	flags.StringToStringVar(&options.storeAddresses, "store-address", nil,
+		"NAME@SITE=HOST:PORT of each store that has moved since the backup")
 	flags.BoolVar(&options.allowsDataLoss, "allow-data-loss", false,
 		"restore although a node has later metadata, or stripes of the backup are deleted")
 	flags.BoolVar(&options.allowsUnknownRestrictions, "allow-unknown-restrictions", false,
@@ -247,9 +252,19 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 	if r.projects, err = sharing.ListProjects(tx, func(*pb.Project) bool { return true }); err != nil {
 		return err
 	}
+	backupIndex := r.backupIndexes[raftgroup.Access]
+	r.hasUnknownRestrictions, err = membership.RecordUnknownEntries(
+		tx, entry, backupIndex, laterStates, hasCurrentReplica(r.witnesses))
+	if err != nil {
+		return err
+	}
+	knownIndex := max(r.options.afterIndex, getKnownIndex(r.witnesses))
+	if err := membership.RecordSkippedIndexes(tx, entry, backupIndex, knownIndex, r.core.Trust.GetDirectory()); err != nil {
+		return err
+	}
 	revoked, err := sharing.PrepareRestore(tx, entry)
 	r.RevokedGrants = append([]sharing.RevokedGrant{}, revoked...)
-	if err == nil && !hasCurrentReplica(r.witnesses) {
+	if err == nil && r.hasUnknownRestrictions {
 		err = errors.Join(sharing.RequireConfirmations(tx, entry), membership.DropSignInPermissions(tx))
 	}
 	return errors.Join(err, membership.PrepareRestore(tx, entry, r.core.Config.Site), keyepoch.PrepareRestore(tx, entry))
@@ -282,7 +297,7 @@ func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry k
 	if err := errors.Join(err, durability.PrepareRestore(tx, entry, r.backupIndexes[raftgroup.Durability])); err != nil {
 		return err
 	}
-	stores, err := listStores(tx)
+	stores, err := listStores(tx, r.options.storeAddresses)
 	if err != nil {
 		return err
 	}
@@ -297,7 +312,7 @@ func (r *restoration) formatText() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "restored the metadata of %s; start this core, then run 'fedstore core reset' at every other site\n", r.BackupTime.Format(time.RFC3339))
 	text.WriteString("later sites, projects, additions, holds and releases are lost, and must be repeated\n")
-	if !hasCurrentReplica(r.witnesses) {
+	if r.hasUnknownRestrictions {
 		text.WriteString("so may be later " + unknownRestrictions + "; repeat them before granting again, " +
 			"and any later 'user add' and 'agent enroll'\n")
 		text.WriteString("the first grant of each project needs --confirm-restored-files\n")

@@ -115,8 +115,8 @@ type storeInventories map[string]*pb.StoredStripes
 
 func getStoreAddress(group *pb.Group) string { return group.Store + "@" + group.Site }
 
-// listStores returns a group without fragments for each store of state.
-func listStores(state kv.Reader) (stores []*pb.Group, _ error) {
+// listStores returns a group without fragments for each store of state. addresses replaces theirs, by NAME@SITE.
+func listStores(state kv.Reader, addresses map[string]string) (stores []*pb.Group, _ error) {
 	table, err := durability.LoadSiteTable(state)
 	if err != nil {
 		return nil, err
@@ -125,6 +125,13 @@ func listStores(state kv.Reader) (stores []*pb.Group, _ error) {
 		for _, store := range site.Stores {
 			stores = append(stores, &pb.Group{Site: site.Name, Store: store.Name, StoreAddress: store.Address})
 		}
+	}
+	for name, address := range addresses {
+		index := slices.IndexFunc(stores, func(store *pb.Group) bool { return getStoreAddress(store) == name })
+		if index < 0 {
+			return nil, errcode.New(errcode.Invalid, "--store-address names %q, which is no store of the backup", name)
+		}
+		stores[index].StoreAddress = address
 	}
 	return stores, nil
 }
@@ -245,6 +252,7 @@ func (r *restoration) checkStripes(state kv.Reader, inventories storeInventories
 	}
 	if len(isSilent) > 0 {
 		reasons = append(reasons, fmt.Sprintf("stores that may have deleted its stripes do not answer: start %s, "+
+			"pass --store-address NAME@SITE=HOST:PORT for each that has moved since the backup, "+
 			"or pass --allow-data-loss", strings.Join(slices.Sorted(maps.Keys(isSilent)), ", ")))
 	}
 	return reasons, err
@@ -296,6 +304,9 @@ func (r *restoration) checkBackup(state kv.Reader, inventories storeInventories,
 		reasons = append(reasons, "no replica that was current at the failure is readable, so later "+
 			unknownRestrictions+" may be undone, and a stopped core may have later copies: "+
 			"start every surviving core, or pass --allow-unknown-restrictions")
+	} else if !r.options.allowsUnknownRestrictions && r.hasUnknownRestrictions {
+		reasons = append(reasons, "the surviving replicas follow a restore that had no current replica, so later "+
+			unknownRestrictions+" may be undone: pass --allow-unknown-restrictions")
 	}
 	if len(reasons) > 0 {
 		return errcode.New(errcode.Conflict, "the backup was not restored: %s", strings.Join(reasons, "; "))

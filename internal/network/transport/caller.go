@@ -52,7 +52,7 @@ func (*caller) AuthType() string { return "fedstore" }
 // verifyCertificate checks the issuer and the validity period once for each authority of the site, and
 // revocations each time.
 func (c *caller) verifyCertificate(ctx context.Context) error {
-	subject := principal.ClearUndoneGeneration(c.certificate.Principal, c.trust.GetDirectory().GetVersion())
+	subject := principal.ClearUndoneGeneration(c.certificate.Principal, c.trust.GetDirectory())
 	site := c.trust.GetSite(subject.Site)
 	if verified := c.verifiedAuthority.Load(); verified != nil && bytes.Equal(*verified, site.GetCaCertificate()) {
 		return principal.VerifyNotRevoked(site, subject)

@@ -167,8 +167,10 @@ func (v *stripeView) isPreserved(header *erasure.Header) bool {
 	if header != nil {
 		generation = header.Generation
 	}
+	isRecovered := v.isQueued && durability.IsRecovered(v.restores, v.stripeID)
 	// A later generation is of a restore that was undone, whose backups may reference it.
-	return durability.IsPreserved(v.restores, generation, v.isQueued) || raftgroup.IsLaterHistory(generation, v.logIndex)
+	return !isRecovered && durability.IsPreserved(v.restores, generation, v.isQueued) ||
+		raftgroup.IsLaterHistory(generation, v.logIndex)
 }
 
 // getLocation returns v.current or v.pending as a location, with the manifest's hashes if it has any.

@@ -112,6 +112,16 @@ func (t *transaction) recordExport(exported *pb.ExportedBackup) error {
 	return t.setMessage(encodeKey(prefixExport), exported)
 }
 
+// removeStoreFromExport makes storeID count as later than the last export, whose restore would use its old address.
+func (t *transaction) removeStoreFromExport(storeID uint32) error {
+	exported := &pb.ExportedBackup{}
+	if _, err := kv.GetMessage(t.tx, encodeKey(prefixExport), exported); err != nil || exported.LastStoreId < storeID {
+		return err
+	}
+	exported.LastStoreId = storeID - 1
+	return t.setMessage(encodeKey(prefixExport), exported)
+}
+
 // CheckReplacedDeletion returns errcode.Unavailable if a stripe that was replaced at switchIndex must stay at
 // nowNanos, whichever backups the cores hold.
 func CheckReplacedDeletion(

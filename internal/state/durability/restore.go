@@ -21,6 +21,13 @@ func IsPreserved(restores []*pb.MetadataRestore, generation uint64, isQueued boo
 	})
 }
 
+// IsRecovered reports whether a restore knows all content of stripeID, so that the deletion queue speaks for it.
+func IsRecovered(restores []*pb.MetadataRestore, stripeID uint64) bool {
+	return slices.ContainsFunc(restores, func(restore *pb.MetadataRestore) bool {
+		return slices.Contains(restore.RecoveredStripeIds, stripeID)
+	})
+}
+
 // GetRestoreLogIndex returns the first log index after the last of restores, or 0.
 func GetRestoreLogIndex(restores []*pb.MetadataRestore) uint64 {
 	return GetLastRestore(restores).GetLogIndex()

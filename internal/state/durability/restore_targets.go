@@ -72,8 +72,10 @@ func (r *TargetRecovery) AddTarget(manifest *pb.ManifestCopy, replacesSource fun
 	defer s.cursor.Close()
 	s.targets, s.locations = []*pb.Stripe{target}, newTargetTable(items)
 	var sourceIDs []uint64
+	hasLaterContent := false
 	for _, item := range items {
-		sourceIDs = append(sourceIDs, r.sourceIDs[newBlobKey(target.CollectionId, item.File.Hash)]...)
+		itemSourceIDs := r.sourceIDs[newBlobKey(target.CollectionId, item.File.Hash)]
+		sourceIDs, hasLaterContent = append(sourceIDs, itemSourceIDs...), hasLaterContent || len(itemSourceIDs) == 0
 	}
 	slices.Sort(sourceIDs)
 	for _, sourceID := range slices.Compact(sourceIDs) {
@@ -94,6 +96,11 @@ func (r *TargetRecovery) AddTarget(manifest *pb.ManifestCopy, replacesSource fun
 		t.indexForCompaction(target, len(items), s.locations.hasGarbage(target)), s.saveMovedCopies(), s.saveMovedBlobs())
 	if err != nil {
 		return err
+	}
+	// Other content may have its only copy here, which a later backup needs.
+	if !hasLaterContent {
+		restore := GetLastRestore(t.header.Restores)
+		restore.RecoveredStripeIds = append(restore.RecoveredStripeIds, target.Id)
 	}
 	return errors.Join(t.applyReferenceChanges(s.references), t.flushTable())
 }

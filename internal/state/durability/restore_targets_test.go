@@ -58,7 +58,7 @@ func TestRestoreFollowsSuccessiveCompactions(t *testing.T) {
 }
 
 func TestCopiedManifestsEndTheRetentionOfSources(t *testing.T) {
-	for _, scenario := range []string{"copied", "later store", "resaved target"} {
+	for _, scenario := range []string{"copied", "later store", "moved store", "resaved target"} {
 		f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
 		replacedID := f.saveBlobs(wideRegion, file)
 		f.saveBlobs(wideRegion, newFile("b", 20))
@@ -68,6 +68,15 @@ func TestCopiedManifestsEndTheRetentionOfSources(t *testing.T) {
 			export.GetDeleteReplacedStripes().ExportedBackup.LastStoreId = 1
 		}
 		f.requireApplied(export)
+		if scenario == "moved store" {
+			table, err := durability.LoadSiteTable(f.state)
+			require.NoError(t, err)
+			site := table.Sites[0]
+			site.Stores[0].Address = "moved:7602"
+			f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateStore{
+				UpdateStore: &pb.UpdateStoreCommand{Site: site.Name, Store: site.Stores[0]},
+			}})
+		}
 		compactStripes := func() {
 			command := f.prepareSwitch(f.planRequested())
 			command.GetSwitchStripes().HasManifestCopies = true
@@ -82,5 +91,22 @@ func TestCopiedManifestsEndTheRetentionOfSources(t *testing.T) {
 			compactStripes()
 		}
 		require.Equal(t, scenario == "copied", f.getStripe(replacedID) == nil, scenario)
+	}
+}
+
+func TestRecoveredTargetIsPreservedOnlyForLaterContent(t *testing.T) {
+	for _, hasLaterContent := range []bool{false, true} {
+		f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
+		sourceIDs := []uint64{f.saveBlobs(wideRegion, file), f.saveBlobs(wideRegion, newFile("b", 20))}
+		backup := f.state.Clone()
+		if hasLaterContent {
+			f.saveBlobs(wideRegion, newFile("later", 40))
+		}
+		f.runCompaction(newCompactionRequest())
+		f.deleteReplacedStripes()
+		f.restoreWithTargets(backup, sourceIDs...)
+		header, err := durability.GetHeader(f.state)
+		require.NoError(t, err)
+		require.Equal(t, !hasLaterContent, durability.IsRecovered(header.Restores, f.listStripeIDs(file)[0]))
 	}
 }

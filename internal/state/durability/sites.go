@@ -99,6 +99,11 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 	if update.Down {
 		return nil
 	}
+	if t.entry.Version >= version.Fenced && update.Address != "" && update.Address != store.Address {
+		if err := t.removeStoreFromExport(store.Id); err != nil {
+			return err
+		}
+	}
 	store.Address, store.PublicKey = update.Address, update.PublicKey
 	if update.InstanceEpoch != 0 && update.InstanceEpoch != store.InstanceEpoch {
 		store.InstanceEpoch, store.InstanceLogIndex = update.InstanceEpoch, t.entry.Index

@@ -33,6 +33,8 @@ def run_scenario() -> None:
         federation.run_command("publish", federation.write_files("data", {"a": b"secret"}), "--name", "data", site="site01")
         for arguments in (("project", "create", "study"), ("project", "add", "study", "data:")):
             federation.run_command(*arguments, site="site01")
+        # Without --allow-stale, this waits until SITE has applied every group, including the index shards.
+        federation.run_command("core", "backup", work / "current.backup", **administrator)
         federation.inject_fault("partition", SITE)
         federation.run_command("core", "backup", work / "first.backup", "--allow-stale", **administrator)
         reset_core()

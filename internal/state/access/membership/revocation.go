@@ -35,7 +35,7 @@ func VerifyAccess(reader kv.Reader, subject principal.Principal, address string)
 	if err != nil {
 		return err
 	}
-	subject = principal.ClearUndoneGeneration(subject, directory.Version)
+	subject = principal.ClearUndoneGeneration(subject, directory)
 	return cmp.Or(VerifyEnabled(user), principal.VerifyNotRevoked(FindSite(directory, subject.Site), subject))
 }
 
