@@ -96,3 +96,65 @@ func testTraversalRule(f fixture) {
 	f.requireRegion("valley", "traversal:v1/alone", "traversal:v1/public", "traversal:v2/public")
 	f.requireRegion("north", "traversal:v2/codebook")
 }
+
+func testUntraversedLinkRule(f fixture) {
+	// As in testTraversalRule, these are the rules of a project that release cbb6760 narrowed.
+	directory := f.publishFiles("untraversed", "n/a", "v1/a")
+	f.setLink(directory, "current", "absent")
+	f.setLink(directory, "n/link", "../current")
+	f.requireExit(0, "protect", "untraversed:n", "--region", "north")
+	f.requireExit(0, "protect", "untraversed:v1/a", "--region", "north")
+	require.NoError(f, os.Remove(filepath.Join(directory, "n/link")))
+	f.setLink(directory, "current", "v1")
+	f.publishFiles("untraversed", "v1/new")
+	f.requireExit(0, "protect", "untraversed:current")
+	f.requireRegion("north", "untraversed:v1/new")
+}
+
+func testProjectChainLink(f fixture) {
+	directory := f.publishFiles("aliased", "v0/raw", "v1/figure", "v1/raw")
+	f.setLink(directory, "latest", "v0")
+	f.requireExit(0, "protect", "aliased:")
+	f.setLink(directory, "latest", "v1")
+	f.setLink(directory, "figure", "middle")
+	f.setLink(directory, "middle", "latest/figure")
+	f.requireExit(0, "protect", "aliased:")
+	f.requireExit(0, "project", "create", "figures")
+	f.requireExit(0, "project", "add", "figures", "aliased:figure", "--links", "content")
+	f.requireExit(0, "protect", "figures:", "--region", "north")
+	f.requireRegion("north", "aliased:figure", "aliased:middle", "aliased:v1/figure")
+	f.requireRegion("valley", "aliased:v0/raw", "aliased:v1/raw")
+}
+
+func testProjectReplacedLink(f fixture) {
+	directory := f.publishFiles("unlocked", "object")
+	f.setLink(directory, "scan", "object")
+	f.requireExit(0, "protect", "unlocked:")
+	require.NoError(f, os.Remove(filepath.Join(directory, "scan")))
+	f.publishFiles("unlocked", "scan")
+	f.requireExit(0, "project", "create", "scans")
+	f.requireExit(0, "project", "add", "scans", "unlocked:scan")
+	f.requireExit(0, "protect", "scans:", "--region", "north")
+	f.requireRegion("north", "unlocked:object")
+}
+
+func testParentOfLinkTarget(f fixture) {
+	directory := f.publishFiles("lexical", "n/a", "runs/r1/a", "runs/shared", "shared")
+	f.setLink(directory, "latest", "runs/r1")
+	f.setLink(directory, "n/link", "../latest/../shared")
+	f.requireExit(0, "protect", "lexical:shared", "--region", "east")
+	f.requireExit(0, "protect", "lexical:n", "--region", "north")
+	f.requireRegion("north", "lexical:runs/shared")
+}
+
+func testPinnedLinkOutsidePath(f fixture) {
+	directory := f.publishFiles("outside", "n/a", "o/first", "o/public")
+	f.requireExit(0, "protect", "outside:n", "--region", "north")
+	f.setLink(directory, "n/link", "../o/first")
+	f.requireExit(0, "project", "create", "subtree")
+	f.requireExit(0, "project", "add", "subtree", "outside:")
+	f.setLink(directory, "n/link", "a")
+	f.requireExit(0, "protect", "subtree:outside/o")
+	f.requireRegion("north", "outside:o/first")
+	f.requireRegion("valley", "outside:o/public")
+}

@@ -66,3 +66,28 @@ func testSnapshotHasDroppedTarget(c *collection) {
 	c.runProjectCommand(0, "add", ":data", "--snapshot", "1", "--links", "content")
 	c.requireItem("objects/key", "")
 }
+
+func testRetargetedChainLink(c *collection) {
+	c.publishFiles("v1/a", "v2/a", "v2/b")
+	require.NoError(c.t, errors.Join(os.Symlink("v1", c.getPath("latest")),
+		os.Symlink("latest/a", c.getPath("figure-a")), os.Symlink("latest/b", c.getPath("figure-b"))))
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":figure-a", "--links", "content")
+	require.NoError(c.t, errors.Join(os.Remove(c.getPath("latest")), os.Symlink("v2", c.getPath("latest"))))
+	c.runProjectCommand(1, "update")
+	c.runProjectCommand(1, "update", "--no-scan")
+	result := c.runCommand(0, "project", "add", c.getProject(), c.name+":figure-b", "--links", "content")
+	require.Contains(c.t, string(result.Stderr), "figure-a")
+	require.NotContains(c.t, string(result.Stderr), "figure-b")
+	c.runProjectCommand(0, "add", ":figure-a", "--links", "content")
+	c.requireItem("v2/a", "")
+}
+
+func testTraversedDirectoryIsNoTarget(c *collection) {
+	c.publishFiles("x/data", "y/target")
+	require.NoError(c.t, errors.Join(os.Symlink("x/../y/target", c.getPath("first")), os.Symlink("x", c.getPath("second"))))
+	c.protectPath(0, "")
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":first", "--links", "content")
+	c.runProjectCommand(1, "add", ":second", "--snapshot", "1")
+}

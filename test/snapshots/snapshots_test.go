@@ -130,6 +130,7 @@ func TestSnapshots(t *testing.T) {
 		"fixed-files": testSnapshotFilesStayPinned,
 		"longest":     testLongestPathInAProject, "repeated-add": testRepeatedAdditionRenewsLinkTargets,
 		"alias": testChainLinkSharesNoNeighbour, "dropped": testSnapshotHasDroppedTarget,
+		"retargeted": testRetargetedChainLink, "parent-only": testTraversedDirectoryIsNoTarget,
 		"through-link": testAdditionThroughLink, "traversed": testPinnedLinkThroughDirectories,
 		"reverted": testProjectProtectOfARevertedFile, "times": testTimesOfCopies,
 		"retyped": testProjectProtectKeepsItsMetadata, "audited": testCancelledReleaseIsAudited,

@@ -154,6 +154,8 @@ type Entry struct {
 	PinKind PinKind `protobuf:"varint,53,opt,name=pin_kind,json=pinKind,proto3,enum=fedstore.v1.PinKind" json:"pin_kind,omitempty"`
 	// Only with is_for_protect: the copy is kept and not lost, but no protect has reported it as saved.
 	IsUnverified bool `protobuf:"varint,54,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	// Only with marks_chain_links: the project has this symbolic link only for the chain of another.
+	IsChainLink bool `protobuf:"varint,55,opt,name=is_chain_link,json=isChainLink,proto3" json:"is_chain_link,omitempty"`
 	// Set by ResolveFetch for a copy of format 2. extents then has one element, which names the stripe of the
 	// root and covers all blocks, so that a client of version 1 says to upgrade. A blob of one block has no ranges.
 	Blob *Blob `protobuf:"bytes,130,opt,name=blob,proto3" json:"blob,omitempty"`
@@ -301,6 +303,13 @@ func (x *Entry) GetPinKind() PinKind {
 func (x *Entry) GetIsUnverified() bool {
 	if x != nil {
 		return x.IsUnverified
+	}
+	return false
+}
+
+func (x *Entry) GetIsChainLink() bool {
+	if x != nil {
+		return x.IsChainLink
 	}
 	return false
 }
@@ -719,6 +728,8 @@ type ListRequest struct {
 	// Clears durable where protect must save the current version again: its copy is lost, or another
 	// version of the path was saved after it.
 	IsForProtect bool `protobuf:"varint,7,opt,name=is_for_protect,json=isForProtect,proto3" json:"is_for_protect,omitempty"`
+	// Sets Entry.is_chain_link.
+	MarksChainLinks bool `protobuf:"varint,8,opt,name=marks_chain_links,json=marksChainLinks,proto3" json:"marks_chain_links,omitempty"`
 	// As in ResolveFetchRequest.
 	AtNs       int64   `protobuf:"varint,50,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
 	SnapshotId *uint64 `protobuf:"varint,51,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
@@ -805,6 +816,13 @@ func (x *ListRequest) GetStartAfter() []byte {
 func (x *ListRequest) GetIsForProtect() bool {
 	if x != nil {
 		return x.IsForProtect
+	}
+	return false
+}
+
+func (x *ListRequest) GetMarksChainLinks() bool {
+	if x != nil {
+		return x.MarksChainLinks
 	}
 	return false
 }
@@ -1657,7 +1675,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\x97\x05\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xbb\x05\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x18\n" +
@@ -1679,7 +1697,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"isFromBase\x12\x1b\n" +
 	"\tis_pinned\x184 \x01(\bR\bisPinned\x12/\n" +
 	"\bpin_kind\x185 \x01(\x0e2\x14.fedstore.v1.PinKindR\apinKind\x12#\n" +
-	"\ris_unverified\x186 \x01(\bR\fisUnverified\x12&\n" +
+	"\ris_unverified\x186 \x01(\bR\fisUnverified\x12\"\n" +
+	"\ris_chain_link\x187 \x01(\bR\visChainLink\x12&\n" +
 	"\x04blob\x18\x82\x01 \x01(\v2\x11.fedstore.v1.BlobR\x04blob\x12!\n" +
 	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"`\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
@@ -1707,7 +1726,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fitem_version\x18\x02 \x01(\x04R\vitemVersion\x12$\n" +
 	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01B\x0e\n" +
-	"\f_snapshot_id\"\xc1\x03\n" +
+	"\f_snapshot_id\"\xed\x03\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -1716,7 +1735,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x10include_versions\x18\x05 \x01(\bR\x0fincludeVersions\x12\x1f\n" +
 	"\vstart_after\x18\x06 \x01(\fR\n" +
 	"startAfter\x12$\n" +
-	"\x0eis_for_protect\x18\a \x01(\bR\fisForProtect\x12\x13\n" +
+	"\x0eis_for_protect\x18\a \x01(\bR\fisForProtect\x12*\n" +
+	"\x11marks_chain_links\x18\b \x01(\bR\x0fmarksChainLinks\x12\x13\n" +
 	"\x05at_ns\x182 \x01(\x03R\x04atNs\x12$\n" +
 	"\vsnapshot_id\x183 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01\x12<\n" +

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +34,8 @@ type linkHistory struct {
 	job            scan.Job
 	engine         *fetch.Engine
 	versionsByPath map[string][]*pb.FileVersion
+	// savedDirectories has the paths with a copy beneath them.
+	savedDirectories map[string]bool
 }
 
 func (a *agent) newLinkHistory(
@@ -39,7 +43,7 @@ func (a *agent) newLinkHistory(
 ) *linkHistory {
 	engine := fetch.NewEngine(fetch.NewRemote(a.runtime.Core, a.runtime.Dialer, a.runtime.Trust), linkReadTimeout)
 	job.Filter = &dataset.Filter{} // A target may have been saved before its exclusion.
-	return &linkHistory{a, collection, job, engine, versionsByPath}
+	return &linkHistory{a, collection, job, engine, versionsByPath, map[string]bool{}}
 }
 
 // prepareRootlessJob is prepareJob for a linkHistory that ignores the file system. It needs no runExclusive.
@@ -76,6 +80,10 @@ func (p *regionPolicy) loadLinkHistory(ctx context.Context, job scan.Job, path s
 	return h, p.scanCopies(ctx, path, func(entry *pb.Entry) {
 		if file := entry.File; file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK && !entry.IsCopyLost {
 			h.versionsByPath[string(file.Path)] = append(h.versionsByPath[string(file.Path)], file)
+		}
+		parent, _ := dataset.SplitPath(string(entry.File.Path))
+		for ; !h.savedDirectories[parent]; parent, _ = dataset.SplitPath(parent) {
+			h.savedDirectories[parent] = true
 		}
 	})
 }
@@ -125,26 +133,42 @@ func (h *linkHistory) resolveConcurrently(
 
 // textChoice is a path of a chain with the texts that remain to be followed. A nil text stands for a directory.
 type textChoice struct {
-	path  string
-	texts [][]byte
+	chainState
+	texts       [][]byte
+	hasVersions bool
 }
 
-// listChains is a depth-first search, in which each resolution uses the first text of every choice.
+// chainState is a path of a chain with the components that remain to be resolved.
+type chainState struct{ path, suffix string }
+
+// listChains is a depth-first search, in which each resolution uses the first text of every choice. It visits each
+// state once, unless what follows a state may depend on the chain before it: on a link that recurs with another suffix,
+// or on the hop count.
 func (h *linkHistory) listChains(ctx context.Context, linkPath string) (chains []resolvedLink, err error) {
 	u := h.agent.getUpdater(h.collection.Name)
 	var choices []textChoice
-	resolver := u.newLinkResolver(h.job, h.collection, func(path string, presentText []byte) ([]byte, bool) {
+	var resolver *linkResolver
+	isVisited, canPrune := map[chainState]bool{}, true
+	resolver = u.newLinkResolver(h.job, h.collection, func(path string, presentText []byte) ([]byte, bool) {
+		state := chainState{path, strings.Join(resolver.remainingComponents, "/")}
 		index := slices.IndexFunc(choices, func(choice textChoice) bool { return choice.path == path })
 		if index < 0 {
 			texts, readErr := h.listTexts(ctx, path, presentText)
-			index, choices, err = len(choices), append(choices, textChoice{path, texts}), cmp.Or(err, readErr)
+			choice := textChoice{state, texts, len(texts) > 1}
+			if canPrune && choice.hasVersions && isVisited[state] {
+				choice.texts = [][]byte{[]byte(filepath.Base(path))} // A link to itself ends the chain.
+			}
+			isVisited[state] = true
+			index, choices, err = len(choices), append(choices, choice), cmp.Or(err, readErr)
 		}
+		canPrune = canPrune && (!choices[index].hasVersions || choices[index].chainState == state)
 		return choices[index].texts[0], true
 	})
 	for ctx.Err() == nil && err == nil {
 		u.workCount.Add(1)
 		chain := resolvedLink{path: linkPath}
 		resolver.resolveLink(&chain)
+		canPrune = canPrune && len(chain.targets) < maxLinkHopCount-1
 		if len(chain.targets) > 0 {
 			chains = append(chains, chain)
 		}
@@ -160,7 +184,8 @@ func (h *linkHistory) listChains(ctx context.Context, linkPath string) (chains [
 	return chains, cmp.Or(err, ctx.Err())
 }
 
-// listTexts returns nil and the texts that path has had. After an error, it lacks some of the latter.
+// listTexts returns the texts that path has had, and nil if it may have been a directory. After an error, it lacks
+// some texts.
 func (h *linkHistory) listTexts(ctx context.Context, path string, presentText []byte) ([][]byte, error) {
 	texts, presentHash := [][]byte{nil}, content.Sum(presentText)
 	if presentText != nil {
@@ -175,6 +200,9 @@ func (h *linkHistory) listTexts(ctx context.Context, path string, presentText []
 			return texts, err
 		}
 		texts = append(texts, text)
+	}
+	if len(texts) > 1 && !h.savedDirectories[path] && (presentText != nil || h.job.Root == nil) {
+		return texts[1:], nil
 	}
 	return texts, nil
 }

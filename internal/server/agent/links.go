@@ -213,6 +213,8 @@ type linkResolver struct {
 	directories  map[string]bool
 	replaceEntry entryReplacer
 	mountProbes  *scan.MountProbes
+	// remainingComponents follow the path for which replaceEntry is being called.
+	remainingComponents []string
 }
 
 func (u *updater) newLinkResolver(job scan.Job, collection *pb.Collection, replaceEntry entryReplacer) *linkResolver {
@@ -223,7 +225,8 @@ func (u *updater) newLinkResolver(job scan.Job, collection *pb.Collection, repla
 }
 
 // selectEntry is readEntry followed by r.replaceEntry.
-func (r *linkResolver) selectEntry(path string) (pb.EntryType, []byte, error) {
+func (r *linkResolver) selectEntry(path string, remainingComponents []string) (pb.EntryType, []byte, error) {
+	r.remainingComponents = remainingComponents
 	entryType, presentText, err := r.readEntry(path)
 	if r.replaceEntry != nil {
 		if text, isReplaced := r.replaceEntry(path, presentText); isReplaced && text != nil {
@@ -277,7 +280,7 @@ func (r *linkResolver) expandText(directory, text string) (string, []string) {
 // resolveLink completes link, which has its path.
 func (r *linkResolver) resolveLink(link *resolvedLink) {
 	var err error
-	if _, link.text, err = r.selectEntry(link.path); err != nil {
+	if _, link.text, err = r.selectEntry(link.path, nil); err != nil {
 		r.handleReadError(link, link.path, nil, err)
 	}
 	if link.text == nil {
@@ -304,7 +307,7 @@ func (r *linkResolver) resolveLink(link *resolvedLink) {
 			link.unresolvedReason = errLinkLeaves
 			return
 		}
-		entryType, text, err := r.selectEntry(path)
+		entryType, text, err := r.selectEntry(path, components)
 		switch {
 		case err != nil:
 			r.handleReadError(link, path, components, err)

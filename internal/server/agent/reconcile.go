@@ -94,7 +94,7 @@ func (a *agent) listEntries(ctx context.Context, query *pb.ListRequest) iter.Seq
 		for failureCount := 0; ; failureCount++ {
 			stream, err := a.bulkCatalog.List(ctx, &pb.ListRequest{
 				Name: query.Name, Path: query.Path, IsForProtect: query.IsForProtect, IncludeVersions: query.IncludeVersions,
-				IncludeParentDirectories: query.IncludeParentDirectories,
+				IncludeParentDirectories: query.IncludeParentDirectories, MarksChainLinks: query.MarksChainLinks,
 
 				Recursive: true, StartAfter: lastPath, Version: listingVersion,
 				Consistency: &pb.Consistency{Linearizable: true},

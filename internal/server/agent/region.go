@@ -335,7 +335,7 @@ func (p *regionPolicy) listRulePaths(ctx context.Context) iter.Seq2[[][]byte, er
 				}
 				paths = nil
 			}
-			if p.getsRule(entry.File) {
+			if p.getsRule(entry) {
 				paths = append(paths, entry.File.Path)
 			}
 		}
@@ -344,16 +344,17 @@ func (p *regionPolicy) listRulePaths(ctx context.Context) iter.Seq2[[][]byte, er
 }
 
 // getsRule reports whether a project's narrowing covers item. A rule on a traversed link would restrict the whole
-// directory that it leads to.
-func (p *regionPolicy) getsRule(item *pb.FileVersion) bool {
-	return item.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY &&
-		(p.linked == nil || isCovered(p.linked.scopes, string(item.Path)))
+// directory that it leads to. narrowFormerProjectTargets covers the other links of a chain.
+func (p *regionPolicy) getsRule(item *pb.Entry) bool {
+	return item.File.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY && !item.IsChainLink &&
+		(p.linked == nil || isCovered(p.linked.scopes, string(item.File.Path)))
 }
 
 // listTarget iterates over a project's items, or a collection's files and copies. It may yield none.
 func (p *regionPolicy) listTarget(ctx context.Context) iter.Seq2[*pb.Entry, error] {
 	return func(yield func(*pb.Entry, error) bool) {
 		query := &pb.ListRequest{Name: p.name, Path: p.path, IncludeVersions: p.name == p.collection.Name}
+		query.MarksChainLinks = p.linked == nil
 		for entry, err := range p.agent.listItems(ctx, query, p.linked) {
 			if errcode.Get(err) == errcode.NotFound || !yield(entry, err) {
 				return

@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
@@ -34,7 +35,7 @@ func (l *linkRegions) bindFormerTargets(ctx context.Context, update indexUpdate)
 	return l.beginFormerRules(ctx, job, map[string]scan.Scope{string(p.path): scan.ScopeSubtree})
 }
 
-// narrowFormerProjectTargets is bindFormerTargets with its confirmation, for the narrowing of a project with links.
+// narrowFormerProjectTargets is bindFormerTargets with its confirmation, for the narrowing of a project.
 func (p *regionPolicy) narrowFormerProjectTargets(ctx context.Context) error {
 	if p.name == p.collection.Name || p.requestedRegion == "" || p.agent.isRegionInside(p.collection.Region, p.requestedRegion) {
 		return nil
@@ -46,13 +47,18 @@ func (p *regionPolicy) narrowFormerProjectTargets(ctx context.Context) error {
 			return err
 		}
 		u.workCount.Add(1)
-		if p.getsRule(entry.File) {
+		if p.getsRule(entry) {
 			requested[string(entry.File.Path)] = scan.ScopeSubtree
 			hasLink = hasLink || entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK
 		}
 	}
-	if !hasLink {
+	if len(requested) == 0 {
 		return nil
+	}
+	if !hasLink {
+		if hasSavedLink, err := p.hasSavedLink(ctx, requested); err != nil || !hasSavedLink {
+			return err
+		}
 	}
 	job, release, err := u.prepareRootlessJob(p.collection)
 	if err != nil {
@@ -61,6 +67,21 @@ func (p *regionPolicy) narrowFormerProjectTargets(ctx context.Context) error {
 	defer release()
 	l := &linkRegions{policy: p, regionByTarget: map[string]string{}}
 	return l.finishRules(ctx, l.beginFormerRules(ctx, job, requested))
+}
+
+// hasSavedLink reports whether a version of a link within subtrees, which must not be empty, has a copy.
+func (p *regionPolicy) hasSavedLink(ctx context.Context, subtrees map[string]scan.Scope) (hasLink bool, _ error) {
+	paths := slices.Collect(maps.Keys(subtrees))
+	commonAncestor := paths[0]
+	for _, path := range paths {
+		for !names.IsWithin([]byte(path), []byte(commonAncestor)) {
+			commonAncestor, _ = dataset.SplitPath(commonAncestor)
+		}
+	}
+	err := p.scanCopies(ctx, commonAncestor, func(entry *pb.Entry) {
+		hasLink = hasLink || entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK && isCovered(subtrees, string(entry.File.Path))
+	})
+	return hasLink, err
 }
 
 func (l *linkRegions) beginFormerRules(ctx context.Context, job scan.Job, requested map[string]scan.Scope) error {

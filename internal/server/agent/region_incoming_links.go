@@ -27,8 +27,8 @@ type unboundTargets struct {
 	linkByTarget map[string]string
 }
 
-// findIncomingLinks follows the links of all restricted paths, except those within scanned. It changes neither the
-// index nor a rule, and runs within runExclusive. l is nil under federation version 1.
+// findIncomingLinks follows the present and pinned links of all restricted paths, except those within scanned. It
+// changes neither the index nor a rule, and runs within runExclusive. l is nil under federation version 1.
 func (l *linkRegions) findIncomingLinks(
 	ctx context.Context, update indexUpdate, scanned map[string]scan.Scope,
 ) (*incomingLinks, error) {
@@ -52,8 +52,8 @@ func (l *linkRegions) findIncomingLinks(
 	for _, linkRegion := range slices.Sorted(maps.Keys(rules.subtreesByRegion)) {
 		closure := newLinkClosure(rules.subtreesByRegion[linkRegion])
 		maps.DeleteFunc(closure.pending, func(path string, _ scan.Scope) bool { return isCovered(scanned, path) })
-		addLinks := func(linkPaths []string) error {
-			links, err := u.resolveLinks(ctx, job, p.collection, linkPaths, nil)
+		addLinks := func(linkPaths []string, replaceEntry entryReplacer) error {
+			links, err := u.resolveLinks(ctx, job, p.collection, linkPaths, replaceEntry)
 			if err == nil {
 				links, err = l.omitTraversalRules(ctx, job, links, func(string) string { return linkRegion })
 			}
@@ -63,7 +63,14 @@ func (l *linkRegions) findIncomingLinks(
 			return err
 		}
 		for len(closure.pending) > 0 {
-			if err := scanPresentLinks(ctx, job, closure.takePending(), addLinks); err != nil {
+			subtrees := closure.takePending()
+			err := scanPresentLinks(ctx, job, subtrees, func(paths []string) error { return addLinks(paths, nil) })
+			if err == nil {
+				err = scanKeyBatches(l.hashByPinnedLink, subtrees, func(paths []string) error {
+					return addLinks(paths, l.newPinReplacer(job))
+				})
+			}
+			if err != nil {
 				return nil, err
 			}
 		}

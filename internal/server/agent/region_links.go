@@ -77,6 +77,17 @@ func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) erro
 	if !hasUnsavedFile {
 		return nil
 	}
+	hashByAnyLink := maps.Clone(hashByLink)
+	if name, path := names.SplitProjectPath(p.path); len(path) > 0 {
+		err := j.getUpdater(name).scanItems(ctx, p.name, []byte(name), func(file *pb.FileVersion) {
+			if file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
+				hashByAnyLink[string(file.Path)] = file.Hash
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
 	l := newPendingLinkRegions(p)
 	l.hashByPinnedLink = hashByLink
 	if monitor := j.getMonitor(p.collection.Name); monitor != nil {
@@ -93,6 +104,7 @@ func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) erro
 		}
 		if err == nil {
 			l.ruleSet = nil // It lacks the rules that bindSubtrees has begun.
+			l.hashByPinnedLink = hashByAnyLink
 			incoming, err = l.findIncomingLinks(ctx, update, nil)
 		}
 		return err

@@ -28,7 +28,8 @@ func (l *linkRegions) omitTraversalRules(
 
 // hasTraversalRule reports whether link has linkRegion only because release cbb6760 confirmed a rule for every link
 // that a restricted one passed through. Its stored form equals that of a requested rule, but a request also restricted
-// the directory to which the link led, whereas a traversal restricted only a path beneath that directory.
+// the directory to which the link led, whereas a traversal restricted only a path beneath that directory. So did the
+// narrowing of a project, which needs no other link that passes through this one.
 func (l *linkRegions) hasTraversalRule(
 	ctx context.Context, job scan.Job, link resolvedLink, linkRegion string,
 ) (bool, error) {
@@ -71,10 +72,37 @@ func (l *linkRegions) hasTraversalRule(
 	}
 	for path := range restricted {
 		if isCovered(directories, path) {
-			return true, nil
+			return l.isTraversed(ctx, job, link.path, restricted)
 		}
 	}
 	return false, nil
+}
+
+// isTraversed reports whether a present or saved version of a link within subtrees passes through the link at linkPath.
+func (l *linkRegions) isTraversed(
+	ctx context.Context, job scan.Job, linkPath string, subtrees map[string]scan.Scope,
+) (bool, error) {
+	p, isFound := l.policy, false
+	checkChains := func(chains []resolvedLink, err error) error {
+		for _, chain := range chains {
+			isFound = isFound || slices.Contains(chain.traversedLinks, linkPath)
+		}
+		return err
+	}
+	err := scanLinkBatches(job, subtrees, func(paths []string) error {
+		return checkChains(p.agent.getUpdater(p.collection.Name).resolveLinks(ctx, job, p.collection, paths, nil))
+	})
+	if err != nil || isFound {
+		return isFound, err
+	}
+	history, err := p.loadLinkHistory(ctx, job, "")
+	if err != nil {
+		return false, err
+	}
+	err = scanKeyBatches(history.versionsByPath, subtrees, func(paths []string) error {
+		return checkChains(history.resolveVersions(ctx, paths))
+	})
+	return isFound, err
 }
 
 // isNarrowingRecorded reports whether recordNarrowing has been called for exactly path.

@@ -59,7 +59,13 @@ func (l *linkChecker) compareTarget(ctx context.Context, target []byte) (state t
 		return targetIncomplete, err
 	}
 	if isDurable && !comparesVersions {
-		return targetComplete, nil
+		// A parent directory may have been pinned without its entries, for a link that traverses it.
+		for range names.WalkSubtree(items, target, nil) {
+			if file, err := items.GetFile(); err != nil || !isParent(file) {
+				return targetComplete, err
+			}
+		}
+		item = nil
 	}
 	// skipItems passes the items that the source lacks: those before next, or all if next is nil.
 	skipItems := func(next *pb.FileVersion) (err error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
 // pinTraversedDirectories follows pinTargets. It pins, without their entries, the directories that the checked links
@@ -69,5 +70,25 @@ func (l *linkChecker) recordChainLink(path []byte, isNewItem bool) {
 	kind, _, _ := l.pathRules.GetRule(path)
 	if isNewItem && kind == pb.PathRuleKind_PATH_RULE_KIND_NAMED && l.replica.GetVersion(raftgroup.Access) >= version.Fenced {
 		l.addRule(path, pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK, 0)
+	}
+}
+
+// newChainLinkMarker returns a function that sets IsChainLink in the pages of one project version.
+func (r *request) newChainLinkMarker() func(*pb.Project, []*pb.Entry) error {
+	var rules *sharing.ProjectRules
+	return func(project *pb.Project, entries []*pb.Entry) (err error) {
+		for _, entry := range entries {
+			if entry.File.GetType() != pb.EntryType_ENTRY_TYPE_SYMLINK {
+				continue
+			}
+			if rules == nil {
+				if rules, err = sharing.LoadProjectRules(r.replica.GetReader(raftgroup.Access), project); err != nil {
+					return err
+				}
+			}
+			kind, _, _ := rules.GetPathRules(entry.File.CollectionId).GetRule(entry.File.Path)
+			entry.IsChainLink = kind == pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK
+		}
+		return nil
 	}
 }

@@ -48,7 +48,7 @@ func (c *itemChange) checkLinks(ctx context.Context) error {
 		for _, name := range slices.Sorted(maps.Keys(c.sources)) {
 			checker := linkChecker{
 				itemSource: c.sources[name], completeDirectories: subtrees{}, acceptedLinks: map[*pb.FileVersion]bool{},
-				traversedDirectories: map[string]bool{}, chainLinks: map[string]bool{},
+				traversedDirectories: map[string]bool{}, chainLinks: map[string]bool{}, retargetedLinks: map[string]bool{},
 			}
 			if err := checker.checkCollection(ctx); err != nil {
 				return err
@@ -78,6 +78,10 @@ type linkChecker struct {
 	traversedDirectories map[string]bool
 	// chainLinks are the links that pinTargets has pinned by their own paths.
 	chainLinks map[string]bool
+	// retargetedLinks are the links of chains whose pinned text the request replaces.
+	retargetedLinks map[string]bool
+	// checksDependents is set during reportDependentLinks.
+	checksDependents bool
 }
 
 // waitForStage makes the local replica hold all that has been staged.
@@ -121,7 +125,7 @@ func (l *linkChecker) checkCollection(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return l.reportDependentLinks(ctx)
 }
 
 func (l *linkChecker) listLinks(ctx context.Context, root []byte) (err error) {
@@ -137,7 +141,7 @@ func (l *linkChecker) listLinks(ctx context.Context, root []byte) (err error) {
 			return err
 		}
 		if item.Type != pb.EntryType_ENTRY_TYPE_SYMLINK ||
-			items.GetVersion() != stagedVersion && !l.rechecksLink(item) {
+			items.GetVersion() != stagedVersion && !l.checksDependents && !l.rechecksLink(item) {
 			continue
 		}
 		if items.GetVersion() != stagedVersion && l.acceptsUnchangedLinks() {
@@ -238,6 +242,12 @@ func (l *linkChecker) checkLink(
 ) error {
 	policy := l.message.Mirroring.GetLinkPolicy()
 	isCurrent := bytes.Equal(resolved.GetHash(), link.Hash)
+	if l.checksDependents {
+		if !isCurrent {
+			return nil
+		}
+		return l.checkDependentLink(ctx, resolved)
+	}
 	if isCurrent {
 		if err := l.resolveInSnapshot(ctx, resolved); err != nil {
 			return err
@@ -257,7 +267,14 @@ func (l *linkChecker) checkLink(
 	// The link that leads here has among its own targets all that it needs from this one.
 	if kind, _, _ := l.pathRules.GetRule(link.Path); kind == pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK ||
 		l.chainLinks[string(link.Path)] {
-		return nil
+		if isRetargeted, err := l.isRetargeted(link); err != nil || !isRetargeted {
+			return err
+		}
+		// A new text also redirects the links that an earlier version pinned.
+		if policy == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT {
+			l.retargetedLinks[string(link.Path)] = true
+			return nil
+		}
 	}
 	if command := commandorder.GetCommand(ctx); command != nil && len(resolved.Targets) > 0 {
 		command.AddLinkedCollection(l.collection.Name)

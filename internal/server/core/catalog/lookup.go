@@ -167,7 +167,13 @@ func (r *request) listEntries(ctx context.Context, message *pb.ListRequest, send
 	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: message.Recursive, includeVersions: message.IncludeVersions, isForProtect: message.IsForProtect}
 	listing.includeParents = message.IncludeParentDirectories && message.Recursive
 	listing.version, listing.atNanos, listing.snapshotID = message.Version, message.AtNs, message.SnapshotId
-	return r.scanPages(ctx, message.Name, message.Consistency, listing, func(_ *resolution, groups []raftgroup.ID, result *page) error {
+	markChainLinks := r.newChainLinkMarker()
+	return r.scanPages(ctx, message.Name, message.Consistency, listing, func(resolved *resolution, groups []raftgroup.ID, result *page) error {
+		if message.MarksChainLinks && resolved.Project != nil {
+			if err := markChainLinks(resolved.Project, result.entries); err != nil {
+				return err
+			}
+		}
 		message.StartAfter, message.Version = result.resumeAfter, listing.version
 		return send(&pb.ListPage{
 			Entries: result.entries, StalenessNs: r.getStalenessNanos(groups), ResumeAfter: result.resumeAfter,

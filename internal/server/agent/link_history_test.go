@@ -1,0 +1,47 @@
+package agent
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+func TestChainSearchVisitsEachLinkVersionOnce(t *testing.T) {
+	const linkCount, versionCount = 10, 4
+	cache, err := statcache.Open([]string{t.TempDir()}, slog.Default())
+	require.NoError(t, err)
+	defer cache.Close()
+	a := &agent{runtime: newFixture(t).agent.Runtime, cache: cache, updaters: map[string]*updater{}}
+	collection := &pb.Collection{Id: 1, Root: []byte(t.TempDir())}
+	job, release, err := a.getUpdater(collection.Name).prepareRootlessJob(collection)
+	require.NoError(t, err)
+	defer release()
+	versionsByPath := map[string][]*pb.FileVersion{}
+	for index := range linkCount {
+		for offset := range versionCount {
+			path, text := fmt.Sprint("link", index), fmt.Append(nil, "link", (index+offset)%linkCount)
+			if offset == 0 {
+				text = fmt.Append(nil, "file", index)
+			}
+			require.NoError(t, job.Cache.StoreLinkText(text))
+			hash := content.Sum(text)
+			versionsByPath[path] = append(versionsByPath[path], &pb.FileVersion{Hash: hash[:]})
+		}
+	}
+	chains, err := a.newLinkHistory(collection, job, versionsByPath).listChains(t.Context(), "link0")
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(chains), linkCount*versionCount)
+	isReached := map[string]bool{}
+	for _, chain := range chains {
+		if chain.unresolvedReason == nil {
+			isReached[chain.getLastTarget()] = true
+		}
+	}
+	require.Len(t, isReached, linkCount)
+}

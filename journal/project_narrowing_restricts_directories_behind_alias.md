@@ -1,0 +1,20 @@
+# A project's narrowing restricts every directory behind a traversed link
+
+**Found by** an independent test of the link fixes (a model).
+
+**How it showed.** The project had only `figure -> latest/figure`. `protect PROJECT: --region north` restricted each
+directory to which `latest` had led, or exited 6.
+
+**Cause.** Only the narrowing of a project's path exempted traversed links. For the former directories it was a
+regression of [following former targets](narrowing_ignores_former_link_target.md).
+
+**Fix.** The listing marks the items with the rule `CHAIN_LINK`, which get a region only where a chain ends in them. The
+agent alone cannot tell them from links that were also added by name.
+
+**Cost.** Two fields in the listing protocol.
+
+**Not fixed** (from reading the code). A chain link that was pinned from a snapshot, or before version 3, has no such
+rule and counts as added by name.
+
+**Tests.** `TestRegions/a_project's_traversed_link_gets_no_rule`,
+`test/reproductions/placement/project_narrowing_restricts_directories_behind_alias.py`.
