@@ -7,7 +7,7 @@ stayed readable.
 
 **Cause.** The log rejects a removal that names a collection which the project lacks.
 
-**Fix.** For a manager, the core leaves such paths out of the proposal, after confirming its replica, and reports each
+**Fix.** For a manager, the core repeats the rejected removal without such paths, and reports each
 as not in the project. `Apply` is unchanged.
 
 **Tests.** `TestPathOfAnUnknownCollectionFailsAloneInARemoval`, and

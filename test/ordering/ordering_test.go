@@ -133,6 +133,12 @@ func TestCommandOrder(t *testing.T) {
 		assert.ErrorContains(t, deliver(), "a concurrent command", "%s after %q", late.method, late.laterCommand)
 	}
 
+	federation.RunAsUser(t, site, "publish", federation.WriteFiles(t, "absent", files), "--name", "absent")
+	deliverAddition := beginCall(t, user, pb.Catalog_AddItems_FullMethodName,
+		&pb.ProjectRequest{Project: "study", Paths: []*pb.ProjectPath{{Collection: "absent"}}})
+	federation.RequireExit(t, 3, user, "project", "remove", "study", "absent", "survey/run5")
+	assert.ErrorContains(t, deliverAddition(), "a concurrent command")
+
 	otherRelease := &pb.UpdateCopiesRequest{Collection: "survey", Path: []byte("run3"), Action: release.Action}
 	deliver := beginCall(t, user, pb.StorageMaintenance_UpdateCopies_FullMethodName, otherRelease)
 	federation.RunAsUser(t, site, "protect", "study:")

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -65,10 +66,7 @@ func (r *request) removeItems(ctx context.Context, message *pb.ProjectRequest) (
 	if untagged.Project, removal.RemoveItems.Tag, err = names.ParseTaggedName(message.Project); err != nil {
 		return nil, err
 	}
-	if removal.RemoveItems.Paths, err = r.selectRemovablePaths(ctx, untagged); err != nil {
-		return nil, err
-	}
-	response, err := r.proposeProjectChange(ctx, r.caller, untagged, &pb.SharingCommand{Command: removal})
+	response, err := r.proposeRemoval(ctx, untagged, &pb.SharingCommand{Command: removal})
 	if err != nil {
 		return nil, err
 	}
@@ -90,27 +88,33 @@ func (r *request) removeItems(ctx context.Context, message *pb.ProjectRequest) (
 	return response, err
 }
 
-// selectRemovablePaths omits a manager's paths in collections that the project lacks, for which the log would
-// reject the others too. It leaves every refusal of the whole request to the log.
-func (r *request) selectRemovablePaths(ctx context.Context, message *pb.ProjectRequest) ([]*pb.ProjectPath, error) {
-	selectPaths := func() []*pb.ProjectPath {
-		resolved, err := r.resolutions.resolveName(r.caller, message.Project)
-		if err != nil || resolved.RequireProject(sharing.RoleManager) != nil {
-			return message.Paths
-		}
-		paths := slices.DeleteFunc(slices.Clone(message.Paths), func(path *pb.ProjectPath) bool {
-			return !slices.ContainsFunc(resolved.collections, func(c *pb.Collection) bool { return c.Name == path.Collection })
-		})
-		if len(paths) == 0 {
-			return message.Paths
-		}
-		return paths
+// proposeRemoval repeats a manager's removal without the paths in collections that the project lacks, for which the
+// log rejects the others too. That rejection fences late additions of those collections.
+func (r *request) proposeRemoval(
+	ctx context.Context, message *pb.ProjectRequest, command *pb.SharingCommand,
+) (*pb.ProjectResponse, error) {
+	response, rejection := r.proposeProjectChange(ctx, r.caller, message, command)
+	if errcode.Get(rejection) != errcode.NotFound {
+		return response, rejection
 	}
-	if len(selectPaths()) == len(message.Paths) {
-		return message.Paths, nil
+	r.confirmedGroups = nil
+	if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
+		return nil, err
 	}
-	err := r.confirmGroups(ctx, raftgroup.Access)
-	return selectPaths(), err
+	resolved, err := r.resolutions.resolveName(r.caller, message.Project)
+	if err != nil || resolved.RequireProject(sharing.RoleManager) != nil {
+		return nil, rejection
+	}
+	paths := slices.DeleteFunc(slices.Clone(message.Paths), func(path *pb.ProjectPath) bool {
+		return !slices.ContainsFunc(resolved.collections, func(c *pb.Collection) bool { return c.Name == path.Collection })
+	})
+	if len(paths) == 0 || len(paths) == len(message.Paths) {
+		return nil, rejection
+	}
+	message, command = proto.CloneOf(message), proto.CloneOf(command)
+	message.RequestId = append(message.RequestId, "/known"...)
+	command.GetRemoveItems().Paths = paths
+	return r.proposeProjectChange(ctx, r.caller, message, command)
 }
 
 // countRemoval counts what selectors covered in the version before that of project.

@@ -1,0 +1,12 @@
+# A credential at the start of a large tar.bz2 file is served
+
+**Found by** an independent test of the fix of [archived_credential_is_served](archived_credential_is_served.md) (a
+model).
+
+**How it showed.** A tar.bz2 file had a profile, and then 400 kB of random bytes. A member fetched it.
+
+**Cause.** A bzip2 block holds up to 900 kB and yields nothing unless it is complete. The agent inspects 256 KiB.
+
+**Status: open.** A fix must read up to four blocks of such a file before it is indexed or served. It was not tried.
+
+**Test.** `test/reproductions/access/credential_first_in_bzip2_archive_is_served.py`, an expected failure.
