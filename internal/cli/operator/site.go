@@ -19,7 +19,7 @@ import (
 
 func newSiteListCommand(environment *command.Environment) *cobra.Command {
 	return newCommand(environment, "list", "List the sites with their states and pledges", cobra.NoArgs, func(ctx context.Context, s session, _ []string) error {
-		status, err := s.getCurrentStatus(ctx)
+		status, err := s.getStatus(ctx)
 		if err != nil {
 			return err
 		}
