@@ -134,8 +134,9 @@ func TestCommandOrder(t *testing.T) {
 	}
 
 	federation.RunAsUser(t, site, "publish", federation.WriteFiles(t, "absent", files), "--name", "absent")
+	const unfencedVersion = 1 << 32
 	deliverAddition := beginCall(t, user, pb.Catalog_AddItems_FullMethodName,
-		&pb.ProjectRequest{Project: "study", Paths: []*pb.ProjectPath{{Collection: "absent"}}})
+		&pb.ProjectRequest{Project: "study", ReadVersion: unfencedVersion, Paths: []*pb.ProjectPath{{Collection: "absent"}}})
 	federation.RequireExit(t, 3, user, "project", "remove", "study", "absent", "survey/run5")
 	assert.ErrorContains(t, deliverAddition(), "a concurrent command")
 
