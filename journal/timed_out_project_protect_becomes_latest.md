@@ -7,7 +7,7 @@
 
 **Cause.** A pin made its copy the latest of the path as of its log entry, however long that had been delayed.
 
-**Fix.** Each command that can pin carries its proposer's applied index, and each pin its own log index. If another
+**Fix.** Each command that can pin carries its proposer's applied index, which its pins record. If another
 version of the path was pinned as current in between, `Apply` keeps the late copy, but orders it before that one.
 Rejecting the command after another protect's mark was dismissed by reading: two concurrent protects would restart
 each other. A later protect that [pins nothing](timed_out_project_protect_overrides_revert.md) is not covered.

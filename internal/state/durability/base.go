@@ -43,6 +43,9 @@ func (t *transaction) pinCopy(durableCopy *pb.DurableCopy, file *pb.FileVersion,
 		}
 	}
 	pin := &pb.CopyPin{TimeNs: t.entry.TimeNanos, Kind: kind, LogIndex: t.entry.Index}
+	if t.proposerIndex != 0 {
+		pin.LogIndex = t.proposerIndex + 1 // The index that the command would have had without any delay.
+	}
 	if hasMetadata(file) {
 		pin.File = &pb.FileVersion{Type: file.Type, Mode: file.Mode, MtimeNs: file.MtimeNs}
 	}

@@ -61,6 +61,10 @@ func (w *copyWriter) saveItems(stripe *pb.Stripe, items []*pb.PackItem, plans []
 	t, references, areAllNew := w.transaction, w.blobs.references, w.areAllCopiesNew(items)
 	if t.entry.Version >= version.Fenced {
 		t.savedStripe = stripe
+		// A generation is the log index of the reservation, at which the writer began to send these versions.
+		for _, group := range stripe.Groups {
+			t.proposerIndex = min(t.proposerIndex, group.Generation)
+		}
 	}
 	for i, item := range items {
 		var err error

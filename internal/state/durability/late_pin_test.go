@@ -23,7 +23,7 @@ func TestLatePinDoesNotSupersedeALaterProtect(t *testing.T) {
 		})
 		require.NoError(t, err)
 	}
-	uploadVersion := func(number int, proposerIndex uint64) {
+	beginUpload := func(number int) (commitUpload func(proposerIndex uint64)) {
 		items, payloadSize := durabilitytest.NewItems(newModelFile("a", number))
 		reservation, err := m.PlanReservation(m.state, uint64(number), modelCollectionID, payloadSize)
 		require.NoError(t, err)
@@ -31,16 +31,23 @@ func TestLatePinDoesNotSupersedeALaterProtect(t *testing.T) {
 		result, err := m.Execute(reservation)
 		require.NoError(t, err)
 		commit := durabilitytest.NewCommitCommand(result.Stripes[0], items)
-		commit.ProposerIndex = proposerIndex
-		_, err = m.Execute(commit)
-		require.NoError(t, err)
+		return func(proposerIndex uint64) {
+			commit.ProposerIndex = proposerIndex
+			_, err = m.Execute(commit)
+			require.NoError(t, err)
+		}
 	}
 	stallIndex := m.logIndex
 	pinVersion(2, m.logIndex)
 	pinVersion(1, stallIndex)
 	require.Equal(t, []string{"a=2"}, m.listBase(nil, math.MaxInt64))
-	uploadVersion(3, stallIndex)
+	beginUpload(3)(stallIndex)
 	require.Equal(t, []string{"a=2"}, m.listBase(nil, math.MaxInt64))
-	uploadVersion(4, m.logIndex)
+
+	commitFirst, commitSecond, commitThird := beginUpload(4), beginUpload(5), beginUpload(6)
+	commitFirst(m.logIndex)
 	require.Equal(t, []string{"a=4"}, m.listBase(nil, math.MaxInt64))
+	commitThird(m.logIndex)
+	commitSecond(m.logIndex)
+	require.Equal(t, []string{"a=6"}, m.listBase(nil, math.MaxInt64))
 }

@@ -146,7 +146,7 @@ type transaction struct {
 	entry  kv.LogEntry
 	header *pb.DurabilityHeader
 	table  *SiteTable
-	// proposerIndex is that of the command, or 0.
+	// proposerIndex is that of the command, or 0. A commit lowers it to the index of its stripe's reservation.
 	proposerIndex uint64
 	// changedSites names the sites of table that flushTable must store.
 	changedSites map[string]bool
