@@ -13,7 +13,8 @@ agent alone cannot tell them from links that were also added by name.
 
 **Cost.** Two fields in the listing protocol.
 
-**Not fixed** (from reading the code). A chain link that was pinned from a snapshot, or before version 3, has no such
+**[Not fixed](snapshot_chain_link_restricts_its_directories.md).**
+A chain link that was pinned from a snapshot, or before version 3, has no such
 rule and counts as added by name.
 
 **Tests.** `TestRegions/a_project's_traversed_link_gets_no_rule`,

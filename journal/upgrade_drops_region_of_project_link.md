@@ -12,8 +12,9 @@ narrowing restricts the link and each file, but not the directory, so its rule w
 
 **Cost.** If no present link does, the protect lists the collection's copies.
 
-**Not fixed** (from reading the code). If the project had both the link and another that passes through it, cbb6760
+**Suspected** (from reading the code). If the project had both the link and another that passes through it, cbb6760
 stored the same rules as for that other link alone.
+One run of that case kept the region; the reason was not examined.
 
 **Tests.** `TestRegions/an_earlier_release's_rule_on_a_project's_link_passes_on_its_region`,
 `test/reproductions/placement/upgrade_drops_region_of_project_link.py`.
