@@ -1,0 +1,12 @@
+# The first upgraded gateway refuses S3 ranges while a site is down
+
+**Found by** an independent test of the fixes of reads and connections (a model).
+
+**How it showed.** It answered each range without a validator with 412, also for an unchanged object (2 of 2 runs).
+
+**Cause, from reading.** Since c251330 a gateway of cbb6760 is no witness of the log, so the upgraded one waits for the
+site that is down.
+
+**Status: open.** It is a regression from 8986a49. No fix has been tried yet.
+
+**Test.** `test/reproductions/hang/first_upgraded_gateway_refuses_s3_ranges.py`, an expected failure.
