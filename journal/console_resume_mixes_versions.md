@@ -18,7 +18,8 @@ browsers do, is not affected.
 
 **Fix.** A range without `If-Range` or `If-Match` gets 412, also an unsatisfiable one, which wget takes for a
 complete file. The cost: `wget --continue` and `curl -C -` cannot resume a console download of an unchanged file
-either. Browsers can. The script's control now accepts an error that leaves the first half intact.
+either. Browsers can. The script's control accepts an error that leaves the first half intact, and requires that the
+same range succeeds with `If-Range`.
 
 **Test.** `TestConsoleAnswers/ranges_need_a_validator`, which fails without the fix, and
 `test/reproductions/wrong/console_resume_mixes_versions.py`.

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
@@ -310,20 +311,18 @@ func (f *fixture) checkNewCopy(t *testing.T) {
 
 // checkBackup follows the runbook for a core without a majority.
 func (f *fixture) checkBackup(t *testing.T) {
-	runOffline := func(site string, arguments ...string) {
-		configuration := filepath.Join(f.Directory, "sites", site, "config", "core.toml")
-		f.RunAsAdmin(t, site, append(arguments, "--config", configuration)...)
-	}
 	// The agent publishes "later" again when it starts, but without its snapshot.
 	require.NoError(t, f.KillTarget(t.Context(), ownerSite+"-agent"))
 	for _, site := range liveSites {
 		require.NoError(t, f.KillTarget(t.Context(), site+"-core"))
 	}
 	for _, site := range liveSites {
-		runOffline(site, "core", "reset")
+		f.RunAsAdmin(t, site, "core", "reset", "--config", filepath.Join(f.Directory, "sites", site, "config", "core.toml"))
 	}
-	runOffline(readerSite, "core", "restore", filepath.Join(f.Directory, backupFile),
-		"--allow-data-loss", "--allow-unknown-restrictions")
+	restoretest.RestoreBackup(t, f.Federation, restoretest.Request{
+		Site: readerSite, BackupPath: filepath.Join(f.Directory, backupFile),
+		DataLossCauses: []string{restoretest.CauseLaterCopies},
+	})
 	for _, site := range liveSites {
 		require.NoError(t, f.StartTarget(t.Context(), site+"-core"))
 	}

@@ -60,7 +60,11 @@ func (c *campaign) awaitRecovery(ctx context.Context, faultEndTime time.Duration
 			if err := wipeDisk(); err != nil {
 				return err
 			}
-			_, err := c.runAdminCommand(ctx, site, "disk", "replace", disk.ID, "--erased")
+			// The replacement must finish without the attestation, for which only narrowings wait.
+			if _, err := c.runAdminCommand(ctx, site, "disk", "replace", disk.ID); err != nil {
+				return err
+			}
+			_, err := c.runAdminCommand(ctx, site, "disk", "remove", disk.ID, "--erased")
 			return err
 		})
 	}
