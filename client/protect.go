@@ -57,9 +57,10 @@ func (c *Client) Protect(ctx context.Context, target Target, options ProtectOpti
 		return ProtectResult{}, err
 	}
 	run := &protectRun{
-		client: c, target: target, options: options, failures: failureSummary{report: options.ReportFailure},
+		client: c, target: target, options: options,
 		visitedCollections: map[uint64]bool{}, visitedAgents: map[[2]string]bool{},
 	}
+	run.failures.report = deduplicateFailures(options.ReportFailure)
 	if info.GetProject() == nil {
 		err = run.visitCollections(ctx, info)
 	} else {
@@ -68,6 +69,23 @@ func (c *Client) Protect(ctx context.Context, target Target, options ProtectOpti
 	run.result.FailedCount = run.failures.count
 	return run.result, run.failures.getError(err)
 }
+
+// deduplicateFailures passes each path and message to report once, although a repeated call of an agent sends them
+// again. It returns nil if report is nil.
+func deduplicateFailures(report func(FileFailure)) func(FileFailure) {
+	if report == nil {
+		return nil
+	}
+	isReported := map[uint64]bool{}
+	return func(failure FileFailure) {
+		if hash := hashFailure(failure.Path, failure.Err.Error()); !isReported[hash] {
+			isReported[hash] = true
+			report(failure)
+		}
+	}
+}
+
+func hashFailure(path, message string) uint64 { return xxhash.Sum64String(path + "\x00" + message) }
 
 // protectRun is the state of one call of Protect.
 type protectRun struct {
@@ -221,7 +239,7 @@ func (r *protectRun) reportWarning(warning *pb.FileFailure) {
 		r.reportedWarnings = map[uint64]bool{}
 	}
 	path := string(warning.GetPath())
-	hash := xxhash.Sum64String(path + "\x00" + warning.GetFailure().GetMessage())
+	hash := hashFailure(path, warning.GetFailure().GetMessage())
 	if !r.reportedWarnings[hash] {
 		r.reportedWarnings[hash] = true
 		r.options.ReportWarning(FileFailure{Path: path, Err: errcode.FromFailure(warning.GetFailure())})

@@ -23,3 +23,17 @@ func TestWarningOfARepeatedScanIsReportedOnce(t *testing.T) {
 	}
 	require.Equal(t, warnings, reported)
 }
+
+func TestFailureOfARepeatedCallIsReportedOnce(t *testing.T) {
+	var reported []FileFailure
+	report := deduplicateFailures(func(failure FileFailure) { reported = append(reported, failure) })
+	changed, unreadable := errors.New("changed"), errors.New("unreadable")
+	failures := []FileFailure{{Path: "a", Err: changed}, {Path: "b", Err: changed}, {Path: "a", Err: unreadable}}
+	for range 2 {
+		for _, failure := range failures {
+			report(failure)
+		}
+	}
+	require.Equal(t, failures, reported)
+	require.Nil(t, deduplicateFailures(nil))
+}

@@ -4,8 +4,11 @@
 
 **How it showed.** A failed file of the first agent was printed twice. The counts were right.
 
-**Cause, from reading.** Since 47d668d `verifyCopies` repeats the call, and reports its failures again.
+**Cause.** Since 47d668d `verifyCopies` repeats the call, and reports its failures again.
 
-**Status: open.** It is a regression from 8986a49. No fix has been tried yet.
+**Fix.** One `Protect` reports each path and message once. That also covers a call that is repeated after an outage.
 
-**Test.** `test/reproductions/other/project_of_two_agents_names_failure_twice.py`, an expected failure.
+**Cost.** One hash in memory for each failure.
+
+**Test.** `TestFailureOfARepeatedCallIsReportedOnce`, and
+`test/reproductions/other/project_of_two_agents_names_failure_twice.py`.

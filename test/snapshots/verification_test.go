@@ -100,6 +100,8 @@ func TestFailedProtectCancelsReleasesAndSetsNoRetention(t *testing.T) {
 	large := c.addToProject("study", "very-large", 20<<20)
 	require.NoError(t, os.Link(large.getPath("table"), survey.getPath("very-large")))
 	c.runCommand(0, "unprotect", "survey:table")
+	c.runCommand(6, "protect", "study:", "--region", "unknown")
+	require.False(t, c.getCopyStatus("survey:table").Durable, "a refused region cancels no release")
 	for _, operand := range []string{"survey:", "study:"} {
 		for range 2 { // The second protect finds a copy that is not released.
 			c.runCommand(6, "protect", operand, "--retain-until", "2200-01-01")

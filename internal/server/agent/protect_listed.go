@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -118,6 +119,10 @@ func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget
 	var paths [][]byte
 	byteCount, batchesByKind := 0, j.newRetentionBatches(ctx, 0, true)
 	releasedByKind := make([][]*pb.FileVersion, len(batchesByKind))
+	// saveTarget reports the refusal. No other error prevents the cancellation of a release.
+	isRegionRefused := sync.OnceValue(func() bool {
+		return errcode.Get(j.newRegionPolicy(j.request, target).checkRequestedRegion(ctx)) == errcode.Placement
+	})
 	// The mark precedes the pins, because it refuses a repetition that would undo a later release.
 	claimPaths := func() error {
 		if err := j.markProtectedPaths(ctx, target.collection.Id, paths...); err != nil {
@@ -141,7 +146,7 @@ func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget
 			return err
 		}
 		j.reporter.workCount.Add(1)
-		if entry.DeleteAfterNs != 0 && hasCopy(entry) {
+		if entry.DeleteAfterNs != 0 && hasCopy(entry) && !isRegionRefused() {
 			kind := entry.PinKind
 			if !entry.Durable {
 				kind = pb.PinKind_PIN_KIND_DEGRADED

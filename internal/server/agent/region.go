@@ -57,11 +57,43 @@ type regionPolicy struct {
 func (a *agent) beginRegionPolicy(
 	ctx context.Context, request *pb.ProtectRequest, target *protectTarget,
 ) (*regionPolicy, error) {
-	p := &regionPolicy{
-		agent: a, collection: target.collection, name: request.Name, path: target.path, linked: target.linked,
-		requestedRegion: request.Region,
-	}
+	p := a.newRegionPolicy(request, target)
 	return p, p.beginNarrowing(ctx)
+}
+
+func (a *agent) newRegionPolicy(request *pb.ProtectRequest, target *protectTarget) *regionPolicy {
+	return &regionPolicy{
+		agent: a, collection: target.collection, name: request.Name, path: target.path, linked: target.linked,
+		requestedRegion: request.Region, core: pb.NewRegionsClient(a.runtime.Core),
+	}
+}
+
+// checkRequestedRegion returns errcode.Placement if the collection or a rule of the target excludes the requested
+// region. It sets no rule and moves no data.
+func (p *regionPolicy) checkRequestedRegion(ctx context.Context) error {
+	if p.requestedRegion == "" {
+		return nil
+	}
+	withoutPaths := &pb.NarrowRegionRequest{
+		Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, CollectionId: p.collection.Id, Region: p.requestedRegion,
+	}
+	if _, err := protect.CallCore(ctx, p.core.NarrowRegion, withoutPaths); err != nil {
+		return errcode.FromRPC(err)
+	}
+	for paths, err := range p.listRulePaths(ctx) {
+		if err != nil {
+			return err
+		}
+		files := make([]*pb.FileVersion, len(paths))
+		for i, path := range paths {
+			files[i] = &pb.FileVersion{Path: path}
+		}
+		if _, err := p.requestRegions(ctx, files, 0); err != nil {
+			return err
+		}
+		p.agent.getUpdater(p.collection.Name).workCount.Add(1)
+	}
+	return nil
 }
 
 // narrowCollection precedes the registration of request, and returns once no stripe of a known collection
