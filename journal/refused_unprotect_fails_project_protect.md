@@ -4,9 +4,15 @@
 
 **How it showed.** An `unprotect` released nothing and exited 3. The concurrent `protect PROJECT:` exited 1.
 
-**Cause, from reading.** `getCopyUpdateKeys` marks a release even if every file is refused. Since 8558a8e a project's
+**Cause.** `getCopyUpdateKeys` marks a release even if every file is refused. Since 8558a8e a project's
 commits check that mark.
 
-**Status: open.** It is a regression from 8986a49. No fix has been tried yet.
+The protect also checked the marks of its directories, which cover files outside the project.
 
-**Test.** `test/reproductions/other/refused_unprotect_fails_project_protect.py`, an expected failure.
+**Fix.** The core omits the mark while every copy of a batch is held or retained. `Apply` still decides; if it releases
+one after all, the core starts again and marks. The protect omits a directory that is followed by its own content.
+
+**Cost.** One more read of each copy, up to the first that can be released.
+
+**Test.** `TestUnprotectThatReleasesNoFileOfAProjectDoesNotFailItsProtect`, and
+`test/reproductions/other/refused_unprotect_fails_project_protect.py`.

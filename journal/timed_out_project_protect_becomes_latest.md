@@ -10,7 +10,7 @@
 **Fix.** Each command that can pin carries its proposer's applied index, which its pins record. If another
 version of the path was pinned as current in between, `Apply` keeps the late copy, but orders it before that one.
 Rejecting the command after another protect's mark was dismissed by reading: two concurrent protects would restart
-each other. A later protect that [pins nothing](timed_out_project_protect_overrides_revert.md) is not covered.
+each other. A later protect that [pins nothing](timed_out_project_protect_overrides_revert.md) needed another fix.
 
 **Cost.** One scan of the path's copies for each pin, and a confirmed read before each batch of a project's links.
 

@@ -10,7 +10,15 @@ With a new mtime it did not.
 **Cause.** The later protect finds its version pinned and latest, so it writes no pin by which `Apply` could tell that
 the delayed one is late.
 
-**Status: open.** The fix of that sibling was run against this case and does not close it. Both versions are kept.
-Renewing the pins at each protect was not tried: every unchanged file would need a log entry.
+**Fix.** The mark with which every project's protect begins includes one key for the collection. A proposal that pins
+copies is rejected if that key was marked after it was proposed. Its core proposes it again while its caller waits, so
+only an abandoned one is dropped, and concurrent protects do not restart each other. After four rejections the core omits
+the check, so that no protect starves; a stall of that fifth proposal is not covered.
 
-**Test.** `test/reproductions/wrong/timed_out_project_protect_overrides_revert.py`, an expected failure.
+**Not chosen.** The fix of the sibling was run against this case and does not close it. Renewing the pins at each
+protect would need a log entry for every unchanged file.
+
+**Cost.** One more round trip for a pin that is in transit when another project's protect of the collection begins.
+
+**Test.** `TestDelayedPinFollowsAProjectProtectOnlyIfItsProposerRepeatsIt`, and
+`test/reproductions/wrong/timed_out_project_protect_overrides_revert.py`.

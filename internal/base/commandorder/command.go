@@ -55,6 +55,17 @@ func GetCommand(ctx context.Context) *Command {
 	return command
 }
 
+type unmarkedKey struct{}
+
+// OmitMarks returns a context whose proposals are checked, but omit Keys.Marked. If one changes the state, its
+// handler must follow it with a proposal that has the marks.
+func OmitMarks(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unmarkedKey{}, true)
+}
+
+// OmitsMarks reports whether ctx derives from OmitMarks.
+func OmitsMarks(ctx context.Context) bool { return ctx.Value(unmarkedKey{}) != nil }
+
 // GetHeader returns a copy of the header for the next call.
 func (c *Command) GetHeader() *pb.CommandHeader {
 	c.mutex.Lock()

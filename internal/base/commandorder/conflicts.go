@@ -182,8 +182,16 @@ func getRetentionKeys(_ Call, request *pb.ExtendRetentionRequest) Keys {
 	if request.VerifiesCopies && request.RetainUntilNs == 0 {
 		return Keys{} // It neither cancels nor prevents a release.
 	}
-	return getProtectKeys(getFileSubtrees(request.Files))
+	selected := getFileSubtrees(request.Files)
+	keys := getProtectKeys(selected)
+	if request.PinsCopies {
+		keys.Fences = listPinFences(selected)
+	}
+	return keys
 }
+
+// listPinFences returns the key that each project's protect marks for a collection, even if it pins nothing.
+func listPinFences(selected subtrees) []uint64 { return hashObject("pins", selected.name) }
 
 func getFileSubtrees(files []*pb.FileVersion) (selected subtrees) {
 	for _, file := range files {
@@ -198,7 +206,8 @@ func getLinkKeys(_ Call, request *pb.LinkCopiesRequest) Keys {
 	if request.Purpose != pb.SessionPurpose_SESSION_PURPOSE_PROJECT {
 		return Keys{}
 	}
-	return Keys{Checked: getFileSubtrees(request.Files).listCheckedKeys("release")}
+	selected := getFileSubtrees(request.Files)
+	return Keys{Checked: selected.listCheckedKeys("release"), Fences: listPinFences(selected)}
 }
 
 func getCommitKeys(call Call, request *pb.CommitStripeRequest) Keys {
@@ -215,7 +224,9 @@ func getCommitKeys(call Call, request *pb.CommitStripeRequest) Keys {
 func getProtectedPathKeys(_ Call, request *pb.MarkProtectedPathsRequest) Keys {
 	selected := subtrees{request.CollectionId, request.Paths}
 	if request.IsForProject {
-		return getProtectKeys(selected)
+		keys := getProtectKeys(selected)
+		keys.MarkedByAttempt = listPinFences(selected)
+		return keys
 	}
 	return Keys{Marked: selected.listMarkedKeys("protect")}
 }

@@ -21,7 +21,7 @@ const (
 
 // Keys are those of pb.CommandOrder. A collision of hashes only orders two unrelated commands.
 type Keys struct {
-	Marked, Checked, Opposed []uint64
+	Marked, Checked, Opposed, Fences []uint64
 	// MarkedByAttempt are marked too, but depend on the state, so they do not identify the call.
 	MarkedByAttempt []uint64
 	// A removal that is refused because its object does not exist marks MarkedAbsences, and the call that creates

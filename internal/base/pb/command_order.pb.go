@@ -100,7 +100,12 @@ type CommandOrder struct {
 	// As checked_keys, but a mark after the call's first accepted proposal fails the call permanently.
 	OpposedKeys []uint64 `protobuf:"fixed64,5,rep,packed,name=opposed_keys,json=opposedKeys,proto3" json:"opposed_keys,omitempty"`
 	// A proposal that the state machine refuses as NotFound marks these.
-	AbsenceKeys   []uint64 `protobuf:"fixed64,6,rep,packed,name=absence_keys,json=absenceKeys,proto3" json:"absence_keys,omitempty"`
+	AbsenceKeys []uint64 `protobuf:"fixed64,6,rep,packed,name=absence_keys,json=absenceKeys,proto3" json:"absence_keys,omitempty"`
+	// The proposal is rejected if one has a mark after proposer_index. Only a proposer whose caller still waits
+	// repeats it, so the command need not start again.
+	FenceKeys []uint64 `protobuf:"fixed64,7,rep,packed,name=fence_keys,json=fenceKeys,proto3" json:"fence_keys,omitempty"`
+	// The highest committed log index that the proposer knew.
+	ProposerIndex uint64 `protobuf:"varint,8,opt,name=proposer_index,json=proposerIndex,proto3" json:"proposer_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +182,20 @@ func (x *CommandOrder) GetAbsenceKeys() []uint64 {
 	return nil
 }
 
+func (x *CommandOrder) GetFenceKeys() []uint64 {
+	if x != nil {
+		return x.FenceKeys
+	}
+	return nil
+}
+
+func (x *CommandOrder) GetProposerIndex() uint64 {
+	if x != nil {
+		return x.ProposerIndex
+	}
+	return 0
+}
+
 var File_fedstore_v1_command_order_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_command_order_proto_rawDesc = "" +
@@ -189,7 +208,7 @@ const file_fedstore_v1_command_order_proto_rawDesc = "" +
 	"staleCount\x1a>\n" +
 	"\x10ReadIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x96\x02\n" +
 	"\fCommandOrder\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\fR\x06callId\x12\x1d\n" +
 	"\n" +
@@ -198,7 +217,10 @@ const file_fedstore_v1_command_order_proto_rawDesc = "" +
 	"markedKeys\x12!\n" +
 	"\fchecked_keys\x18\x04 \x03(\x06R\vcheckedKeys\x12!\n" +
 	"\fopposed_keys\x18\x05 \x03(\x06R\vopposedKeys\x12!\n" +
-	"\fabsence_keys\x18\x06 \x03(\x06R\vabsenceKeys2L\n" +
+	"\fabsence_keys\x18\x06 \x03(\x06R\vabsenceKeys\x12\x1d\n" +
+	"\n" +
+	"fence_keys\x18\a \x03(\x06R\tfenceKeys\x12%\n" +
+	"\x0eproposer_index\x18\b \x01(\x04R\rproposerIndex2L\n" +
 	"\bCommands\x12@\n" +
 	"\x0eGetReadIndexes\x12\x12.fedstore.v1.Empty\x1a\x1a.fedstore.v1.CommandHeaderB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 

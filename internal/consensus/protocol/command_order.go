@@ -13,6 +13,7 @@ var (
 	errStaleCommand = errcode.New(errcode.Unavailable, "a concurrent command changed the same object")
 	errSuperseded   = errcode.New(errcode.Conflict,
 		"the command took effect in whole or in part, and then an opposite command did; check the state")
+	errFenced = errcode.New(errcode.Other, "a command on the same object came after proposer_index")
 )
 
 func makeMarkKey(key uint64) []byte { return binary.BigEndian.AppendUint64([]byte{markPrefix}, key) }
@@ -46,8 +47,9 @@ func (a *Applier) runInOrder(spaces Spaces, command *pb.RaftCommand) (*pb.RaftRe
 	callKey := append([]byte{callPrefix}, order.CallId...)
 	firstIndex, callErr := getStoredIndex(spaces.Requests, callKey)
 	opposedIndex, opposedErr := getLatestMark(spaces.Requests, order.OpposedKeys)
+	fenceIndex, fenceErr := getLatestMark(spaces.Requests, order.FenceKeys)
 	checkedIndex, err := getLatestMark(spaces.Requests, order.CheckedKeys)
-	if err := cmp.Or(callErr, opposedErr, err); err != nil {
+	if err := cmp.Or(callErr, opposedErr, fenceErr, err); err != nil {
 		return nil, err
 	}
 	result := &pb.RaftResult{Index: a.state.GetIndex()}
@@ -56,6 +58,8 @@ func (a *Applier) runInOrder(spaces Spaces, command *pb.RaftCommand) (*pb.RaftRe
 		result.IsOutOfOrder, result.Failure = true, errcode.ToFailure(errSuperseded)
 	case max(opposedIndex, checkedIndex) > max(order.ReadIndex, firstIndex):
 		result.IsOutOfOrder, result.Failure = true, errcode.ToFailure(errStaleCommand)
+	case fenceIndex > order.ProposerIndex:
+		result.IsOutOfOrder, result.Failure = true, errcode.ToFailure(errFenced)
 	case len(command.GetBody()) > 0:
 		result, err = a.runMachine(spaces.Machine, command)
 	}

@@ -157,6 +157,10 @@ func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget
 			releasedByKind[kind] = append(releasedByKind[kind], entry.File)
 		}
 		_, path := names.SplitProjectPath(entry.Path)
+		// A directory's mark would cover its files outside the project. That of a descendant covers the directory.
+		if last := len(paths) - 1; last >= 0 && names.IsWithin(path, paths[last]) {
+			paths = paths[:last]
+		}
 		paths, byteCount = append(paths, path), byteCount+len(entry.Path)
 		if byteCount >= maxScannedPathBytes {
 			if err := claimPaths(); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -63,7 +64,7 @@ func (s *service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.Serv
 	return errcode.New(errcode.Unavailable, "%v", err)
 }
 
-// updateAllCopies returns errcode.Conflict if a protect has overtaken it.
+// updateAllCopies returns errcode.Conflict if a protect has overtaken it, or if it has released a copy without a mark.
 func (s *service) updateAllCopies(
 	ctx context.Context, collection *pb.Collection, request *pb.UpdateCopiesRequest, send func(*pb.UpdateCopiesProgress) error,
 ) error {
@@ -86,8 +87,21 @@ func (s *service) updateAllCopies(
 		if isRelease && releaseIndex == 0 && s.replica.GetVersion(raftgroup.Durability) >= version.Hashed {
 			command.BegunRelease = &pb.PathRelease{Path: request.Path}
 		}
-		if total, err = s.updateCopyBatch(ctx, command, total); err != nil {
+		// An unprotect that releases nothing must not supersede a running protect.
+		batchCtx, isRefused := ctx, false
+		if command.BegunRelease != nil {
+			if isRefused, err = s.predictRefusal(files); err != nil {
+				return err
+			}
+		}
+		if isRefused {
+			batchCtx = commandorder.OmitMarks(ctx)
+		}
+		if total, err = s.updateCopyBatch(batchCtx, command, total); err != nil {
 			return err
+		}
+		if isRefused && total.DeleteAfterNs != 0 {
+			return errcode.New(errcode.Conflict, "a hold or retention within %q ended during the release", request.Path)
 		}
 		if command.BegunRelease != nil && total.DeleteAfterNs != 0 {
 			releaseIndex = total.Position.Index
@@ -97,6 +111,30 @@ func (s *service) updateAllCopies(
 			return err
 		}
 	}
+}
+
+// predictRefusal reports whether each of files, which belong to one collection, is held or retained, and is not
+// released. Apply decides.
+func (s *service) predictRefusal(files []*pb.FileVersion) (bool, error) {
+	reader := s.replica.GetReader(raftgroup.Durability)
+	state, err := durability.GetSnapshotState(reader, files[0].CollectionId)
+	if err != nil {
+		return false, err
+	}
+	for _, file := range files {
+		durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
+		if err != nil || durableCopy == nil || durableCopy.DeleteAfterNs != 0 {
+			return false, err
+		}
+		if durability.GetRetainUntil(state, durableCopy) > time.Now().UnixNano() {
+			continue
+		}
+		project, err := durability.FindHold(reader, file.CollectionId, file.Path, file.Hash)
+		if err != nil || project == "" {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // authorizeUpdate lets the owner release copies. An administrator who could transfer the collection may

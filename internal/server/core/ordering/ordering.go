@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -26,6 +27,8 @@ const (
 	markTimeout = 10 * time.Second
 	// maxApplyWait is two of the longest round trips.
 	maxApplyWait = 300 * time.Millisecond
+	// maxFencedCount bounds the rejections of one proposal for its fence keys, so that other commands cannot starve it.
+	maxFencedCount = 4
 )
 
 type service struct {
@@ -114,7 +117,7 @@ func (a *attempt) proposeInOrder(ctx context.Context, proposal consensus.Proposa
 	if err := a.addOrder(ctx, &proposal); err != nil || proposal.Message == nil && proposal.Order == nil {
 		return consensus.Result{}, err
 	}
-	result, err := a.replica.Propose(ctx, proposal)
+	result, err := a.proposePastFences(ctx, proposal)
 	switch {
 	case err == nil:
 		if !a.hasProposed.Swap(true) && proposal.Group == raftgroup.Durability {
@@ -136,10 +139,28 @@ func (a *attempt) proposeInOrder(ctx context.Context, proposal consensus.Proposa
 	return result, err
 }
 
+// proposePastFences repeats proposal while its fence keys reject it and ctx lasts.
+func (a *attempt) proposePastFences(ctx context.Context, proposal consensus.Proposal) (consensus.Result, error) {
+	for fencedCount := 1; ; fencedCount++ {
+		result, err := a.replica.Propose(ctx, proposal)
+		if !result.IsOutOfOrder || errcode.Get(err) != errcode.Other {
+			return result, err
+		}
+		proposal.Order = proto.CloneOf(proposal.Order)
+		proposal.Order.ProposerIndex = result.Index
+		if fencedCount == maxFencedCount {
+			proposal.Order.FenceKeys = nil
+		}
+	}
+}
+
 func (a *attempt) addOrder(ctx context.Context, proposal *consensus.Proposal) error {
 	keys, err := a.getKeys(ctx)
 	if err != nil || keys.IsEmpty() {
 		return err
+	}
+	if commandorder.OmitsMarks(ctx) {
+		keys.Marked = nil
 	}
 	if len(keys.MarkedInDurability) > 0 {
 		a.durabilityKeys.Store(&keys.MarkedInDurability)
@@ -164,6 +185,7 @@ func (a *attempt) addOrder(ctx context.Context, proposal *consensus.Proposal) er
 			CallId: digest[:16], ReadIndex: header.ReadIndexes[proposal.Group],
 			MarkedKeys: slices.Concat(keys.Marked, keys.MarkedByAttempt), AbsenceKeys: keys.MarkedAbsences,
 			CheckedKeys: keys.Checked, OpposedKeys: keys.Opposed,
+			FenceKeys: keys.Fences, ProposerIndex: a.replica.GetAppliedIndex(proposal.Group),
 		}
 	}
 	return nil

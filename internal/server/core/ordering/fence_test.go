@@ -1,0 +1,41 @@
+package ordering
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/commandorder"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
+)
+
+func TestDelayedPinFollowsAProjectProtectOnlyIfItsProposerRepeatsIt(t *testing.T) {
+	f := newFixture(t)
+	files := []*pb.FileVersion{{Path: []byte("a")}}
+	mark := call{"MarkProtectedPaths", &pb.MarkProtectedPathsRequest{Paths: [][]byte{[]byte("a")}, IsForProject: true}}
+	for _, pin := range []call{
+		makeProjectCommit("a"),
+		{"LinkCopies", &pb.LinkCopiesRequest{Files: files, Purpose: pb.SessionPurpose_SESSION_PURPOSE_PROJECT}},
+		{"ExtendRetention", &pb.ExtendRetentionRequest{Files: files, PinsCopies: true}},
+	} {
+		keys := commandorder.GetRule(f.fullNames[pin.name]).GetKeys(commandorder.Call{}, pin.request)
+		delayed := consensus.Proposal{
+			Group: raftgroup.Durability, Command: []byte("pin"), RequestID: []byte(pin.name),
+			Order: &pb.CommandOrder{
+				CallId: []byte(pin.name), FenceKeys: keys.Fences, ProposerIndex: f.replica.GetAppliedIndex(raftgroup.Durability),
+			},
+		}
+		require.NoError(t, f.runCommand(mark))
+		expectedCount := f.getCommandCount()
+		_, err := f.replica.Propose(t.Context(), delayed)
+		require.Error(t, err, pin.name)
+		require.Equal(t, expectedCount, f.getCommandCount(), pin.name)
+
+		waiting := &attempt{service: &service{replica: f.replica}}
+		_, err = waiting.proposePastFences(t.Context(), delayed)
+		require.NoError(t, err, pin.name)
+		require.Equal(t, expectedCount+1, f.getCommandCount(), pin.name)
+	}
+}
