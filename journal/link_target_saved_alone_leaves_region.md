@@ -17,8 +17,8 @@ restricted path blocks it, and `protect PROJECT:` with unsaved files waits for a
 region pays nothing. With 10,000 restricted links and 20,000 rules, the protect of another file took 1.0 s instead of
 0.2 s (two runs each, on a loaded machine).
 
-**Not fixed** (from reading the code). A link that the agent cannot read, as on a missing mount, binds nothing. Nor does
-any while the agent's core is of an earlier release, which cannot list rules. The next protect of the link moves the
+**Not fixed.** A link that the agent [cannot read](unreadable_link_target_leaves_region.md) binds nothing. Nor, from
+reading the code, does any while the agent's core is of an earlier release, which cannot list rules. The next protect of the link moves the
 target.
 
 **Tests.** `TestRegions/a_target_that_is_saved_alone_follows_the_rule_of_its_link`,

@@ -7,8 +7,16 @@ members still fetched its content at the target's own path.
 
 **Cause.** A target is pinned like a file that the owner has named, and a removal covers only paths.
 
-**Status: open.** No fix was written. One needs a record of why each item was pinned, and the texts of all of the
-project's links, which only the agent has, whereas a removal must take effect without it. Remove the target by its own
-path.
+**Fix.** Under version 3, a stage records the paths that it pins for links, the links that need them, and what was named
+within them. `Apply` extends a removal by the targets that no named link reaches any more, separately for each tag and a
+frozen project. A directory target keeps its named and still linked parts. An addition or update that drops or redirects
+a link stages tombstones likewise. A target gets no rule `REMOVED`, so adding the link again works.
 
-**Test.** `test/reproductions/access/removed_link_keeps_serving_its_content.py`, an expected failure.
+**Cost.** Each addition, update and removal decodes the project's link history, a removal within `Apply`. That time was
+not measured. An addition that changes the record is compared again after any concurrent change of its collection.
+
+**Not covered** (from reading the code). Targets that were pinned before version 3 count as named, since nothing recorded
+their links. So do all of a collection's after a request whose compressed record exceeds 16 MiB, which warns.
+
+**Tests.** `TestSnapshots/unlinked`, `unlinked-tree`, `unlinked-tag` and `relinked`;
+`test/reproductions/access/removed_link_keeps_serving_its_content.py`.

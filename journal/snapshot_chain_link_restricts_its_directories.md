@@ -9,7 +9,8 @@ model), and then reproduced.
 **Cause.** A path has one rule in a project. That of `latest` is `FIXED` instead of `CHAIN_LINK`, so it counts as added
 by name, and passes on the region to each directory to which it has led.
 
-**Status: open.** That fix does not reach this case. A rule kind for fixed chain links was not tried, for lack of time.
-Projects still follow former targets, since content outside its region was worse.
+**Fix.** A `FIXED` link counts as a chain link if the project's
+[record of link targets](removed_link_keeps_serving_its_content.md) has it only as a target. This needs version 3.
 
-**Test.** `test/reproductions/placement/snapshot_chain_link_restricts_its_directories.py`, an expected failure.
+**Tests.** `TestRegions/a_project's_traversed_link_gets_no_rule`,
+`test/reproductions/placement/snapshot_chain_link_restricts_its_directories.py`.

@@ -124,6 +124,11 @@ func testProjectChainLink(f fixture) {
 	f.requireExit(0, "protect", "figures:", "--region", "north")
 	f.requireRegion("north", "aliased:figure", "aliased:middle", "aliased:v1/figure")
 	f.requireRegion("valley", "aliased:v0/raw", "aliased:v1/raw")
+
+	f.requireExit(0, "project", "create", "saved-figures")
+	f.requireExit(0, "project", "add", "saved-figures", "aliased:figure", "--links", "content", "--snapshot", "2")
+	f.requireExit(0, "protect", "saved-figures:", "--region", "north")
+	f.requireRegion("valley", "aliased:v0/raw", "aliased:v1/raw")
 }
 
 func testProjectReplacedLink(f fixture) {

@@ -135,6 +135,8 @@ func TestSnapshots(t *testing.T) {
 		"reverted": testProjectProtectOfARevertedFile, "times": testTimesOfCopies,
 		"retyped": testProjectProtectKeepsItsMetadata, "audited": testCancelledReleaseIsAudited,
 		"returned": testReturnedDirectoryIsRestored, "superseded": testSupersededItemDoesNotBecomeLatest,
+		"unlinked": testRemovedLinkTakesItsTarget, "relinked": testUpdateDropsFormerTargets,
+		"unlinked-tree": testRemovedDirectoryLink, "unlinked-tag": testWithdrawnLinkTakesItsTarget,
 		"types": testVersionsIncludeEachSavedType,
 	} {
 		t.Run(name, func(t *testing.T) {

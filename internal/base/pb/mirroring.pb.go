@@ -86,6 +86,62 @@ func (PathRuleKind) EnumDescriptor() ([]byte, []int) {
 	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{0}
 }
 
+type LinkEventKind int32
+
+const (
+	// The symbolic link at path needs the targets at paths, and no others.
+	LinkEventKind_LINK_EVENT_KIND_LINK LinkEventKind = 0
+	// The subtree at path is pinned for links, except for what is NAMED.
+	LinkEventKind_LINK_EVENT_KIND_TARGET LinkEventKind = 1
+	// A request has named the subtree at path.
+	LinkEventKind_LINK_EVENT_KIND_NAMED LinkEventKind = 2
+	// The stage drops the target at path, except for the subtrees at paths.
+	LinkEventKind_LINK_EVENT_KIND_DROPPED LinkEventKind = 3
+)
+
+// Enum value maps for LinkEventKind.
+var (
+	LinkEventKind_name = map[int32]string{
+		0: "LINK_EVENT_KIND_LINK",
+		1: "LINK_EVENT_KIND_TARGET",
+		2: "LINK_EVENT_KIND_NAMED",
+		3: "LINK_EVENT_KIND_DROPPED",
+	}
+	LinkEventKind_value = map[string]int32{
+		"LINK_EVENT_KIND_LINK":    0,
+		"LINK_EVENT_KIND_TARGET":  1,
+		"LINK_EVENT_KIND_NAMED":   2,
+		"LINK_EVENT_KIND_DROPPED": 3,
+	}
+)
+
+func (x LinkEventKind) Enum() *LinkEventKind {
+	p := new(LinkEventKind)
+	*p = x
+	return p
+}
+
+func (x LinkEventKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LinkEventKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedstore_v1_mirroring_proto_enumTypes[1].Descriptor()
+}
+
+func (LinkEventKind) Type() protoreflect.EnumType {
+	return &file_fedstore_v1_mirroring_proto_enumTypes[1]
+}
+
+func (x LinkEventKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LinkEventKind.Descriptor instead.
+func (LinkEventKind) EnumDescriptor() ([]byte, []int) {
+	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{1}
+}
+
 // LinkPolicy applies to a symbolic link whose target is in its collection but not in the project.
 type LinkPolicy int32
 
@@ -120,11 +176,11 @@ func (x LinkPolicy) String() string {
 }
 
 func (LinkPolicy) Descriptor() protoreflect.EnumDescriptor {
-	return file_fedstore_v1_mirroring_proto_enumTypes[1].Descriptor()
+	return file_fedstore_v1_mirroring_proto_enumTypes[2].Descriptor()
 }
 
 func (LinkPolicy) Type() protoreflect.EnumType {
-	return &file_fedstore_v1_mirroring_proto_enumTypes[1]
+	return &file_fedstore_v1_mirroring_proto_enumTypes[2]
 }
 
 func (x LinkPolicy) Number() protoreflect.EnumNumber {
@@ -133,7 +189,7 @@ func (x LinkPolicy) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LinkPolicy.Descriptor instead.
 func (LinkPolicy) EnumDescriptor() ([]byte, []int) {
-	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{2}
 }
 
 type PathRule struct {
@@ -205,6 +261,119 @@ func (x *PathRule) GetVersion() uint64 {
 	return 0
 }
 
+// LinkEvent changes the record of what a project has only as the targets of symbolic links.
+type LinkEvent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Kind          LinkEventKind          `protobuf:"varint,2,opt,name=kind,proto3,enum=fedstore.v1.LinkEventKind" json:"kind,omitempty"`
+	Path          []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Paths         [][]byte               `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkEvent) Reset() {
+	*x = LinkEvent{}
+	mi := &file_fedstore_v1_mirroring_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkEvent) ProtoMessage() {}
+
+func (x *LinkEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_mirroring_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkEvent.ProtoReflect.Descriptor instead.
+func (*LinkEvent) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LinkEvent) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *LinkEvent) GetKind() LinkEventKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LinkEventKind_LINK_EVENT_KIND_LINK
+}
+
+func (x *LinkEvent) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *LinkEvent) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+type LinkEventList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Events        []*LinkEvent           `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkEventList) Reset() {
+	*x = LinkEventList{}
+	mi := &file_fedstore_v1_mirroring_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkEventList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkEventList) ProtoMessage() {}
+
+func (x *LinkEventList) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_mirroring_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkEventList.ProtoReflect.Descriptor instead.
+func (*LinkEventList) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LinkEventList) GetEvents() []*LinkEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 // ItemCounts omit directories.
 type ItemCounts struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -219,7 +388,7 @@ type ItemCounts struct {
 
 func (x *ItemCounts) Reset() {
 	*x = ItemCounts{}
-	mi := &file_fedstore_v1_mirroring_proto_msgTypes[1]
+	mi := &file_fedstore_v1_mirroring_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +400,7 @@ func (x *ItemCounts) String() string {
 func (*ItemCounts) ProtoMessage() {}
 
 func (x *ItemCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_mirroring_proto_msgTypes[1]
+	mi := &file_fedstore_v1_mirroring_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +413,7 @@ func (x *ItemCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemCounts.ProtoReflect.Descriptor instead.
 func (*ItemCounts) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ItemCounts) GetAddedCount() uint64 {
@@ -282,13 +451,15 @@ type StageMirroring struct {
 	Rules           []*PathRule            `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
 	Counts          *ItemCounts            `protobuf:"bytes,3,opt,name=counts,proto3" json:"counts,omitempty"`
 	IsUpdate        bool                   `protobuf:"varint,4,opt,name=is_update,json=isUpdate,proto3" json:"is_update,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A LinkEventList as an S2 block, or empty.
+	LinkEvents    []byte `protobuf:"bytes,5,opt,name=link_events,json=linkEvents,proto3" json:"link_events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageMirroring) Reset() {
 	*x = StageMirroring{}
-	mi := &file_fedstore_v1_mirroring_proto_msgTypes[2]
+	mi := &file_fedstore_v1_mirroring_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +471,7 @@ func (x *StageMirroring) String() string {
 func (*StageMirroring) ProtoMessage() {}
 
 func (x *StageMirroring) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_mirroring_proto_msgTypes[2]
+	mi := &file_fedstore_v1_mirroring_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +484,7 @@ func (x *StageMirroring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageMirroring.ProtoReflect.Descriptor instead.
 func (*StageMirroring) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StageMirroring) GetBaseItemVersion() uint64 {
@@ -344,6 +515,13 @@ func (x *StageMirroring) GetIsUpdate() bool {
 	return false
 }
 
+func (x *StageMirroring) GetLinkEvents() []byte {
+	if x != nil {
+		return x.LinkEvents
+	}
+	return nil
+}
+
 type MirroringOptions struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	DryRun bool                   `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
@@ -360,7 +538,7 @@ type MirroringOptions struct {
 
 func (x *MirroringOptions) Reset() {
 	*x = MirroringOptions{}
-	mi := &file_fedstore_v1_mirroring_proto_msgTypes[3]
+	mi := &file_fedstore_v1_mirroring_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +550,7 @@ func (x *MirroringOptions) String() string {
 func (*MirroringOptions) ProtoMessage() {}
 
 func (x *MirroringOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_mirroring_proto_msgTypes[3]
+	mi := &file_fedstore_v1_mirroring_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +563,7 @@ func (x *MirroringOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirroringOptions.ProtoReflect.Descriptor instead.
 func (*MirroringOptions) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MirroringOptions) GetDryRun() bool {
@@ -427,24 +605,33 @@ var File_fedstore_v1_mirroring_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/mirroring.proto\x12\vfedstore.v1\x1a\x1afedstore/v1/scanning.proto\"\x8c\x01\n" +
+	"\x1bfedstore/v1/mirroring.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\x1a\x1afedstore/v1/scanning.proto\"\x8c\x01\n" +
 	"\bPathRule\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12-\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x19.fedstore.v1.PathRuleKindR\x04kind\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xab\x01\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\x8a\x01\n" +
+	"\tLinkEvent\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12.\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1a.fedstore.v1.LinkEventKindR\x04kind\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\x12\x14\n" +
+	"\x05paths\x18\x04 \x03(\fR\x05paths\"?\n" +
+	"\rLinkEventList\x12.\n" +
+	"\x06events\x18\x01 \x03(\v2\x16.fedstore.v1.LinkEventR\x06events\"\xab\x01\n" +
 	"\n" +
 	"ItemCounts\x12\x1f\n" +
 	"\vadded_count\x18\x01 \x01(\x04R\n" +
 	"addedCount\x12#\n" +
 	"\rchanged_count\x18\x02 \x01(\x04R\fchangedCount\x12#\n" +
 	"\rremoved_count\x18\x03 \x01(\x04R\fremovedCount\x122\n" +
-	"\x15unresolved_link_count\x18\x04 \x01(\x04R\x13unresolvedLinkCount\"\xb7\x01\n" +
+	"\x15unresolved_link_count\x18\x04 \x01(\x04R\x13unresolvedLinkCount\"\xde\x01\n" +
 	"\x0eStageMirroring\x12*\n" +
 	"\x11base_item_version\x18\x01 \x01(\x04R\x0fbaseItemVersion\x12+\n" +
 	"\x05rules\x18\x02 \x03(\v2\x15.fedstore.v1.PathRuleR\x05rules\x12/\n" +
 	"\x06counts\x18\x03 \x01(\v2\x17.fedstore.v1.ItemCountsR\x06counts\x12\x1b\n" +
-	"\tis_update\x18\x04 \x01(\bR\bisUpdate\"\xf1\x02\n" +
+	"\tis_update\x18\x04 \x01(\bR\bisUpdate\x12%\n" +
+	"\vlink_events\x18\x05 \x01(\fB\x04\x88\xb5\x18\x03R\n" +
+	"linkEvents\"\xf1\x02\n" +
 	"\x10MirroringOptions\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
@@ -462,7 +649,12 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\x14PATH_RULE_KIND_FIXED\x10\x02\x12\x19\n" +
 	"\x15PATH_RULE_KIND_LEGACY\x10\x03\x12\x1a\n" +
 	"\x16PATH_RULE_KIND_REMOVED\x10\x04\x12\x1d\n" +
-	"\x19PATH_RULE_KIND_CHAIN_LINK\x10\x05*[\n" +
+	"\x19PATH_RULE_KIND_CHAIN_LINK\x10\x05*}\n" +
+	"\rLinkEventKind\x12\x18\n" +
+	"\x14LINK_EVENT_KIND_LINK\x10\x00\x12\x1a\n" +
+	"\x16LINK_EVENT_KIND_TARGET\x10\x01\x12\x19\n" +
+	"\x15LINK_EVENT_KIND_NAMED\x10\x02\x12\x1b\n" +
+	"\x17LINK_EVENT_KIND_DROPPED\x10\x03*[\n" +
 	"\n" +
 	"LinkPolicy\x12\x16\n" +
 	"\x12LINK_POLICY_REFUSE\x10\x00\x12\x1b\n" +
@@ -481,30 +673,35 @@ func file_fedstore_v1_mirroring_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_mirroring_proto_rawDescData
 }
 
-var file_fedstore_v1_mirroring_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_mirroring_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fedstore_v1_mirroring_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_fedstore_v1_mirroring_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fedstore_v1_mirroring_proto_goTypes = []any{
 	(PathRuleKind)(0),         // 0: fedstore.v1.PathRuleKind
-	(LinkPolicy)(0),           // 1: fedstore.v1.LinkPolicy
-	(*PathRule)(nil),          // 2: fedstore.v1.PathRule
-	(*ItemCounts)(nil),        // 3: fedstore.v1.ItemCounts
-	(*StageMirroring)(nil),    // 4: fedstore.v1.StageMirroring
-	(*MirroringOptions)(nil),  // 5: fedstore.v1.MirroringOptions
-	nil,                       // 6: fedstore.v1.MirroringOptions.CallerRootsEntry
-	(*DirectoryIdentity)(nil), // 7: fedstore.v1.DirectoryIdentity
+	(LinkEventKind)(0),        // 1: fedstore.v1.LinkEventKind
+	(LinkPolicy)(0),           // 2: fedstore.v1.LinkPolicy
+	(*PathRule)(nil),          // 3: fedstore.v1.PathRule
+	(*LinkEvent)(nil),         // 4: fedstore.v1.LinkEvent
+	(*LinkEventList)(nil),     // 5: fedstore.v1.LinkEventList
+	(*ItemCounts)(nil),        // 6: fedstore.v1.ItemCounts
+	(*StageMirroring)(nil),    // 7: fedstore.v1.StageMirroring
+	(*MirroringOptions)(nil),  // 8: fedstore.v1.MirroringOptions
+	nil,                       // 9: fedstore.v1.MirroringOptions.CallerRootsEntry
+	(*DirectoryIdentity)(nil), // 10: fedstore.v1.DirectoryIdentity
 }
 var file_fedstore_v1_mirroring_proto_depIdxs = []int32{
-	0, // 0: fedstore.v1.PathRule.kind:type_name -> fedstore.v1.PathRuleKind
-	2, // 1: fedstore.v1.StageMirroring.rules:type_name -> fedstore.v1.PathRule
-	3, // 2: fedstore.v1.StageMirroring.counts:type_name -> fedstore.v1.ItemCounts
-	1, // 3: fedstore.v1.MirroringOptions.link_policy:type_name -> fedstore.v1.LinkPolicy
-	6, // 4: fedstore.v1.MirroringOptions.caller_roots:type_name -> fedstore.v1.MirroringOptions.CallerRootsEntry
-	7, // 5: fedstore.v1.MirroringOptions.CallerRootsEntry.value:type_name -> fedstore.v1.DirectoryIdentity
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: fedstore.v1.PathRule.kind:type_name -> fedstore.v1.PathRuleKind
+	1,  // 1: fedstore.v1.LinkEvent.kind:type_name -> fedstore.v1.LinkEventKind
+	4,  // 2: fedstore.v1.LinkEventList.events:type_name -> fedstore.v1.LinkEvent
+	3,  // 3: fedstore.v1.StageMirroring.rules:type_name -> fedstore.v1.PathRule
+	6,  // 4: fedstore.v1.StageMirroring.counts:type_name -> fedstore.v1.ItemCounts
+	2,  // 5: fedstore.v1.MirroringOptions.link_policy:type_name -> fedstore.v1.LinkPolicy
+	9,  // 6: fedstore.v1.MirroringOptions.caller_roots:type_name -> fedstore.v1.MirroringOptions.CallerRootsEntry
+	10, // 7: fedstore.v1.MirroringOptions.CallerRootsEntry.value:type_name -> fedstore.v1.DirectoryIdentity
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_mirroring_proto_init() }
@@ -512,14 +709,15 @@ func file_fedstore_v1_mirroring_proto_init() {
 	if File_fedstore_v1_mirroring_proto != nil {
 		return
 	}
+	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_scanning_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_mirroring_proto_rawDesc), len(file_fedstore_v1_mirroring_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   5,
+			NumEnums:      3,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -76,6 +76,7 @@ func (c *itemChange) stageAdditions(ctx context.Context, collections map[string]
 		}
 		if selected.isMatched {
 			c.selectors = append(c.selectors, selected)
+			source.recordNamedPath(selected.path)
 		}
 	}
 	_, c.failures = summarizeSelectors(selectors, "%q has no published file and no durable copy, or is excluded")

@@ -64,6 +64,13 @@ type itemSource struct {
 	hasTombstones bool
 	// directories holds the items above selectors that the change has already made directories.
 	directories map[string]bool
+
+	// recordsLinks is set from federation version 3 on. linkGraph includes linkEvents, which are those of the change.
+	recordsLinks bool
+	linkGraph    *sharing.LinkGraph
+	linkEvents   []*pb.LinkEvent
+	// formerTargets are those of the links that the change drops or redirects.
+	formerTargets [][]byte
 }
 
 // resolveForAddition refuses, before anything is staged, a request that the state machine would
@@ -156,6 +163,8 @@ func (c *itemChange) openSource(ctx context.Context, collection *pb.Collection) 
 		itemChange: c, collection: collection, view: view, entries: entries,
 		pathRules:     c.rules.GetPathRules(collection.Id),
 		hasTombstones: c.replica.GetVersion(group) >= version.Hashed, directories: map[string]bool{},
+		recordsLinks: c.replica.GetVersion(raftgroup.Access) >= version.Fenced,
+		linkGraph:    c.rules.GetLinkGraph(collection.Id),
 	}
 	return c.sources[collection.Name], nil
 }
@@ -224,6 +233,9 @@ func (c *itemChange) finishChange(ctx context.Context, stageErr error) (*pb.Proj
 	}
 	if err == nil {
 		err = c.stage.finishCommands(ctx)
+	}
+	if err == nil {
+		err = c.encodeLinkEvents()
 	}
 	if err != nil {
 		return nil, err

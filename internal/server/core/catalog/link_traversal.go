@@ -73,6 +73,10 @@ func (l *linkChecker) recordChainLink(path []byte, isNewItem bool) {
 	}
 }
 
+func (l *linkChecker) isChainLink(path []byte) bool {
+	return l.chainLinks[string(path)] || l.rules.IsChainLink(l.collection.Id, path)
+}
+
 // newChainLinkMarker returns a function that sets IsChainLink in the pages of one project version.
 func (r *request) newChainLinkMarker() func(*pb.Project, []*pb.Entry) error {
 	var rules *sharing.ProjectRules
@@ -86,8 +90,7 @@ func (r *request) newChainLinkMarker() func(*pb.Project, []*pb.Entry) error {
 					return err
 				}
 			}
-			kind, _, _ := rules.GetPathRules(entry.File.CollectionId).GetRule(entry.File.Path)
-			entry.IsChainLink = kind == pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK
+			entry.IsChainLink = rules.IsChainLink(entry.File.CollectionId, entry.File.Path)
 		}
 		return nil
 	}

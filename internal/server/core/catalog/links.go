@@ -41,10 +41,11 @@ func (c *itemChange) needsLinkCheck() bool {
 		func(selected *selector) bool { return selected.hasLinks })
 }
 
-// checkLinks applies the request's policy to the links whose targets the staged project lacks.
+// checkLinks applies the request's policy to the links whose targets the staged project lacks, and drops the
+// targets that no link needs any more.
 func (c *itemChange) checkLinks(ctx context.Context) error {
+	c.visibility = stagedVisibility{c.visibility, c.stage.staged.Id}
 	if c.needsLinkCheck() {
-		c.visibility = stagedVisibility{c.visibility, c.stage.staged.Id}
 		for _, name := range slices.Sorted(maps.Keys(c.sources)) {
 			checker := linkChecker{
 				itemSource: c.sources[name], completeDirectories: subtrees{}, acceptedLinks: map[*pb.FileVersion]bool{},
@@ -53,6 +54,11 @@ func (c *itemChange) checkLinks(ctx context.Context) error {
 			if err := checker.checkCollection(ctx); err != nil {
 				return err
 			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.sources)) {
+		if err := c.sources[name].dropOrphans(ctx); err != nil {
+			return err
 		}
 	}
 	if c.mirroring.IsUpdate && c.stage.staged.OmittedPathCount == 0 {
@@ -221,6 +227,9 @@ func (l *linkChecker) checkBatch(ctx context.Context) (err error) {
 	if err := l.pinTargets(ctx, linksByTarget); err != nil {
 		return err
 	}
+	for i, result := range results {
+		l.recordLink(links[i], result.Link)
+	}
 	return l.pinTraversedDirectories(ctx)
 }
 
@@ -265,8 +274,7 @@ func (l *linkChecker) checkLink(
 				"no longer at its origin, so its target is unknown: --links keep pins links unchecked")
 	}
 	// The link that leads here has among its own targets all that it needs from this one.
-	if kind, _, _ := l.pathRules.GetRule(link.Path); kind == pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK ||
-		l.chainLinks[string(link.Path)] {
+	if l.isChainLink(link.Path) {
 		if isRetargeted, err := l.isRetargeted(link); err != nil || !isRetargeted {
 			return err
 		}
@@ -311,6 +319,11 @@ func (l *linkChecker) checkLink(
 				"this symbolic link leads to %q, which "+
 					"is not in the project: --links content adds the targets, and --links keep only the links",
 				l.getProjectPath(target))
+		}
+		if state != targetComplete || l.linkGraph.OverlapsTarget(target) {
+			if err := l.recordTarget(target); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

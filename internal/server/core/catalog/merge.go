@@ -255,6 +255,9 @@ func (m *itemMerge) pinVersion(ctx context.Context, file *pb.FileVersion, old le
 	if isNew {
 		m.countChange(m.selected, old, file)
 	}
+	if old.file != nil && (old.file.Type != file.Type || !bytes.Equal(old.file.Hash, file.Hash)) {
+		m.setLinkTargets(file.Path, nil)
+	}
 	return isNew, nil
 }
 
@@ -284,6 +287,7 @@ func (m *itemMerge) dropItem(ctx context.Context, old leaf) error {
 				"path, and dropping it needs federation version 2: until then, run 'fedstore project remove' for it first")
 	}
 	m.countChange(m.selected, old, nil)
+	m.setLinkTargets(old.file.Path, nil)
 	return m.stage.addTombstone(ctx, m.collection, old.file.Path)
 }
 

@@ -1,7 +1,9 @@
 package sharing
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -96,7 +98,7 @@ func (m *mutation) checkStageFence(project *pb.Project, stage *pb.ProjectStage) 
 	return scanRemovals(m.tx, project.Id, readVersion+1, func(atVersion uint64, change *pb.ProjectItemChange) error {
 		for _, removal := range change.Removals {
 			name, isStaged := collectionNames[removal.CollectionId]
-			if path := names.JoinProjectPath(name, removal.Path); isStaged && added.hasOverlap(path) {
+			if path := names.JoinProjectPath(name, removal.Path); isStaged && !removal.IsLinkTarget && added.hasOverlap(path) {
 				return newFenceError(project, "a removal of "+names.EscapeText(string(path)), atVersion, readVersion)
 			}
 		}
@@ -124,6 +126,39 @@ func (s pathSet) addPath(path []byte) {
 	for ancestor := range names.WalkAncestors(path) {
 		s[string(ancestor)] = s[string(ancestor)] || len(ancestor) == len(path)
 	}
+}
+
+func (s pathSet) addPaths(paths [][]byte) {
+	for _, path := range paths {
+		s.addPath(path)
+	}
+}
+
+// findRoot returns the outermost path of the set that path is within.
+func (s pathSet) findRoot(path []byte) (root []byte, found bool) {
+	for ancestor := range names.WalkAncestors(path) {
+		if s[string(ancestor)] {
+			root, found = ancestor, true
+		}
+	}
+	return root, found
+}
+
+// coversPath reports whether path is at or beneath a path of the set.
+func (s pathSet) coversPath(path []byte) bool {
+	_, found := s.findRoot(path)
+	return found
+}
+
+// listRoots returns, in byte order, the paths of the set that are beneath no other.
+func (s pathSet) listRoots() (roots [][]byte) {
+	for path := range s {
+		if root, found := s.findRoot([]byte(path)); found && len(root) == len(path) {
+			roots = append(roots, root)
+		}
+	}
+	slices.SortFunc(roots, bytes.Compare)
+	return roots
 }
 
 // hasOverlap reports whether path is at, above or beneath a path of the set.

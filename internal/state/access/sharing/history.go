@@ -3,6 +3,7 @@ package sharing
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -54,6 +55,7 @@ func getRemovals(reader kv.Reader, projectID, projectVersion uint64) ([]*pb.Proj
 func appendOmittedPaths(
 	reader kv.Reader, record *pb.AuditRecord, removals []*pb.ProjectItemChange_Removal,
 ) (err error) {
+	removals = slices.DeleteFunc(removals, (*pb.ProjectItemChange_Removal).GetIsLinkTarget)
 	if uint64(len(removals)) != uint64(len(record.Paths))+record.OmittedPathCount {
 		return nil
 	}

@@ -139,7 +139,7 @@ func MergePosition(positions []*pb.Position, position *pb.Position) []*pb.Positi
 
 // removeItems hides every item within paths. A manager removes any item. The owner of a collection
 // withdraws its files even after losing their role on the project, and from a frozen project. Tags keep the
-// items unless MayWithdraw holds.
+// items unless MayWithdraw holds. What was pinned only for the removed symbolic links leaves with them.
 func (m *mutation) removeItems(paths []*pb.ProjectPath, tagName string) (*pb.SharingResult, error) {
 	if len(paths) == 0 || len(paths) > maxRemovalPathCount {
 		return nil, errcode.New(errcode.Invalid, "removal has %d paths, expected 1 to %d", len(paths), maxRemovalPathCount)
@@ -206,6 +206,11 @@ func (m *mutation) removeItems(paths []*pb.ProjectPath, tagName string) (*pb.Sha
 		record.Tag = tagName
 		return m.saveProject(project, record)
 	}
+	orphans, err := m.listOrphans([]View{{ProjectID: project.Id, ItemVersion: project.ItemVersion}}, change.Removals)
+	if err != nil {
+		return nil, err
+	}
+	change.Removals = append(change.Removals, orphans[0]...)
 	if err := m.appendItemChange(project, change); err != nil {
 		return nil, err
 	}

@@ -31,13 +31,15 @@ func newStageChange(stage *pb.ProjectStage) *pb.ProjectItemChange {
 	change := &pb.ProjectItemChange{StageId: stage.Id}
 	if stage.Mirroring != nil {
 		change.Rules, change.Scopes = stage.Mirroring.Rules, listScopes(stage, maxScopeCount)
+		change.LinkEvents = stage.Mirroring.LinkEvents
 	}
 	return change
 }
 
-// listScopes returns the paths of stage, or their collections if it has more than maxCount or omits some.
+// listScopes returns the paths of stage, or their collections if it has more than maxCount, omits some, or changes
+// a LinkGraph.
 func listScopes(stage *pb.ProjectStage, maxCount int) [][]byte {
-	if len(stage.Paths) <= maxCount && stage.OmittedPathCount == 0 {
+	if len(stage.Paths) <= maxCount && stage.OmittedPathCount == 0 && len(stage.Mirroring.GetLinkEvents()) == 0 {
 		return stage.Paths
 	}
 	var scopes [][]byte
@@ -144,6 +146,7 @@ func (r PathRules) ListRoots(kind pb.PathRuleKind) []string {
 // ProjectRules are the rules of one project version.
 type ProjectRules struct {
 	byCollection map[uint64]PathRules
+	linkGraphs   map[uint64]*LinkGraph
 	// LegacyRecords holds, by project version, the history of the stages that stored no rules.
 	LegacyRecords map[uint64]*pb.AuditRecord
 }
@@ -156,9 +159,50 @@ func (p *ProjectRules) GetPathRules(collectionID uint64) PathRules {
 	return p.byCollection[collectionID]
 }
 
+// GetLinkGraph returns the graph of a collection, which the caller may extend.
+func (p *ProjectRules) GetLinkGraph(collectionID uint64) *LinkGraph {
+	if p.linkGraphs[collectionID] == nil {
+		p.linkGraphs[collectionID] = newLinkGraph()
+	}
+	return p.linkGraphs[collectionID]
+}
+
+func newProjectRules() *ProjectRules {
+	return &ProjectRules{
+		byCollection: map[uint64]PathRules{}, linkGraphs: map[uint64]*LinkGraph{},
+		LegacyRecords: map[uint64]*pb.AuditRecord{},
+	}
+}
+
+func (p *ProjectRules) applyChange(version uint64, change *pb.ProjectItemChange) error {
+	for _, rule := range change.Rules {
+		p.GetPathRules(rule.CollectionId).AddRule(rule.Path, rule.Kind, cmp.Or(rule.Version, version))
+	}
+	for _, removal := range change.Removals {
+		if !removal.IsLinkTarget {
+			rules := p.GetPathRules(removal.CollectionId)
+			events := rules[string(removal.Path)]
+			events.removalVersion = version
+			rules[string(removal.Path)] = events
+		}
+	}
+	linkEvents, err := decodeLinkEvents(change.LinkEvents)
+	removals := slices.Clone(change.Removals)
+	for _, event := range linkEvents {
+		p.GetLinkGraph(event.CollectionId).ApplyEvent(event)
+		if event.Kind == pb.LinkEventKind_LINK_EVENT_KIND_DROPPED {
+			removals = append(removals, &pb.ProjectItemChange_Removal{
+				CollectionId: event.CollectionId, Path: event.Path, IsLinkTarget: true, KeptPaths: event.Paths,
+			})
+		}
+	}
+	p.removeLinks(removals)
+	return err
+}
+
 // LoadProjectRules returns the rules of project, whose version reader must have reached.
 func LoadProjectRules(reader kv.Reader, project *pb.Project) (*ProjectRules, error) {
-	p := &ProjectRules{byCollection: map[uint64]PathRules{}, LegacyRecords: map[uint64]*pb.AuditRecord{}}
+	p := newProjectRules()
 	// legacyVersions is by the number of earlier stages.
 	legacyVersions, stageCount := map[int]uint64{}, 0
 	err := scanItemChanges(reader, project.Id, 0, project.ItemVersion,
@@ -169,16 +213,7 @@ func LoadProjectRules(reader kv.Reader, project *pb.Project) (*ProjectRules, err
 			if len(change.Removals) == 0 {
 				stageCount++
 			}
-			for _, rule := range change.Rules {
-				p.GetPathRules(rule.CollectionId).AddRule(rule.Path, rule.Kind, cmp.Or(rule.Version, version))
-			}
-			for _, removal := range change.Removals {
-				rules := p.GetPathRules(removal.CollectionId)
-				events := rules[string(removal.Path)]
-				events.removalVersion = version
-				rules[string(removal.Path)] = events
-			}
-			return nil
+			return p.applyChange(version, change)
 		})
 	if err != nil || len(legacyVersions) == 0 {
 		return p, err

@@ -16,9 +16,24 @@ type Visibility struct {
 	stageVersions map[uint64]uint64
 	// removalVersions maps a collection ID and a path to the latest version that removed it.
 	removalVersions map[uint64]map[string]uint64
+	// partialRemovals are those with kept paths, which removalVersions omits.
+	partialRemovals map[withdrawnPath][]partialRemoval
 	recordCount     int
 	// withdrawals is nil unless the version is frozen or tagged, and has withdrawn items.
-	withdrawals map[withdrawnPath]bool
+	withdrawals map[withdrawnPath][]partialRemoval
+}
+
+// partialRemoval covers a subtree, except for what overlaps keptPaths.
+type partialRemoval struct {
+	// version is 0 for a withdrawal.
+	version   uint64
+	keptPaths pathSet
+}
+
+func addPartialRemoval(removals map[withdrawnPath][]partialRemoval, removal *pb.ProjectItemChange_Removal, version uint64) {
+	key, partial := withdrawnPath{removal.CollectionId, string(removal.Path)}, partialRemoval{version, pathSet{}}
+	partial.keptPaths.addPaths(removal.KeptPaths)
+	removals[key] = append(removals[key], partial)
 }
 
 // LatestVersion makes LoadVisibility use the latest version that its reader has.
@@ -26,7 +41,10 @@ const LatestVersion = math.MaxUint64 - 1
 
 // LoadVisibility returns the visibility of a version of a project, which reader must have reached.
 func LoadVisibility(reader kv.Reader, projectID, version uint64) (*Visibility, error) {
-	v := &Visibility{stageVersions: map[uint64]uint64{}, removalVersions: map[uint64]map[string]uint64{}}
+	v := &Visibility{
+		stageVersions: map[uint64]uint64{}, removalVersions: map[uint64]map[string]uint64{},
+		partialRemovals: map[withdrawnPath][]partialRemoval{},
+	}
 	prefix := makeKey(tableItemChange, projectID)
 	err := kv.ScanRange(reader, prefix, makeKey(tableItemChange, projectID, version+1), func(key, value []byte) error {
 		var change pb.ProjectItemChange
@@ -38,6 +56,11 @@ func LoadVisibility(reader kv.Reader, projectID, version uint64) (*Visibility, e
 			v.stageVersions[change.StageId] = changeVersion
 		}
 		for _, removal := range change.Removals {
+			if len(removal.KeptPaths) > 0 {
+				addPartialRemoval(v.partialRemovals, removal, changeVersion)
+				v.recordCount += len(removal.KeptPaths)
+				continue
+			}
 			if v.removalVersions[removal.CollectionId] == nil {
 				v.removalVersions[removal.CollectionId] = map[string]uint64{}
 			}
@@ -63,12 +86,17 @@ func (v *Visibility) GetItemVersion(stageID, collectionID uint64, path []byte) u
 // GetRemovalVersion returns the latest version with a removal that covers path, or 0.
 func (v *Visibility) GetRemovalVersion(collectionID uint64, path []byte) uint64 {
 	removals := v.removalVersions[collectionID]
-	if removals == nil {
+	if removals == nil && len(v.partialRemovals) == 0 {
 		return 0
 	}
 	var latest uint64
 	for ancestor := range names.WalkAncestors(path) {
 		latest = max(latest, removals[string(ancestor)])
+		for _, partial := range v.partialRemovals[withdrawnPath{collectionID, string(ancestor)}] {
+			if !partial.keptPaths.hasOverlap(path) {
+				latest = max(latest, partial.version)
+			}
+		}
 	}
 	return latest
 }

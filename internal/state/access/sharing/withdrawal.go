@@ -32,6 +32,11 @@ func (m *mutation) withdrawItems(project *pb.Project, tagName string, paths []*p
 	if !NeedsHolds(project) || len(paths) == 0 {
 		return nil
 	}
+	orphans, err := m.listOrphanWithdrawals(project, withdrawal)
+	if err != nil {
+		return err
+	}
+	withdrawal.Removals = append(withdrawal.Removals, orphans...)
 	project.HoldVersion = project.Version + 1
 	return kv.SetMessage(m.tx, makeKey(tableWithdrawal, project.Id, project.HoldVersion), withdrawal)
 }
@@ -54,24 +59,33 @@ func GetView(project *pb.Project, tag *pb.Tag) View {
 // LoadVisibility returns a visibility that hides the withdrawn items.
 func (v View) LoadVisibility(reader kv.Reader) (*Visibility, error) {
 	visibility, err := LoadVisibility(reader, v.ProjectID, v.ItemVersion)
-	if err != nil || v.HoldVersion <= v.ItemVersion {
+	if err != nil {
 		return visibility, err
+	}
+	return visibility, v.loadWithdrawals(reader, visibility)
+}
+
+func (v View) loadWithdrawals(reader kv.Reader, visibility *Visibility) error {
+	if v.HoldVersion <= v.ItemVersion {
+		return nil
 	}
 	lower := makeKey(tableWithdrawal, v.ProjectID, v.ItemVersion+1)
 	upper := makeKey(tableWithdrawal, v.ProjectID, v.HoldVersion+1)
-	visibility.withdrawals = map[withdrawnPath]bool{}
-	err = kv.ScanRange(reader, lower, upper, func(key, value []byte) error {
+	visibility.withdrawals = map[withdrawnPath][]partialRemoval{}
+	err := kv.ScanRange(reader, lower, upper, func(key, value []byte) error {
 		var withdrawal pb.ProjectWithdrawal
 		err := decodeValue(key, value, &withdrawal)
 		if withdrawal.TagId == 0 || withdrawal.TagId == v.TagID {
 			for _, removal := range withdrawal.Removals {
-				visibility.withdrawals[withdrawnPath{removal.CollectionId, string(removal.Path)}] = true
+				if removal.TagId == nil || *removal.TagId == v.TagID {
+					addPartialRemoval(visibility.withdrawals, removal, 0)
+				}
 			}
 		}
 		return err
 	})
 	visibility.recordCount += len(visibility.withdrawals)
-	return visibility, err
+	return err
 }
 
 // IsWithdrawn reports whether a withdrawal covers path.
@@ -80,8 +94,10 @@ func (v *Visibility) IsWithdrawn(collectionID uint64, path []byte) bool {
 		return false
 	}
 	for ancestor := range names.WalkAncestors(path) {
-		if v.withdrawals[withdrawnPath{collectionID, string(ancestor)}] {
-			return true
+		for _, withdrawal := range v.withdrawals[withdrawnPath{collectionID, string(ancestor)}] {
+			if !withdrawal.keptPaths.hasOverlap(path) {
+				return true
+			}
 		}
 	}
 	return false

@@ -1,0 +1,153 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+)
+
+// addLinkEvent applies an event at once, and publishes it with the stage.
+func (s *itemSource) addLinkEvent(kind pb.LinkEventKind, path []byte, paths [][]byte) {
+	if s.recordsLinks {
+		event := &pb.LinkEvent{CollectionId: s.collection.Id, Kind: kind, Path: bytes.Clone(path), Paths: paths}
+		s.linkGraph.ApplyEvent(event)
+		s.linkEvents = append(s.linkEvents, event)
+	}
+}
+
+// recordNamedPath keeps a path that the request names when the links to it leave the project.
+func (s *itemSource) recordNamedPath(path []byte) {
+	if s.linkGraph.OverlapsTarget(path) && !s.linkGraph.IsNamed(path) {
+		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_NAMED, path, nil)
+	}
+}
+
+// recordTarget precedes the pinning of a link's target. What the project already has there, other than for a link,
+// has been named.
+func (s *itemSource) recordTarget(target []byte) (err error) {
+	if _, _, hasRule := s.pathRules.GetRule(target); hasRule || !s.recordsLinks || s.linkGraph.IsImplicit(target) ||
+		s.linkGraph.IsNamed(target) {
+		return nil
+	}
+	items, err := s.openItems(target)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, items.Close()) }()
+	for path := range names.WalkSubtree(items, target, nil) {
+		s.progress.addWork()
+		item, err := items.GetFile()
+		if err != nil {
+			return err
+		}
+		if isParent(item) || s.linkGraph.IsImplicit(path) || s.linkGraph.IsNamed(path) {
+			continue
+		}
+		if kind, root, hasRule := s.pathRules.GetRule(path); hasRule && kind != pb.PathRuleKind_PATH_RULE_KIND_REMOVED {
+			path = root
+		}
+		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_NAMED, path, nil)
+	}
+	s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_TARGET, target, nil)
+	return nil
+}
+
+// setLinkTargets replaces the implicit targets of the link at path.
+func (s *itemSource) setLinkTargets(path []byte, targets [][]byte) {
+	if previous := s.linkGraph.GetTargets(path); !slices.EqualFunc(previous, targets, bytes.Equal) {
+		s.formerTargets = append(s.formerTargets, previous...)
+		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_LINK, path, targets)
+	}
+}
+
+// recordLink follows pinTargets. resolved describes the file system, so link also keeps its recorded targets unless
+// the request has pinned that whole chain.
+func (l *linkChecker) recordLink(link *pb.FileVersion, resolved *pb.ResolvedLink) {
+	if !bytes.Equal(resolved.GetHash(), link.Hash) || l.isChainLink(link.Path) {
+		return
+	}
+	isFixed := func(path []byte) bool {
+		kind, _, _ := l.pathRules.GetRule(path)
+		return kind == pb.PathRuleKind_PATH_RULE_KIND_FIXED
+	}
+	targets, previous := slices.Clone(resolved.Targets), l.linkGraph.GetTargets(link.Path)
+	if l.message.Mirroring.GetLinkPolicy() != pb.LinkPolicy_LINK_POLICY_PIN_CONTENT || l.checksDependents ||
+		resolved.UnresolvedReason != "" || slices.ContainsFunc(previous, isFixed) {
+		targets = append(targets, previous...)
+	}
+	targets = slices.DeleteFunc(targets, func(path []byte) bool { return !l.linkGraph.IsImplicit(path) })
+	slices.SortFunc(targets, bytes.Compare)
+	l.setLinkTargets(link.Path, slices.CompactFunc(targets, bytes.Equal))
+}
+
+// dropOrphans drops the items that the project had only for links which the change drops or redirects.
+func (s *itemSource) dropOrphans(ctx context.Context) error {
+	if len(s.formerTargets) == 0 || len(s.refusals) > 0 {
+		return nil
+	}
+	if err := s.waitForStage(ctx); err != nil {
+		return err
+	}
+	orphans := s.linkGraph.ListOrphans(s.collection.Id, s.formerTargets, func([]byte) bool { return false })
+	for _, orphan := range orphans {
+		kept, keptAncestors := subtrees{}, map[string]bool{}
+		for _, path := range orphan.KeptPaths {
+			kept[string(path)] = true
+			for ancestor := range names.WalkAncestors(path) {
+				keptAncestors[string(ancestor)] = true
+			}
+		}
+		getPolicy := func(path []byte) mergePolicy {
+			if _, isKept := kept.findRoot(path); isKept || keptAncestors[string(path)] {
+				return policySkip
+			}
+			return policyMirror
+		}
+		selected := &selector{collectionName: s.collection.Name, path: orphan.Path, isMatched: true}
+		if err := s.mergeItems(ctx, selected, getPolicy, func(*itemMerge) error { return nil }); err != nil {
+			return err
+		}
+		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_DROPPED, orphan.Path, orphan.KeptPaths)
+	}
+	for _, selected := range s.selectors {
+		if len(orphans) > 0 && selected.collectionName == s.collection.Name {
+			selected.hasChanges = true
+		}
+	}
+	return nil
+}
+
+// encodeLinkEvents completes c.mirroring. If the events exceed the log entry, all items of their collections count as
+// named from then on.
+func (c *itemChange) encodeLinkEvents() (err error) {
+	var sources []*itemSource
+	var events []*pb.LinkEvent
+	for _, name := range slices.Sorted(maps.Keys(c.sources)) {
+		isSelected := func(selected *selector) bool { return selected.collectionName == name }
+		if source := c.sources[name]; len(source.linkEvents) > 0 && slices.ContainsFunc(c.selectors, isSelected) {
+			sources, events = append(sources, source), append(events, source.linkEvents...)
+		}
+	}
+	c.mirroring.LinkEvents, err = sharing.EncodeLinkEvents(events)
+	if err != nil || proto.Size(c.mirroring) <= maxRuleBytes {
+		return err
+	}
+	events = slices.DeleteFunc(events, func(event *pb.LinkEvent) bool {
+		return event.Kind != pb.LinkEventKind_LINK_EVENT_KIND_DROPPED
+	})
+	for _, source := range sources {
+		events = append(events, &pb.LinkEvent{CollectionId: source.collection.Id, Kind: pb.LinkEventKind_LINK_EVENT_KIND_NAMED})
+		c.progress.addWarning(source.getProjectPath(nil), "the request has too many symbolic links to record: "+
+			"their targets stay in the project until they are removed by their own paths")
+	}
+	c.mirroring.LinkEvents, err = sharing.EncodeLinkEvents(events)
+	return err
+}
