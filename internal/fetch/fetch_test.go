@@ -219,6 +219,7 @@ func TestChangedContent(t *testing.T) {
 }
 
 func TestDeadOriginDoesNotStopOtherCollectionsOrMultiplyTheTimeout(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"dead", "silent"} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFakeFederation()

@@ -50,6 +50,7 @@ func (f slowFederation) OpenGroup(
 }
 
 func TestQueuedReadsDoNotTimeOutBehindSlowOnes(t *testing.T) {
+	t.Parallel()
 	for name, source := range map[string]Source{"origin": SourceOrigin, "durable": SourceDurable} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

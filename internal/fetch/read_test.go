@@ -53,6 +53,7 @@ func (f *fakeFederation) readFile(ctx context.Context, engine *Engine, name, pat
 }
 
 func TestConcurrencyOfReadsDependsOnTheirSize(t *testing.T) {
+	t.Parallel()
 	const windowCount = 24
 	for size, expectedCount := range map[int]int{100: 128 + windowCount, content.BlockSize: 32 + windowCount, content.BlockSize + 1: windowCount} {
 		for _, source := range []Source{SourceOrigin, SourceDurable} {

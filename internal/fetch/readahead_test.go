@@ -52,6 +52,7 @@ func (d *delayedOrigin) OpenOrigin(ctx context.Context, collection *pb.Collectio
 }
 
 func TestReadAhead(t *testing.T) {
+	t.Parallel()
 	const size = 160 << 20
 	f := newFakeFederation()
 	f.addFile(1, "large", size)
