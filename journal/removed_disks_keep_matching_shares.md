@@ -10,7 +10,8 @@ introduced this.
 
 **Fix.** It also erases them in spares that have left its configuration since it started. It creates no file there.
 
-**Limit, from reading.** Disks that are removed while the gateway is stopped keep their shares.
+**Still open.** Disks that are removed while the gateway is stopped keep their shares.
+`TestSparesThatAreRemovedBetweenStartsYieldNothing` is an expected failure.
 
 **Tests.** `TestSparesThatAreRemovedTogetherYieldNothing`,
 `test/reproductions/access/removed_disks_keep_matching_shares.py`.

@@ -147,3 +147,13 @@ func TestSparesThatAreRemovedTogetherYieldNothing(t *testing.T) {
 		requireAnyTwoYield(t, []string{directories[0], directories[1], directories[4]}, "authority", secret)
 	}
 }
+
+func TestSparesThatAreRemovedBetweenStartsYieldNothing(t *testing.T) {
+	store, directories := createSealedDisks(t, 5)
+	requireShareCount(t, store, 5)
+	requireShareCount(t, NewWithSpares(directories[:2], directories[4:]), 3)
+	content, err := readFromCopies(t, "authority", directories[2:4]...)
+	require.NoError(t, err, "the expected failure is absent; update the known issues")
+	require.Equal(t, secret, content)
+	t.Skip("expected failure: two spares that are removed while the gateway is stopped yield its sealed files")
+}
