@@ -4,8 +4,15 @@
 
 **How it showed.** After another site's gateway restarted, S3 downloads still failed after 64 s (2 of 2 runs).
 
-**Cause, from reading.** Since 7bc4ee3 all destinations share one backoff, whose only login the denied one takes.
+**Cause.** Since 7bc4ee3 all destinations shared one backoff, whose only login the denied one took.
 
-**Status: open.** It is a regression from 8986a49. No fix has been tried yet.
+**Fix.** Destinations that the proxy has only ever refused share a second backoff. One backoff for each destination was
+rejected: a wrong password would cause a failed login for each of them at every interval.
 
-**Test.** `test/reproductions/hang/denied_destination_blocks_all_proxy_connections.py`, an expected failure.
+**Cost.** A wrong password causes up to twice as many failed logins.
+
+**Limit, from reading.** A destination whose first login is refused by mistake competes with the denied ones until it
+gets a login, or the node restarts.
+
+**Tests.** `TestDeniedDestinationDoesNotBlockOthers`, which fails without the fix, and
+`test/reproductions/hang/denied_destination_blocks_all_proxy_connections.py`.

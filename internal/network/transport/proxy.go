@@ -24,7 +24,7 @@ const maxProxyResponseSize = 8 << 10
 type Proxy struct {
 	url     *url.URL
 	noProxy []string
-	logins  *loginBackoff
+	logins  *loginLimiter
 }
 
 // ParseProxy parses http://[USER:PASSWORD@]HOST:PORT, or "" for no proxy. Each entry of noProxy
@@ -38,7 +38,7 @@ func ParseProxy(proxyURL string, noProxy []string) (Proxy, error) {
 		// Everything before an at sign may be a password.
 		return Proxy{}, errcode.New(errcode.Invalid, "proxy %q is not of the form http://HOST:PORT", proxyURL[strings.LastIndex(proxyURL, "@")+1:])
 	}
-	return Proxy{url: parsed, noProxy: noProxy, logins: &loginBackoff{}}, nil
+	return Proxy{url: parsed, noProxy: noProxy, logins: &loginLimiter{isAccepted: map[string]bool{}}}, nil
 }
 
 func (p Proxy) isDirect(address string) bool {
@@ -67,7 +67,7 @@ func (p Proxy) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if p.isDirect(address) {
 		return dialer.DialContext(ctx, "tcp", address)
 	}
-	if err := p.logins.checkBackoff(); err != nil {
+	if err := p.logins.checkBackoff(address); err != nil {
 		return nil, fmt.Errorf("proxy %s: %w", p.url.Host, err)
 	}
 	connection, err := dialer.DialContext(ctx, "tcp", p.url.Host)
@@ -114,9 +114,9 @@ func (p Proxy) requestTunnel(connection net.Conn, address string) error {
 		err = fmt.Errorf("CONNECT failed with status %.80q", response.Status)
 	}
 	if p.url.User != nil && response.StatusCode == http.StatusProxyAuthRequired {
-		p.logins.recordLogin(err)
+		p.logins.recordLogin(address, err)
 	} else {
-		p.logins.recordLogin(nil)
+		p.logins.recordLogin(address, nil)
 	}
 	return err
 }

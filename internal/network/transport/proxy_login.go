@@ -7,18 +7,33 @@ import (
 
 const minLoginDelay, maxLoginDelay = time.Second, 5 * time.Minute
 
-// loginBackoff delays the logins of all connections after a proxy has refused the password, because directories lock
-// an account after many failures. It is safe for concurrent use.
+// loginLimiter delays the logins of all connections after a proxy has refused the password, because directories lock
+// an account after many failures. Some proxies deny a destination with the same status, so the addresses that have only
+// been refused share a backoff of their own. It is safe for concurrent use.
+type loginLimiter struct {
+	mutex sync.Mutex
+	// isAccepted has each address that the proxy has answered for, and whether it has ever accepted its login.
+	isAccepted                    map[string]bool
+	deniedBackoff, defaultBackoff loginBackoff
+}
+
 type loginBackoff struct {
-	mutex                       sync.Mutex
 	refusal                     error
 	firstRefusalTime, retryTime time.Time
 }
 
-// checkBackoff returns the last refusal until the next login is due.
-func (b *loginBackoff) checkBackoff() error {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+func (l *loginLimiter) getBackoff(address string) *loginBackoff {
+	if isAccepted, isAnswered := l.isAccepted[address]; isAnswered && !isAccepted {
+		return &l.deniedBackoff
+	}
+	return &l.defaultBackoff
+}
+
+// checkBackoff returns the last refusal until the next login for address is due.
+func (l *loginLimiter) checkBackoff(address string) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	b := l.getBackoff(address)
 	if b.refusal == nil || time.Now().Before(b.retryTime) {
 		return b.refusal
 	}
@@ -27,9 +42,16 @@ func (b *loginBackoff) checkBackoff() error {
 }
 
 // recordLogin takes a nil refusal for an accepted password.
-func (b *loginBackoff) recordLogin(refusal error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+func (l *loginLimiter) recordLogin(address string, refusal error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// The result counts for the backoff that permitted the login, and for the one to which it moves address.
+	l.getBackoff(address).setRefusal(refusal)
+	l.isAccepted[address] = l.isAccepted[address] || refusal == nil
+	l.getBackoff(address).setRefusal(refusal)
+}
+
+func (b *loginBackoff) setRefusal(refusal error) {
 	if b.refusal == nil {
 		b.firstRefusalTime, b.retryTime = time.Now(), time.Now().Add(minLoginDelay)
 	}

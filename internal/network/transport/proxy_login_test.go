@@ -38,3 +38,30 @@ func TestRefusedProxyPasswordIsNotRepeatedByEveryConnection(t *testing.T) {
 		return err == nil && connection.Close() == nil
 	}, time.Minute, 50*time.Millisecond)
 }
+
+func TestDeniedDestinationDoesNotBlockOthers(t *testing.T) {
+	t.Parallel()
+	const deniedAddress = "denied.invalid:1"
+	var refusalCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Host == deniedAddress {
+			refusalCount.Add(1)
+			response.WriteHeader(http.StatusProxyAuthRequired)
+		}
+	}))
+	defer server.Close()
+	address := server.Listener.Addr().String()
+	proxy, err := transport.ParseProxy("http://user:password@"+address, nil)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, err := proxy.Dial(t.Context(), deniedAddress)
+		return err != nil && refusalCount.Load() == 2
+	}, time.Minute, time.Millisecond)
+
+	require.Eventually(t, func() bool {
+		// The denied destination always asks first.
+		_, _ = proxy.Dial(t.Context(), deniedAddress)
+		connection, err := proxy.Dial(t.Context(), address)
+		return err == nil && connection.Close() == nil
+	}, 20*time.Second, 300*time.Millisecond)
+}
