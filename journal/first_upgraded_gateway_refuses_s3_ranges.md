@@ -7,6 +7,8 @@
 **Cause, from reading.** Since c251330 a gateway of cbb6760 is no witness of the log, so the upgraded one waits for the
 site that is down.
 
-**Status: open.** It is a regression from 8986a49. No fix has been tried yet.
+**Status: open.** It is a regression from 8986a49. Counting the answer of an earlier release as a witness's made the
+script hold, but was not kept: the silent site may be the only other upgraded one, and an old image could then mix
+versions, which `TestSizesAreNotLoadedWithoutTheSiteThatMayHaveThem` forbids. The refusal is the safer of the two.
 
 **Test.** `test/reproductions/hang/first_upgraded_gateway_refuses_s3_ranges.py`, an expected failure.
