@@ -83,7 +83,8 @@ func (c *Client) ListSnapshots(ctx context.Context, collection string) ([]Snapsh
 	})
 }
 
-// PruneOptions select the snapshots that PruneSnapshots keeps. They count only complete snapshots.
+// PruneOptions select the snapshots that PruneSnapshots keeps. Each selects among the complete snapshots,
+// and from federation version 3 on also among all.
 type PruneOptions struct {
 	KeepLastCount uint32
 	// These keep the last snapshot of each of the latest days and months, in UTC, that have one.

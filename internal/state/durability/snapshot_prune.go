@@ -6,16 +6,19 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // SelectPrunedSnapshots returns those of snapshots, which ascend by ID, that rules release at nowNanos.
-// The rules count only complete snapshots. The last snapshot and the retained ones are always kept.
-func SelectPrunedSnapshots(snapshots []*pb.Snapshot, rules *pb.PruneRules, nowNanos int64) ([]*pb.Snapshot, error) {
+// The rules select among the complete snapshots, and from version.Fenced on also among all: one file that
+// stays unreadable makes every snapshot incomplete. The last snapshot and the retained ones are always kept.
+func SelectPrunedSnapshots(snapshots []*pb.Snapshot, rules *pb.PruneRules, nowNanos int64, activeVersion uint32) ([]*pb.Snapshot, error) {
 	// Each rule keeps the last snapshot of its remainingCount latest periods.
 	type rule struct {
-		remainingCount uint32
-		layout         string
-		lastPeriod     string
+		remainingCount   uint32
+		layout           string
+		lastPeriod       string
+		countsIncomplete bool
 	}
 	keepers := []*rule{
 		{remainingCount: rules.GetKeepLastCount()},
@@ -24,6 +27,11 @@ func SelectPrunedSnapshots(snapshots []*pb.Snapshot, rules *pb.PruneRules, nowNa
 	}
 	if !slices.ContainsFunc(keepers, func(r *rule) bool { return r.remainingCount > 0 }) {
 		return nil, errcode.New(errcode.Invalid, "a prune needs a rule that keeps at least one snapshot")
+	}
+	if activeVersion >= version.Fenced {
+		for _, keeper := range slices.Clone(keepers) {
+			keepers = append(keepers, &rule{remainingCount: keeper.remainingCount, layout: keeper.layout, countsIncomplete: true})
+		}
 	}
 	var pruned []*pb.Snapshot
 	for i, snapshot := range slices.Backward(snapshots) {
@@ -34,7 +42,8 @@ func SelectPrunedSnapshots(snapshots []*pb.Snapshot, rules *pb.PruneRules, nowNa
 		for _, keeper := range keepers {
 			period := time.Unix(0, snapshot.TimeNs).UTC().Format(keeper.layout)
 			isNewPeriod := keeper.layout == "" || period != keeper.lastPeriod
-			if snapshot.Counts.GetMissingCount() == 0 && keeper.remainingCount > 0 && isNewPeriod {
+			isCounted := keeper.countsIncomplete || snapshot.Counts.GetMissingCount() == 0
+			if isCounted && keeper.remainingCount > 0 && isNewPeriod {
 				keeper.remainingCount--
 				keeper.lastPeriod, isKept = period, true
 			}
@@ -55,7 +64,7 @@ func (u *collectionUpdate) pruneSnapshots(command *pb.PruneSnapshotsCommand) err
 	if err != nil {
 		return err
 	}
-	if u.result.Snapshot.Snapshots, err = SelectPrunedSnapshots(snapshots, command.Rules, u.entry.TimeNanos); err != nil {
+	if u.result.Snapshot.Snapshots, err = SelectPrunedSnapshots(snapshots, command.Rules, u.entry.TimeNanos, u.entry.Version); err != nil {
 		return err
 	}
 	return u.releaseSnapshots(u.result.Snapshot.Snapshots, command.RetentionPeriodNs)

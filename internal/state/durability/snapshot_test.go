@@ -469,16 +469,36 @@ func TestKeepRulesCountOnlyCompleteSnapshots(t *testing.T) {
 	for rules, expectedIDs := range map[*pb.PruneRules][]uint64{
 		{KeepLastCount: 2}: {1, 2, 4, 7}, {KeepDailyCount: 4}: {1, 4, 7}, {KeepMonthlyCount: 2}: {1, 4, 5, 7},
 	} {
-		pruned, err := durability.SelectPrunedSnapshots(snapshots, rules, 1)
-		require.NoError(t, err)
-		var ids []uint64
-		for _, snapshot := range pruned {
-			ids = append(ids, snapshot.Id)
-		}
-		require.Equal(t, expectedIDs, ids, "%v", rules)
+		require.Equal(t, expectedIDs, selectPrunedIDs(t, snapshots, rules, version.Hashed), "%v", rules)
 	}
-	_, err := durability.SelectPrunedSnapshots(snapshots, &pb.PruneRules{}, 1)
+	require.Equal(t, []uint64{1, 2, 4}, selectPrunedIDs(t, snapshots, &pb.PruneRules{KeepLastCount: 2}, version.Fenced))
+	require.Equal(t, []uint64{1, 4, 7}, selectPrunedIDs(t, snapshots, &pb.PruneRules{KeepDailyCount: 4}, version.Fenced))
+	require.Equal(t, []uint64{1, 4, 5, 7}, selectPrunedIDs(t, snapshots, &pb.PruneRules{KeepMonthlyCount: 2}, version.Fenced))
+	_, err := durability.SelectPrunedSnapshots(snapshots, &pb.PruneRules{}, 1, version.Fenced)
 	require.Equal(t, errcode.Invalid, errcode.Get(err))
+}
+
+func TestKeepRulesKeepRecentIncompleteSnapshots(t *testing.T) {
+	var snapshots []*pb.Snapshot
+	for day := range 6 {
+		snapshots = append(snapshots, &pb.Snapshot{
+			Id: uint64(day + 1), TimeNs: int64(day) * int64(24*time.Hour), Counts: &pb.TreeCounts{MissingCount: 1},
+		})
+	}
+	snapshots[0].Counts.MissingCount = 0
+	for _, rules := range []*pb.PruneRules{{KeepLastCount: 3}, {KeepDailyCount: 3}} {
+		require.Equal(t, []uint64{2, 3}, selectPrunedIDs(t, snapshots, rules, version.Fenced), "%v", rules)
+	}
+}
+
+func selectPrunedIDs(t *testing.T, snapshots []*pb.Snapshot, rules *pb.PruneRules, activeVersion uint32) (ids []uint64) {
+	t.Helper()
+	pruned, err := durability.SelectPrunedSnapshots(snapshots, rules, 1, activeVersion)
+	require.NoError(t, err)
+	for _, snapshot := range pruned {
+		ids = append(ids, snapshot.Id)
+	}
+	return ids
 }
 
 func FuzzStagedEntries(f *testing.F) {

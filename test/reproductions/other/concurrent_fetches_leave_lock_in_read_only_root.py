@@ -3,19 +3,9 @@
 The collection's root has mode 0555, and file modes apply to the clients. Six fetches run at once, up to 60 times.
 With --control the root has mode 0755. The result depends on timing.
 """
-import ctypes
 import os
 
-from harness import IS_CONTROL, check_promise, hash_tree, run_reproduction, start_federation
-
-PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH = 24, 1, 2
-
-
-def drop_permission_overrides() -> None:
-    """Make file modes apply to the child processes of root."""
-    for capability in (CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH):
-        if os.geteuid() == 0 and ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, capability, 0, 0, 0):
-            raise RuntimeError(f"PR_CAPBSET_DROP failed for capability {capability}")
+from harness import IS_CONTROL, check_promise, drop_permission_overrides, hash_tree, run_reproduction, start_federation
 
 
 def run_scenario() -> None:

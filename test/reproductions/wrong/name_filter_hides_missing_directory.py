@@ -3,19 +3,7 @@
 The agent cannot read one directory, so the snapshot records it as missing. The owner restores with `--name '*.csv'`.
 With --control the restore has no filter.
 """
-import ctypes
-import os
-
-from harness import IS_CONTROL, check_promise, hash_tree, run_reproduction, start_federation
-
-PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH = 24, 1, 2
-
-
-def drop_permission_overrides() -> None:
-    """Make file modes apply to the child processes of root."""
-    for capability in (CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH):
-        if os.geteuid() == 0 and ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, capability, 0, 0, 0):
-            raise RuntimeError(f"PR_CAPBSET_DROP failed for capability {capability}")
+from harness import IS_CONTROL, check_promise, drop_permission_overrides, hash_tree, run_reproduction, start_federation
 
 
 def run_scenario() -> None:

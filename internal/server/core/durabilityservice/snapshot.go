@@ -253,7 +253,8 @@ func (s *service) PruneSnapshots(request *pb.PruneSnapshotsRequest, stream grpc.
 	if request.DryRun {
 		snapshots, err := durability.ListSnapshots(s.replica.GetReader(raftgroup.Durability), collection.Id)
 		if err == nil {
-			snapshots, err = durability.SelectPrunedSnapshots(snapshots, request.Rules, s.replica.GetUnixNanos())
+			snapshots, err = durability.SelectPrunedSnapshots(snapshots, request.Rules, s.replica.GetUnixNanos(),
+				s.replica.GetVersion(raftgroup.Durability))
 		}
 		return s.sendSnapshots(stream, collection.Id, snapshots, err)
 	}
