@@ -7,7 +7,29 @@ capsule, still commits its stripe. It takes a faulty binary or machine, so uncha
 
 **Cause.** A core verifies that the pack capsule is well formed for its stripe. It has neither the seed nor the fragments.
 
-**Status: open.** No fix was tried. The check needs the seed, which opens the plaintext, so no site may make it. The owner
-can: `fetch --source durable` reads the copy through the key holders.
+**Fix.** The check needs the seed, which opens the plaintext, so only the writer may make it. `protect/verify.go` opens
+each segment just after it is sealed, also for a resent group, with keys derived again from the seed. It verifies blocks
+and pages against the file's hash, and each new entry's key and address. Each capsule must pass the holders' check and
+yield its secret. That uses the library's multiplication instead of the cached table of the federation key: a damaged
+table gives capsules that holders and cores accept and nobody can open. The commit checks the pack capsule and the salts.
 
-**Test.** `TestOnlyTheCapsuleOfAStripesSeedIsAccepted`, an expected failure.
+**Same mistake elsewhere.** A compaction trusted its retained bytes, its masked keys and the records of format 1 that it
+seals again, and global parity was computed once. All are now checked. Regeneration is compared with the manifest's hashes.
+
+**Rejected.** Reading the stripe back from the stores doubles the traffic between sites, and needs reads of uncommitted
+stripes. A second local pass reads every file twice, and fails a stripe whose file changes after it was sent.
+
+**Cost.** `BenchmarkEncode` (format 1) on four cores of a loaded machine, three alternating runs, in MB/s:
+
+| Files | Before | After |
+|---|---|---|
+| One of 256 MiB | 2,296, 2,244, 1,868 | 897, 1,318, 1,372 |
+| 8,192 of 13.5 kB | 375, 317, 311 | 105, 111, 133 |
+
+**Still open.** A machine cannot vouch for itself. A byte can change between its check and the computation of its row's
+parity, and so can an entry that is copied from an earlier version. A binary whose reader has its writer's defect passes
+too. Only a read on another machine excludes these: `fetch --source durable`.
+
+**Tests.** `TestStripeWithAWrongBlockIsNotCommitted` and `TestPayloadWithAWrongKeyIsNotSent` fail without the fix. Also
+`TestCompactionDetectsChangedBytesAndKeys` and `TestWriterDetectsACapsuleThatNoReaderCanOpen`.
+`TestOnlyTheCapsuleOfAStripesSeedIsAccepted` was an expected failure that asked a core for this check; it now asks the writer.

@@ -47,6 +47,12 @@ func (g Geometry) Encode(slices [][]byte) error {
 	return nil
 }
 
+// HasValidParity reports whether slices are a result of Encode.
+func (g Geometry) HasValidParity(slices [][]byte) bool {
+	isValid, err := g.getGlobalCoder().Verify(slices)
+	return isValid && err == nil
+}
+
 // Reconstruct fills in the missing slices among the k+2, which come from the same offset of each
 // group stream. A slice is missing if its length is 0; its capacity is reused when it suffices.
 // The error is Unavailable if fewer than k slices are present.

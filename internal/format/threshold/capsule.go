@@ -145,6 +145,23 @@ func (k *PublicKey) AppendCapsule(dst []byte, secret *Secret, label []byte) []by
 	return append(dst, capsule[:]...)
 }
 
+// IsCapsuleOf reports whether the holders would accept capsule under label, and a reader would obtain secret.
+// It does not use the table with which AppendCapsule multiplies the key: no holder can detect a wrong rY.
+func (k *PublicKey) IsCapsuleOf(capsule []byte, secret *Secret, label []byte) bool {
+	sharing := Sharing{publicKey: k.encoding[:]}
+	verified := sharing.VerifyCapsules([]LabelledCapsule{{Capsule: capsule, Label: label}})[0]
+	key, err := new(edwards25519.Point).SetBytes(k.encoding[:])
+	if verified == nil || err != nil {
+		return false
+	}
+	var randomness edwards25519.Scalar
+	verified.context.hashToScalar(&randomness, domainRandomness, secret[:])
+	point := new(edwards25519.Point).ScalarBaseMult(&randomness)
+	opened, valid := openCapsule(&verified.context, capsule, key.ScalarMult(&randomness, key).Bytes())
+	return valid && subtle.ConstantTimeCompare(opened[:], secret[:]) == 1 &&
+		point.MultByCofactor(point).Equal(&verified.point) == 1
+}
+
 // parseChallenge returns the scalar of challengeSize little-endian bytes.
 func parseChallenge(challenge []byte) (scalar edwards25519.Scalar) {
 	var padded [scalarSize]byte

@@ -50,6 +50,8 @@ type blobRecord struct {
 type recordAttempt struct {
 	id  blob.Address
 	key blob.RecordKey
+	// seed is that of the stripe. It serves only to verify the keys that are taken from key.
+	seed pack.Seed
 }
 
 // layOut orders the segments, completes the description, and returns the blocks that the pages of tier 1 cover.
@@ -99,7 +101,7 @@ type blobSealer struct {
 // newBlobSealer requires that each part of record has an attempt, or that its file has failed.
 func newBlobSealer(record *blobRecord, extent *pb.Extent, seed pack.Seed) *blobSealer {
 	id := blob.Address{StripeID: extent.StripeId, Offset: uint32(extent.Offset)}
-	sealer := &blobSealer{record: record, attempt: &recordAttempt{id, blob.DeriveRecordKey(seed, id)}}
+	sealer := &blobSealer{record: record, attempt: &recordAttempt{id, blob.DeriveRecordKey(seed, id), seed}}
 	record.attempt.Store(sealer.attempt)
 	if len(record.parts) > 0 {
 		sealer.partAttempts = map[*blobRecord]*recordAttempt{}

@@ -32,7 +32,10 @@ func (p *jobPipeline) uploadAndCommit(ctx context.Context, reserved *reservedStr
 		if err := plan.waitForParts(ctx, func(part *planSignals) oneTimeSignal { return part.finished }); err != nil {
 			return nil, err
 		}
-		request.PackCapsule = payload.sealer.GetPackCapsule()
+		var err error
+		if request.PackCapsule, err = getVerifiedPackCapsule(payload.sealer, stripeID, payload.seed); err != nil {
+			return nil, err
+		}
 		response, err := p.commitItems(ctx, request, payload)
 		items = request.Items
 		return response, err
@@ -53,6 +56,9 @@ func (p *jobPipeline) commitItems(
 		savesNothing := !slices.ContainsFunc(request.Items, func(item *pb.PackItem) bool { return !item.GetAbandoned() })
 		if savesNothing || !payload.hasCurrentParts() {
 			return nil, errStripeObsolete
+		}
+		if err := verifyLabelSalts(request.Items, payload.seed); err != nil {
+			return nil, err
 		}
 		response, err := p.session.commitStripe(ctx, request)
 		if len(response.GetRefusedItemIndexes()) == 0 {

@@ -269,7 +269,11 @@ func (c *compactor) writeTarget(
 		return c.limiter.WaitToSend(ctx, int(share))
 	}}
 	commit := func(request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
-		request.PackCapsule, request.Items = payload.sealer.GetPackCapsule(), payload.items
+		capsule, err := getVerifiedPackCapsule(payload.sealer, stripe.Id, payload.seed)
+		if err = cmp.Or(err, payload.verifyMaskedKeys()); err != nil {
+			return nil, err
+		}
+		request.PackCapsule, request.Items = capsule, payload.items
 		return pipeline.session.commitStripe(ctx, request)
 	}
 	return pipeline.sendStripe(ctx, reservation, paced, newStripeSignals(), commit)

@@ -77,6 +77,11 @@ func (p *compactedPayload) fillRange(ctx context.Context, target []byte, offset 
 			if data, err = p.resealPiece(buffer[:0], current, data); err != nil {
 				return err
 			}
+			item := p.items[current.recordIndex]
+			err = verifyExtentSegment(p.sealer.GetPublicKey(), p.seed, item.File, item.Extent, current.blockIndex, data)
+			if err != nil {
+				return newWriterFault("%q: %v", item.File.Path, err)
+			}
 		}
 		copyOverlap(target, offset, data, current.targetOffset)
 		return nil

@@ -42,7 +42,7 @@ type piece struct {
 	targetOffset uint64
 	recordIndex  int
 	blockIndex   uint64
-	// One of the two is set once the source has been read.
+	// digest is set once the source has been read, and so is data if the content is retained.
 	data   []byte
 	digest content.Hash
 }
@@ -196,8 +196,9 @@ func (c *copiedContent) fillPieces(pieces []*piece, window []byte, offset uint64
 		if current.Offset+uint64(current.Size) > end {
 			break
 		}
+		current.digest = content.Sum(current.data)
 		if !c.isRetained {
-			current.data, current.digest = nil, content.Sum(current.data)
+			current.data = nil
 		}
 	}
 	return pieces
@@ -215,6 +216,8 @@ func (c *copiedContent) visitPieces(ctx context.Context, pieces []*piece, visit 
 	for _, current := range pieces {
 		if !c.isRetained {
 			ranges = append(ranges, current.Range)
+		} else if content.Sum(current.data) != current.digest {
+			return newWriterFault("the bytes from offset %d of a source have changed since they were read", current.Offset)
 		} else if err := visit(current, current.data); err != nil {
 			return err
 		}

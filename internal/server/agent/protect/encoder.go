@@ -184,6 +184,9 @@ func (p *encoderPass) encodeBatch(ctx context.Context, batchIndex int) error {
 		if err := geometry.Encode(slices); err != nil {
 			return err
 		}
+		if !geometry.HasValidParity(slices) {
+			return newWriterFault("the global parity of row %d does not match its data", firstRow+index)
+		}
 	}
 	return nil
 }

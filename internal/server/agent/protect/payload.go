@@ -46,6 +46,8 @@ type recordSealer interface {
 	getSegmentRange(index int) (recordOffset uint64, size int)
 	// sealSegment fills target with the segment. Its errors are those of reading the file.
 	sealSegment(ctx context.Context, encoder *recordEncoder, index int, target []byte) error
+	// verifySegment opens the result of sealSegment as a reader would, with keys that it derives from the seed.
+	verifySegment(encoder *recordEncoder, index int, sealed []byte) error
 }
 
 // record is a blockRun at its position in a payload.
@@ -214,6 +216,9 @@ func (e *recordEncoder) encodeSegment(ctx context.Context, index int, target []b
 	if state.Load() != blockZeroed {
 		switch err := e.record.sealer.sealSegment(ctx, e, index, target); {
 		case err == nil:
+			if err := e.record.sealer.verifySegment(e, index, target); err != nil {
+				return newWriterFault("%q: %v", file.version.GetPath(), err)
+			}
 			state.CompareAndSwap(blockUnread, blockSealed)
 		case ctx.Err() != nil || errors.Is(err, context.Canceled):
 			return cmp.Or(context.Cause(ctx), err) // the file is not at fault

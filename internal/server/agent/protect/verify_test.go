@@ -1,0 +1,120 @@
+package protect
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/format/threshold/thresholdtest"
+)
+
+// bitFlipSource changes each frame after its verification, as faulty memory would.
+type bitFlipSource struct{ content.Source }
+
+type bitFlipReader struct{ content.BlockReader }
+
+func (s bitFlipSource) OpenFile(ctx context.Context, file *pb.FileVersion) (content.BlockReader, error) {
+	reader, err := s.Source.OpenFile(ctx, file)
+	return bitFlipReader{reader}, err
+}
+
+func (r bitFlipReader) ReadFrame(blockIndex uint64, frame []byte) error {
+	err := r.BlockReader.ReadFrame(blockIndex, frame)
+	frame[len(frame)-1] ^= 1
+	return err
+}
+
+func requireWriterFault(t *testing.T, err error) {
+	t.Helper()
+	require.ErrorContains(t, err, "cannot read back")
+	require.Equal(t, errcode.Corrupt, errcode.Get(err))
+}
+
+func TestStripeWithAWrongBlockIsNotCommitted(t *testing.T) {
+	f := newBlobFixture(t)
+	f.source = bitFlipSource{f.memory}
+	for _, data := range [][]byte{generateText(1000), generateBytes(1, 2*blockSize)} {
+		f.files = nil
+		f.setFile("file", data)
+		_, err := f.runJob(t.Context())
+		requireWriterFault(t, err)
+		_, err = f.runBlobJob()
+		requireWriterFault(t, err)
+	}
+	require.Empty(t, f.listCommittedStripes())
+}
+
+func TestPayloadWithAWrongKeyIsNotSent(t *testing.T) {
+	f := newBlobFixture(t)
+	f.setFile("file", generateBytes(1, 2*blockSize))
+	publicKey := f.keys.Epoch.GetPublicKey()
+	faults := map[string]func(*payload){
+		"other seed": func(p *payload) { p.seed[0] ^= 1 },
+		"other capsule or record key": func(p *payload) {
+			if sealer, isBlob := p.records[0].sealer.(*blobSealer); isBlob {
+				sealer.attempt.key[0] ^= 1
+			} else {
+				p.sealer, _ = pack.NewSealer(publicKey, 1, pack.NewSeed())
+			}
+		},
+	}
+	for _, writesBlobs := range []bool{false, true} {
+		pipeline := newPipeline(Job{
+			Runtime: f.runtime, Source: f.source, Collection: &pb.Collection{Id: 1}, Files: listFiles(f.files, nil),
+		}, f, f.limits)
+		if writesBlobs {
+			pipeline.blobs, pipeline.saved = f, f
+		}
+		plans := make(chan *stripePlan, 1)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() { _ = pipeline.sendPlans(ctx, plans) }()
+		plan := <-plans
+		for name, injectFault := range faults {
+			payload, err := newPayload(f.source, plan, 1, publicKey, pack.NewSeed(), nil)
+			require.NoError(t, err)
+			target := make([]byte, payload.size)
+			require.NoError(t, payload.fillRange(ctx, target, 0), name)
+			injectFault(payload)
+			requireWriterFault(t, payload.fillRange(ctx, target, 0))
+			if writesBlobs {
+				requireWriterFault(t, verifyLabelSalts(payload.getItems(), payload.seed))
+			}
+		}
+	}
+}
+
+func TestOnlyTheCapsuleOfAStripesSeedIsAccepted(t *testing.T) {
+	publicKey, seed := thresholdtest.Generate(t, 2, "a", "b", "c").Epoch.GetPublicKey(), pack.NewSeed()
+	sealer, err := pack.NewSealer(publicKey, 1, seed)
+	require.NoError(t, err)
+	_, err = getVerifiedPackCapsule(sealer, 1, seed)
+	require.NoError(t, err)
+	_, err = getVerifiedPackCapsule(sealer, 1, pack.NewSeed())
+	requireWriterFault(t, err)
+}
+
+func TestCompactionDetectsChangedBytesAndKeys(t *testing.T) {
+	original := generateBytes(1, 1000)
+	source, runs := encodeSource(t, original), []*pb.ByteRange{{Length: 1000}}
+	item := &pb.PackItem{Extent: &pb.Extent{}, Record: &pb.BlobRecord{Moved: &pb.MovedRecord{OriginStripeId: 1, Runs: runs}}}
+	plan := &pb.CompactionPlan{Sources: []*pb.Stripe{source.Manifest}, Targets: []*pb.CompactionTarget{{
+		PayloadSize: 1000, Records: []*pb.CompactedRecord{{Item: item, SourceStripeId: 1, SourceRanges: runs}},
+	}}}
+	copied := newCopiedContent(plan, map[uint64]pack.Seed{1: pack.NewSeed()}, nil)
+	require.Empty(t, copied.fillPieces(copied.piecesBySource[1], original, 0))
+	payload, err := copied.newPayload(0, 2, thresholdtest.Generate(t, 2, "a", "b", "c").Epoch.GetPublicKey())
+	require.NoError(t, err)
+	require.NoError(t, payload.fillRange(t.Context(), make([]byte, 1000), 0))
+	require.NoError(t, payload.verifyMaskedKeys())
+
+	payload.pieces[0].data[0] ^= 1
+	requireWriterFault(t, payload.fillRange(t.Context(), make([]byte, 1000), 0))
+	payload.items[0].Record.Moved.MaskedKey[0] ^= 1
+	requireWriterFault(t, payload.verifyMaskedKeys())
+}
