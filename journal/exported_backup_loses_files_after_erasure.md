@@ -22,11 +22,17 @@ last export, so `compact` exits 0 at once again.
 
 **Cost.** One call to each store of a target, for at most 5 s, and two small files there, which hold file names.
 
-**Still open.** The restore cannot use a target with a store that the backup lacks, nor content that a `protect` saved
-again. Their sources still wait for the last export, unless they hold erased or narrowed data. Compactions by cbb6760
+**Later stores and sites.** The first fix rejected a target with a store that the backup lacked. The restore now adds
+that store as down and its site as lost, and asks it for its stripes at the manifest's address. The site gets an ID
+from the top of the range: its own could be given out again after a second restore of the same backup, and a clash
+stops `syncSites` for good. A run that admitted the site again showed its group readable. From reading, a site that is
+admitted again outside the stripe's region makes `placement.Validate` refuse that stripe's repairs until a compaction
+replaces it.
+
+**Still open.** The restore cannot use content that a `protect` saved again. Those sources still wait for the last export, unless they hold erased or narrowed data. Compactions by cbb6760
 left no copies.
 
 **Tests.** `TestRestoreFollowsSuccessiveCompactions`, `TestCopiedManifestsEndTheRetentionOfSources`,
-`TestOnlyAStoredBackupEndsTheRetentionForThePreviousOne`, `testErasure`,
+`TestRestoreRecoversATargetAtLaterSitesAndStores`, `TestOnlyAStoredBackupEndsTheRetentionForThePreviousOne`, `testErasure`,
 `test/reproductions/loss/exported_backup_loses_files_after_erasure.py`, and
-`backup_lacks_store_of_compacted_stripe.py` beside it, an expected failure.
+`backup_lacks_store_of_compacted_stripe.py` beside it.

@@ -161,7 +161,7 @@ cancelled. Fragments written after the backup are kept, but owners must run 'pro
 	flags.Uint64Var(&options.afterIndex, "after-index", 0, "continue above this log index, which a store's warning names")
 	flags.StringSliceVar(&options.ignoredSites, "without-site", nil, "sites that are gone for good and need not answer")
 	flags.StringToStringVar(&options.storeAddresses, "store-address", nil,
-		"NAME@SITE=HOST:PORT of each store that has moved since the backup")
+		"NAME@SITE=HOST:PORT of each store that has moved or been added since the backup")
 	flags.BoolVar(&options.allowsDataLoss, "allow-data-loss", false,
 		"restore although a node has later metadata, or stripes of the backup are deleted")
 	flags.BoolVar(&options.allowsUnknownRestrictions, "allow-unknown-restrictions", false,
@@ -297,11 +297,10 @@ func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry k
 	if err := errors.Join(err, durability.PrepareRestore(tx, entry, r.backupIndexes[raftgroup.Durability])); err != nil {
 		return err
 	}
-	stores, err := listStores(tx, r.options.storeAddresses)
+	stores, inventories, err := r.core.collectInventories(ctx, tx, r.options.storeAddresses)
 	if err != nil {
 		return err
 	}
-	inventories := r.core.askStores(ctx, stores)
 	if err := r.core.recoverTargets(ctx, tx, entry, stores, inventories); err != nil {
 		return err
 	}

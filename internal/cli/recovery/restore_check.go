@@ -115,25 +115,46 @@ type storeInventories map[string]*pb.StoredStripes
 
 func getStoreAddress(group *pb.Group) string { return group.Store + "@" + group.Site }
 
-// listStores returns a group without fragments for each store of state. addresses replaces theirs, by NAME@SITE.
-func listStores(state kv.Reader, addresses map[string]string) (stores []*pb.Group, _ error) {
+// findStore returns the member of stores with address NAME@SITE, or nil.
+func findStore(stores []*pb.Group, address string) *pb.Group {
+	if index := slices.IndexFunc(stores, func(store *pb.Group) bool { return getStoreAddress(store) == address }); index >= 0 {
+		return stores[index]
+	}
+	return nil
+}
+
+// collectInventories asks each store of state or of addresses, and returns a group without fragments for each.
+// addresses takes precedence, and is by NAME@SITE.
+func (s stoppedCore) collectInventories(
+	ctx context.Context, state kv.Reader, addresses map[string]string,
+) (stores []*pb.Group, _ storeInventories, _ error) {
 	table, err := durability.LoadSiteTable(state)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, site := range table.Sites {
 		for _, store := range site.Stores {
 			stores = append(stores, &pb.Group{Site: site.Name, Store: store.Name, StoreAddress: store.Address})
 		}
 	}
+	knownCount := len(stores)
 	for name, address := range addresses {
-		index := slices.IndexFunc(stores, func(store *pb.Group) bool { return getStoreAddress(store) == name })
-		if index < 0 {
-			return nil, errcode.New(errcode.Invalid, "--store-address names %q, which is no store of the backup", name)
+		store := findStore(stores, name)
+		if store == nil {
+			store = &pb.Group{}
+			store.Store, store.Site, _ = strings.Cut(name, "@")
+			stores = append(stores, store)
 		}
-		stores[index].StoreAddress = address
+		store.StoreAddress = address
 	}
-	return stores, nil
+	inventories := s.askStores(ctx, stores)
+	for _, store := range stores[knownCount:] {
+		if inventories[getStoreAddress(store)] == nil {
+			return nil, nil, errcode.New(errcode.Invalid, "--store-address names %q, which is no store of the backup "+
+				"and does not answer at %q", getStoreAddress(store), store.StoreAddress)
+		}
+	}
+	return stores, inventories, nil
 }
 
 // askStores omits the stores that do not answer.
@@ -252,7 +273,7 @@ func (r *restoration) checkStripes(state kv.Reader, inventories storeInventories
 	}
 	if len(isSilent) > 0 {
 		reasons = append(reasons, fmt.Sprintf("stores that may have deleted its stripes do not answer: start %s, "+
-			"pass --store-address NAME@SITE=HOST:PORT for each that has moved since the backup, "+
+			"pass --store-address NAME@SITE=HOST:PORT for each that has moved or been added since the backup, "+
 			"or pass --allow-data-loss", strings.Join(slices.Sorted(maps.Keys(isSilent)), ", ")))
 	}
 	return reasons, err

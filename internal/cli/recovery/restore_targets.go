@@ -39,10 +39,19 @@ func (s stoppedCore) recoverTargets(
 	if err != nil {
 		return err
 	}
+	recovery.Sites = s.Trust.GetDirectory().GetSites()
 	// The newest goes first, because the deletion of an older target with the same bytes may have begun.
 	for _, stripeID := range slices.Backward(slices.Sorted(maps.Keys(holdersByTarget))) {
 		manifest := s.findManifestCopy(ctx, stripeID, holdersByTarget[stripeID])
-		if manifest == nil || len(inventories.listDeletingStores(manifest.Stripe)) > 0 {
+		if manifest == nil {
+			continue
+		}
+		laterStores := slices.DeleteFunc(slices.Clone(manifest.Stripe.Groups), func(group *pb.Group) bool {
+			return findStore(stores, getStoreAddress(group)) != nil
+		})
+		maps.Copy(inventories, s.askStores(ctx, laterStores))
+		stores = slices.Concat(stores, laterStores)
+		if len(inventories.listDeletingStores(manifest.Stripe)) > 0 {
 			continue
 		}
 		replacesSource := func(sourceID uint64) bool {

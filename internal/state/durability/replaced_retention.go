@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -32,14 +33,15 @@ func (t *transaction) isResaving(stripe *pb.Stripe) bool {
 	return t.savedStripe != nil && t.savedStripe.Id != stripe.Id && t.savedStripe.Region == stripe.Region
 }
 
-// retireStripe deletes a stripe that has lost its last reference, or records it as replaced if it is superseded.
+// retireStripe deletes a stripe that has lost its last reference, or records it as replaced if it is superseded
+// or preserved.
 func (t *transaction) retireStripe(stripe *pb.Stripe) error {
 	key := encodeKey(prefixSuperseded, stripe.Id)
 	targetIDs, isSuperseded, err := t.tx.Get(key)
 	if err != nil {
 		return err
 	}
-	if !isSuperseded {
+	if !isSuperseded && checkNotPreserved(t.table, t.header.Restores, stripe) == nil {
 		return t.deleteStripe(stripe)
 	}
 	mark := &pb.GarbageMark{SinceNs: t.entry.TimeNanos}
@@ -127,6 +129,11 @@ func (t *transaction) removeStoreFromExport(storeID uint32) error {
 func CheckReplacedDeletion(
 	reader kv.Reader, table *SiteTable, switchIndex uint64, replaced *pb.ReplacedStripe, nowNanos int64,
 ) error {
+	header, headerErr := GetHeader(reader)
+	source, err := GetStripeWithoutHashes(reader, replaced.StripeId)
+	if err := cmp.Or(headerErr, err, checkNotPreserved(table, header.GetRestores(), source)); err != nil {
+		return err
+	}
 	for _, targetID := range replaced.TargetStripeIds {
 		target, err := GetStripeWithoutHashes(reader, targetID)
 		if err != nil {
@@ -135,17 +142,13 @@ func CheckReplacedDeletion(
 		if getSiteMargin(table, target) > 0 || target.ReplacedLogIndex != 0 {
 			continue
 		}
-		source, err := GetStripeWithoutHashes(reader, replaced.StripeId)
-		if err != nil {
-			return err
-		}
 		if getSiteMargin(table, source) > max(-1, getSiteMargin(table, target)) {
 			return errcode.New(errcode.Unavailable, "replaced stripe %d stays while its successor %d has no margin",
 				replaced.StripeId, targetID)
 		}
 	}
 	exported := &pb.ExportedBackup{}
-	_, err := kv.GetMessage(reader, encodeKey(prefixExport), exported)
+	_, err = kv.GetMessage(reader, encodeKey(prefixExport), exported)
 	isNeeded := switchIndex > exported.LogIndex &&
 		nowNanos-exported.TimeNs < exported.LifetimeNs && !kv.IsFutureTime(exported.TimeNs, nowNanos)
 	// Re-saved content may be deleted later. An export that precedes its garbage mark expires before CompactionDeadline.

@@ -30,6 +30,9 @@ func GetManifestCopy(reader kv.Reader, table *SiteTable, stripeID uint64) (*pb.M
 
 // TargetRecovery moves the references of deleted stripes to later targets. It follows PrepareRestore.
 type TargetRecovery struct {
+	// Sites are those of the newest known directory, which has the regions of the sites that followed the backup.
+	Sites []*pb.Site
+
 	tx    kv.Writer
 	entry kv.LogEntry
 	// sourceIDs has the deleted stripes by the content of their items.
@@ -52,8 +55,7 @@ func NewTargetRecovery(tx kv.Writer, entry kv.LogEntry, deletedIDs []uint64) (*T
 	return r, nil
 }
 
-// AddTarget does nothing unless manifest has bytes of a deleted stripe for which replacesSource is true, and the backup
-// knows its stores.
+// AddTarget does nothing unless manifest has bytes of a deleted stripe for which replacesSource is true.
 func (r *TargetRecovery) AddTarget(manifest *pb.ManifestCopy, replacesSource func(sourceID uint64) bool) error {
 	t, err := beginTransaction(r.tx, r.entry)
 	if err != nil {
@@ -65,8 +67,12 @@ func (r *TargetRecovery) AddTarget(manifest *pb.ManifestCopy, replacesSource fun
 		return err
 	}
 	items, _ := parseItems(target, manifest.Items)
-	if len(items) == 0 || target.Id >= r.entry.Index || !t.addTargetDisks(target) {
+	if len(items) == 0 || target.Id >= r.entry.Index {
 		return nil
+	}
+	target.RetiredGroups, target.PendingGroups = nil, nil
+	if err := t.addTargetStores(target, r.Sites); err != nil || placement.Validate(target, t.table) != nil {
+		return err
 	}
 	s := t.newStripeSwitch()
 	defer s.cursor.Close()
@@ -103,20 +109,6 @@ func (r *TargetRecovery) AddTarget(manifest *pb.ManifestCopy, replacesSource fun
 		restore.RecoveredStripeIds = append(restore.RecoveredStripeIds, target.Id)
 	}
 	return errors.Join(t.applyReferenceChanges(s.references), t.flushTable())
-}
-
-// addTargetDisks adds the disks that followed the backup to t.table, and reports whether target is then legal.
-func (t *transaction) addTargetDisks(target *pb.Stripe) bool {
-	target.RetiredGroups, target.PendingGroups = nil, nil
-	for _, group := range target.Groups {
-		store := t.editStore(group)
-		for _, fragment := range group.Fragments {
-			if store != nil && placement.GetDisk(store, fragment.DiskId) == nil {
-				store.Disks = append(store.Disks, &pb.StorageDisk{Id: fragment.DiskId})
-			}
-		}
-	}
-	return placement.Validate(target, t.table) == nil
 }
 
 // planRecovery is planMoves for the references whose bytes the one target has. The others stay in the source.

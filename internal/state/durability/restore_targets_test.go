@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
 // restoreWithTargets restores backup, given the manifests of the present targets.
@@ -108,5 +109,99 @@ func TestRecoveredTargetIsPreservedOnlyForLaterContent(t *testing.T) {
 		header, err := durability.GetHeader(f.state)
 		require.NoError(t, err)
 		require.Equal(t, !hasLaterContent, durability.IsRecovered(header.Restores, f.listStripeIDs(file)[0]))
+	}
+}
+
+func TestRestoreRecoversATargetAtLaterSitesAndStores(t *testing.T) {
+	f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
+	sourceIDs := []uint64{f.saveBlobs(wideRegion, file), f.saveBlobs(wideRegion, newFile("b", 20))}
+	backup := f.state.Clone()
+	// Only site01, with a later store, site02 and two later sites have room for the target.
+	require.NoError(t, f.AddSites(2, 2))
+	for _, site := range f.Directory.Sites[2:6] {
+		site.PledgeBytes = 0
+	}
+	require.NoError(t, f.SyncSites())
+	fullStore := f.loadTable().GetStore("site01", durabilitytest.StoreName)
+	for _, disk := range fullStore.Disks {
+		disk.Full = true
+	}
+	require.NoError(t, f.UpdateStore("site01", fullStore))
+	laterStores := map[string]*pb.StorageStore{
+		"site01": {Name: "later", Address: "later.invalid:7402", Disks: []*pb.StorageDisk{
+			{Id: 1, CapacityBytes: 1 << 56}, {Id: 2, CapacityBytes: 1 << 56},
+		}},
+		"site07": f.loadTable().GetStore("site07", durabilitytest.StoreName),
+		"site08": f.loadTable().GetStore("site08", durabilitytest.StoreName),
+	}
+	require.NoError(t, f.UpdateStore("site01", laterStores["site01"]))
+	f.runCompaction(newCompactionRequest())
+	targetIDs := f.listStripeIDs(file)
+	listUnreadableSites := func() (sites []string) {
+		for _, group := range f.getStripe(targetIDs[0]).Groups {
+			if !f.loadTable().IsReadable(group) {
+				sites = append(sites, group.Site)
+			}
+		}
+		return sites
+	}
+
+	f.restoreWithTargets(backup, sourceIDs...)
+	require.Equal(t, targetIDs, f.listStripeIDs(file))
+	require.ElementsMatch(t, []string{"site01", "site07", "site08"}, listUnreadableSites())
+	// The new admissions follow in another order.
+	f.Directory.Sites[6].Id, f.Directory.Sites[7].Id = 8, 7
+	require.NoError(t, f.SyncSites())
+	for site, store := range laterStores {
+		require.NoError(t, f.UpdateStore(site, store))
+	}
+	require.Empty(t, listUnreadableSites())
+	f.checkState()
+}
+
+// confirmAllDisks reports an attachment of each disk, and then its reconciliation.
+func (f blobFixture) confirmAllDisks() {
+	for range 2 {
+		for _, site := range f.loadTable().Sites {
+			for _, disk := range site.Stores[0].Disks {
+				disk.AttachmentId = 1
+			}
+			require.NoError(f.t, f.UpdateStore(site.Name, site.Stores[0]))
+		}
+	}
+}
+
+func TestPreservedTargetStaysReplacedUntilItsRelease(t *testing.T) {
+	for _, keepsFile := range []bool{false, true} {
+		f, kept, erased := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10), newFile("b", 20)
+		sourceIDs := []uint64{f.saveBlobs(wideRegion, kept), f.saveBlobs(wideRegion, erased)}
+		backup, backupIndex := f.state.Clone(), f.entry.Index
+		f.saveBlobs(wideRegion, newFile("later", 40))
+		f.runCompaction(newCompactionRequest())
+		f.entry.Index = backupIndex
+		f.restoreWithTargets(backup, sourceIDs...)
+		restoreID, targetID := f.entry.Index, f.listStripeIDs(kept)[0]
+		f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeHolds{
+			ChangeHolds: &pb.HoldCommand{Command: &pb.HoldCommand_ConfirmComplete{ConfirmComplete: &pb.Empty{}}},
+		}})
+		f.confirmAllDisks()
+		f.deleteCopies(erased)
+		if !keepsFile {
+			f.deleteCopies(kept)
+		}
+		f.runCompaction(newCompactionRequest())
+		f.deleteReplacedStripes()
+		require.NotZero(t, f.getStripe(targetID).GetReplacedLogIndex())
+		err := durability.CheckReplacedDeletion(f.state, f.loadTable(), 0, &pb.ReplacedStripe{StripeId: targetID}, 0)
+		require.ErrorContains(t, err, "stripe approve-release")
+
+		f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ApproveRelease{
+			ApproveRelease: &pb.ApproveReleaseCommand{
+				RestoreLogIndex: restoreID, Site: "site01",
+				Rule: &pb.ApprovalRule{EligibleSites: []string{"site01"}, LifetimeNs: int64(time.Hour)},
+			},
+		}})
+		f.deleteReplacedStripes()
+		require.Nil(t, f.getStripe(targetID))
 	}
 }

@@ -54,6 +54,11 @@ func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
 			t.table = t.table.WithSites(append(t.table.Sites, site))
 			t.header.SiteIds = append(t.header.SiteIds, site.Id)
 		}
+		if isRecoveredSite(site) && !slices.Equal(site.Regions, update.Regions) {
+			if err := t.setSiteRegions(site, update.Regions); err != nil {
+				return err
+			}
+		}
 		if placement.IsOnline(update.State) && !wasOnline[site.Name] {
 			t.recordReturn(site)
 		}

@@ -1,7 +1,8 @@
 """P34, P37: `compact` exits 0 only once no reachable store has a fragment of a source.
 
 Trigger: the restored backup precedes a compaction, so the restore recovers its target from a manifest copy.
-The target also holds a file that followed the backup. With --control, the backup follows the compaction.
+The target also holds a file that followed the backup, so it stays until `stripe approve-release`, and `compact` must say so.
+With --control, the backup follows the compaction.
 """
 import os
 
@@ -34,10 +35,14 @@ def run_scenario() -> None:
             raise RuntimeError("the released copy is still listed after 60 s")
         result = federation.run_command("compact", "survey", "--timeout", "20s", site="site01", check=False)
         print(f"compact: exit code {result.returncode}: {(result.stdout + result.stderr).decode()}")
-        wait_until(lambda: stripe_id not in list_fragments(), 20)
-        print(federation.run_command("status", site="site01", role="admin").stdout.decode())
+        if not IS_CONTROL and result.returncode == 4 and b"stripe approve-release" in result.stderr:
+            restore_id = federation.run_json("status", site="site01", role="admin")["restore"]["id"]
+            for site in federation.sites:
+                federation.run_command("stripe", "approve-release", restore_id, site=site, role="admin")
+            result = federation.run_command("compact", "survey", "--timeout", "20s", site="site01", check=False)
         fragment_count = list_fragments().count(stripe_id)
-        check_promise(fragment_count == 0, f"compact exited {result.returncode}, and 20 s later {fragment_count} fragments of "
+        print(federation.run_command("status", site="site01", role="admin").stdout.decode())
+        check_promise(result.returncode == 0 and fragment_count == 0, f"compact exited {result.returncode}, and {fragment_count} fragments of "
                       f"stripe {stripe_id}, which holds the released file, are on the disks")
 
 
