@@ -296,7 +296,8 @@ func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 	return false, nil
 }
 
-// splitStripeIDs divides each range of assigned IDs. A restore of the metadata starts a new range.
+// splitStripeIDs divides each range of assigned IDs. A restore of the metadata starts a new range, and the IDs that
+// it skips form one segment, since the stripes that it has recovered are among them.
 func splitStripeIDs(header *pb.DurabilityHeader) (segments []segment) {
 	var start uint64
 	addRange := func(lastID uint64) {
@@ -306,6 +307,7 @@ func splitStripeIDs(header *pb.DurabilityHeader) (segments []segment) {
 	}
 	for _, restore := range header.Restores {
 		addRange(restore.BackupLastStripeId)
+		segments = append(segments, segment{startAfter: restore.BackupLastStripeId, lastID: restore.LogIndex})
 		start = restore.LogIndex
 	}
 	addRange(header.LastStripeId)
