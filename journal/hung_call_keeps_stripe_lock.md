@@ -7,11 +7,15 @@ failed that disk. The stripe could then not be rebuilt at that store.
 
 **Cause.** The store abandons the operation, but its goroutine releases the lock only when the call returns.
 
-**Fix.** A repair or a correction first reads the stripe's header on every disk. Those reads are now abandoned one by one,
+**First fix.** A repair or a correction first reads the stripe's header on every disk. Those reads are now abandoned one by one,
 so an operation that starts in the 30 s before a hung disk is noticed releases the lock.
 
-**Still open.** A deletion, an upload, or a rebuild during which the disk starts to hang keeps the lock. Releasing it would
-let the blocked call remove or replace a file that a later holder has written. Fencing each holder's calls was not tried.
-The group stays readable, and moves to another site after the grace period. A restart of the store releases the lock.
+**Fix.** A deletion, an upload, or a rebuild during which the disk started to hang still kept the lock. Releasing it is not
+enough, because the blocked holder would later remove a file that its successor has written. The successor now revokes
+the lock after 2 s if a disk hangs, and otherwise after 30 s. Each creation, renaming and removal, and the acknowledgement,
+first checks that the lock is held. A call that has already started keeps its disk failed until it returns.
 
-**Test.** `TestHungDiskStopsNeitherDeletionsNorCorrections`. Its last assertion is the expected failure.
+Abandoning each system call instead would have needed a goroutine and a private buffer for each read and write.
+
+**Tests.** `TestHungDiskStopsNeitherDeletionsNorCorrections`, `TestGroupIsWrittenWhileAnEarlierUploadHangs`,
+`TestDiskIsUnusableUntilARevokedRemovalReturns`, and `test/reproductions/hang/hung_call_keeps_stripe_lock.py`.

@@ -149,12 +149,13 @@ func (s *server) correctStripe(ctx context.Context, stripeID uint64, scope corre
 func (s *server) tryCorrection(ctx context.Context, stripeID uint64, scope correctionScope) (isDone bool, err error) {
 	lockContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	release, err := s.locks.acquireLock(lockContext, stripeID, &stripeLock{cancel: cancel})
+	lock := &stripeLock{cancel: cancel}
+	release, err := s.locks.acquireLock(lockContext, stripeID, lock)
 	isPreempted := err != nil
 	if !isPreempted {
 		_, err = abandonIfHung(lockContext, s.disks, func(ctx context.Context) (any, error) {
 			defer release()
-			return nil, s.correctLockedStripe(ctx, stripeID, scope)
+			return nil, s.correctLockedStripe(ctx, lock, stripeID, scope)
 		})
 		isPreempted = lockContext.Err() != nil
 	}
@@ -179,13 +180,15 @@ func (s *server) tryCorrection(ctx context.Context, stripeID uint64, scope corre
 // correctLockedStripe has misplaced fragments adopted, removes the stripe's dead files, and rewrites its
 // damaged fragments from local parity. It leaves alone the fragments of failed disks, which the
 // scheduler moves.
-func (s *server) correctLockedStripe(ctx context.Context, stripeID uint64, scope correctionScope) (err error) {
-	view, err := s.getView(ctx, stripeID, 0)
+func (s *server) correctLockedStripe(
+	ctx context.Context, lock *stripeLock, stripeID uint64, scope correctionScope,
+) (err error) {
+	view, err := s.getLockedView(ctx, lock, stripeID, 0)
 	// A pending repair adopts before it writes, and its own files are not misplaced.
 	if err == nil && view.pending == nil {
 		if isAdopted, adoptionError := s.adoptMisplacedGroup(ctx, view); isAdopted && adoptionError == nil {
 			scope = correctAll
-			view, err = s.getView(ctx, stripeID, 0)
+			view, err = s.getLockedView(ctx, lock, stripeID, 0)
 		} else {
 			defer func() { err = cmp.Or(err, adoptionError) }()
 		}

@@ -97,7 +97,7 @@ func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, de
 	if err != nil {
 		return nil, err
 	}
-	view.isQueued = true
+	view.lock, view.isQueued = lock, true
 	select {
 	case diskSlots <- struct{}{}:
 		defer func() { <-diskSlots }()

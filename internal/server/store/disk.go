@@ -62,6 +62,8 @@ type disk struct {
 	writeFailure error
 	// checkStart is zero unless a periodic check is running.
 	checkStart time.Time
+	// revokedChangeCount is the number of running calls of changeName whose lock has been revoked.
+	revokedChangeCount int
 	// syncedDirectory is a stripe directory whose own entry is known to be durable.
 	syncedDirectory string
 	confirmation    diskConfirmation
@@ -69,9 +71,13 @@ type disk struct {
 	replacements directoryReplacements
 }
 
-// checkResponsive returns an error while a periodic check is overdue.
+func (d *disk) isCheckOverdue() bool {
+	return !d.checkStart.IsZero() && time.Since(d.checkStart) > diskCheckTimeout
+}
+
+// checkResponsive returns an error while a periodic check is overdue, or a revoked change may still take effect.
 func (d *disk) checkResponsive() error {
-	if !d.checkStart.IsZero() && time.Since(d.checkStart) > diskCheckTimeout {
+	if d.isCheckOverdue() || d.revokedChangeCount > 0 {
 		return fmt.Errorf("disk %q has not responded for %v", d.path, diskCheckTimeout)
 	}
 	return nil
@@ -248,6 +254,9 @@ func notifyChannel(channel chan<- struct{}) {
 // recordWriteError updates target after a failed write, sync or removal, and returns the error for
 // the caller's client.
 func (s *diskSet) recordWriteError(target *disk, err error) error {
+	if errors.Is(err, errLockRevoked) {
+		return err
+	}
 	s.problems.addIfResourceError(err)
 	isPathError := errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)
 	if s.checkDisk(target) == nil && !isPathError && !isResourceError(err) && !s.replaceDirectoryOf(target, err) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,6 +148,7 @@ func (r *fragmentReader) verifyCells(ctx context.Context) error {
 // which identifies the file after a crash, and again at the end with hash and checksums.
 type fragmentWriter struct {
 	disks  *diskSet
+	lock   *stripeLock
 	disk   *disk
 	diskID uint64
 	path   string
@@ -168,11 +170,15 @@ func (w *fragmentWriter) getCreationPath() string {
 	return w.path
 }
 
-func (w *fragmentWriter) createFile() (err error) {
-	w.file, err = w.disks.files.Create(w.getCreationPath())
+func (w *fragmentWriter) createFile() error {
+	create := func() (err error) {
+		w.file, err = w.disks.files.Create(w.getCreationPath())
+		return err
+	}
+	err := w.disks.changeName(w.lock, w.disk, create)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = w.disks.makeDirectory(w.disk, filepath.Dir(w.path)); err == nil {
-			w.file, err = w.disks.files.Create(w.getCreationPath())
+			err = w.disks.changeName(w.lock, w.disk, create)
 		}
 	}
 	if err == nil {
@@ -217,7 +223,7 @@ func (w *fragmentWriter) finishFragment(hash content.Hash) error {
 	}
 	err := w.file.Sync()
 	if err == nil {
-		err = w.disks.files.Rename(w.getCreationPath(), w.path)
+		err = w.disks.changeName(w.lock, w.disk, func() error { return w.disks.files.Rename(w.getCreationPath(), w.path) })
 	}
 	if w.isRenamed = err == nil; w.isRenamed {
 		err = syncDirectory()
@@ -231,14 +237,15 @@ func (w *fragmentWriter) confirmPresent() error {
 	if _, err := w.disks.files.Stat(w.path); err != nil {
 		return w.recordError(err)
 	}
-	return w.disks.confirmAttached(w.disk, w.diskID)
+	// After a revocation, the file at w.path may be that of a later holder.
+	return cmp.Or(w.disks.confirmAttached(w.disk, w.diskID), w.disks.confirmHeld(w.lock))
 }
 
 // discardFile removes a file that this writer created. A removal that fails or is undone by a crash
 // leaves an unacknowledged file, which a deletion or a reconciliation removes later.
 func (w *fragmentWriter) discardFile() {
 	if w.file != nil && !w.isRetained && !w.isRenamed {
-		_ = w.disks.files.Remove(w.getCreationPath())
+		_ = w.disks.removeFile(w.lock, w.disk, w.getCreationPath())
 	}
 }
 

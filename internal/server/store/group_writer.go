@@ -58,7 +58,7 @@ func newLazyGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, l
 			return nil, err
 		}
 		writer.fragments = append(writer.fragments, &fragmentWriter{
-			disks: disks, disk: target, diskID: fragment.GetDiskId(),
+			disks: disks, lock: view.lock, disk: target, diskID: fragment.GetDiskId(),
 			path: target.getFragmentPath(location.stripeID), header: location.newHeader(fragmentIndex),
 		})
 	}
@@ -177,7 +177,7 @@ func (w *groupWriter) resolveExistingFile(ctx context.Context, fragment *fragmen
 			return newKeptGroupError(fragment.path, header)
 		}
 	case errcode.Get(err) == errcode.Corrupt:
-		if err = files.Remove(fragment.path); err == nil {
+		if err = fragment.disks.removeFile(view.lock, fragment.disk, fragment.path); err == nil {
 			fragment.disks.logDeletion(fragment.path, "replaced", view)
 			err = fragment.disks.syncDirectory(fragment.disk, filepath.Dir(fragment.path))
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 )
 
-// listHung returns the disks whose checks are overdue.
+// listHung returns the disks that fail checkResponsive.
 func (s *diskSet) listHung() (hung []*disk) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -22,7 +22,7 @@ func (s *diskSet) listHung() (hung []*disk) {
 
 // abandonIfHung returns the result of call, which may use any disk, unless one hangs meanwhile. It then
 // cancels call and returns, so that the caller's queue continues on the other disks. An abandoned call
-// keeps its stripe's lock until it ends.
+// keeps its stripe's lock until it ends, or another operation revokes that.
 func abandonIfHung[T any](
 	ctx context.Context, disks *diskSet, call func(context.Context) (T, error),
 ) (none T, _ error) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,10 +45,84 @@ func TestHungDiskStopsNeitherDeletionsNorCorrections(t *testing.T) {
 		waitTimeout, 5*time.Millisecond, "a correction that has only read releases its lock")
 
 	retireStripe(later)
-	f.waitUntil(func(state *storetest.State) bool {
-		return len(state.Deletions[testSite]) == len(stuck.Groups[0].Fragments)
-	})
+	// Only the fragment on the hung disk stays, although the first deletion of its stripe is still blocked.
+	f.waitUntil(func(state *storetest.State) bool { return len(state.Deletions[testSite]) == 1 })
 	require.Empty(t, f.listFragments(later))
-	// An expected failure: see journal/hung_call_keeps_stripe_lock.md.
-	require.NotNil(t, f.server.locks.getHolder(stuck.Id), "the blocked deletion keeps its lock")
+	require.Len(t, f.listFragments(stuck), 1)
+}
+
+// hangDisk blocks each operation of kind on the first disk until resume is called. It starts hold, and returns once
+// that is blocked and the disk counts as hung.
+func (f *maintenanceFixture) hangDisk(kind string, hold func()) (hung *disk, resume func()) {
+	hung, resumed := f.server.disks.listAll()[0], make(chan struct{})
+	var isBlocked atomic.Bool
+	f.system.startRecording(func(current operation) error {
+		if current.kind == kind && strings.HasPrefix(current.path, hung.path+"/") {
+			isBlocked.Store(true)
+			<-resumed
+		}
+		return nil
+	})
+	resume = sync.OnceFunc(func() { close(resumed) })
+	f.Cleanup(resume)
+	hold()
+	f.waitUntil(func(*storetest.State) bool { return isBlocked.Load() })
+	f.server.disks.mutex.Lock()
+	defer f.server.disks.mutex.Unlock()
+	hung.checkStart = time.Now().Add(-2 * diskCheckTimeout)
+	return hung, resume
+}
+
+func TestGroupIsWrittenWhileAnEarlierUploadHangs(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	stripe, stream := f.reserveStripe(5000)
+	firstResult := make(chan error, 1)
+	_, resume := f.hangDisk("sync", func() {
+		go func() {
+			_, err := f.uploadGroup(stripe, 0, stream)
+			firstResult <- err
+		}()
+	})
+	moved := f.updateStripe(stripe.Id, func(state *storetest.State, stripe *pb.Stripe) {
+		state.LogIndex++
+		stripe.Groups[0].Generation = state.LogIndex
+		stripe.Groups[0].Fragments[0].DiskId = state.Reports[testSite].Disks[4].Id
+	})
+	acknowledgement, err := f.uploadGroup(moved, 0, stream)
+	require.NoError(t, err)
+
+	resume()
+	require.Error(t, <-firstResult)
+	committed := f.updateStripe(stripe.Id, func(_ *storetest.State, stripe *pb.Stripe) {
+		stripe.State, stripe.Groups[0].Fragments = pb.StripeState_STRIPE_STATE_COMMITTED, acknowledgement.Fragments
+	})
+	for diskIndex := 1; diskIndex < len(f.diskPaths); diskIndex++ {
+		require.FileExists(t, f.getFragmentPath(committed, diskIndex))
+	}
+	f.requireReadable(committed, stream)
+}
+
+func TestDiskIsUnusableUntilARevokedRemovalReturns(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	stripe := f.commitStripe(5000, false)
+	hung, resume := f.hangDisk("remove", func() {
+		f.core.Update(func(state *storetest.State) {
+			state.RetireGroup(stripe, 0)
+			delete(state.Stripes, stripe.Id)
+		})
+	})
+	diskID := stripe.Groups[0].Fragments[0].DiskId
+	release, err := f.server.locks.acquireLock(t.Context(), stripe.Id, &stripeLock{logIndex: 1})
+	require.NoError(t, err)
+	defer release()
+
+	f.server.disks.runTimed(hung, func() {})
+	_, err = f.server.disks.getReadable(diskID)
+	require.Error(t, err, "the blocked removal can still delete a file that a later holder relies on")
+	resume()
+	require.Eventually(t, func() bool {
+		_, err := f.server.disks.getWritable(diskID)
+		return err == nil
+	}, waitTimeout, 5*time.Millisecond)
+	require.FileExists(t, f.getFragmentPath(stripe, 1), "the revoked holder removes nothing more")
 }

@@ -102,7 +102,7 @@ func (s *diskSet) runTimed(target *disk, operation func()) {
 	operation()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	wasHung := target.checkResponsive() != nil
+	wasHung := target.isCheckOverdue()
 	target.checkStart = time.Time{}
 	if wasHung {
 		s.announceChange(target)
@@ -210,9 +210,11 @@ func (s *diskSet) listWarnings() (warnings []*pb.Warning) {
 		}
 		switch code := errcode.Get(failure); {
 		case errors.Is(failure, errUnchecked) || errors.Is(failure, errUnbound):
-		case target.checkResponsive() != nil:
+		case target.isCheckOverdue():
 			duration := time.Since(target.checkStart).Round(time.Second)
 			addWarning("disk_hung", "%s has not responded for %v", name, duration)
+		case target.revokedChangeCount > 0:
+			addWarning("disk_hung", "%s has not completed the creation, renaming or removal of a fragment", name)
 		case code == errcode.Invalid || code == errcode.Conflict:
 			addWarning("disk_refused", "%v", failure)
 		case errors.Is(target.checkFailure, fs.ErrNotExist):

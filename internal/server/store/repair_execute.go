@@ -20,12 +20,13 @@ func (s *server) executeRepair(ctx context.Context, owner *pb.Subject, isRefused
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stripeID, logIndex := results[0].StripeId, results[0].LogIndex
-	release, err := s.locks.acquireLock(ctx, stripeID, &stripeLock{logIndex: logIndex, cancel: cancel})
+	lock := &stripeLock{logIndex: logIndex, cancel: cancel}
+	release, err := s.locks.acquireLock(ctx, stripeID, lock)
 	if err != nil {
 		return err
 	}
 	defer release()
-	view, err := s.getView(ctx, stripeID, logIndex)
+	view, err := s.getLockedView(ctx, lock, stripeID, logIndex)
 	if err != nil || view.pending.GetLogIndex() != logIndex {
 		return err // without an error, the repair was aborted while it waited
 	}

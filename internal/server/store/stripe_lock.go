@@ -26,15 +26,21 @@ type stripeLock struct {
 	uploader     principal.Principal
 	writtenBytes atomic.Uint64
 	// cancel asks the holder to stop. It is nil for a holder that finishes without waiting for a peer.
-	cancel   context.CancelCauseFunc
+	cancel context.CancelCauseFunc
+	// released is closed when the holder releases or loses the lock.
 	released chan struct{}
+	// isRevoked and changingDisks require diskSet.mutex. changingDisks has an element for each running change.
+	isRevoked     bool
+	changingDisks []*disk
 }
 
 // acquireLock installs lock. It cancels and waits for a holder of the same or an older placement, which is
-// dead or being retried, and returns Conflict if the holder writes a newer one. While a disk hangs, it
-// waits only briefly, since the holder may never return.
+// dead or being retried, and returns Conflict if the holder writes a newer one. It revokes the lock of a holder
+// that may never return.
 func (l *stripeLocks) acquireLock(ctx context.Context, stripeID uint64, lock *stripeLock) (release func(), err error) {
 	lock.released = make(chan struct{})
+	var awaited *stripeLock
+	var waitStart time.Time
 	for {
 		l.mutex.Lock()
 		holder := l.holders[stripeID]
@@ -43,12 +49,10 @@ func (l *stripeLocks) acquireLock(ctx context.Context, stripeID uint64, lock *st
 		}
 		l.mutex.Unlock()
 		if holder == nil {
-			return func() {
-				l.mutex.Lock()
-				delete(l.holders, stripeID)
-				l.mutex.Unlock()
-				close(lock.released)
-			}, nil
+			return func() { l.removeHolder(stripeID, lock) }, nil
+		}
+		if holder != awaited {
+			awaited, waitStart = holder, time.Now()
 		}
 		if holder.cancel != nil {
 			if holder.logIndex > lock.logIndex || lock.logIndex == 0 {
@@ -59,12 +63,22 @@ func (l *stripeLocks) acquireLock(ctx context.Context, stripeID uint64, lock *st
 		select {
 		case <-holder.released:
 		case <-time.After(diskCheckInterval):
-			if len(l.disks.listHung()) > 0 {
-				return nil, errcode.New(errcode.Unavailable, "stripe %d is locked while a disk does not respond", stripeID)
+			if l.disks.revokeIfBlocked(holder, time.Since(waitStart)) {
+				l.removeHolder(stripeID, holder)
 			}
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
+	}
+}
+
+// removeHolder does nothing unless lock holds the stripe.
+func (l *stripeLocks) removeHolder(stripeID uint64, lock *stripeLock) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.holders[stripeID] == lock {
+		delete(l.holders, stripeID)
+		close(lock.released)
 	}
 }
 

@@ -59,6 +59,7 @@ func (s *server) handleUpload(writer http.ResponseWriter, httpRequest *http.Requ
 			return err
 		}
 	}
+	view.lock = lock
 	group, err := newGroupWriter(ctx, s.disks, view, location, nil)
 	if err != nil {
 		return err

@@ -30,6 +30,8 @@ type stripeView struct {
 	// may be nil, and they have the same group index.
 	current, pending *pb.GroupPlacement
 	restores         []*pb.MetadataRestore
+	// lock is set by a caller that changes the stripe's files, and holds it.
+	lock *stripeLock
 	// isQueued is set by a caller that has the stripe from the core's list of deletions.
 	isQueued bool
 	// getAgreed returns a view, no older than this one, on which the cores agree. Only such a view
@@ -64,6 +66,15 @@ func (s *server) getView(ctx context.Context, stripeID, minLogIndex uint64) (*st
 	view, err := s.requestView(ctx, &pb.GetStripeRequest{StripeId: stripeID, MinLogIndex: minLogIndex})
 	if err == nil {
 		view.getAgreed = sync.OnceValues(func() (*stripeView, error) { return s.getAgreedView(ctx, stripeID) })
+	}
+	return view, err
+}
+
+// getLockedView is getView for the holder of lock.
+func (s *server) getLockedView(ctx context.Context, lock *stripeLock, stripeID, minLogIndex uint64) (*stripeView, error) {
+	view, err := s.getView(ctx, stripeID, minLogIndex)
+	if err == nil {
+		view.lock = lock
 	}
 	return view, err
 }
@@ -231,7 +242,7 @@ func removeDeadFiles(disks *diskSet, view *stripeView, diskID uint64, target *di
 		if _, err := disks.files.Stat(deadPath); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if err := disks.files.Remove(deadPath); errors.Is(err, fs.ErrNotExist) {
+		if err := disks.removeFile(view.lock, target, deadPath); errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
 			return hasRemoved, disks.recordWriteError(target, err)
