@@ -5,17 +5,27 @@
 **How it showed.** While a site's core was stopped, a core started from only a replaced metadata disk, and received
 later metadata.
 
-**Cause.** A core must start from one surviving disk, so its credentials are not sealed. Only `site
-replace-authority` revokes them.
+**Cause.** The credentials of a core and a store were whole on each of three disks.
 
-**Status: open; no fix keeps the other promises.** Two histories give the other sites the same messages from the same
-bytes: a core stops, and then starts from one disk that was discarded, or from the only disk that it has left. The
-runbook "Replace a metadata disk" promises that the second one rejoins.
+**A wrong argument.** This file used to say that sealing them would keep a core with one surviving disk from starting.
+That overlooked the spares: three whole copies survive any two losses, and so does a key that any two of four disks yield.
 
-| Fix | What it breaks |
-|---|---|
-| Seal the core's key across two disks, as a gateway's | A core with one surviving disk no longer starts |
-| Let the gateway give the core its key at each start | A voter then depends on its gateway, which needs two disks |
-| Replace and revoke the key when the core sees a new disk | Nothing, but it needs a new protocol, and misses a disk that is taken while the core is stopped, as here |
+**Fix.** From version 3, a core and a store seal their credentials as a gateway does, once they have four working disks,
+so that two remain after the loss of both metadata disks. Their other small files stay in the clear, and on three disks:
+a store's progress would otherwise be synced to every disk.
 
-**Test.** `test/reproductions/access/discarded_disk_acts_as_core.py`, an expected failure.
+**Cost.** A core whose fragment disks are all absent needs both metadata disks to start.
+
+**Sibling, from reading.** A node opened its state twice, and the copy behind its cached directory kept the first sealing
+key. After a replacement of that key, a gateway would have written `AbandonHistory`'s record under a key without shares.
+A node now opens it once. This has no test.
+
+**Still open.** With fewer working disks the copies are whole, and no fix keeps the other promises. Two histories give the
+other sites the same messages from the same bytes: a core starts from one disk that was discarded, or from the only one
+that it has left, and the second must rejoin. Replacing the key when a disk is replaced fails likewise: a site that
+returns from an older image has the revoked key, and must rejoin without an operator. Disks that left before version 3
+have whole copies too.
+
+**Tests.** `TestSecretsOfOneSite/credentials_are_split`, `TestSecretNameIsSealedOnlyWithTwoSpares`, and
+`test/reproductions/access/discarded_disk_acts_as_core.py`. `TestKnownIssueOneOfThreeDisksYieldsTheSecretName` is an
+expected failure.

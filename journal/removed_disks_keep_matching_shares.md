@@ -10,8 +10,13 @@ introduced this.
 
 **Fix.** It also erases them in spares that have left its configuration since it started. It creates no file there.
 
-**Still open.** Disks that are removed while the gateway is stopped keep their shares.
-`TestSparesThatAreRemovedBetweenStartsYieldNothing` is an expected failure.
+**While the gateway is stopped.** That list was only in memory, so disks that were removed between two starts kept their
+shares. A sealed file now lists the directories that have had one. That alone misses a disk that is unmounted before the
+next start, so `disk remove --config` also replaces the key of a stopped node, while it holds that node's port. A copy
+of the state at other paths ignores the list, or it would erase the original's shares.
 
-**Tests.** `TestSparesThatAreRemovedTogetherYieldNothing`,
-`test/reproductions/access/removed_disks_keep_matching_shares.py`.
+Two disks that are taken together without any command still yield the secrets, as any two must.
+
+**Tests.** `TestSparesThatAreRemovedTogetherYieldNothing`, `TestSparesThatAreRemovedBetweenStartsYieldNothing`,
+`TestDisksRemovedFromAStoppedGatewayKeepNoShare`, and in `test/reproductions/access`,
+`removed_disks_keep_matching_shares.py` and `stopped_gateway_leaves_matching_shares.py`.

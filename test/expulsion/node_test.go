@@ -15,6 +15,7 @@ func TestSecretsOfOneSite(t *testing.T) {
 	t.Parallel()
 	f := simtest.Start(t, sim.NewTopology(5))
 	data := protectFile(t, f, origin, "data")
+	t.Run("credentials are split", func(t *testing.T) { testCredentialsAreSplit(t, f) })
 	t.Run("secrets are split", func(t *testing.T) { testSecretsAreSplit(t, f, data) })
 	t.Run("the authority is replaced", func(t *testing.T) { testAuthorityIsReplaced(t, f, data) })
 	t.Run("revoked nodes are refused", func(t *testing.T) { testRevokedNodesAreRefused(t, f, data) })

@@ -76,3 +76,21 @@ func testSecretsAreSplit(t *testing.T, f *simtest.Federation, data []byte) {
 	_, err := identity.LoadAuthority(openCopies(t, loadGatewayConfig(t, f, "site05").StateDirectories[0]), "site05")
 	require.NoError(t, err)
 }
+
+// testCredentialsAreSplit expects that no single disk can act as the core or the store of its site.
+func testCredentialsAreSplit(t *testing.T, f *simtest.Federation) {
+	for _, role := range []string{"core", "store"} {
+		node, err := config.LoadNode(filepath.Join(f.Directory, "sites", origin, "config", role+".toml"))
+		require.NoError(t, err)
+		simtest.WaitUntil(t, func() error {
+			for _, directory := range slices.Concat(node.StateDirectories, node.SpareDirectories) {
+				single := t.TempDir()
+				_ = os.CopyFS(filepath.Join(single, "state"), os.DirFS(filepath.Join(directory, "state"))) // The read fails.
+				if _, err := identity.LoadCredentials(statedir.New(single)); !errors.Is(err, statedir.ErrSealed) {
+					return fmt.Errorf("the credentials in %s alone give %w, expected ErrSealed", directory, err)
+				}
+			}
+			return nil
+		})
+	}
+}

@@ -18,14 +18,41 @@ const (
 	MinSealedDiskCount = 3
 	// PublicName is the one file that is never sealed, because a single disk must tell its federation.
 	PublicName = "directory"
+	// CredentialsName is the file with the key that authenticates a node.
+	CredentialsName = "credentials"
 	// sharePrefix and a key's ID name the file with a directory's own share. It is not mirrored.
 	sharePrefix = ".share-"
 	// sharingName is the file with the ID of the sealing key and the number of shares that were made of it.
 	sharingName = "sealing"
+	// shareDirectoriesName is the file with every directory that has had a share, separated by NUL.
+	shareDirectoriesName = "share-directories"
 )
 
 // ErrSealed means that too few directories have a share of the key of a sealed file.
 var ErrSealed = errors.New("it is sealed, and needs two of the node's disks; check that they are mounted")
+
+// isSecret reports whether Seal encrypts the file name.
+func (s *Store) isSecret(name string) bool {
+	if s.SecretName == "" {
+		return name != PublicName
+	}
+	return name == s.SecretName || name == sharingName || name == shareDirectoriesName
+}
+
+// getFileKey returns the key that seals a write of name, or nil. It requires s.mutex.
+func (s *Store) getFileKey(name string) *sealingKey {
+	if !s.isSecret(name) {
+		return nil
+	}
+	return s.key
+}
+
+func (s *Store) getMinShareCount() int {
+	if s.SecretName == "" {
+		return MinSealedDiskCount
+	}
+	return max(MinSealedDiskCount, s.primaryCount+2)
+}
 
 // openRecord requires s.mutex. The key stays in memory, so that a running node outlives any loss of disks.
 func (s *Store) openRecord(name string, content record) ([]byte, error) {
@@ -53,9 +80,9 @@ func (s *Store) readShares(id string) map[string][]byte {
 	return shares
 }
 
-// Seal encrypts every file but PublicName under a key of which each directory and usable spare holds a
-// share: any two of them yield the files, and one does not. Later writes are sealed too. It returns the
-// number of shares, or 0 while the files are in the clear for lack of MinSealedDiskCount working disks.
+// Seal encrypts SecretName, or else every file but PublicName, under a key of which each directory and usable
+// spare holds a share: any two of them yield the files, and one does not. Later writes are sealed too. It returns
+// the number of shares, or 0 while the files are in the clear for lack of working disks.
 //
 // It replaces the key if renewsKey is set, a working directory has no share, or a share has disappeared, so that
 // disks discarded at different times do not combine. Only one process may call it at a time.
@@ -84,14 +111,17 @@ func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
 		}
 	}
 	var createdID string
-	if s.primaryCount+len(s.spares) >= MinSealedDiskCount {
+	shareDirectories, isListed := contents[shareDirectoriesName]
+	s.loadFormerDirectories(string(shareDirectories))
+	if s.primaryCount+len(s.spares) >= s.getMinShareCount() {
 		isShareMissing := string(contents[sharingName]) != s.formatSharing(len(s.readShares(s.key.getID())))
-		createdID, shareCount = s.updateKey(renewsKey || isShareMissing)
+		createdID, shareCount = s.updateKey(renewsKey || isShareMissing || !isListed)
 	}
-	if shareCount < MinSealedDiskCount {
+	if shareCount < s.getMinShareCount() {
 		s.key, shareCount = nil, 0 // The loss of one more disk would destroy a sealed file.
 	} else if createdID == s.key.id {
 		contents[sharingName] = []byte(s.formatSharing(shareCount))
+		contents[shareDirectoriesName] = []byte(strings.Join(s.listKnownDirectories(), "\x00"))
 	}
 	if createdID != "" && createdID != s.key.getID() {
 		s.eraseShares(sharePrefix + createdID)
@@ -99,9 +129,9 @@ func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
 	var failure error
 	for _, name := range slices.Sorted(maps.Keys(contents)) {
 		var err error
-		if keyIDs[name] != s.key.getID() {
+		if keyIDs[name] != s.getFileKey(name).getID() {
 			err = s.replaceRecord(name, record{data: contents[name]}, s.getMirrorCount())
-		} else if slices.ContainsFunc(entryNames, s.isSupersededShare) {
+		} else if s.isSecret(name) && slices.ContainsFunc(entryNames, s.isSupersededShare) {
 			err = s.requireMirrored(name) // A crash may have interrupted its replacement.
 		}
 		failure = cmp.Or(failure, err)
@@ -126,10 +156,29 @@ func (s *Store) formatSharing(shareCount int) string {
 func (s *Store) SetSpares(spares []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.formerSpares = slices.DeleteFunc(slices.Concat(s.formerSpares, s.spares), func(spare string) bool {
-		return slices.Contains(spares, spare)
-	})
+	s.formerDirectories = s.listKnownDirectories()
 	s.spares = spares
+}
+
+// listKnownDirectories returns the directories that may have a share, sorted. It requires s.mutex.
+func (s *Store) listKnownDirectories() []string {
+	directories := slices.Concat(s.directories[:s.primaryCount], s.formerDirectories)
+	for _, spare := range s.spares {
+		directories = append(directories, filepath.Join(spare, subdirectory))
+	}
+	slices.Sort(directories)
+	return slices.Compact(directories)
+}
+
+// loadFormerDirectories takes the content of the file shareDirectoriesName. A copy of the state at other paths
+// ignores it, because the original still needs those shares. It requires s.mutex.
+func (s *Store) loadFormerDirectories(content string) {
+	recorded := strings.Split(content, "\x00")
+	isRecorded := func(directory string) bool { return slices.Contains(recorded, directory) }
+	if slices.ContainsFunc(s.directories[:s.primaryCount], isRecorded) {
+		s.formerDirectories = append(s.formerDirectories, recorded...)
+		s.formerDirectories = s.listKnownDirectories()
+	}
 }
 
 func (s *Store) isSupersededShare(name string) bool {
@@ -169,7 +218,7 @@ func (s *Store) updateKey(renewsKey bool) (createdID string, shareCount int) {
 	for directory := range shares {
 		writtenCount += writeShare(directory)
 	}
-	if writtenCount < MinSealedDiskCount {
+	if writtenCount < s.getMinShareCount() {
 		return key.id, len(shares)
 	}
 	s.key = key
@@ -179,11 +228,7 @@ func (s *Store) updateKey(renewsKey bool) (createdID string, shareCount int) {
 // eraseShares overwrites and removes the file name in every directory, also of spares that are no longer used.
 // The next Seal repeats a failure in a directory that is.
 func (s *Store) eraseShares(name string) {
-	directories := slices.Clone(s.directories[:s.primaryCount])
-	for _, spare := range slices.Concat(s.spares, s.formerSpares) {
-		directories = append(directories, filepath.Join(spare, subdirectory))
-	}
-	for _, directory := range directories {
+	for _, directory := range s.listKnownDirectories() {
 		_ = s.getDisk(directory).RunCall(func() error { return eraseFile(filepath.Join(directory, name)) })
 	}
 }

@@ -152,8 +152,43 @@ func TestSparesThatAreRemovedBetweenStartsYieldNothing(t *testing.T) {
 	store, directories := createSealedDisks(t, 5)
 	requireShareCount(t, store, 5)
 	requireShareCount(t, NewWithSpares(directories[:2], directories[4:]), 3)
-	content, err := readFromCopies(t, "authority", directories[2:4]...)
+	_, err := readFromCopies(t, "authority", directories[2:4]...)
+	require.ErrorIs(t, err, ErrSealed)
+	requireAnyTwoYield(t, []string{directories[0], directories[1], directories[4]}, "authority", secret)
+}
+
+func TestCopyOfTheStateLeavesTheOriginalShares(t *testing.T) {
+	store, directories := createSealedDisks(t, 4)
+	requireShareCount(t, store, 4)
+	requireShareCount(t, New(copyDirectory(t, directories[0]), copyDirectory(t, directories[1])), 0)
+	requireAnyTwoYield(t, directories, "authority", secret)
+}
+
+func TestSecretNameIsSealedOnlyWithTwoSpares(t *testing.T) {
+	store, directories := createSealedDisks(t, 4)
+	store.SecretName = "authority"
+	requireShareCount(t, store, 4)
+	requireAnyTwoYield(t, directories, "authority", secret)
+
+	require.NoError(t, store.Write("progress", []byte("clear")))
+	requireShareCount(t, store, 4)
+	actual, err := readFromCopies(t, "progress", directories[2])
+	require.NoError(t, err)
+	require.Equal(t, "clear", string(actual))
+	require.NoFileExists(t, filepath.Join(directories[3], subdirectory, "progress"))
+
+	require.NoError(t, os.RemoveAll(filepath.Dir(directories[3])))
+	requireShareCount(t, store, 0)
+	actual, err = readFromCopies(t, "authority", directories[2])
+	require.NoError(t, err)
+	require.Equal(t, secret, actual)
+}
+
+func TestKnownIssueOneOfThreeDisksYieldsTheSecretName(t *testing.T) {
+	store, directories := createSealedDisks(t, 3)
+	store.SecretName = "authority"
+	requireShareCount(t, store, 0)
+	_, err := readFromCopies(t, "authority", directories[0])
 	require.NoError(t, err, "the expected failure is absent; update the known issues")
-	require.Equal(t, secret, content)
-	t.Skip("expected failure: two spares that are removed while the gateway is stopped yield its sealed files")
+	t.Skip("expected failure: without two spares, one disk yields the credentials of a core or store")
 }

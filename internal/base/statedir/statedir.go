@@ -52,10 +52,13 @@ type Store struct {
 	mutex        sync.Mutex // serializes all operations
 	// spares are the configured ones, of which each operation uses those that SelectSpares returns.
 	spares []string
-	// formerSpares were removed by SetSpares. They receive no write, but lose their superseded shares.
-	formerSpares []string
+	// formerDirectories were configured earlier. They lose their superseded shares, even if they no longer are.
+	formerDirectories []string
 	// SelectSpares, if set before the first use, returns those of spares that may be read and written now.
 	SelectSpares func(spares []string) []string
+	// SecretName, if set before the first use, is the only file of the caller that Seal encrypts. Seal then
+	// also needs two working spares, so that the file survives the loss of all other directories.
+	SecretName string
 	// key seals writes. It is nil until Seal, or a sealed file, has set it.
 	key *sealingKey
 }
@@ -233,8 +236,8 @@ func (s *Store) replaceRecord(name string, next record, minCopyCount int) error 
 	if errors.Is(err, errNewerVersion) {
 		return err
 	}
-	if !next.removed && name != PublicName {
-		next = s.key.sealRecord(name, next.data)
+	if !next.removed {
+		next = s.getFileKey(name).sealRecord(name, next.data)
 	}
 	// The clock orders two writes that reached disjoint sets of directories.
 	next.generation = max(newest.generation+1, uint64(time.Now().UnixNano()))
@@ -285,10 +288,12 @@ func (s *Store) wrapReadError(name string, err error) error {
 // adds spares while copies are missing, and returns the number of copies.
 func (s *Store) distributeRecord(name string, content record, generations []uint64) (copyCount int, _ error) {
 	var outdated, unusedSpares []string
+	// A spare that is present for its share needs no copy of the other files, which may change often.
+	needsEverySpare := name == PublicName || s.isSecret(name)
 	for i, directory := range s.directories {
 		if generations[i] == content.generation {
 			copyCount++
-		} else if i < s.primaryCount || s.isPresent(directory) {
+		} else if i < s.primaryCount || generations[i] != 0 || needsEverySpare && s.isPresent(directory) {
 			outdated = append(outdated, directory)
 		} else {
 			unusedSpares = append(unusedSpares, directory)

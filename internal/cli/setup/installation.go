@@ -102,7 +102,7 @@ func requireUnclaimedFiles(configPath string, node *config.Node) error {
 		existing, err := identity.LoadCredentials(statedir.New(directory))
 		if errors.Is(err, statedir.ErrSealed) {
 			if existing, err = identity.LoadCredentials(node.OpenState()); err != nil {
-				return errcode.New(errcode.Conflict, "%q belongs to a gateway; choose another directory", directory)
+				return errcode.New(errcode.Conflict, "%q belongs to another node; choose another directory", directory)
 			}
 		}
 		if err == nil && !existing.GetPrincipal().HasSameName(node.GetPrincipal()) {

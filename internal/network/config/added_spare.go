@@ -1,9 +1,14 @@
 package config
 
 import (
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/network/identity"
 )
 
 // ListSiteNodes returns the cores, gateways and stores of the site of n whose configuration is beside that of n,
@@ -49,7 +54,8 @@ func (n *Node) AddSpareDirectories(diskPath string) error {
 	return nil
 }
 
-// RemoveSpareDirectories undoes AddSpareDirectories, so that no later file system at diskPath receives keys.
+// RemoveSpareDirectories undoes AddSpareDirectories, so that no later file system at diskPath receives keys,
+// and the present one keeps no share of a sealing key.
 func (n *Node) RemoveSpareDirectories(diskPath string) error {
 	nodes, err := n.ListSiteNodes()
 	if err != nil {
@@ -60,12 +66,45 @@ func (n *Node) RemoveSpareDirectories(diskPath string) error {
 		if !slices.ContainsFunc(node.SpareDirectories, isOnDisk) {
 			continue
 		}
+		// This loads the sealing key while the disk's share can be read. sealIfStopped handles a failure.
+		state := node.OpenState()
+		_, _ = identity.LoadCredentials(state)
 		err := UpdateNode(node.Path, func(current *Node) {
 			current.SpareDirectories = slices.DeleteFunc(current.SpareDirectories, isOnDisk)
 		})
+		if err == nil {
+			err = sealIfStopped(node.Path, state)
+		}
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// sealIfStopped replaces the sealing key of the node at configPath, and erases the shares in the spares that have
+// left that file. It leaves this to a node that is running, or whose state this process cannot read.
+func sealIfStopped(configPath string, state *statedir.Store) error {
+	lock, err := statedir.LockDirectory(filepath.Dir(configPath))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	node, err := LoadNode(configPath)
+	if err != nil {
+		return err
+	}
+	if trust, err := identity.LoadTrust(state); err != nil || !node.CanSealState(trust.GetDirectory()) {
+		return nil
+	}
+	listener, err := net.Listen("tcp", node.ListenAddress) // The port excludes the node from its state.
+	if err != nil {
+		return nil
+	}
+	defer listener.Close()
+	state.SetSpares(node.SpareDirectories)
+	if _, err := state.Seal(false); err != nil {
+		return fmt.Errorf("replace the sealing key of the stopped %s; start it before you erase the disk: %w", node.Role, err)
 	}
 	return nil
 }

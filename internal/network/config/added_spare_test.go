@@ -1,13 +1,20 @@
 package config_test
 
 import (
+	"net"
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/identity"
 )
 
 func TestAddedDiskBecomesASpareOfTheNodesThatUseTheStoreDisks(t *testing.T) {
@@ -50,4 +57,37 @@ func TestRunningNodeStopsWritingToTheSpareOnARemovedDisk(t *testing.T) {
 	require.True(t, store.CanWriteSpare("federation", store.SpareDirectories[1]))
 	require.NoError(t, store.AddSpareDirectories(disks[0]))
 	require.True(t, store.CanWriteSpare("federation", store.SpareDirectories[0]))
+}
+
+func TestDisksRemovedFromAStoppedGatewayKeepNoShare(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	gateway := &config.Node{
+		Path: filepath.Join(t.TempDir(), "gateway.toml"), Role: principal.RoleGateway, Site: "north", Name: "gateway",
+		ListenAddress: listener.Addr().String(), AdvertiseAddress: listener.Addr().String(),
+		StateDirectories: []string{t.TempDir(), t.TempDir()},
+	}
+	for range 3 {
+		spare := filepath.Join(t.TempDir(), "gateway")
+		require.NoError(t, os.Mkdir(spare, 0o700))
+		gateway.SpareDirectories = append(gateway.SpareDirectories, spare)
+	}
+	require.NoError(t, gateway.Save(gateway.Path))
+	state := gateway.OpenState()
+	require.NoError(t, identity.SaveDirectory(state, &pb.Directory{FederationId: "a", FederationVersion: version.Hashed}))
+	require.NoError(t, state.Write("authority", []byte("secret")))
+	shareCount, err := state.Seal(false)
+	require.NoError(t, err)
+	require.Equal(t, 5, shareCount)
+
+	removed, kept := gateway.SpareDirectories[:2], gateway.SpareDirectories[2:]
+	for _, spare := range removed {
+		require.NoError(t, gateway.RemoveSpareDirectories(filepath.Dir(spare)))
+	}
+	_, err = statedir.New(removed...).Read("authority")
+	require.ErrorIs(t, err, statedir.ErrSealed)
+	actual, err := statedir.New(slices.Concat(gateway.StateDirectories[1:], kept)...).Read("authority")
+	require.NoError(t, err)
+	require.Equal(t, "secret", string(actual))
 }

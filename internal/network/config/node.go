@@ -14,9 +14,11 @@ import (
 	"unicode/utf8"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/quantity"
 	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -128,7 +130,16 @@ func (n *Node) OpenState() *statedir.Store {
 	if n.Role != principal.RoleAgent && len(n.SpareDirectories) > 0 {
 		state.SelectSpares = n.selectSpares
 	}
+	if n.Role == principal.RoleCore || n.Role == principal.RoleStore {
+		state.SecretName = statedir.CredentialsName
+	}
 	return state
+}
+
+// CanSealState reports whether directory rules out a return of the node to a release that needs whole keys.
+func (n *Node) CanSealState(directory *pb.Directory) bool {
+	active := version.Decode(directory.GetFederationVersion())
+	return n.Role == principal.RoleGateway && active >= version.Hashed || n.Role.IsSiteNode() && active >= version.Fenced
 }
 
 // GetBackupInterval returns BackupInterval, or the default if that is empty.

@@ -10,7 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/statedir"
 )
 
-const credentialsFile = "credentials"
+const credentialsFile = statedir.CredentialsName
 
 // Credentials are a private key and its certificate. The key and principal never change; the
 // certificate is replaced on renewal. They are safe for concurrent use.

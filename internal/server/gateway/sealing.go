@@ -9,7 +9,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
 
@@ -23,7 +22,7 @@ func newSealingService(runtime *node.Runtime) node.Service {
 	runtime.AddWarnings(func() []*pb.Warning { return *warnings.Load() })
 	return func(ctx context.Context) error {
 		for range timing.Repeat(ctx, sealingInterval, timing.Immediately, timing.FixedDelay) {
-			if version.Decode(runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed {
+			if runtime.Config.CanSealState(runtime.Trust.GetDirectory()) {
 				current := listSealingWarnings(runtime.State.Seal(false))
 				warnings.Store(&current)
 			}

@@ -85,7 +85,11 @@ func Open(configuration *config.Node, logger *slog.Logger) (*Runtime, error) {
 			return transport.AdaptDirectory(directory, version.Hashed)
 		}
 	}
-	return NewRuntime(configuration, credentials, trust, logger)
+	runtime, err := NewRuntime(configuration, credentials, trust, logger)
+	if err == nil {
+		runtime.State = state // trust writes through it, and must not keep a sealing key that Seal has replaced.
+	}
+	return runtime, err
 }
 
 // NewRuntime assembles a Runtime from credentials and trust that are already loaded.

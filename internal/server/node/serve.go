@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -176,6 +177,11 @@ func (r *Runtime) repairMirrors(ctx context.Context) {
 			r.State.SetSpares(current.SpareDirectories)
 		}
 		copyCount, err := r.State.Repair()
+		// A gateway seals in a service of its own, which has its own warnings.
+		if r.Principal.Role != principal.RoleGateway && r.Config.CanSealState(r.Trust.GetDirectory()) {
+			_, sealingError := r.State.Seal(false)
+			err = cmp.Or(err, sealingError)
+		}
 		copies.Set(float64(copyCount))
 		if err != nil && !wasFailing {
 			failing.Set(1)

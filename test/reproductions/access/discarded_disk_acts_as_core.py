@@ -1,4 +1,4 @@
-"""P104, past its stated limit: one discarded disk gives no access to the federation.
+"""P104: one discarded disk gives no access to the federation.
 
 Trigger: a metadata disk is replaced and not erased. While its site's core is stopped, a core starts from only that disk.
 With --control, the disk is erased.
