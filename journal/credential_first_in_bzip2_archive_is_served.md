@@ -5,8 +5,8 @@ model).
 
 **How it showed.** A tar.bz2 file had a profile, and then 400 kB of random bytes. A member fetched it.
 
-**Cause.** A bzip2 block holds up to 900 kB and yields nothing unless it is complete. The agent inspects 256 KiB.
+**Cause.** A bzip2 block holds up to 900 kB and yields nothing unless it is complete. The agent inspected 256 KiB.
 
-**Status: open.** A fix must read up to four blocks of such a file before it is indexed or served. It was not tried.
+**Fix.** The decoder continues into the file; see the second fix of that entry.
 
-**Test.** `test/reproductions/access/credential_first_in_bzip2_archive_is_served.py`, an expected failure.
+**Tests.** `TestArchivedCredentialIsFound`, `test/reproductions/access/credential_first_in_bzip2_archive_is_served.py`.

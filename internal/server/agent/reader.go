@@ -119,9 +119,13 @@ func (r *fileReader) ReadFrame(blockIndex uint64, frame []byte) error {
 	})
 	// A project may have pinned a credential before scans skipped it.
 	if err == nil && blockIndex == 0 && dataset.HasCredential(frame[content.GetProofSize(r.file.Size):]) {
-		return errcode.New(errcode.Denied, "%q holds a fedstore credential, which an agent never serves", r.file.Path)
+		return newCredentialError(r.file)
 	}
 	return err
+}
+
+func newCredentialError(file *pb.FileVersion) error {
+	return errcode.New(errcode.Denied, "%q holds a fedstore credential, which an agent never serves", file.Path)
 }
 
 // ReadChainingValues implements content.BlockReader.

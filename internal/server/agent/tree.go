@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
@@ -49,9 +50,15 @@ func (a *agent) rebuildTree(ctx context.Context, file *pb.FileVersion) error {
 		return errChanged
 	}
 	path = statcache.GetRebuiltTreePath(path)
-	hash, err := content.HashFile(ctx, descriptor, file.Size, content.HashOptions{
+	reader := dataset.InspectingReader{
+		File: descriptor, Size: file.Size, ReportProgress: func(int) error { return ctx.Err() },
+	}
+	hash, err := content.HashFile(ctx, reader, file.Size, content.HashOptions{
 		StorePage: func(id content.PageID, page []byte) error { return cache.StorePage(path, id, page) },
 	})
+	if errors.Is(err, dataset.ErrCredential) {
+		return newCredentialError(file)
+	}
 	if errors.Is(err, io.ErrUnexpectedEOF) || err == nil && !bytes.Equal(hash[:], file.Hash) {
 		return errChanged
 	}

@@ -2,6 +2,8 @@ package dataset
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"regexp"
 
 	"golang.org/x/text/encoding/unicode"
@@ -46,8 +48,37 @@ func HasCredentialPrefix(head []byte) bool {
 // HasCredential reports whether head, the first block of a file, holds one of fedstore's secrets, also in a
 // member of an archive or in compressed form.
 func HasCredential(head []byte) bool {
-	inspector := archiveInspector{remainingBytes: maxUnpackedBytes}
-	return inspector.inspectHead(head, bytes.NewReader(nil))
+	return newArchiveInspector(uint64(len(head))).inspectHead(head, bytes.NewReader(nil))
+}
+
+// ErrCredential is the result of reading the first block of a credential through an InspectingReader.
+var ErrCredential = errors.New("the file holds a credential")
+
+// InspectingReader reads the blocks of File. With the first one it searches for a credential, in an archive up to
+// Size bytes.
+type InspectingReader struct {
+	File io.ReaderAt
+	Size uint64
+	// ReportProgress, if set, is called throughout a search of an archive. An error ends the read.
+	ReportProgress func(readByteCount int) error
+}
+
+// ReadAt implements io.ReaderAt.
+func (r InspectingReader) ReadAt(data []byte, offset int64) (int, error) {
+	size, err := r.File.ReadAt(data, offset)
+	if offset != 0 {
+		return size, err
+	}
+	inspector := newArchiveInspector(r.Size)
+	inspector.reportProgress = r.ReportProgress
+	rest := io.NewSectionReader(observedFile{inspector, r.File}, 0, int64(r.Size))
+	_, _ = rest.Seek(int64(size), io.SeekStart) // fails only for a negative offset
+	if inspector.inspectHead(data[:size], rest) {
+		return 0, ErrCredential
+	} else if inspector.err != nil {
+		return 0, inspector.err
+	}
+	return size, err
 }
 
 func hasPlainCredential(head []byte) bool {

@@ -5,9 +5,11 @@ import (
 	"archive/zip"
 	"bytes"
 	"compress/gzip"
+	"context"
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -26,6 +28,17 @@ func packMembers(t *testing.T, format string, members ...[]byte) []byte {
 		archive, method := zip.NewWriter(&packed), map[string]uint16{"zip": zip.Deflate, "stored zip": zip.Store}[format]
 		for _, member := range members {
 			writer, err := archive.CreateHeader(&zip.FileHeader{Name: "member", Method: method})
+			require.NoError(t, err)
+			_, err = writer.Write(member)
+			require.NoError(t, err)
+		}
+		require.NoError(t, archive.Close())
+		return packed.Bytes()
+	case "sized zip":
+		archive := zip.NewWriter(&packed)
+		for _, member := range members {
+			size := uint64(len(member))
+			writer, err := archive.CreateRaw(&zip.FileHeader{Name: "member", CompressedSize64: size, UncompressedSize64: size})
 			require.NoError(t, err)
 			_, err = writer.Write(member)
 			require.NoError(t, err)
@@ -72,6 +85,10 @@ func TestArchivedCredentialIsFound(t *testing.T) {
 	const keyInBzip2 = "\x42\x5a\x68\x39\x31\x41\x59\x26\x53\x59\x5b\x3a\x15\x66\x00\x00\x01\x47\x80\x60\x00\x01" +
 		"\x00\x0c\x00\x02\x08\x00\x20\x20\x00\x22\x06\x47\xa1\x0c\x08\xc6\x3e\xa3\xc8\x2e\xe4\x8a\x70\xa1\x20\xb6\x74\x2a\xcc"
 	require.True(t, HasCredential([]byte(keyInBzip2)))
+	_, err := InspectingReader{File: strings.NewReader(keyInBzip2), Size: uint64(len(keyInBzip2))}.ReadAt(make([]byte, 20), 0)
+	require.ErrorIs(t, err, ErrCredential, "the bzip2 block ends after the first read")
+	exhausted := archiveInspector{remainingBytes: maxUnpackedBytes, bzip2Bytes: maxBzip2Bytes}
+	require.False(t, exhausted.inspectHead([]byte(keyInBzip2), bytes.NewReader(nil)))
 }
 
 func TestUnpackingIsBounded(t *testing.T) {
@@ -80,5 +97,65 @@ func TestUnpackingIsBounded(t *testing.T) {
 		inspector := archiveInspector{remainingBytes: maxUnpackedBytes}
 		require.False(t, inspector.inspectHead(packMembers(t, format, members...), bytes.NewReader(nil)))
 		require.InDelta(t, 0, inspector.remainingBytes, maxLayerCount*content.BlockSize, format)
+	}
+}
+
+// inspectFile returns the result of reading the first block of file, and the bytes that the search has read.
+func inspectFile(file []byte) (readByteCount int, _ error) {
+	reader := InspectingReader{File: bytes.NewReader(file), Size: uint64(len(file)), ReportProgress: func(size int) error {
+		readByteCount += size
+		return nil
+	}}
+	_, err := reader.ReadAt(make([]byte, min(len(file), content.BlockSize)), 0)
+	return readByteCount, err
+}
+
+func generateNoise(size int) []byte {
+	noise := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	return noise
+}
+
+func TestCredentialIsFoundAnywhereInAnArchive(t *testing.T) {
+	key, noise := []byte("FSST\x01\x00key"), generateNoise(content.BlockSize+50_000)
+	formats := []string{"zip", "stored zip", "sized zip", "tar", "gzip", "zstd"}
+	for _, format := range formats {
+		members := append(slices.Collect(slices.Chunk(noise, 997)), noise, bytes.Repeat([]byte("text"), 1<<17))
+		_, err := inspectFile(packMembers(t, format, members...))
+		require.NoError(t, err, format)
+		for _, memberCount := range []int{len(members) - 2, len(members) - 1, len(members)} {
+			_, err = inspectFile(packMembers(t, format, append(members[:memberCount:memberCount], key)...))
+			require.ErrorIs(t, err, ErrCredential, "%s after %d members", format, memberCount)
+		}
+		for _, outer := range formats {
+			_, err = inspectFile(packMembers(t, outer, noise, packMembers(t, format, noise, key)))
+			require.ErrorIs(t, err, ErrCredential, "%s in %s", format, outer)
+			_, err = inspectFile(packMembers(t, outer, packMembers(t, format, noise), key))
+			require.ErrorIs(t, err, ErrCredential, "after %s in %s", format, outer)
+		}
+	}
+}
+
+func TestOnlyArchivesAreReadPastTheirHead(t *testing.T) {
+	noise := generateNoise(16 * content.BlockSize)
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, _ = writer.Write(noise)
+	require.NoError(t, writer.Close())
+	for _, file := range [][]byte{noise, compressed.Bytes(), packMembers(t, "tar", noise)} {
+		readByteCount, err := inspectFile(file)
+		require.NoError(t, err)
+		require.Less(t, readByteCount, 2*content.BlockSize)
+	}
+}
+
+func TestFailedSearchOfAnArchiveIsAnError(t *testing.T) {
+	for _, format := range []string{"zip", "tar", "gzip", "zstd"} {
+		file := packMembers(t, format, generateNoise(2*content.BlockSize), nil)
+		reader := InspectingReader{
+			File: bytes.NewReader(file), Size: uint64(len(file)), ReportProgress: func(int) error { return context.Canceled },
+		}
+		_, err := reader.ReadAt(make([]byte, content.BlockSize), 0)
+		require.ErrorIs(t, err, context.Canceled, format)
 	}
 }

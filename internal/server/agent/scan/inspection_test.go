@@ -3,6 +3,9 @@
 package scan
 
 import (
+	"archive/tar"
+	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -39,4 +42,32 @@ func TestPartlyInspectedRecordKeepsItsHashWithACoarseCtime(t *testing.T) {
 		record := &statcache.Record{Stat: stat, IsTrusted: true, IsPartlyInspected: isPartlyInspected}
 		require.Equal(t, isPartlyInspected, (&scanner{}).needsOnlyInspection("data", record, stat))
 	}
+}
+
+func TestArchiveWithALateCredentialLosesItsRecordAndItsTree(t *testing.T) {
+	f := newFixture(t, "home.tar")
+	var packed bytes.Buffer
+	archive := tar.NewWriter(&packed)
+	for _, member := range [][]byte{make([]byte, content.BlockSize), []byte("FSST\x01\x00 seed")} {
+		require.NoError(t, archive.WriteHeader(&tar.Header{Name: "member", Size: int64(len(member))}))
+		_, err := archive.Write(member)
+		require.NoError(t, errors.Join(err, archive.Flush()))
+	}
+	require.NoError(t, os.WriteFile(f.getPath("home.tar"), packed.Bytes(), 0o600))
+	root, err := dataset.OpenRoot([]string{"/"}, f.root)
+	require.NoError(t, err)
+	defer root.Close()
+	record := &statcache.Record{Hash: content.Sum(packed.Bytes()), IsTrusted: true, IsPartlyInspected: true}
+	record.Stat, err = root.GetStat("home.tar")
+	require.NoError(t, err)
+	require.NoError(t, f.cache.ApplyChanges([]statcache.Change{{Path: "home.tar", Record: record}}, nil))
+	require.NoError(t, f.cache.StorePage("home.tar", content.PageID{}, []byte("page")))
+
+	f.requireScan(Job{}, 0)
+	record, err = f.cache.GetRecord("home.tar")
+	require.NoError(t, err)
+	require.Nil(t, record)
+	page, err := f.cache.LoadPage("home.tar", content.PageID{})
+	require.NoError(t, err)
+	require.Nil(t, page, "a pinned version would be served without a search")
 }

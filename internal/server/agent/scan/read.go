@@ -99,7 +99,11 @@ func (e *examiner) readPath(ctx context.Context, pending pendingPath, attempt in
 		e.Counts.SkippedCount.Add(1)
 		e.countOmissions(path, dataset.OmitsCredential)
 		e.addResult(path, old, nil)
-		return nil
+		if old == nil || e.Mode == ModeCount {
+			return nil
+		}
+		// A project may have pinned the file. Its reader must then rebuild the tree, which finds the credential.
+		return e.Cache.DeleteTrees(path, old.Size)
 	case errors.Is(err, errWithheld), errors.Is(err, errOffline):
 	case !errors.Is(err, errUnstable) && !dataset.IsAbsent(err):
 		e.ReportFailure(path, wrapReadError("read", err))
@@ -146,6 +150,10 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 	// A greater size may come from a rewrite, so only a file that changes in every attempt counts as growing.
 	allowsGrowth := !e.IsBackground && attempt == maxAttemptCount
 	file := &stableFile{File: descriptor, stat: pending.stat, allowsGrowth: allowsGrowth}
+	file.reportInspection = func(readByteCount int) error {
+		e.reportRead(ctx, pending.path, call, readByteCount)
+		return ctx.Err()
+	}
 	if record.Size > maxSmallFileSize {
 		if err := file.checkStat(); err != nil {
 			return nil, err
@@ -183,12 +191,16 @@ func inspectFirstBlock(file *stableFile) error {
 	return err
 }
 
+func (e *examiner) reportRead(ctx context.Context, path string, call *watchdog.FileCall, byteCount int) {
+	e.WorkCount.Add(1)
+	waitForTokens(ctx, e.ByteLimiter, byteCount)
+	call.BeginNext(path)
+}
+
 func (e *examiner) getHashOptions(ctx context.Context, path string, call *watchdog.FileCall) content.HashOptions {
 	options := content.HashOptions{ReportProgress: func(byteCount int) {
 		e.Counts.HashedBytes.Add(uint64(byteCount))
-		e.WorkCount.Add(1)
-		waitForTokens(ctx, e.ByteLimiter, byteCount)
-		call.BeginNext(path)
+		e.reportRead(ctx, path, call, byteCount)
 	}}
 	if e.Mode != ModeCount {
 		options.StorePage = func(id content.PageID, page []byte) error { return e.Cache.StorePage(path, id, page) }

@@ -33,7 +33,7 @@ var (
 	// errUnstable means that a file changed while it was being hashed.
 	errUnstable   = errors.New("the file is being written")
 	errGrown      = fmt.Errorf("%w, and has grown", errUnstable)
-	errCredential = errors.New("the file holds a credential")
+	errCredential = dataset.ErrCredential
 	errOffline    = errors.New("the file may be on tape")
 )
 
@@ -52,15 +52,14 @@ type stableFile struct {
 	stat dataset.Stat
 	// allowsGrowth accepts a file that has become longer, and hasGrown is set when one has.
 	allowsGrowth, hasGrown bool
+	// reportInspection is the ReportProgress of a dataset.InspectingReader.
+	reportInspection func(readByteCount int) error
 }
 
 // ReadAt returns errCredential instead of the first block of a credential.
 func (f *stableFile) ReadAt(data []byte, offset int64) (int, error) {
-	size, err := f.File.ReadAt(data, offset)
-	if offset == 0 && dataset.HasCredential(data[:size]) {
-		return 0, errCredential
-	}
-	return size, err
+	reader := dataset.InspectingReader{File: f.File, Size: f.stat.Size, ReportProgress: f.reportInspection}
+	return reader.ReadAt(data, offset)
 }
 
 func (f *stableFile) checkStat() error {

@@ -134,6 +134,11 @@ func (c Collection) releaseRecord(batch *pebble.Batch, change Change) {
 	}
 }
 
+// DeleteTrees deletes the block trees of the file of size bytes at path.
+func (c Collection) DeleteTrees(path string, size uint64) error {
+	return c.database.commitBatch(func(batch *pebble.Batch) { c.deleteSurplusPages(batch, path, size, nil) })
+}
+
 // deleteSurplusPages deletes the pages at path that a file of oldSize bytes has and current, which may be nil, lacks.
 func (c Collection) deleteSurplusPages(batch *pebble.Batch, path string, oldSize uint64, current *Record) {
 	for id := range content.ListPageIDs(oldSize) {
