@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
@@ -110,6 +111,8 @@ func TestResetReplicaIsAWitnessAndASource(t *testing.T) {
 	f.RunAsUser(t, owner, "project", "create", "study")
 	f.RunAsUser(t, owner, "project", "add", "study", "data:")
 	f.RunAsUser(t, owner, "project", "tag", "study", "first")
+	givenRoot := f.WriteFiles(t, "given", map[string][]byte{"public": nil, "secret": nil})
+	f.RunAsUser(t, owner, "publish", givenRoot, "--name", "given")
 	backup := f.takeBackup()
 	require.NoError(t, os.Remove(filepath.Join(root, "dropped")))
 	f.WriteFiles(t, "data", map[string][]byte{"redacted": []byte("public")})
@@ -117,6 +120,8 @@ func TestResetReplicaIsAWitnessAndASource(t *testing.T) {
 	f.RunAsUser(t, owner, "project", "update", "study")
 	f.RunAsUser(t, owner, "project", "tag", "study", "first", "--delete")
 	f.saveCollection("later")
+	f.RunAsUser(t, owner, "publish", givenRoot, "--name", "given", "--exclude", "secret")
+	f.RunAsUser(t, owner, "transfer", "given", sim.GetUser("site02"))
 
 	f.restoreBackup(owner, backup, restoretest.CauseLaterCopies)
 	f.waitUntilReadable("data")
@@ -124,6 +129,8 @@ func TestResetReplicaIsAWitnessAndASource(t *testing.T) {
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/dropped")
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/redacted")
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/dropped", "--tag", "first")
+	f.RunAsUser(t, "site02", "stat", "given:public")
+	f.RequireExit(t, 3, f.GetUserProfile("site02"), "stat", "given:secret")
 
 	f.resetCores()
 	configPath := f.getConfigPath(owner, "core")

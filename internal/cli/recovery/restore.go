@@ -103,7 +103,7 @@ func newResetCommand(environment *command.Environment) *cobra.Command {
 }
 
 // unknownRestrictions are those that only a replica records in full.
-const unknownRestrictions = "removals from projects, transfers, exclusions, regions and disabled users"
+const unknownRestrictions = "removals from projects, transfers, exclusions, regions, disabled users and removals of disks"
 
 // restoreOptions are the flags of `core restore`.
 type restoreOptions struct {
@@ -122,6 +122,7 @@ type restoration struct {
 	backupIndexes backup.Indexes
 	// The access group leaves these for the later groups.
 	untaggedProjectIDs []uint64
+	collections        []*pb.Collection
 	projects           []*pb.Project
 	updatedProjects    []updatedProject
 	// hasUnknownRestrictions is set if no replica knows all that followed the backup.
@@ -144,9 +145,10 @@ Until it does, it keeps its own metadata and is ignored. FILE is a backup, or a 
 'core reset' has moved aside.
 
 The backup is refused if a node has later metadata or has deleted its stripes, or if a site does not
-answer. Later revocations, expulsions, withdrawals, exclusions and regions are taken from the surviving
-nodes. Other later changes are lost. Every grant is revoked and listed, and every pending release is
-cancelled. Fragments written after the backup are kept, but owners must run 'protect' again.`,
+answer. Later revocations, withdrawals, exclusions, regions, removals of disks, and the limits and plans
+of sites are taken from the surviving nodes. Other later changes are lost. Every grant is revoked and
+listed, and every pending release is cancelled. Fragments written after the backup are kept, but owners
+must run 'protect' again.`,
 	}, func(ctx context.Context, stopped stoppedCore, arguments []string) error {
 		result := &restoration{core: stopped, options: options, CarriedOver: []string{}, IncompleteProjects: []string{}}
 		restore := func(header *pb.BackupHeader, receive func() (*pb.RaftSnapshotChunk, error)) error {
@@ -217,16 +219,20 @@ func (r *restoration) listLaterReplicas(group raftgroup.ID) (replicas []*replica
 	return replicas
 }
 
+// listLaterStates returns the extracts of group of listLaterReplicas.
+func (r *restoration) listLaterStates(group raftgroup.ID) (states []kv.Reader) {
+	for _, later := range r.listLaterReplicas(group) {
+		states = append(states, later.extracts[group])
+	}
+	return states
+}
+
 func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 	var directories []*pb.Directory
 	for _, w := range r.witnesses {
 		directories = append(directories, w.directory)
 	}
-	var laterStates []kv.Reader
-	replicas := r.listLaterReplicas(raftgroup.Access)
-	for _, later := range replicas {
-		laterStates = append(laterStates, later.extracts[raftgroup.Access])
-	}
+	laterStates := r.listLaterStates(raftgroup.Access)
 	changes, err := membership.CarryOver(tx, directories, laterStates)
 	if err != nil {
 		return err
@@ -240,7 +246,7 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 		r.CarriedOver = append(r.CarriedOver, carried.Descriptions...)
 		r.untaggedProjectIDs = append(r.untaggedProjectIDs, carried.UntaggedProjectIDs...)
 	}
-	for _, later := range slices.Backward(replicas) {
+	for _, later := range slices.Backward(r.listLaterReplicas(raftgroup.Access)) {
 		projects, err := sharing.PublishRestoreStages(tx, entry, later.extracts[raftgroup.Access])
 		if err != nil {
 			return err
@@ -248,6 +254,9 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 		for _, project := range projects {
 			r.updatedProjects = append(r.updatedProjects, updatedProject{project, later})
 		}
+	}
+	if r.collections, err = sharing.ListCollections(tx); err != nil {
+		return err
 	}
 	if r.projects, err = sharing.ListProjects(tx, func(*pb.Project) bool { return true }); err != nil {
 		return err
@@ -304,7 +313,13 @@ func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry k
 	if err := r.core.recoverTargets(ctx, tx, entry, stores, inventories); err != nil {
 		return err
 	}
-	return cmp.Or(ctx.Err(), r.checkBackup(tx, inventories, betterPath))
+	if err := cmp.Or(ctx.Err(), r.checkBackup(tx, inventories, betterPath)); err != nil {
+		return err
+	}
+	// This comes last, because a store that was declared lost has no address at which to ask it.
+	changes, err := durability.CarryOverStores(tx, entry, r.listLaterStates(raftgroup.Durability))
+	r.CarriedOver = append(r.CarriedOver, changes...)
+	return err
 }
 
 func (r *restoration) formatText() string {

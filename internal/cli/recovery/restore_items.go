@@ -58,8 +58,17 @@ func (r *restoration) findItems(ctx context.Context, project *pb.Project, requir
 	return nil
 }
 
-// adaptShard hides the project items that a later addition or update has replaced or dropped.
+// adaptShard deletes excluded entries, and hides the project items that a later addition or update has replaced or
+// dropped.
 func (r *restoration) adaptShard(ctx context.Context, group raftgroup.ID, tx kv.Writer, entry kv.LogEntry) error {
+	for _, collection := range r.collections {
+		if raftgroup.GetIndexID(collection.Shard) != group {
+			continue
+		}
+		if err := index.DeleteExcludedEntries(tx, entry, collection); err != nil {
+			return err
+		}
+	}
 	for _, project := range r.updatedProjects {
 		if len(project.CollectionIDsByGroup[group]) == 0 {
 			continue

@@ -11,7 +11,7 @@ import (
 
 // ListExtractedKeyPrefixes returns the prefixes of the keys that a restore reads from a later state.
 func ListExtractedKeyPrefixes() [][]byte {
-	return [][]byte{{prefixRegions}, {prefixSnapshotState}, {prefixHeader}}
+	return [][]byte{{prefixRegions}, {prefixSnapshotState}, {prefixHeader}, {prefixSite}}
 }
 
 // HasLaterSaves reports whether later, a state that is ahead of backup, has further stripes, snapshots or copies.

@@ -7,6 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
 )
 
@@ -134,7 +135,9 @@ func (t *transaction) registerNode(request *pb.RegisterNodeRequest) (*pb.NodeRec
 	if isAgent {
 		record.Generation = t.entry.Index
 	}
-	if isAgent && isInUse {
+	// A restore may have lost an earlier agent with this name, whose certificate would act for the new owner.
+	mayBeLost := t.entry.Version >= version.Fenced && raftgroup.IsLaterHistory(t.entry.Index, 0)
+	if isAgent && (isInUse || mayBeLost) {
 		t.addRevocation(principal.RoleAgent, node.Name)
 		if _, err := t.saveDirectory(); err != nil {
 			return nil, err

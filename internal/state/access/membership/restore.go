@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -29,7 +30,11 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 	if err := requireNotExpelled(site); err != nil {
 		return err
 	}
-	site.Leaving, site.Retired, site.IsLeavePending, site.AwayStartNs, site.AwayEndNs = false, false, false, 0, 0
+	if HasLeft(site) {
+		return errcode.New(errcode.Denied, "site %s has left the federation, and its return needs approvals; "+
+			"restore the backup at another site", siteName)
+	}
+	site.Retired, site.IsLeavePending = false, false // The only voter cannot be lost.
 	if !slices.Contains(directory.Voters, siteName) {
 		directory.Voters = append([]string{siteName}, directory.Voters[:min(len(directory.Voters), MaxVoterCount-1)]...)
 	}
@@ -37,7 +42,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 		other.StateSinceNs, other.Outages = entry.TimeNanos, nil // Grace periods begin again.
 	}
 	directory.LastSiteId = max(directory.LastSiteId, uint32(len(directory.Sites))) + maxSiteCount
-	_, err = t.changeState(site, pb.SiteState_SITE_STATE_UP)
+	_, err = t.changeState(site, GetPresentState(site, entry.TimeNanos))
 	return errors.Join(err, t.markLaterSitesLost(),
 		tx.DeleteRange([]byte(admissionPrefix), kv.GetPrefixEnd([]byte(admissionPrefix))),
 		t.deletePrefix([]byte(approvalPrefix)),

@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
 )
 
@@ -21,7 +22,7 @@ type carryOver struct {
 	changes   []string
 }
 
-// CarryOver gives the backup in tx what surviving nodes know of later expulsions, departures, authorities,
+// CarryOver gives the backup in tx what surviving nodes know of later expulsions, plans, limits, authorities,
 // addresses, revocations, users and agents, and describes the changes. laterStates are access states that are
 // ahead of the backup. It enables no user, and precedes PrepareRestore.
 func CarryOver(tx kv.Writer, directories []*pb.Directory, laterStates []kv.Reader) (changes []string, _ error) {
@@ -54,6 +55,8 @@ func CarryOver(tx kv.Writer, directories []*pb.Directory, laterStates []kv.Reade
 			}
 			if isNewest {
 				c.copyIdentity(site, later)
+				c.copyLimits(site, later)
+				c.copyPlans(site, later, raftgroup.IsSameHistory(laterDirectory.Version, directory.Version))
 				isNewest = false
 			}
 			c.copyExpulsion(site, later)
@@ -77,17 +80,6 @@ func (c *carryOver) copyIdentity(site, later *pb.Site) {
 		site.Revocations = slices.DeleteFunc(site.Revocations, isNodeRevocation)
 	}
 	site.CoreAddress, site.GatewayAddresses = later.CoreAddress, later.GatewayAddresses
-	if site.Leaving && !later.Leaving && isMember(site) && site.ExpulsionIndex == 0 {
-		c.addChange("site %s has cancelled its leave", site.Name)
-		site.Leaving = false
-		if site.State == pb.SiteState_SITE_STATE_DRAINING {
-			site.State = pb.SiteState_SITE_STATE_UP
-		}
-	}
-	if HasLeft(later) && !HasLeft(site) && !later.Expelled {
-		c.addChange("site %s has left", site.Name)
-		c.retireSite(site)
-	}
 }
 
 func isNodeRevocation(revocation *pb.CredentialRevocation) bool {
@@ -95,8 +87,7 @@ func isNodeRevocation(revocation *pb.CredentialRevocation) bool {
 }
 
 func (c *carryOver) retireSite(site *pb.Site) {
-	site.Leaving, site.Retired, site.State = true, true, pb.SiteState_SITE_STATE_LOST
-	site.IsLeavePending, site.AwayStartNs, site.AwayEndNs = false, 0, 0
+	site.Retired, site.State, site.AwayStartNs, site.AwayEndNs = true, pb.SiteState_SITE_STATE_LOST, 0, 0
 	c.directory.Voters = slices.DeleteFunc(c.directory.Voters, func(name string) bool { return name == site.Name })
 }
 
@@ -110,7 +101,7 @@ func (c *carryOver) copyExpulsion(site, later *pb.Site) {
 		}
 	}
 	if later.Expelled {
-		site.Expelled = true
+		site.Expelled, site.Leaving, site.IsLeavePending = true, true, false
 		c.retireSite(site)
 	}
 }

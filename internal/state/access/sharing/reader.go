@@ -138,6 +138,16 @@ func GetCollection(reader kv.Reader, id uint64) (*pb.Collection, error) {
 	return collection, nil
 }
 
+// ListCollections returns all collections, also the unpublished ones.
+func ListCollections(reader kv.Reader) (collections []*pb.Collection, _ error) {
+	err := kv.ScanPrefix(reader, makeKey(tableCollection), func(key, value []byte) error {
+		collection := &pb.Collection{}
+		collections = append(collections, collection)
+		return decodeValue(key, value, collection)
+	})
+	return collections, err
+}
+
 // ListProjectCollections returns the collections that have had items in project.
 func ListProjectCollections(reader kv.Reader, project *pb.Project) ([]*pb.Collection, error) {
 	collections := make([]*pb.Collection, len(project.CollectionIds))

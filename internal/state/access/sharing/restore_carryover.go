@@ -42,13 +42,12 @@ func CarryOver(tx kv.Writer, backupIndex uint64, later kv.Reader) (*CarriedChang
 		return nil, err
 	}
 	c := &carryOver{tx: tx, later: later, backupIndex: backupIndex, sites: directory.Sites}
-	err = kv.ScanPrefix(later, makeKey(tableCollection), func(key, value []byte) error {
-		collection := &pb.Collection{}
-		if err := decodeValue(key, value, collection); err != nil {
-			return err
+	collections, err := ListCollections(later)
+	for _, collection := range collections {
+		if err == nil {
+			err = c.restrictCollection(collection)
 		}
-		return c.restrictCollection(collection)
-	})
+	}
 	if err != nil {
 		return nil, err
 	}

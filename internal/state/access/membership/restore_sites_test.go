@@ -1,0 +1,111 @@
+package membership_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+// restoreBackup replaces the state with backup, restored at site with the present directory as the only witness.
+func (m *machine) restoreBackup(backup *kv.Memory, site string) error {
+	restored := backup.Clone()
+	_, err := membership.CarryOver(restored, []*pb.Directory{m.getDirectory()}, nil)
+	require.NoError(m.t, err)
+	m.entry.Index += 1 << 40
+	if err := membership.PrepareRestore(restored, m.entry, site); err != nil {
+		return err
+	}
+	m.state = restored
+	return nil
+}
+
+func TestRestoreKeepsLaterLimitsOfASite(t *testing.T) {
+	m := newMachine(t, 2)
+	backup := m.state.Clone()
+	request := &pb.UpdateSiteRequest{
+		Site: "site02", PledgeBytes: new(uint64(1 << 20)),
+		RepairBytesPerSecond: new(uint64(2 << 20)), LinkBytesPerSecond: new(uint64(3 << 20)),
+	}
+	update := &pb.MembershipCommand{Command: &pb.MembershipCommand_UpdateSite{UpdateSite: request}}
+	require.Zero(t, m.runCommand("site02", update))
+	require.NoError(t, m.restoreBackup(backup, "site01"))
+	site := m.getSite("site02")
+	require.Equal(t, []uint64{1 << 20, 2 << 20, 3 << 20},
+		[]uint64{site.PledgeBytes, site.RepairBytesPerSecond, site.LinkBytesPerSecond})
+}
+
+func TestRestoreKeepsLaterPlansOfSitesAndTheirEnd(t *testing.T) {
+	m := newMachine(t, 9)
+	before := m.state.Clone()
+	require.Zero(t, m.bookAbsence("site02", 0))
+	require.Zero(t, m.leaveSite("site03", "site03"))
+	require.Zero(t, m.setState("site04", unreachable))
+	require.Zero(t, m.declareLost("site01", "site04"))
+	awayEndNanos := m.getSite("site02").AwayEndNs
+	requireStates := func(expected ...pb.SiteState) {
+		t.Helper()
+		for i, state := range expected {
+			require.Equal(t, state, m.getSite(getSiteName(i+2)).State, getSiteName(i+2))
+		}
+	}
+	for _, restorer := range []string{"site01", "site02", "site03"} {
+		require.NoError(t, m.restoreBackup(before, restorer))
+		requireStates(away, draining, lost)
+		require.Equal(t, awayEndNanos, m.getSite("site02").AwayEndNs)
+		require.True(t, m.getSite("site03").Leaving)
+		require.True(t, m.getSite("site04").Retired)
+		require.NotContains(t, m.getDirectory().Voters, "site04")
+	}
+
+	during := m.state.Clone()
+	for _, site := range []string{"site02", "site03", "site04"} {
+		require.Zero(t, m.resumeSite(site, site))
+	}
+	require.NoError(t, m.restoreBackup(during, "site01"))
+	requireStates(up, up, unreachable)
+	require.False(t, m.getSite("site04").Retired)
+}
+
+func TestRestoreDoesNotReadmitASiteThatHasLeft(t *testing.T) {
+	m := newMachine(t, 7)
+	before := m.state.Clone()
+	require.Zero(t, m.leaveSite("site07", "site07"))
+	require.Zero(t, m.completeLeave("site07"))
+	after := m.state.Clone()
+	for _, backup := range []*kv.Memory{before, after} {
+		require.Equal(t, errcode.Denied, errcode.Get(m.restoreBackup(backup, "site07")))
+	}
+
+	// The witness follows a restore that has not learnt of the departure.
+	m.state = before
+	require.NoError(t, m.restoreBackup(before, "site01"))
+	require.NoError(t, m.restoreBackup(after, "site01"))
+	require.True(t, membership.HasLeft(m.getSite("site07")))
+}
+
+func TestEnrolmentRevokesAnAgentThatARestoreHasLost(t *testing.T) {
+	m := newMachine(t, 1)
+	m.entry.Version = version.Fenced
+	m.AddUser("site01", "alice")
+	enrollAgent := func(key string) principal.Principal {
+		request := &pb.RegisterNodeRequest{
+			Role: "agent", Name: "laptop", PublicKey: []byte(key), Owner: &pb.Subject{Name: "alice"},
+		}
+		command := &pb.MembershipCommand{Command: &pb.MembershipCommand_RegisterNode{RegisterNode: request}}
+		require.Zero(t, m.runCommand("site01", command))
+		return principal.Principal{Site: "site01", Role: principal.RoleAgent, Name: "laptop", Generation: m.entry.Index}
+	}
+	backup := m.state.Clone()
+	lostAgent := enrollAgent("first")
+	require.NoError(t, m.restoreBackup(backup, "site01"))
+	newAgent := enrollAgent("second")
+	require.NoError(t, membership.VerifyNotRevoked(m.state, newAgent))
+	require.Equal(t, errcode.Denied, errcode.Get(membership.VerifyNotRevoked(m.state, lostAgent)))
+}
