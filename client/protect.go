@@ -144,10 +144,11 @@ func (r *protectRun) getCurrentName(ctx context.Context) (*pb.NameInfo, error) {
 }
 
 // visitCollections handles the collections of info that the target selects, unless they have been
-// handled. It returns the first error. No agent verifies its copies before the last one has uploaded.
+// handled. It returns the first error. No copy is verified before the last agent has uploaded.
 func (r *protectRun) visitCollections(ctx context.Context, info *pb.NameInfo) (firstErr error) {
 	selectedName, _ := names.SplitProjectPath([]byte(r.target.Path))
 	var ownCollections []*pb.Collection // One for each agent.
+	var savedForeignCollections []*pb.Collection
 	for _, collection := range info.GetCollections() {
 		isSelected := info.GetProject() == nil || selectedName == "" || collection.GetName() == selectedName
 		if !isSelected || r.visitedCollections[collection.GetId()] {
@@ -156,7 +157,11 @@ func (r *protectRun) visitCollections(ctx context.Context, info *pb.NameInfo) (f
 		r.visitedCollections[collection.GetId()] = true
 		agent := [2]string{collection.GetAgentSite(), collection.GetAgentName()}
 		if collection.GetOwner() != r.client.GetUser() {
+			earlierCount := r.failures.count
 			firstErr = cmp.Or(firstErr, r.checkForeignCollection(ctx, collection))
+			if r.failures.count == earlierCount {
+				savedForeignCollections = append(savedForeignCollections, collection)
+			}
 		} else if !r.visitedAgents[agent] {
 			r.visitedAgents[agent] = true
 			ownCollections = append(ownCollections, collection)
@@ -173,6 +178,12 @@ func (r *protectRun) visitCollections(ctx context.Context, info *pb.NameInfo) (f
 	for i, failureCount := range failureCounts {
 		if firstErr == nil {
 			firstErr = r.verifyCopies(ctx, ownCollections[i], failureCount)
+		}
+	}
+	// Their owners may have released or pruned copies during the uploads.
+	for _, collection := range savedForeignCollections {
+		if firstErr == nil && len(ownCollections) > 0 {
+			firstErr = r.checkForeignCollection(ctx, collection)
 		}
 	}
 	return firstErr

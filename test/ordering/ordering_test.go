@@ -145,10 +145,16 @@ func TestCommandOrder(t *testing.T) {
 	federation.RunAsUser(t, site, "protect", "study:")
 	assert.NoError(t, deliver(), "the project has no file in run3")
 
+	deliver = beginCall(t, user, pb.StorageMaintenance_UpdateCopies_FullMethodName, otherRelease)
+	federation.RequireExit(t, 3, federation.GetUserProfile("site02"), "transfer", "survey", sim.GetUser("site02"))
+	assert.NoError(t, deliver(), "only the owner's transfer leaves a mark")
+
 	// These commands leave the owner's rights, so that the late calls pass their proposer's check.
 	for _, changeRights := range []func(){
 		func() { federation.RunAsAdmin(t, site, "user", "enable", "researcher", "--keep-credentials") },
 		func() { federation.RunAsUser(t, site, "transfer", "survey", sim.GetUser(site)) },
+		// Like one that times out, this call ends at its commit in access.
+		func() { federation.RequireExit(t, 3, user, "transfer", "survey", "nobody@site01") },
 	} {
 		deliverRelease := beginCall(t, user, pb.StorageMaintenance_UpdateCopies_FullMethodName, release)
 		deliverPrune := beginCall(t, user, pb.Snapshots_PruneSnapshots_FullMethodName, prune)

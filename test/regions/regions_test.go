@@ -124,6 +124,8 @@ func TestRegions(t *testing.T) {
 		{"an unpublished collection is not narrowed", testUnpublishedCollection},
 		{"publish", testPublish},
 		{"project", testProject},
+		{"another owner releases a copy during the upload", testForeignReleaseDuringUpload},
+		{"a repeated protect finishes the move of a link's target", testInterruptedMoveOfTarget},
 		{"a narrowing overtakes an upload", testRace},
 		{"a store has not confirmed", testUnconfirmedDeletion},
 	} {

@@ -598,9 +598,11 @@ type ResolveRegionsRequest struct {
 	// Narrows the collection's region if it is not empty.
 	Region string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	// The log_index of an earlier response, or 0 for a linearizable read.
-	MinLogIndex   uint64 `protobuf:"varint,4,opt,name=min_log_index,json=minLogIndex,proto3" json:"min_log_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinLogIndex uint64 `protobuf:"varint,4,opt,name=min_log_index,json=minLogIndex,proto3" json:"min_log_index,omitempty"`
+	// Asks for wider_copy_indexes.
+	FindsWiderCopies bool `protobuf:"varint,5,opt,name=finds_wider_copies,json=findsWiderCopies,proto3" json:"finds_wider_copies,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ResolveRegionsRequest) Reset() {
@@ -661,6 +663,13 @@ func (x *ResolveRegionsRequest) GetMinLogIndex() uint64 {
 	return 0
 }
 
+func (x *ResolveRegionsRequest) GetFindsWiderCopies() bool {
+	if x != nil {
+		return x.FindsWiderCopies
+	}
+	return false
+}
+
 type ResolveRegionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False, with no other field set, until version 2 is active and every stripe has a summary.
@@ -673,8 +682,10 @@ type ResolveRegionsResponse struct {
 	UniformRegion string `protobuf:"bytes,5,opt,name=uniform_region,json=uniformRegion,proto3" json:"uniform_region,omitempty"`
 	// The collection may have stripes outside its region.
 	HasWiderStripes bool `protobuf:"varint,6,opt,name=has_wider_stripes,json=hasWiderStripes,proto3" json:"has_wider_stripes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The files at or beneath whose path a copy of any version is outside the request's region.
+	WiderCopyIndexes []uint32 `protobuf:"varint,7,rep,packed,name=wider_copy_indexes,json=widerCopyIndexes,proto3" json:"wider_copy_indexes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ResolveRegionsResponse) Reset() {
@@ -747,6 +758,13 @@ func (x *ResolveRegionsResponse) GetHasWiderStripes() bool {
 		return x.HasWiderStripes
 	}
 	return false
+}
+
+func (x *ResolveRegionsResponse) GetWiderCopyIndexes() []uint32 {
+	if x != nil {
+		return x.WiderCopyIndexes
+	}
+	return nil
 }
 
 type ListRegionRulesRequest struct {
@@ -1009,22 +1027,24 @@ const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\x11unconfirmed_sites\x18\x01 \x03(\tR\x10unconfirmedSites\x12*\n" +
 	"\x10needs_compaction\x18\xa0\x01 \x01(\bR\x0fneedsCompaction\x12$\n" +
 	"\rneeds_backups\x18\xa1\x01 \x01(\bR\fneedsBackups\x12<\n" +
-	"\fshared_files\x18\xa2\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\vsharedFiles\"\xe7\x01\n" +
+	"\fshared_files\x18\xa2\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\vsharedFiles\"\x95\x02\n" +
 	"\x15ResolveRegionsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12=\n" +
 	"\x05files\x18\x02 \x03(\v2'.fedstore.v1.ResolveRegionsRequest.FileR\x05files\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12\"\n" +
-	"\rmin_log_index\x18\x04 \x01(\x04R\vminLogIndex\x1a.\n" +
+	"\rmin_log_index\x18\x04 \x01(\x04R\vminLogIndex\x12,\n" +
+	"\x12finds_wider_copies\x18\x05 \x01(\bR\x10findsWiderCopies\x1a.\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xf0\x01\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x9e\x02\n" +
 	"\x16ResolveRegionsResponse\x12%\n" +
 	"\x0esupports_rules\x18\x01 \x01(\bR\rsupportsRules\x12\x18\n" +
 	"\aregions\x18\x02 \x03(\tR\aregions\x12%\n" +
 	"\x0eregion_version\x18\x03 \x01(\x04R\rregionVersion\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12%\n" +
 	"\x0euniform_region\x18\x05 \x01(\tR\runiformRegion\x12*\n" +
-	"\x11has_wider_stripes\x18\x06 \x01(\bR\x0fhasWiderStripes\"\x80\x01\n" +
+	"\x11has_wider_stripes\x18\x06 \x01(\bR\x0fhasWiderStripes\x12,\n" +
+	"\x12wider_copy_indexes\x18\a \x03(\rR\x10widerCopyIndexes\"\x80\x01\n" +
 	"\x16ListRegionRulesRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x1d\n" +
 	"\n" +

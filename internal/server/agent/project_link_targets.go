@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -65,6 +66,16 @@ func (u *updater) scanItems(ctx context.Context, name string, path []byte, visit
 		visit(entry.File)
 	}
 	return nil
+}
+
+// claimLinkedItems extends target and its claims to what its links lead to. Reading a link can fail or hang, so the
+// other files of target must have been claimed.
+func (j *protectJob) claimLinkedItems(ctx context.Context, target *protectTarget) error {
+	err := j.findLinkedItems(ctx, target)
+	if target.linked == nil || len(target.linked.scopes) == 1 {
+		return err
+	}
+	return cmp.Or(err, j.claimListedFiles(ctx, target))
 }
 
 // findLinkedItems sets target.linked if target is a part of a project's collection, and has links.

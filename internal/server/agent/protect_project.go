@@ -22,10 +22,10 @@ const (
 // saveProject first cancels the releases of all targets, which needs no original, and verifies the new copies last.
 // It saves again those that have lost a site or a disk meanwhile.
 func (j *protectJob) saveProject(ctx context.Context, targets []*protectTarget) error {
-	if err := j.visitTargets(ctx, targets, j.findLinkedItems); err != nil {
+	if err := j.visitTargets(ctx, targets, j.claimListedFiles); err != nil {
 		return err
 	}
-	if err := j.visitTargets(ctx, targets, j.claimListedFiles); err != nil {
+	if err := j.visitTargets(ctx, targets, j.claimLinkedItems); err != nil {
 		return err
 	}
 	for passCount := 1; len(targets) > 0; passCount++ {

@@ -37,6 +37,8 @@ type regionPolicy struct {
 	// requestedRegion may be empty.
 	requestedRegion string
 	isForPublish    bool
+	// staysPending is set if no confirmation follows, so that the first step must move the data.
+	staysPending bool
 	// reportPosition, if set, receives a position that includes the rules and moves of a confirmed narrowing.
 	reportPosition func(*pb.Position)
 	// loadRules sets rules or unruled, once.
@@ -315,8 +317,9 @@ func (p *regionPolicy) waitForStep(ctx context.Context, request *pb.NarrowRegion
 			job := p.agent.newCompaction(p.collection, &pb.PlanCompactionRequest{Narrowing: request})
 			job.ReportSwitch = func(*pb.CompactProgress) { deletions.lastProgress = time.Now() }
 			err = protect.Compact(ctx, job)
-			// The uploads that follow may replace what cannot be moved.
-			if request.Step == pb.NarrowingStep_NARROWING_STEP_BEGIN && errcode.Get(err) != errcode.Placement {
+			// The uploads that follow may replace what cannot be moved. errcode.Corrupt stands for a lost stripe.
+			if code := errcode.Get(err); request.Step == pb.NarrowingStep_NARROWING_STEP_BEGIN &&
+				code != errcode.Placement && (!p.staysPending || err == nil || code == errcode.Corrupt) {
 				return context.Cause(ctx)
 			}
 			if err == nil && deletions.hasStalled() {

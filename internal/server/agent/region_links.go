@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/region"
+	"github.com/fedstore/fedstore/internal/server/agent/protect"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
@@ -270,11 +271,15 @@ func (l *linkRegions) beginRules(ctx context.Context, linkRegion string, targets
 	if err != nil {
 		return nil, err
 	}
+	isUnmoved, err := l.findUnmovedTargets(ctx, linkRegion, targets)
+	if err != nil {
+		return nil, err
+	}
 	regionByTarget := map[string]string{}
 	for i, target := range targets {
 		needsConfirmation := p.requestedRegion != "" &&
 			(p.name != p.collection.Name || !names.IsWithin([]byte(target), p.path))
-		if (required[i] != present[i] || needsConfirmation) && l.regionByTarget[target] != required[i] {
+		if (required[i] != present[i] || needsConfirmation || isUnmoved[target]) && l.regionByTarget[target] != required[i] {
 			regionByTarget[target] = required[i]
 		}
 	}
@@ -293,6 +298,28 @@ func (l *linkRegions) beginRules(ctx context.Context, linkRegion string, targets
 	return boundPaths, nil
 }
 
+// findUnmovedTargets returns those of targets that have a copy outside linkRegion. A pending rule does not rule that
+// out, because the protect that began it may have failed.
+func (l *linkRegions) findUnmovedTargets(ctx context.Context, linkRegion string, targets []string) (map[string]bool, error) {
+	p, isUnmoved := l.policy, map[string]bool{}
+	for batch := range slices.Chunk(targets, region.MaxBatchSize) {
+		request := &pb.ResolveRegionsRequest{
+			CollectionId: p.collection.Id, Region: linkRegion, MinLogIndex: p.getRules().LogIndex, FindsWiderCopies: true,
+		}
+		for _, target := range batch {
+			request.Files = append(request.Files, &pb.ResolveRegionsRequest_File{Path: []byte(target)})
+		}
+		response, err := protect.CallCore(ctx, p.core.ResolveRegions, request)
+		if err != nil {
+			return nil, errcode.FromRPC(err)
+		}
+		for _, index := range response.WiderCopyIndexes {
+			isUnmoved[batch[index]] = true
+		}
+	}
+	return isUnmoved, nil
+}
+
 // resolvePaths returns for each of paths the narrowest of its rules and outerRegion, which may be empty.
 func (l *linkRegions) resolvePaths(ctx context.Context, outerRegion string, paths []string) ([]string, error) {
 	files := make([]*pb.FileVersion, len(paths))
@@ -307,7 +334,10 @@ func (l *linkRegions) resolvePaths(ctx context.Context, outerRegion string, path
 
 func (l *linkRegions) newPolicy(requestedRegion string) *regionPolicy {
 	p := l.policy
-	return &regionPolicy{agent: p.agent, core: p.core, collection: p.collection, requestedRegion: requestedRegion}
+	return &regionPolicy{
+		agent: p.agent, core: p.core, collection: p.collection, requestedRegion: requestedRegion,
+		staysPending: p.requestedRegion == "",
+	}
 }
 
 // newPolicies divides the targets into batches of one region.

@@ -119,6 +119,11 @@ func (s *service) ResolveRegions(
 		}
 		response.Regions = append(response.Regions, fileRegion)
 	}
+	if request.FindsWiderCopies {
+		if response.WiderCopyIndexes, err = rules.ListWiderCopyIndexes(request.Files, required); err != nil {
+			return nil, err
+		}
+	}
 	response.HasWiderStripes, err = rules.HasWiderStripes(collection.Region)
 	return response, err
 }

@@ -102,6 +102,28 @@ func (a *attempt) markInDurability(ctx context.Context) error {
 	return err
 }
 
+// markBeforeTransfer fences the earlier releases of an owner who transfers a collection. The call can end between its
+// commit and its later mark, and a former owner cannot repeat it.
+func (a *attempt) markBeforeTransfer(ctx context.Context, proposal consensus.Proposal) error {
+	message, _ := proposal.Message.(*pb.AccessCommand)
+	command := message.GetSharing()
+	if command.GetTransferName() == "" {
+		return nil
+	}
+	readContext, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	if err := a.replica.WaitLinearizable(readContext, raftgroup.Access); err != nil {
+		return err
+	}
+	_, err := sharing.GetOwnedCollection(a.replica.GetReader(raftgroup.Access), command.User, command.Name)
+	if code := errcode.Get(err); code == errcode.NotFound || code == errcode.Denied || code == errcode.Invalid {
+		return nil // The name is a project's, or the state machine refuses the command or repeats its result.
+	} else if err != nil {
+		return err
+	}
+	return a.markInDurability(ctx)
+}
+
 func (a *attempt) interceptProposal(ctx context.Context, proposal consensus.Proposal) (consensus.Result, error) {
 	if proposal.Group != a.rule.Group || !commandorder.IsOrderedVariant(proposal.Message) {
 		return a.replica.Propose(ctx, proposal)
@@ -115,6 +137,9 @@ func (a *attempt) proposeInOrder(ctx context.Context, proposal consensus.Proposa
 		return consensus.Result{}, err
 	}
 	if err := a.addOrder(ctx, &proposal); err != nil || proposal.Message == nil && proposal.Order == nil {
+		return consensus.Result{}, err
+	}
+	if err := a.markBeforeTransfer(ctx, proposal); err != nil {
 		return consensus.Result{}, err
 	}
 	result, err := a.proposePastFences(ctx, proposal)
