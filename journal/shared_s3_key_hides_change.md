@@ -16,11 +16,22 @@ it. Refusing until the key expires would have stopped a periodic sync for weeks 
 **Cost.** One synced empty file per such GET and metadata disk; it was not measured. After an interrupted download and a
 change of that object, the key cannot download it with these clients for 90 s, where one request failed before.
 
-**Still open.** With a shared key, a listing still hides the change if the download broke beyond a proxy that had taken
-all of it: the gateway then sees exactly what a second, correct sync sends. So it does if the first job is suspended
-until 90 s after the second one's GET, or if about 16,000 later downloads have broken. A listing also hides a change from
-another job's next page by `marker`.
+**Second fix: a proxy.** The acknowledgement may be a proxy's, which has taken the whole reply and then breaks. Only the
+next request on that connection shows that the client has read the reply. So the download now stays until that request,
+or until the connection closes. If the key was shown another version before the close, it stays for 90 s more. A sync
+that has exited before the next one lists is not affected.
 
-**Tests.** `TestS3ListingDoesNotHideAChangeFromABrokenDownload`, `TestUnfinishedDownloadExcludesOtherVersions`, and
-`test/reproductions/wrong/shared_s3_key_hides_change.py`. `proxy_hides_broken_download_of_shared_key.py` is an expected
-failure.
+**Its cost.** The last download on each idle connection counts as unfinished, for up to the idle timeout of 60 s, and as
+broken after a crash. A program with a pool of connections that fetches a changed object again in that time can get 412
+for up to 150 s.
+
+**Still open.** A proxy that closes its connection to the gateway before the listing, and breaks the client's after it.
+The gateway then sees a complete GET, a close, a listing and a GET on a new connection, which is exactly what two correct
+syncs send: s3transfer repeats with a new invocation ID and no validator. So any refusal would also stop the documented
+repeated sync. A listing also hides the change if the first job is suspended until 90 s after the second one's GET, if
+about 16,000 later downloads have broken, and from another job's next page by `marker`.
+
+**Tests.** `TestS3ListingDoesNotHideAChangeFromABrokenDownload`, `TestUnfinishedDownloadExcludesOtherVersions`,
+`TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy`, and in `test/reproductions/wrong`:
+`shared_s3_key_hides_change.py` and `proxy_hides_broken_download_of_shared_key.py`.
+`buffering_proxy_hides_broken_download.py` is an expected failure.

@@ -99,3 +99,22 @@ func TestS3RevocationDuringAGetIsNotAnAbsentKey(t *testing.T) {
 	require.NoError(t, federation.StartTarget(t.Context(), ownerSite+"-agent"))
 	require.Equal(t, http.StatusForbidden, <-statuses)
 }
+
+// A proxy that has taken a whole reply looks like a client that has, and that keeps its connection open.
+func TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy(t *testing.T) {
+	t.Parallel()
+	federation := startFederation(t, 2, map[string][]byte{"held": []byte("first"), "reused": []byte("first")})
+	reader, userAgent := newS3Client(t, federation, readerSite), []string{"User-Agent", "aws-cli/1.45.11"}
+	proxy := *reader
+	proxy.http = &http.Client{Transport: reader.http.Transport.(*http.Transport).Clone()}
+	for _, name := range []string{"reused", "held"} {
+		require.Equal(t, http.StatusOK, proxy.sendRequest(t, http.MethodGet, "/study/data/"+name, userAgent...).status)
+	}
+	federation.WriteFiles(t, "data", map[string][]byte{"held": []byte("2"), "reused": []byte("2")})
+	federation.RunAsUser(t, ownerSite, "project", "update", "study")
+	require.Equal(t, http.StatusOK, reader.sendRequest(t, http.MethodGet, "/study").status)
+	proxy.http.CloseIdleConnections()
+	for name, expected := range map[string]int{"held": http.StatusPreconditionFailed, "reused": http.StatusOK} {
+		assert.Equal(t, expected, reader.sendRequest(t, http.MethodGet, "/study/data/"+name, userAgent...).status, name)
+	}
+}

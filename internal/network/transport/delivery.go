@@ -16,7 +16,38 @@ type webConnectionKey struct{}
 
 // WithWebConnection is the http.Server.ConnContext for the connections of Web.AddConnection.
 func WithWebConnection(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, webConnectionKey{}, connection.(*secureConnection).socket.Conn.(*helloRecorder).Conn)
+	return context.WithValue(ctx, webConnectionKey{}, connection.(*secureConnection))
+}
+
+// AfterReply has observe called when the client sends its next request on the connection of ctx, or when that closes.
+// Only a next request shows that the reply has also passed every proxy.
+func AfterReply(ctx context.Context, observe func(isReused bool)) {
+	if connection, isWeb := ctx.Value(webConnectionKey{}).(*secureConnection); isWeb {
+		connection.afterReply = observe
+	} else {
+		observe(false)
+	}
+}
+
+// RecordWebRequest must be called with the context of each request, before it is handled.
+func RecordWebRequest(ctx context.Context) {
+	if connection, isWeb := ctx.Value(webConnectionKey{}).(*secureConnection); isWeb {
+		connection.endReply(true)
+	}
+}
+
+// RecordWebConnectionState is the http.Server.ConnState for the connections of Web.AddConnection.
+func RecordWebConnectionState(connection net.Conn, state http.ConnState) {
+	if state == http.StateClosed {
+		connection.(*secureConnection).endReply(false)
+	}
+}
+
+func (c *secureConnection) endReply(isReused bool) {
+	if observe := c.afterReply; observe != nil {
+		c.afterReply = nil
+		observe(isReused)
+	}
 }
 
 // WaitForDelivery flushes response, and returns nil once the peer's TCP has acknowledged all of it. ctx must derive
@@ -25,7 +56,10 @@ func WaitForDelivery(ctx context.Context, response http.ResponseWriter) error {
 	if err := http.NewResponseController(response).Flush(); err != nil {
 		return err
 	}
-	connection, _ := ctx.Value(webConnectionKey{}).(net.Conn)
+	var connection net.Conn
+	if secure, isWeb := ctx.Value(webConnectionKey{}).(*secureConnection); isWeb {
+		connection = secure.socket.Conn.(*helloRecorder).Conn
+	}
 	var err error
 	// A client that closes the connection after the last byte ends ctx, so one more check follows that.
 	for interval := time.Millisecond; hasUnacknowledgedBytes(connection); {

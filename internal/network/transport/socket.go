@@ -145,6 +145,8 @@ type secureConnection struct {
 	socket     *socket
 	caller     *caller // the other end
 	isOutbound bool
+	// afterReply is set by AfterReply. Only the goroutine that serves a web connection uses it.
+	afterReply func(isReused bool)
 }
 
 func (c *secureConnection) Write(p []byte) (int, error) {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 )
 
@@ -44,6 +45,8 @@ type download struct {
 	// isBroken is set from a failure until the next request, which may be the repetition or another job's. The
 	// download then counts as active for repetitionTimeout.
 	isBroken bool
+	// isSuperseded is set once the key has been shown another version, which a repetition could then obtain.
+	isSuperseded bool
 }
 
 func (t *downloadTable) loadBrokenDownloads() {
@@ -106,6 +109,33 @@ func (t *downloadTable) beginDownload(key accessKey, record versionRecord) (*dow
 	}
 	current.activeCount++
 	return current, nil
+}
+
+// recordShownVersions marks the downloads by key of other versions of files.
+func (t *downloadTable) recordShownVersions(key accessKey, bucket string, files ...client.Entry) {
+	for _, file := range files {
+		record := newVersionRecord(key, bucket, file)
+		shard := &t.shards[record.getShardIndex()]
+		shard.mutex.Lock()
+		for _, known := range shard.downloads {
+			known.isSuperseded = known.isSuperseded || known.hasObject(record) && known.record != record
+		}
+		shard.mutex.Unlock()
+	}
+}
+
+// endDeliveredDownload is endDownload for a reply that the peer's TCP has acknowledged, once its connection has
+// another request or has closed. The peer may be a proxy, which closes it when the download breaks.
+func (t *downloadTable) endDeliveredDownload(ended *download, isReused bool) {
+	shard := &t.shards[ended.record.getShardIndex()]
+	shard.mutex.Lock()
+	mayBeRepeated := ended.isSuperseded && !isReused
+	shard.mutex.Unlock()
+	if mayBeRepeated {
+		time.AfterFunc(repetitionTimeout, func() { t.endDownload(ended, true) })
+	} else {
+		t.endDownload(ended, true)
+	}
 }
 
 // endDownload takes isFinal if the client will not repeat the request over a part of the reply.

@@ -39,3 +39,22 @@ func TestUnfinishedDownloadExcludesOtherVersions(t *testing.T) {
 		require.Empty(t, mirror.ListFiles())
 	})
 }
+
+func TestDeliveredDownloadStaysOnlyIfItWasSupersededAndItsConnectionCloses(t *testing.T) {
+	mirror := mirrorlog.New([]string{t.TempDir()}, downloadDirectory)
+	synctest.Test(t, func(t *testing.T) {
+		for _, shownHash := range []string{"first", "second"} {
+			for _, isReused := range []bool{false, true} {
+				table := &downloadTable{mirror: mirror}
+				begun, err := table.beginDownload(testKey, newVersionRecord(testKey, "bucket", client.Entry{Hash: "first"}))
+				require.NoError(t, err)
+				table.recordShownVersions(testKey, "bucket", client.Entry{Hash: shownHash}, client.Entry{Path: "other"})
+				table.endDeliveredDownload(begun, isReused)
+				time.Sleep(repetitionTimeout - time.Second)
+				require.Equal(t, shownHash == "second" && !isReused, len(mirror.ListFiles()) > 0)
+				time.Sleep(2 * time.Second)
+				require.Empty(t, mirror.ListFiles())
+			}
+		}
+	})
+}

@@ -138,6 +138,7 @@ func (c *call) recordPage(query listQuery, page listPage) error {
 	if page.isTruncated && page.version.ProjectID != 0 {
 		entries = append(entries, newMarkerEntry(query, page.lastItem, page.version))
 	}
+	c.versions.downloads.recordShownVersions(c.key, c.target.Name, page.files...)
 	if _, err := c.versions.recordVersions(c.key, c.target.Name, entries...); err != nil {
 		return err
 	}

@@ -64,7 +64,8 @@ func (c *call) mayOverlayReplies() bool {
 		(strings.Contains(strings.ToLower(agent), "botocore") || strings.HasPrefix(agent, "aws-cli/"))
 }
 
-// sendRepeatableReply sends a whole file, which is in the downloadTable until the client has all of it.
+// sendRepeatableReply sends a whole file, which is in the downloadTable until the client, and not only a
+// proxy, has all of it.
 func (c *call) sendRepeatableReply(file *client.File, reply web.Reply) error {
 	downloads := &c.versions.downloads
 	begun, err := downloads.beginDownload(c.key, newVersionRecord(c.key, c.target.Name, file.Entry))
@@ -73,13 +74,21 @@ func (c *call) sendRepeatableReply(file *client.File, reply web.Reply) error {
 			"these keys have an unfinished download of another version of %q; try again in %.0f s, or run "+
 				"`fedstore s3 credentials` for new keys", file.Path, repetitionTimeout.Seconds()))
 	}
-	isFinal := false // SendFile panics if it fails after the first byte.
-	defer func() { downloads.endDownload(begun, isFinal) }()
-	err = c.user.SendFile(c.request.Context(), c.response, file, reply)
+	isDelivered := false
+	defer func() { // SendFile panics if it fails after the first byte, and otherwise returns err.
+		if !isDelivered {
+			downloads.endDownload(begun, err != nil)
+		}
+	}()
+	if err = c.user.SendFile(c.request.Context(), c.response, file, reply); err != nil {
+		return c.explainReadError(file, err)
+	}
 	ctx, cancel := context.WithTimeout(c.request.Context(), deliveryTimeout)
 	defer cancel()
-	isFinal = err != nil || transport.WaitForDelivery(ctx, c.response) == nil
-	return c.explainReadError(file, err)
+	if isDelivered = transport.WaitForDelivery(ctx, c.response) == nil; isDelivered {
+		transport.AfterReply(ctx, func(isReused bool) { downloads.endDeliveredDownload(begun, isReused) })
+	}
+	return nil
 }
 
 // explainReadError looks file up again after a refusal, which a source also gives after a revocation or an update.
@@ -119,6 +128,7 @@ func (c *call) planReply(entry *client.Entry) (web.Reply, error) {
 	if planErr != nil && !errors.Is(planErr, web.ErrInvalidRange) {
 		return web.Reply{}, planErr
 	}
+	c.versions.downloads.recordShownVersions(c.key, c.target.Name, *entry)
 	listed, err := c.versions.findListedVersion(c.key, c.target.Name, *entry)
 	if err != nil {
 		return web.Reply{}, err
@@ -158,8 +168,8 @@ func (c *call) mayContinueOtherVersion(entry *client.Entry, reply web.Reply, lis
 	case reply.HasDateCondition && c.versions.mayLackRecords(c.key):
 		return true, nil
 	case c.mayOverlayReplies():
-		// A download can also break beyond a proxy, unseen by the downloadTable. These clients precede a new one
-		// with a HEAD or a listing.
+		// A download can also break beyond a proxy that has closed its connection, unseen by the downloadTable. These
+		// clients precede a new one with a HEAD or a listing.
 		if isListed {
 			return !listed.isLatest, nil
 		}
