@@ -22,8 +22,8 @@ def run_scenario() -> None:
         federation.inject_fault("kill", "site01-agent")
         restore_backup(federation, backup_after_path if IS_CONTROL else backup_path)
         shared_names = []
-        for name, owner, flags in (("kept", "site01", ["--no-scan"]), ("given", "site03", [])):
-            project = f"study-{name}"
+        for name, owner in (("kept", "site01"), ("given", "site03")):
+            project, flags = f"study-{name}", ["--no-scan"] if name == "kept" else []
             federation.run_command("project", "create", project, site=owner)
             federation.run_command("project", "add", project, f"{name}:", *flags, site=owner)
             federation.run_command("grant", project, "researcher@site04", site=owner)

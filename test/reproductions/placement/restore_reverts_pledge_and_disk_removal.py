@@ -25,7 +25,7 @@ def run_scenario() -> None:
 
         save_collection("first")
         backup_path = export_backup(federation, "before")
-        disk = max(federation.list_rows("disk", "list", site=SITE, role="admin"), key=lambda row: row["used_bytes"])
+        disk = max(federation.list_rows("disk", "list", site=SITE, role="admin"), key=lambda row: int(row["used_bytes"]))
         federation.run_command("site", "set", SITE, "--pledge", "700MiB", "--repair-mbit", "7", site=SITE, role="admin")
         federation.run_command("disk", "remove", disk["id"], site=SITE, role="admin")
         expected_limits = get_limits()
