@@ -127,7 +127,8 @@ func TestResetReplicaIsAWitnessAndASource(t *testing.T) {
 	f.waitUntilReadable("data")
 	f.RunAsUser(t, owner, "cat", "study:data/file")
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/dropped")
-	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/redacted")
+	f.RunAsUser(t, owner, "publish", root, "--name", "data") // The agent may not have scanned yet.
+	require.Equal(t, "public", string(f.RunAsUser(t, owner, "cat", "study:data/redacted").Stdout))
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/dropped", "--tag", "first")
 	f.RunAsUser(t, "site02", "stat", "given:public")
 	f.RequireExit(t, 3, f.GetUserProfile("site02"), "stat", "given:secret")

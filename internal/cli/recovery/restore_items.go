@@ -36,12 +36,18 @@ func (r *restoration) completeShard(ctx context.Context, position *pb.Position, 
 				return errcode.New(errcode.Conflict, "the backup was not restored: its group %s lacks files of project %q: "+
 					"restore another core's backup, or lose them with --allow-data-loss",
 					raftgroup.Format(position.Group), project.Name)
-			case !slices.Contains(r.IncompleteProjects, project.Name):
-				r.IncompleteProjects = append(r.IncompleteProjects, project.Name)
+			default:
+				r.addIncompleteProject(project.Name)
 			}
 		}
 	}
 	return nil
+}
+
+func (r *restoration) addIncompleteProject(name string) {
+	if !slices.Contains(r.IncompleteProjects, name) {
+		r.IncompleteProjects = append(r.IncompleteProjects, name)
+	}
 }
 
 // findItems returns the items of project in a surviving replica that has reached required, or nil.
@@ -73,39 +79,61 @@ func (r *restoration) adaptShard(ctx context.Context, group raftgroup.ID, tx kv.
 		if len(project.CollectionIDsByGroup[group]) == 0 {
 			continue
 		}
-		items, err := project.source.readExtract(ctx, &pb.ReplicaExtractRequest{Group: group, ProjectId: project.Later.Id})
+		items, err := r.readLaterItems(ctx, project, group)
 		if err != nil {
-			return fmt.Errorf("read the later items of project %q: %w", project.Later.Name, err)
+			return err
 		}
-		isMissing := func(position *pb.Position) bool { return position.Group == group && position.Index > items.Index }
-		if slices.ContainsFunc(project.Later.Positions, isMissing) {
-			items.Memory = kv.NewMemory() // Any item may have been dropped.
-		}
-		for _, collectionID := range project.CollectionIDsByGroup[group] {
-			hiddenCount, err := project.hideItems(tx, entry, collectionID, items)
+		for _, collection := range r.collections {
+			if !slices.Contains(project.CollectionIDsByGroup[group], collection.Id) {
+				continue
+			}
+			hiddenCount, changedLinks, err := project.hideItems(tx, entry, collection.Id, items)
 			if err != nil {
 				return err
 			}
 			if hiddenCount > 0 {
-				r.CarriedOver = append(r.CarriedOver, fmt.Sprintf("replaced and dropped files are removed from project %s; "+
+				r.CarriedOver = append(r.CarriedOver, fmt.Sprintf("files of project %s are replaced or dropped; "+
 					"repeat its 'project add' or 'project update'", project.Later.Name))
+			}
+			for _, link := range changedLinks {
+				r.CarriedOver = append(r.CarriedOver, fmt.Sprintf("the changed link %s:%s is removed from project %s; "+
+					"add it again", collection.Name, link, project.Later.Name))
 			}
 		}
 	}
 	return index.PrepareRestore(tx, entry)
 }
 
+// readLaterItems returns the items in group of project.Later, or none if no replica has them all.
+func (r *restoration) readLaterItems(ctx context.Context, project updatedProject, group raftgroup.ID) (kv.Reader, error) {
+	items, err := project.source.readExtract(ctx, &pb.ReplicaExtractRequest{Group: group, ProjectId: project.Later.Id})
+	if err != nil {
+		return nil, fmt.Errorf("read the later items of project %q: %w", project.Later.Name, err)
+	}
+	for _, required := range project.Later.Positions {
+		if required.Group != group || required.Index <= items.Index {
+			continue
+		}
+		if otherItems := r.findItems(ctx, project.Later, required); otherItems != nil {
+			return otherItems, nil
+		}
+		r.addIncompleteProject(project.Later.Name)
+		return kv.NewMemory(), nil // Any item may have been dropped.
+	}
+	return items, nil
+}
+
 func (p updatedProject) hideItems(
 	tx kv.Writer, entry kv.LogEntry, collectionID uint64, laterItems kv.Reader,
-) (hiddenCount int, err error) {
+) (hiddenCount int, changedLinks [][]byte, err error) {
 	restored, err := index.NewItemCursor(tx, p.Later.Id, collectionID, nil, p.Visibility)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	later, err := index.NewItemCursor(laterItems, p.Later.Id, collectionID, nil, p.LaterVisibility)
 	if err == nil {
-		hiddenCount, err = index.HideSupersededItems(tx, entry, p.Later.Id, restored, later)
+		hiddenCount, changedLinks, err = index.HideSupersededItems(tx, entry, p.Later.Id, restored, later)
 		err = errors.Join(err, later.Close())
 	}
-	return hiddenCount, errors.Join(err, restored.Close())
+	return hiddenCount, changedLinks, errors.Join(err, restored.Close())
 }

@@ -12,22 +12,38 @@ import (
 // GetItemKeyPrefix returns the prefix of the keys of a project's items.
 func GetItemKeyPrefix(projectID uint64) []byte { return makeKey(prefixItem, projectID) }
 
-// HideSupersededItems stages, with entry.Index as the stage's ID, a tombstone for each item of restored that
-// later lacks or has with other content. The cursors are those of one project and collection.
+// HideSupersededItems stages, with entry.Index as the stage's ID, a tombstone for each item of restored that later
+// lacks, and the later version of each that it has with other content. A changed symbolic link gets a tombstone too,
+// because the backup lacks its new target. The cursors are those of one project and collection.
 func HideSupersededItems(
 	tx kv.Writer, entry kv.LogEntry, projectID uint64, restored, later *ItemCursor,
-) (hiddenCount int, err error) {
+) (hiddenCount int, changedLinks [][]byte, err error) {
+	const symlink = pb.EntryType_ENTRY_TYPE_SYMLINK
 	stage := &pb.IndexStage{ProjectId: projectID, CollectionId: restored.collectionID, StageId: entry.Index}
 	for path := range names.WalkSubtree(restored, nil, nil) {
 		hash, hashError := getHash(restored.value)
 		laterHash, err := later.FindHash(path)
 		if err := errors.Join(err, hashError); err != nil {
-			return 0, err
+			return 0, nil, err
 		}
-		if !bytes.Equal(hash, laterHash) {
+		switch {
+		case bytes.Equal(hash, laterHash):
+		case laterHash == nil:
 			stage.RemovedPaths = append(stage.RemovedPaths, bytes.Clone(path))
+		case getType(restored.value) == symlink || getType(later.value) == symlink:
+			stage.RemovedPaths = append(stage.RemovedPaths, bytes.Clone(path))
+			changedLinks = append(changedLinks, bytes.Clone(path))
+		default:
+			file, err := later.GetFile()
+			if err != nil {
+				return 0, nil, err
+			}
+			if file.Type.IsDirectory() {
+				file.Type = pb.EntryType_ENTRY_TYPE_DIRECTORY // The backup lacks its entries.
+			}
+			stage.Files = append(stage.Files, file)
 		}
 	}
 	_, err = stageItems(tx, entry, stage)
-	return len(stage.RemovedPaths), err
+	return len(stage.RemovedPaths) + len(stage.Files), changedLinks, err
 }
