@@ -6,12 +6,12 @@
 
 **Cause.** Since 7bc4ee3 all destinations shared one backoff, whose only login the denied one took.
 
-**Fix.** Destinations that the proxy has only ever refused share a second backoff. One backoff for each destination was
+**Fix.** Destinations whose last login the proxy refused share a second backoff. One backoff for each destination was
 rejected: a wrong password would cause a failed login for each of them at every interval.
 
 **Cost.** A wrong password causes up to twice as many failed logins.
 
-**Limit, from reading.** A destination whose first login is refused by mistake competes with the denied ones until it
+**Limit, from reading.** A destination whose login is refused by mistake competes with the denied ones until it
 gets a login, or the node restarts.
 
 **Tests.** `TestDeniedDestinationDoesNotBlockOthers`, which fails without the fix, and

@@ -8,11 +8,11 @@ import (
 const minLoginDelay, maxLoginDelay = time.Second, 5 * time.Minute
 
 // loginLimiter delays the logins of all connections after a proxy has refused the password, because directories lock
-// an account after many failures. Some proxies deny a destination with the same status, so the addresses that have only
-// been refused share a backoff of their own. It is safe for concurrent use.
+// an account after many failures. Some proxies deny a destination with the same status, so the addresses whose last login
+// was refused share a backoff of their own. It is safe for concurrent use.
 type loginLimiter struct {
 	mutex sync.Mutex
-	// isAccepted has each address that the proxy has answered for, and whether it has ever accepted its login.
+	// isAccepted has each address that the proxy has answered for, and whether it has accepted its last login.
 	isAccepted                    map[string]bool
 	deniedBackoff, defaultBackoff loginBackoff
 }
@@ -47,7 +47,7 @@ func (l *loginLimiter) recordLogin(address string, refusal error) {
 	defer l.mutex.Unlock()
 	// The result counts for the backoff that permitted the login, and for the one to which it moves address.
 	l.getBackoff(address).setRefusal(refusal)
-	l.isAccepted[address] = l.isAccepted[address] || refusal == nil
+	l.isAccepted[address] = refusal == nil
 	l.getBackoff(address).setRefusal(refusal)
 }
 

@@ -41,10 +41,21 @@ func TestRefusedProxyPasswordIsNotRepeatedByEveryConnection(t *testing.T) {
 
 func TestDeniedDestinationDoesNotBlockOthers(t *testing.T) {
 	t.Parallel()
+	checkDeniedDestination(t, 0)
+}
+
+func TestLaterDenialDoesNotBlockOthers(t *testing.T) {
+	t.Parallel()
+	checkDeniedDestination(t, 1)
+}
+
+// checkDeniedDestination uses a proxy that denies one destination after acceptedCount logins for it.
+func checkDeniedDestination(t *testing.T, acceptedCount int32) {
+	t.Helper()
 	const deniedAddress = "denied.invalid:1"
-	var refusalCount atomic.Int32
+	var requestCount, refusalCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if request.Host == deniedAddress {
+		if request.Host == deniedAddress && requestCount.Add(1) > acceptedCount {
 			refusalCount.Add(1)
 			response.WriteHeader(http.StatusProxyAuthRequired)
 		}
@@ -54,7 +65,10 @@ func TestDeniedDestinationDoesNotBlockOthers(t *testing.T) {
 	proxy, err := transport.ParseProxy("http://user:password@"+address, nil)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
-		_, err := proxy.Dial(t.Context(), deniedAddress)
+		connection, err := proxy.Dial(t.Context(), deniedAddress)
+		if err == nil {
+			_ = connection.Close()
+		}
 		return err != nil && refusalCount.Load() == 2
 	}, time.Minute, time.Millisecond)
 
