@@ -100,4 +100,89 @@ func testWithdrawnLinkTakesItsTarget(c *collection) {
 	c.runCommand(0, "cat", root+"/new", "--tag", "first")
 	c.runCommand(0, "cat", root+"/old")
 	c.runCommand(3, "cat", root+"/new")
+	c.runCommand(0, "project", "tag", c.getProject(), "later", "--allow-unprotected")
+	c.runCommand(3, "cat", root+"/new", "--tag", "later")
+	c.runCommand(0, "cat", root+"/old", "--tag", "later")
+}
+
+func testChainEndsAtRemovedLink(c *collection) {
+	c.publishFiles("data/notes", "objects/key")
+	c.writeLinks(map[string]string{"data/table": "../objects/key", "data/latest": "table"})
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":data", "--links", "content")
+	c.removeItem("data/table")
+	c.requireProjectPaths("data/notes", "data/latest")
+}
+
+func testChainEndsAtRedirectedLink(c *collection) {
+	c.publishFiles("data/redacted", "objects/key")
+	c.writeLinks(map[string]string{"data/table": "../current", "current": "objects/key"})
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":data", "--links", "content")
+	c.writeLinks(map[string]string{"current": "data/redacted"})
+	// The project's own link current still leads to the target.
+	c.runProjectCommand(0, "add", ":data", "--links", "keep")
+	c.requireProjectPaths("data/redacted", "data/table", "current", "objects/key")
+	c.runProjectCommand(0, "update")
+	c.requireProjectPaths("data/redacted", "data/table", "current")
+}
+
+func testChainLinkKeepsNoDirectory(c *collection) {
+	c.publishFiles("store/notes", "v1/public", "v1/private")
+	c.writeLinks(map[string]string{"all": "store", "store/current": "../v1", "one": "store/current/public"})
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":one", "--links", "content")
+	c.runProjectCommand(0, "add", ":all", "--links", "content")
+	c.removeItem("all")
+	c.runProjectCommand(0, "update", "--links", "content")
+	c.requireProjectPaths("one", "store/current", "v1/public")
+}
+
+func testNamedChainLinkKeepsItsTarget(c *collection) {
+	c.publishFiles("v1", "v2")
+	c.writeLinks(map[string]string{"latest": "v1", "alias": "latest"})
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":latest", "--links", "content")
+	c.writeLinks(map[string]string{"latest": "v2"})
+	c.runProjectCommand(0, "add", ":alias", "--links", "content")
+	c.removeItem("alias")
+	c.requireProjectPaths("latest", "v2")
+}
+
+func testNestedTargetStaysMirrored(c *collection) {
+	c.publishFiles("tree/notes", "tree/inner/public", "tree/inner/private")
+	c.writeLinks(map[string]string{"all": "tree", "one": "tree/inner"})
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":all", ":one", "--links", "content")
+	c.removeItem("all")
+	require.NoError(c.t, os.Remove(c.getPath("tree/inner/private")))
+	c.runProjectCommand(0, "update")
+	c.requireProjectPaths("one", "tree/inner/public")
+}
+
+func testUpdateRecordsUnchangedLink(c *collection) {
+	c.publishFiles("data/notes", "objects/key")
+	c.writeLinks(map[string]string{"data/first": "../objects/key", "second": "objects/key"})
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":data", "--links", "keep")
+	c.runProjectCommand(0, "add", ":second", "--links", "content")
+	c.runProjectCommand(0, "update", "--links", "content")
+	c.removeItem("second")
+	c.requireProjectPaths("data/notes", "data/first", "objects/key")
+}
+
+func testAuditListsRemovedTargets(c *collection) {
+	c.publishFiles("tree/removed", "tree/kept", "dropped", "new")
+	c.writeLinks(map[string]string{"all": "tree", "one": "tree/kept", "latest": "dropped"})
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":all", ":one", ":latest", "--links", "content")
+	c.removeItem("all")
+	c.writeLinks(map[string]string{"latest": "new"})
+	c.runProjectCommand(0, "add", ":latest", "--links", "content")
+	for path, expectedCount := range map[string]int{"tree/removed": 1, "dropped": 1, "tree/kept": 0, "new": 0} {
+		for _, name := range []string{c.name + ":", c.getProject() + ":" + c.name + "/"} {
+			records := string(c.runCommand(0, "audit", name+path, "--json").Stdout)
+			require.Equal(c.t, expectedCount, strings.Count(records, `"action":"remove"`), "%s%s: %s", name, path, records)
+		}
+	}
 }

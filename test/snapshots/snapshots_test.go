@@ -137,7 +137,11 @@ func TestSnapshots(t *testing.T) {
 		"returned": testReturnedDirectoryIsRestored, "superseded": testSupersededItemDoesNotBecomeLatest,
 		"unlinked": testRemovedLinkTakesItsTarget, "relinked": testUpdateDropsFormerTargets,
 		"unlinked-tree": testRemovedDirectoryLink, "unlinked-tag": testWithdrawnLinkTakesItsTarget,
-		"types": testVersionsIncludeEachSavedType,
+		"unlinked-chain": testChainEndsAtRemovedLink, "relinked-chain": testChainEndsAtRedirectedLink,
+		"unlinked-alias": testChainLinkKeepsNoDirectory, "relinked-named": testNamedChainLinkKeepsItsTarget,
+		"unlinked-nested": testNestedTargetStaysMirrored, "rechecked": testUpdateRecordsUnchangedLink,
+		"unlinked-audit": testAuditListsRemovedTargets,
+		"types":          testVersionsIncludeEachSavedType,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

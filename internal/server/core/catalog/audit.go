@@ -242,8 +242,14 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 	}
 	siteMessage := &pb.ReadAuditRequest{Name: message.Name, SinceNs: message.SinceNs}
 	sources, err := r.mergeAuditLogs(ctx, historyIDs, siteMessage, func(record *pb.AuditRecord) error {
-		if err := filter.filterRecord(record, pager.addRecord); err != nil {
+		removals, err := filter.listTargetRemovals(record)
+		if err != nil {
 			return err
+		}
+		for _, record := range append([]*pb.AuditRecord{record}, removals...) {
+			if err := filter.filterRecord(record, pager.addRecord); err != nil {
+				return err
+			}
 		}
 		return pager.sendIfDue()
 	})
@@ -291,6 +297,7 @@ func (s *server) scanHistory(id uint64, message *pb.ReadAuditRequest, visit func
 		if record.TimeNs < message.SinceNs {
 			return nil
 		}
+		record.NameId = id
 		return visit(record)
 	})
 }

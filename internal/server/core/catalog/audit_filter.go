@@ -216,6 +216,21 @@ func (f *auditFilter) isOfLostNamesake(record *pb.AuditRecord) bool {
 	}
 }
 
+// listTargetRemovals returns records for the link targets that left a project with record, a change of its history.
+func (f *auditFilter) listTargetRemovals(record *pb.AuditRecord) (removals []*pb.AuditRecord, _ error) {
+	if record.Site != "" || record.ProjectVersion == 0 || record.Action == "restore" {
+		return nil, nil
+	}
+	paths, err := sharing.ListRemovedLinkTargets(f.replica.GetReader(raftgroup.Access), record.NameId, record, f.getPath(record))
+	for chunk := range slices.Chunk(paths, sharing.MaxHistoryPathCount) {
+		removals = append(removals, &pb.AuditRecord{
+			TimeNs: record.TimeNs, User: record.User, Action: "remove", Name: record.Name, IsProject: true, Tag: record.Tag,
+			ProjectVersion: record.ProjectVersion, Paths: chunk,
+		})
+	}
+	return removals, err
+}
+
 // filterRecord visits what the audit reports of record, which it modifies.
 func (f *auditFilter) filterRecord(record *pb.AuditRecord, visit func(*pb.AuditRecord) error) error {
 	if f.isOfLostNamesake(record) {

@@ -71,6 +71,8 @@ type itemSource struct {
 	linkEvents   []*pb.LinkEvent
 	// formerTargets are those of the links that the change drops or redirects.
 	formerTargets [][]byte
+	// replacedLinks are those links, until cutReplacedChains has seen them.
+	replacedLinks map[string]bool
 }
 
 // resolveForAddition refuses, before anything is staged, a request that the state machine would
@@ -164,7 +166,7 @@ func (c *itemChange) openSource(ctx context.Context, collection *pb.Collection) 
 		pathRules:     c.rules.GetPathRules(collection.Id),
 		hasTombstones: c.replica.GetVersion(group) >= version.Hashed, directories: map[string]bool{},
 		recordsLinks: c.replica.GetVersion(raftgroup.Access) >= version.Fenced,
-		linkGraph:    c.rules.GetLinkGraph(collection.Id),
+		linkGraph:    c.rules.GetLinkGraph(collection.Id), replacedLinks: map[string]bool{},
 	}
 	return c.sources[collection.Name], nil
 }

@@ -60,36 +60,9 @@ func (s *itemSource) recordTarget(target []byte) (err error) {
 	return nil
 }
 
-// setLinkTargets replaces the implicit targets of the link at path.
-func (s *itemSource) setLinkTargets(path []byte, targets [][]byte) {
-	if previous := s.linkGraph.GetTargets(path); !slices.EqualFunc(previous, targets, bytes.Equal) {
-		s.formerTargets = append(s.formerTargets, previous...)
-		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_LINK, path, targets)
-	}
-}
-
-// recordLink follows pinTargets. resolved describes the file system, so link also keeps its recorded targets unless
-// the request has pinned that whole chain.
-func (l *linkChecker) recordLink(link *pb.FileVersion, resolved *pb.ResolvedLink) {
-	if !bytes.Equal(resolved.GetHash(), link.Hash) || l.isChainLink(link.Path) {
-		return
-	}
-	isFixed := func(path []byte) bool {
-		kind, _, _ := l.pathRules.GetRule(path)
-		return kind == pb.PathRuleKind_PATH_RULE_KIND_FIXED
-	}
-	targets, previous := slices.Clone(resolved.Targets), l.linkGraph.GetTargets(link.Path)
-	if l.message.Mirroring.GetLinkPolicy() != pb.LinkPolicy_LINK_POLICY_PIN_CONTENT || l.checksDependents ||
-		resolved.UnresolvedReason != "" || slices.ContainsFunc(previous, isFixed) {
-		targets = append(targets, previous...)
-	}
-	targets = slices.DeleteFunc(targets, func(path []byte) bool { return !l.linkGraph.IsImplicit(path) })
-	slices.SortFunc(targets, bytes.Compare)
-	l.setLinkTargets(link.Path, slices.CompactFunc(targets, bytes.Equal))
-}
-
 // dropOrphans drops the items that the project had only for links which the change drops or redirects.
 func (s *itemSource) dropOrphans(ctx context.Context) error {
+	s.cutReplacedChains()
 	if len(s.formerTargets) == 0 || len(s.refusals) > 0 {
 		return nil
 	}
@@ -116,11 +89,6 @@ func (s *itemSource) dropOrphans(ctx context.Context) error {
 			return err
 		}
 		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_DROPPED, orphan.Path, orphan.KeptPaths)
-	}
-	for _, selected := range s.selectors {
-		if len(orphans) > 0 && selected.collectionName == s.collection.Name {
-			selected.hasChanges = true
-		}
 	}
 	return nil
 }

@@ -62,7 +62,9 @@ func (c *itemChange) checkLinks(ctx context.Context) error {
 		}
 	}
 	if c.mirroring.IsUpdate && c.stage.staged.OmittedPathCount == 0 {
-		c.selectors = slices.DeleteFunc(c.selectors, func(selected *selector) bool { return !selected.hasChanges })
+		c.selectors = slices.DeleteFunc(c.selectors, func(selected *selector) bool {
+			return !selected.hasChanges && len(c.sources[selected.collectionName].linkEvents) == 0
+		})
 	}
 	return nil
 }
@@ -227,8 +229,8 @@ func (l *linkChecker) checkBatch(ctx context.Context) (err error) {
 	if err := l.pinTargets(ctx, linksByTarget); err != nil {
 		return err
 	}
-	for i, result := range results {
-		l.recordLink(links[i], result.Link)
+	if err := l.recordLinks(ctx, links, results); err != nil {
+		return err
 	}
 	return l.pinTraversedDirectories(ctx)
 }

@@ -256,7 +256,7 @@ func (m *itemMerge) pinVersion(ctx context.Context, file *pb.FileVersion, old le
 		m.countChange(m.selected, old, file)
 	}
 	if old.file != nil && (old.file.Type != file.Type || !bytes.Equal(old.file.Hash, file.Hash)) {
-		m.setLinkTargets(file.Path, nil)
+		m.forgetLink(old.file)
 	}
 	return isNew, nil
 }
@@ -287,7 +287,7 @@ func (m *itemMerge) dropItem(ctx context.Context, old leaf) error {
 				"path, and dropping it needs federation version 2: until then, run 'fedstore project remove' for it first")
 	}
 	m.countChange(m.selected, old, nil)
-	m.setLinkTargets(old.file.Path, nil)
+	m.forgetLink(old.file)
 	return m.stage.addTombstone(ctx, m.collection, old.file.Path)
 }
 

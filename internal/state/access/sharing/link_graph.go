@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -13,7 +14,9 @@ import (
 type LinkGraph struct {
 	// targetRoots were pinned for links. namedRoots override them, whether above or beneath.
 	targetRoots, namedRoots pathSet
-	targetsByLink           map[string][][]byte
+	// targetsByLink holds each link's chain in order, up to its last implicit element. An element is needed only while
+	// the project has those before it, with the texts that it had.
+	targetsByLink map[string][][]byte
 }
 
 func newLinkGraph() *LinkGraph {
@@ -48,21 +51,40 @@ func (g *LinkGraph) IsNamed(path []byte) bool { return g.namedRoots.coversPath(p
 // OverlapsTarget reports whether path is at, above or beneath one that has been pinned for a link.
 func (g *LinkGraph) OverlapsTarget(path []byte) bool { return g.targetRoots.hasOverlap(path) }
 
-// GetTargets returns the implicit paths that the link at path needs. The caller must not modify them.
+// GetTargets returns the recorded chain of the link at path. The caller must not modify them.
 func (g *LinkGraph) GetTargets(path []byte) [][]byte { return g.targetsByLink[string(path)] }
 
-// findReachableTargets returns the targets of the named links, and of the links within those targets.
+// ListLinks returns the links with a recorded chain, in byte order.
+func (g *LinkGraph) ListLinks() []string { return slices.Sorted(maps.Keys(g.targetsByLink)) }
+
+// CountCommonElements returns the length of the common prefix of two chains.
+func CountCommonElements(a, b [][]byte) (count int) {
+	for count < min(len(a), len(b)) && bytes.Equal(a[count], b[count]) {
+		count++
+	}
+	return count
+}
+
+// cutChain returns the elements of chain before the first for which isRemoved holds.
+func cutChain(chain [][]byte, isRemoved func(path []byte) bool) [][]byte {
+	if index := slices.IndexFunc(chain, isRemoved); index >= 0 {
+		return chain[:index]
+	}
+	return chain
+}
+
+// findReachableTargets returns the chains of the named links, and of the links beneath the directories at their ends.
+// A link within a chain adds nothing, since the chain has all that it needs from that link.
 func (g *LinkGraph) findReachableTargets(isRemoved func(path []byte) bool) pathSet {
 	var pending [][]byte
 	var implicitLinks []string
-	for link, targets := range g.targetsByLink {
+	for link, chain := range g.targetsByLink {
 		switch {
 		case isRemoved([]byte(link)):
 		case g.IsImplicit([]byte(link)):
-			// The suffix lets one prefix select a link itself and the links beneath a directory.
-			implicitLinks = append(implicitLinks, link+"/")
+			implicitLinks = append(implicitLinks, link)
 		default:
-			pending = append(pending, targets...)
+			pending = append(pending, cutChain(chain, isRemoved)...)
 		}
 	}
 	slices.Sort(implicitLinks)
@@ -75,18 +97,24 @@ func (g *LinkGraph) findReachableTargets(isRemoved func(path []byte) bool) pathS
 		prefix := strings.TrimPrefix(string(pending[0])+"/", "/")
 		index, _ := slices.BinarySearch(implicitLinks, prefix)
 		for ; index < len(implicitLinks) && strings.HasPrefix(implicitLinks[index], prefix); index++ {
-			pending = append(pending, g.targetsByLink[strings.TrimSuffix(implicitLinks[index], "/")]...)
+			pending = append(pending, cutChain(g.targetsByLink[implicitLinks[index]], isRemoved)...)
 		}
 	}
 	return reachable
 }
 
-// ListOrphans returns, in byte order, the removals of the implicit paths that no link needs without the links for
+// ListOrphans returns, in byte order, the removals of the implicit paths that no link needs without the paths for
 // which isRemoved holds. formerTargets are those of links that the graph no longer has.
 func (g *LinkGraph) ListOrphans(
 	collectionID uint64, formerTargets [][]byte, isRemoved func(path []byte) bool,
+) []*pb.ProjectItemChange_Removal {
+	return g.listUnreachable(collectionID, g.findReachableTargets(isRemoved), formerTargets, isRemoved)
+}
+
+func (g *LinkGraph) listUnreachable(
+	collectionID uint64, reachable pathSet, formerTargets [][]byte, isRemoved func(path []byte) bool,
 ) (orphans []*pb.ProjectItemChange_Removal) {
-	reachable, orphaned := g.findReachableTargets(isRemoved), pathSet{}
+	orphaned := pathSet{}
 	for _, targets := range append(slices.Collect(maps.Values(g.targetsByLink)), formerTargets) {
 		for _, target := range targets {
 			if g.IsImplicit(target) && !reachable.coversPath(target) && !isRemoved(target) {

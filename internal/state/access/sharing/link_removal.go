@@ -81,8 +81,8 @@ func (m *mutation) listOrphanWithdrawals(
 	return slices.Concat(orphans...), err
 }
 
-// removeLinks forgets the links within removals, and the rules of the link targets among them. Such a target gets no
-// rule REMOVED, so that a later link can add it again.
+// removeLinks forgets the links within removals, the chains beyond them, and the rules of the link targets among them.
+// Such a target gets no rule REMOVED, so that a later link can add it again.
 func (p *ProjectRules) removeLinks(removals []*pb.ProjectItemChange_Removal) {
 	for id := range groupRemovedPaths(removals) {
 		if p.linkGraphs[id] == nil && !slices.ContainsFunc(removals, (*pb.ProjectItemChange_Removal).GetIsLinkTarget) {
@@ -99,10 +99,15 @@ func (p *ProjectRules) removeLinks(removals []*pb.ProjectItemChange_Removal) {
 				named.addPath(removal.Path)
 			}
 		}
-		isDropped := func(path string) bool { return targets.coversPath([]byte(path)) && !kept.coversPath([]byte(path)) }
-		maps.DeleteFunc(p.GetLinkGraph(id).targetsByLink, func(link string, _ [][]byte) bool {
-			return named.coversPath([]byte(link)) || isDropped(link)
-		})
+		isDropped := func(path []byte) bool { return targets.coversPath(path) && !kept.coversPath(path) }
+		isRemoved := func(path []byte) bool { return named.coversPath(path) || isDropped(path) }
+		chains := p.GetLinkGraph(id).targetsByLink
+		for link, chain := range chains {
+			chains[link] = cutChain(chain, isRemoved)
+			if len(chains[link]) == 0 || isRemoved([]byte(link)) {
+				delete(chains, link)
+			}
+		}
 		rules := p.GetPathRules(id)
 		for _, path := range kept.listRoots() {
 			if kind, root, _ := rules.GetRule(path); kind == pb.PathRuleKind_PATH_RULE_KIND_FIXED {
@@ -110,7 +115,7 @@ func (p *ProjectRules) removeLinks(removals []*pb.ProjectItemChange_Removal) {
 			}
 		}
 		maps.DeleteFunc(rules, func(path string, events pathEvents) bool {
-			return events.additionVersion > events.removalVersion && isDropped(path)
+			return events.additionVersion > events.removalVersion && isDropped([]byte(path))
 		})
 	}
 }

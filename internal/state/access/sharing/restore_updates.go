@@ -2,6 +2,8 @@ package sharing
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -38,8 +40,10 @@ func PublishRestoreStages(tx kv.Writer, entry kv.LogEntry, later kv.Reader) (upd
 			update.CollectionIDsByGroup[group] = append(update.CollectionIDsByGroup[group], collection.Id)
 			change.Scopes = append(change.Scopes, []byte(collection.Name))
 		}
+		var linkErr error
+		change.LinkEvents, linkErr = encodeRestoreLinkEvents(tx, project, later, update.Later)
 		project.ItemVersion = entry.Index
-		err = errors.Join(err, kv.SetMessage(tx, makeKey(tableItemChange, project.Id, entry.Index), change),
+		err = errors.Join(err, linkErr, kv.SetMessage(tx, makeKey(tableItemChange, project.Id, entry.Index), change),
 			kv.SetMessage(tx, makeKey(tableProject, project.Id), project))
 		if err != nil {
 			return nil, err
@@ -47,6 +51,38 @@ func PublishRestoreStages(tx kv.Writer, entry kv.LogEntry, later kv.Reader) (upd
 		updated = append(updated, update)
 	}
 	return updated, nil
+}
+
+// encodeRestoreLinkEvents returns the events that reduce each chain of project to the part that laterProject still
+// has, since the restore hides the links that have changed, and that drop the targets which neither needs any more.
+func encodeRestoreLinkEvents(reader kv.Reader, project *pb.Project, later kv.Reader, laterProject *pb.Project) ([]byte, error) {
+	rules, err := LoadProjectRules(reader, project)
+	laterRules, laterErr := LoadProjectRules(later, laterProject)
+	if err := errors.Join(err, laterErr); err != nil {
+		return nil, err
+	}
+	var events []*pb.LinkEvent
+	isRemoved := func([]byte) bool { return false }
+	for _, id := range slices.Sorted(maps.Keys(rules.linkGraphs)) {
+		graph, laterGraph := rules.linkGraphs[id], laterRules.GetLinkGraph(id)
+		var formerTargets [][]byte
+		for _, link := range graph.ListLinks() {
+			chain, laterChain := graph.targetsByLink[link], laterGraph.targetsByLink[link]
+			if count := CountCommonElements(chain, laterChain); count < len(chain) {
+				event := &pb.LinkEvent{CollectionId: id, Kind: pb.LinkEventKind_LINK_EVENT_KIND_LINK, Path: []byte(link), Paths: chain[:count]}
+				graph.ApplyEvent(event)
+				events, formerTargets = append(events, event), append(formerTargets, chain[count:]...)
+			}
+		}
+		needed := graph.findReachableTargets(isRemoved)
+		needed.addPaths(laterGraph.findReachableTargets(isRemoved).listRoots())
+		for _, orphan := range graph.listUnreachable(id, needed, formerTargets, isRemoved) {
+			events = append(events, &pb.LinkEvent{
+				CollectionId: id, Kind: pb.LinkEventKind_LINK_EVENT_KIND_DROPPED, Path: orphan.Path, Paths: orphan.KeptPaths,
+			})
+		}
+	}
+	return EncodeLinkEvents(events)
 }
 
 // findUpdate returns nil unless later has all the stages of project, and more. After the restore of an earlier

@@ -187,16 +187,10 @@ func (p *ProjectRules) applyChange(version uint64, change *pb.ProjectItemChange)
 		}
 	}
 	linkEvents, err := decodeLinkEvents(change.LinkEvents)
-	removals := slices.Clone(change.Removals)
 	for _, event := range linkEvents {
 		p.GetLinkGraph(event.CollectionId).ApplyEvent(event)
-		if event.Kind == pb.LinkEventKind_LINK_EVENT_KIND_DROPPED {
-			removals = append(removals, &pb.ProjectItemChange_Removal{
-				CollectionId: event.CollectionId, Path: event.Path, IsLinkTarget: true, KeptPaths: event.Paths,
-			})
-		}
 	}
-	p.removeLinks(removals)
+	p.removeLinks(slices.Concat(change.Removals, listDroppedTargets(linkEvents)))
 	return err
 }
 

@@ -1,6 +1,8 @@
 package sharing
 
 import (
+	"encoding/binary"
+
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -76,8 +78,10 @@ func (v View) loadWithdrawals(reader kv.Reader, visibility *Visibility) error {
 		var withdrawal pb.ProjectWithdrawal
 		err := decodeValue(key, value, &withdrawal)
 		if withdrawal.TagId == 0 || withdrawal.TagId == v.TagID {
+			// A tag's ID is the version that created it. A later tag of a frozen project has that project's items.
+			isLaterTag := v.TagID > binary.BigEndian.Uint64(key[len(key)-8:])
 			for _, removal := range withdrawal.Removals {
-				if removal.TagId == nil || *removal.TagId == v.TagID {
+				if removal.TagId == nil || *removal.TagId == v.TagID || *removal.TagId == 0 && isLaterTag {
 					addPartialRemoval(visibility.withdrawals, removal, 0)
 				}
 			}

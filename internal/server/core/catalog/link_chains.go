@@ -1,0 +1,127 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+)
+
+// setLinkTargets replaces the recorded chain of the link at path.
+func (s *itemSource) setLinkTargets(path []byte, chain [][]byte) {
+	for len(chain) > 0 && !s.linkGraph.IsImplicit(chain[len(chain)-1]) {
+		chain = chain[:len(chain)-1]
+	}
+	if previous := s.linkGraph.GetTargets(path); !slices.EqualFunc(previous, chain, bytes.Equal) {
+		s.formerTargets = append(s.formerTargets, previous...)
+		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_LINK, path, chain)
+	}
+}
+
+// forgetLink records that the change drops old, or replaces its content.
+func (s *itemSource) forgetLink(old *pb.FileVersion) {
+	if old.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
+		s.setLinkTargets(old.Path, nil)
+		s.replacedLinks[string(old.Path)] = true
+	}
+}
+
+// cutReplacedChains ends each recorded chain at its first link that the change has dropped or replaced.
+func (s *itemSource) cutReplacedChains() {
+	if len(s.replacedLinks) == 0 {
+		return
+	}
+	for _, link := range s.linkGraph.ListLinks() {
+		chain := s.linkGraph.GetTargets([]byte(link))
+		if index := slices.IndexFunc(chain, func(path []byte) bool { return s.replacedLinks[string(path)] }); index >= 0 {
+			s.setLinkTargets([]byte(link), chain[:index+1])
+		}
+	}
+	clear(s.replacedLinks)
+}
+
+// recordLinks follows pinTargets. A directory target within a wider one gets its own rule, since it can outlive that.
+func (l *linkChecker) recordLinks(ctx context.Context, links []*pb.FileVersion, results []*pb.ScanProgress) error {
+	l.cutReplacedChains()
+	nestedDirectories := subtrees{}
+	for i, result := range results {
+		link, resolved := links[i], result.Link
+		if !bytes.Equal(resolved.GetHash(), link.Hash) {
+			continue
+		}
+		if err := l.recordChain(ctx, link.Path, resolved.Targets); err != nil {
+			return err
+		}
+		chain := l.linkGraph.GetTargets(link.Path)
+		if len(chain) == 0 {
+			continue
+		}
+		target := chain[len(chain)-1]
+		kind, root, _ := l.pathRules.GetRule(target)
+		if kind == pb.PathRuleKind_PATH_RULE_KIND_MIRRORED && len(root) < len(target) && l.linkGraph.IsImplicit(target) {
+			// Close reports a failed read.
+			if entry, _ := findEntry(l.entries, target); entry.GetType().IsDirectory() {
+				nestedDirectories[string(target)] = true
+			}
+		}
+	}
+	l.renewFixedRules(nestedDirectories)
+	for _, path := range slices.Sorted(maps.Keys(nestedDirectories)) {
+		l.addRule([]byte(path), pb.PathRuleKind_PATH_RULE_KIND_MIRRORED, 0)
+	}
+	return nil
+}
+
+// recordChain takes the chain of the link at path in the file system. Unless the request has pinned all of it, the
+// project may have other texts of its links, so it only extends the recorded chain.
+func (l *linkChecker) recordChain(ctx context.Context, path []byte, chain [][]byte) error {
+	previous := l.linkGraph.GetTargets(path)
+	commonCount := sharing.CountCommonElements(chain, previous)
+	if commonCount == len(chain) {
+		return nil // The project keeps a target that the file system has lost.
+	}
+	isFixed := func(path []byte) bool {
+		kind, _, _ := l.pathRules.GetRule(path)
+		return kind == pb.PathRuleKind_PATH_RULE_KIND_FIXED
+	}
+	links := chain[:len(chain)-1]
+	if l.message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && !l.checksDependents &&
+		!l.isChainLink(path) && (selectsDurableVersions(l.message) || !slices.ContainsFunc(links, isFixed)) {
+		l.setLinkTargets(path, chain)
+		return nil
+	}
+	if commonCount < len(previous) || !slices.ContainsFunc(chain[commonCount:], l.linkGraph.IsImplicit) {
+		return nil
+	}
+	for index, link := range links {
+		isIndexed, err := l.hasIndexedVersion(ctx, link)
+		if err != nil {
+			return err
+		}
+		if !isIndexed {
+			chain = chain[:max(index+1, commonCount)]
+			break
+		}
+	}
+	l.setLinkTargets(path, chain)
+	return nil
+}
+
+// hasIndexedVersion reports whether the staged project has the content that the index has at path.
+func (s *itemSource) hasIndexedVersion(ctx context.Context, path []byte) (bool, error) {
+	if err := s.waitForStage(ctx); err != nil {
+		return false, err
+	}
+	items, err := s.openItems(path)
+	if err != nil {
+		return false, err
+	}
+	pinnedHash, err := items.FindHash(path)
+	indexedHash, _ := s.entries.FindHash(path) // Close reports a failed read.
+	isEqual := pinnedHash != nil && bytes.Equal(pinnedHash, indexedHash)
+	return isEqual, errors.Join(err, items.Close())
+}

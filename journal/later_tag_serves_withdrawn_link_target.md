@@ -1,0 +1,11 @@
+# A later tag of a frozen project serves a withdrawn target
+
+**Found by** an independent test of the clients (a model).
+
+**How it showed.** A link was withdrawn from a frozen project. A tag that was created afterwards served its target again.
+
+**Cause.** The withdrawal of a target named the frozen project and each tag that existed.
+
+**Fix.** What is withdrawn from a frozen project is also withdrawn from its later tags.
+
+**Tests.** `TestSnapshots/unlinked-tag`, and `test/reproductions/access/later_tag_serves_withdrawn_link_target.py`.
