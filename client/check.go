@@ -22,6 +22,13 @@ import (
 func (c *Client) CheckDirectory(
 	ctx context.Context, target Target, directory string, reportFailure func(FileFailure),
 ) (fileCount uint64, err error) {
+	return c.checkListedFiles(ctx, target, directory, reportFailure, func(string) {})
+}
+
+// checkListedFiles is CheckDirectory, and passes the path of each listed entry to visitPath.
+func (c *Client) checkListedFiles(
+	ctx context.Context, target Target, directory string, reportFailure func(FileFailure), visitPath func(string),
+) (fileCount uint64, err error) {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return 0, err
@@ -32,6 +39,7 @@ func (c *Client) CheckDirectory(
 		if err != nil || ctx.Err() != nil {
 			return fileCount, cmp.Or(err, ctx.Err())
 		}
+		visitPath(entry.Path)
 		if entry.Type != TypeFile {
 			continue
 		}
@@ -44,23 +52,24 @@ func (c *Client) CheckDirectory(
 	return fileCount, failures.getError(nil)
 }
 
-// CheckExtraFiles fails for each file in directory that is beneath one of target's top-level directories, such as a
-// project's collections, and that target lacks. It needs memory for the paths of target.
-func (c *Client) CheckExtraFiles(
+// CheckExactDirectory is CheckDirectory. If that succeeds, it also fails for each file in directory that is beneath one
+// of target's top-level directories, such as a project's collections, and that the same version of target lacks. It
+// needs memory for the paths of target.
+func (c *Client) CheckExactDirectory(
 	ctx context.Context, target Target, directory string, reportFailure func(FileFailure),
-) error {
+) (fileCount uint64, err error) {
 	expectedPaths, topNames := map[string]bool{}, map[string]bool{}
-	for entry, err := range c.List(ctx, target, ListOptions{Recursive: true, Linearizable: true}) {
-		if err != nil {
-			return err
-		}
-		topName, _, _ := strings.Cut(entry.Path, "/")
-		expectedPaths[entry.Path], topNames[topName] = true, true
+	fileCount, err = c.checkListedFiles(ctx, target, directory, reportFailure, func(path string) {
+		topName, _, _ := strings.Cut(path, "/")
+		expectedPaths[path], topNames[topName] = true, true
+	})
+	if err != nil {
+		return fileCount, err
 	}
 	failures := &failureSummary{report: reportFailure}
 	root, err := os.OpenRoot(directory)
 	if err != nil {
-		return err
+		return fileCount, err
 	}
 	defer root.Close()
 	visit := func(path string) {
@@ -70,10 +79,10 @@ func (c *Client) CheckExtraFiles(
 	}
 	for _, topName := range slices.Sorted(maps.Keys(topNames)) {
 		if err := walkFiles(ctx, root, topName, topName, visit); err != nil {
-			return err
+			return fileCount, err
 		}
 	}
-	return failures.getError(nil)
+	return fileCount, failures.getError(nil)
 }
 
 // walkFiles visits everything but directories within the entry name of parent, which has path. Unlike

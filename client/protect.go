@@ -70,8 +70,8 @@ func (c *Client) Protect(ctx context.Context, target Target, options ProtectOpti
 	return run.result, run.failures.getError(err)
 }
 
-// deduplicateFailures passes each path and message to report once, although a repeated call of an agent sends them
-// again. It returns nil if report is nil.
+// deduplicateFailures passes each path and message to report once, although a repeated call sends them again.
+// It returns nil if report is nil.
 func deduplicateFailures(report func(FileFailure)) func(FileFailure) {
 	if report == nil {
 		return nil

@@ -80,11 +80,12 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 	var result PublishResult
 	var earlierChangedCount uint64
 	var failures *failureSummary
+	reportFailure := deduplicateFailures(options.ReportFailure)
 	err = agentCall[pb.PublishProgress]{
 		site: c.profile.Principal.Site, name: c.profile.AgentName, target: collection,
 		open: func(ctx context.Context, agent pb.AgentClient) (pb.Agent_PublishClient, error) {
 			// Each attempt scans everything, so its failures replace the earlier ones.
-			failures = &failureSummary{report: options.ReportFailure}
+			failures = &failureSummary{report: reportFailure}
 			if !options.DryRun {
 				earlierChangedCount = result.ChangedCount
 			}

@@ -87,7 +87,7 @@ func (t Target) getTaggedName() string { return names.JoinTaggedName(t.Name, t.T
 func (c *Client) holdProject(ctx context.Context, project, tag string, options HoldOptions) (created Tag, _ error) {
 	ctx = commandorder.BeginCommand(ctx)
 	request := &pb.HoldProjectRequest{Project: project, Tag: tag, AllowUnprotected: options.AllowUnprotected}
-	failures := &failureSummary{report: options.ReportFailure}
+	failures := &failureSummary{report: deduplicateFailures(options.ReportFailure)}
 	open := func(ctx context.Context) (pb.Tags_HoldProjectClient, error) {
 		return pb.NewTagsClient(c.profile.Core).HoldProject(ctx, request)
 	}

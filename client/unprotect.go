@@ -14,7 +14,8 @@ import (
 type UnprotectOptions struct {
 	// Undo keeps the copies that were released and have not been deleted yet.
 	Undo bool
-	// ReportFailure, if set, is called for each version that is retained or in a frozen project.
+	// ReportFailure, if set, is called for the versions that are retained or in a frozen project, once for each path
+	// and reason.
 	ReportFailure func(FileFailure)
 }
 
@@ -39,16 +40,17 @@ func (c *Client) Unprotect(ctx context.Context, target Target, options Unprotect
 	ctx = commandorder.BeginCommand(ctx)
 	var result UnprotectResult
 	var failures *failureSummary
+	reportFailure := deduplicateFailures(options.ReportFailure)
 	var restarts watchdog.RestartTracker
 	open := func(ctx context.Context) (pb.StorageMaintenance_UpdateCopiesClient, error) {
 		// Each attempt covers every version, so its failures replace the earlier ones.
-		failures = &failureSummary{report: options.ReportFailure}
+		failures = &failureSummary{report: reportFailure}
 		return pb.NewStorageMaintenanceClient(c.profile.Core).UpdateCopies(ctx, request)
 	}
 	err := watchdog.ReadStream(ctx, c.options.Timeout, open, func(progress *pb.UpdateCopiesProgress) error {
 		if progress.GetIsFirst() {
 			restarts.BeginAttempt()
-			failures = &failureSummary{report: options.ReportFailure}
+			failures = &failureSummary{report: reportFailure}
 		}
 		for _, failure := range progress.GetFailures() {
 			failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+)
+
+// growingCatalog has a project that changes after each listing. Version 1 has "data/a" with the content "1", and
+// version 2 has "data/a" and "data/b" with the content "2".
+type growingCatalog struct {
+	pb.CatalogClient
+	itemVersion uint64
+}
+
+func (c *growingCatalog) List(
+	_ context.Context, request *pb.ListRequest, _ ...grpc.CallOption,
+) (pb.Catalog_ListClient, error) {
+	c.itemVersion++
+	if request.Version != nil && request.Version.ItemVersion != c.itemVersion {
+		return nil, errcode.New(errcode.Corrupt, "the project has changed")
+	}
+	page := &pb.ListPage{Version: &pb.ListingVersion{ProjectId: 1, ItemVersion: c.itemVersion}}
+	hash := content.Sum([]byte{'0' + byte(c.itemVersion)})
+	for _, path := range []string{"data/a", "data/b"}[:c.itemVersion] {
+		page.Entries = append(page.Entries, &pb.Entry{Path: []byte(path), File: &pb.FileVersion{Hash: hash[:], Size: 1}})
+	}
+	return &singlePageStream{page: page}, nil
+}
+
+func TestExactCheckComparesWithOneVersion(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(directory+"/data", 0o755))
+	for _, path := range []string{"/data/a", "/data/b"} {
+		require.NoError(t, os.WriteFile(directory+path, []byte("1"), 0o644))
+	}
+	c := &Client{options: Options{Timeout: time.Minute}, positions: newPositionStore(""), catalog: &growingCatalog{}}
+	fileCount, err := c.CheckExactDirectory(t.Context(), Target{Name: "study"}, directory, nil)
+	require.ErrorContains(t, err, `"data/b": study has no such file`)
+	require.EqualValues(t, 1, fileCount)
+}
