@@ -89,6 +89,13 @@ func clearCollection(tx kv.Writer, target *pb.IndexIncarnation) error {
 	return kv.SetMessage(tx, key, &state)
 }
 
+// GetIncarnation returns the incarnation of collection to which its entries in reader belong.
+func GetIncarnation(reader kv.Reader, collection *pb.Collection) (uint64, error) {
+	var state pb.IndexPublisherState
+	_, err := kv.GetMessage(reader, makeKey(prefixPublisher, collection.PublisherId), &state)
+	return state.Incarnations[collection.Id], err
+}
+
 // advanceIncarnation deletes a collection's entries and updates state if incarnation is later than
 // the one in state. A delayed command therefore never deletes newer entries.
 func advanceIncarnation(tx kv.Writer, state *pb.IndexPublisherState, collectionID, incarnation uint64) error {

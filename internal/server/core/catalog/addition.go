@@ -71,6 +71,9 @@ func (c *itemChange) stageAdditions(ctx context.Context, collections map[string]
 		if err != nil {
 			return err
 		}
+		if err := source.checkNotRepublished(ctx); err != nil {
+			return err
+		}
 		if err := source.stageSelector(ctx, selected, true); err != nil {
 			return err
 		}
@@ -84,6 +87,16 @@ func (c *itemChange) stageAdditions(ctx context.Context, collections map[string]
 		return errcode.FromFailure(c.failures[0].Failure)
 	}
 	return nil
+}
+
+// checkNotRepublished refuses to pin the entries of a publish that began after the scan, and may be incomplete.
+func (s *itemSource) checkNotRepublished(ctx context.Context) error {
+	isLater, err := s.hasLaterIndex(s.collection)
+	if isLater && !selectsDurableVersions(s.message) && s.hasEntries(nil) && !s.hasStoppedIndexing(ctx, s.collection.Id) {
+		return errcode.New(errcode.Conflict, "nothing was changed, because collection %q was published again during "+
+			"the addition: run it again", s.collection.Name)
+	}
+	return err
 }
 
 // stageSelector stages the addition of selected. Its parent must have been staged. fallsBackToDurable

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // UpdateItems returns a failure as its error, because clients of version 1 ignore the failures of an update.
@@ -57,9 +58,30 @@ func (r *request) updateItems(ctx context.Context, message *pb.ProjectRequest) (
 		return response, err
 	}
 	return r.runItemChange(ctx, message, func(c *itemChange) error {
-		c.mirroring.IsUpdate = true
-		return c.visitUpdatedSources(ctx, func(source *itemSource) error { return source.stageUpdate(ctx) })
+		return c.stageUpdates(ctx, planned.resolved.collections)
 	})
+}
+
+// stageUpdates takes the project's collections as they were when the scans were planned. It leaves out one that was
+// unpublished then or has been since, because a later publish may not have indexed all its files yet.
+func (c *itemChange) stageUpdates(ctx context.Context, planned []*pb.Collection) error {
+	c.mirroring.IsUpdate = true
+	return c.visitUpdatedSources(ctx, func(source *itemSource) error {
+		i := slices.IndexFunc(planned, func(known *pb.Collection) bool { return known.Id == source.collection.Id })
+		if i < 0 || planned[i].Unpublished {
+			return nil
+		}
+		if isLater, err := source.hasLaterIndex(planned[i]); isLater || err != nil {
+			return err
+		}
+		return source.stageUpdate(ctx)
+	})
+}
+
+// hasLaterIndex reports whether any entries of s.view are from a publish after the state planned of its collection.
+func (s *itemSource) hasLaterIndex(planned *pb.Collection) (bool, error) {
+	incarnation, err := index.GetIncarnation(s.view, planned)
+	return incarnation > planned.Incarnation || incarnation == planned.Incarnation && planned.Unpublished, err
 }
 
 func (c *itemChange) visitUpdatedSources(ctx context.Context, visit func(*itemSource) error) error {
