@@ -48,7 +48,8 @@ func stampHeader(tx kv.Writer, entry kv.LogEntry) error {
 	}
 	// An activation can skip versions, so the previous format selects the migrations.
 	needsHashedMigration := header.FormatVersion < GetFormatVersion(version.Hashed)
-	if header.FormatVersion < GetFormatVersion(version.Fenced) && entry.Version >= version.Fenced {
+	needsFencedMigration := header.FormatVersion < GetFormatVersion(version.Fenced) && entry.Version >= version.Fenced
+	if needsFencedMigration {
 		header.LastUncountedStripeId = header.LastStripeId
 		if err := countEarlierStripes(tx, header); err != nil {
 			return err
@@ -60,7 +61,10 @@ func stampHeader(tx kv.Writer, entry kv.LogEntry) error {
 			return err
 		}
 	}
-	return kv.SetMessage(tx, encodeKey(prefixHeader), header)
+	if err := kv.SetMessage(tx, encodeKey(prefixHeader), header); err != nil || !needsFencedMigration {
+		return err
+	}
+	return excludeEarlierSites(tx, entry)
 }
 
 // ApplyCommands applies decoded commands at the index and time of entry, and returns the last one's result.

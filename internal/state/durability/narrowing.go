@@ -46,6 +46,12 @@ func (r *RegionRules) PlanNarrowing(
 	if err := r.checkRequestedRegion(request, collectionRegion); err != nil {
 		return nil, nil, err
 	}
+	// The rule may have the region already, so that no command would check this.
+	if begin.ReplacesRule {
+		if err := r.checkReplacement(required); err != nil {
+			return nil, nil, err
+		}
+	}
 	if len(begin.Paths) > 0 {
 		if err := r.checkBeginning(request, begin.Paths); err != nil {
 			return nil, nil, err

@@ -211,11 +211,8 @@ func (t *transaction) narrowRegion(command *pb.NarrowRegionCommand) error {
 		return err
 	}
 	if command.ReplacesRule {
-		if hasStripes, err := hasPrefix(t.tx, encodeKey(prefixSummary, command.CollectionId)); err != nil {
+		if err := rules.checkReplacement(command.Region); err != nil {
 			return err
-		} else if hasStripes {
-			return errcode.New(errcode.Placement, "region %q is not inside the collection's region, which never "+
-				"widens once the collection has durable copies", command.Region)
 		}
 	}
 	for _, path := range command.Paths {
@@ -240,6 +237,16 @@ func (t *transaction) narrowRegion(command *pb.NarrowRegionCommand) error {
 	}
 	rules.Version++
 	return t.saveRegions(rules, command.Region)
+}
+
+// checkReplacement refuses newRegion, which is not inside the collection's, if that has a stripe.
+func (r *RegionRules) checkReplacement(newRegion string) error {
+	hasStripes, err := hasPrefix(r.reader, encodeKey(prefixSummary, r.collectionID))
+	if !hasStripes || err != nil {
+		return err
+	}
+	return errcode.New(errcode.Placement, "region %q is not inside the collection's region, which never "+
+		"widens once the collection has durable copies", newRegion)
 }
 
 // changeRule changes the rule of path in the cache of rules.

@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -19,20 +20,62 @@ func (t *transaction) addRegionExclusions(site *pb.StorageSite) error {
 	if t.entry.Version < version.Fenced {
 		return nil
 	}
-	return scanCollectionRegions(t.tx, func(collectionID uint64, regions []string) {
+	return scanCollectionRegions(t.tx, func(collectionID uint64, regions []string) error {
 		for _, inner := range regions {
-			if slices.Contains(site.Regions, inner) && slices.ContainsFunc(regions, func(outer string) bool {
+			if !slices.Contains(site.Regions, inner) {
+				continue
+			}
+			// regions lacks the collection's own while no stripe has been in it.
+			collectionRegion, err := getLastCollectionRegion(t.tx, collectionID, inner)
+			if err != nil {
+				return err
+			}
+			isOutsideCollection := collectionRegion != "" && !slices.Contains(site.Regions, collectionRegion)
+			if isOutsideCollection || slices.ContainsFunc(regions, func(outer string) bool {
 				return !slices.Contains(site.Regions, outer) && t.table.IsInside(collectionID, inner, outer)
 			}) {
 				site.RegionExclusions = append(site.RegionExclusions,
 					&pb.RegionExclusion{CollectionId: collectionID, Region: inner})
 			}
 		}
+		return nil
 	})
 }
 
+// getLastCollectionRegion returns the collection_region of the last stripe in stripeRegion, or "".
+func getLastCollectionRegion(reader kv.Reader, collectionID uint64, stripeRegion string) (string, error) {
+	prefix, summary := encodeSummaryPrefix(collectionID, stripeRegion), &pb.StripeSummary{}
+	iterator, err := reader.NewIterator(prefix, kv.GetPrefixEnd(prefix))
+	if err != nil {
+		return "", err
+	}
+	if iterator.Last() {
+		err = proto.Unmarshal(iterator.Value(), summary)
+	}
+	return summary.CollectionRegion, errors.Join(err, iterator.Close())
+}
+
+// excludeEarlierSites follows the activation of version.Fenced. Of the containments that earlier joins have ended, it
+// restores those that stripes record, since the collection could otherwise save nothing.
+func excludeEarlierSites(tx kv.Writer, entry kv.LogEntry) error {
+	t, err := beginTransaction(tx, entry)
+	if err != nil {
+		return err
+	}
+	for _, site := range t.table.Sites {
+		joined := &pb.StorageSite{Regions: site.Regions}
+		if err := t.addRegionExclusions(joined); err != nil {
+			return err
+		}
+		if len(joined.RegionExclusions) > 0 {
+			t.editSite(site.Name).RegionExclusions = joined.RegionExclusions
+		}
+	}
+	return t.flushTable()
+}
+
 // scanCollectionRegions visits the collections in ascending order, and skips their rules.
-func scanCollectionRegions(reader kv.Reader, visit func(collectionID uint64, regions []string)) error {
+func scanCollectionRegions(reader kv.Reader, visit func(collectionID uint64, regions []string) error) error {
 	for lower := encodeKey(prefixRegions); lower != nil; {
 		start := lower
 		lower = nil
@@ -41,7 +84,9 @@ func scanCollectionRegions(reader kv.Reader, visit func(collectionID uint64, reg
 			if err := proto.Unmarshal(value, record); err != nil {
 				return err
 			}
-			visit(collectionID, record.Regions)
+			if err := visit(collectionID, record.Regions); err != nil {
+				return err
+			}
 			lower = encodeKey(prefixRegions, collectionID+1)
 			return kv.ErrStopScan
 		})

@@ -3,10 +3,13 @@ package durability_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
@@ -66,4 +69,31 @@ func TestCheckReportsAFragmentOutsideAConfirmedRegion(t *testing.T) {
 	violations := f.listViolations()
 	require.Len(t, violations, 1)
 	require.Contains(t, violations[0], `is restricted to region "union"`)
+}
+
+func TestJoinPreservesTheContainmentInACollectionRegionWithoutStripes(t *testing.T) {
+	for _, joinVersion := range []uint32{version.Hashed, version.Fenced} {
+		f := newRegionFixture(t, joinVersion)
+		_, err := durability.Apply(f.state, kv.LogEntry{Version: joinVersion, IsActivation: true})
+		require.NoError(t, err)
+		f.requireStep("", confirmStep)
+		file := newFile("a", 1)
+		reservation := f.planUpload(narrowRegion, file)
+		reservation.GetReserveStripes().Stripes[0].CollectionRegion = wideRegion
+		require.NoError(t, f.commitFiles(f.requireApplied(reservation).Stripes[0], file))
+		f.Directory.Sites = append(f.Directory.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{narrowRegion}})
+		require.NoError(t, f.SyncSites())
+
+		if joinVersion < version.Fenced {
+			publish := &pb.NarrowRegionRequest{Step: confirmStep, Paths: [][]byte{nil}, Region: narrowRegion, IsForPublish: true}
+			_, _, err = f.loadRules().PlanNarrowing(publish, wideRegion, func(string) bool { return false })
+			assert.ErrorContains(t, err, "never widens")
+			_, err = durability.Apply(f.state, kv.LogEntry{Version: version.Fenced, IsActivation: true})
+			require.NoError(t, err)
+		}
+		resolved, err := f.loadRules().ResolveRegion(wideRegion, []byte("b"), nil)
+		assert.NoError(t, err, "join under version %d", joinVersion)
+		assert.Equal(t, narrowRegion, resolved)
+		require.False(t, f.loadTable().IsInside(collectionID+1, narrowRegion, wideRegion), "others may use the site")
+	}
 }
