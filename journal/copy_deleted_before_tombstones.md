@@ -14,6 +14,9 @@ records of the path and of the snapshot. In both, a frozen project holds the ear
 1. An `unprotect` before the snapshot is undone, and one after it deletes the later copy. The read must fail.
 2. The first `unprotect` deletes the later copy, and the second nothing. The read must return the earlier copy.
 
-Failing the read in both would make a retained version of the second history unreadable.
+A later attempt looked for evidence in all of the group's state, such as the records of releases and deleted stripes. With
+a second file that both `unprotect`s release and undo, the two histories leave the same bytes under every key. Failing the
+read in both would make a retained version of the second history unreadable.
 
-**Test.** `test/reproductions/wrong/copy_deleted_before_tombstones.py`, an expected failure.
+**Tests.** `test/reproductions/wrong/copy_deleted_before_tombstones.py`, an expected failure;
+`TestVersion2StateDoesNotShowWhetherASnapshotHadADeletedCopy` compares the two histories.
