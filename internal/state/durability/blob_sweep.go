@@ -93,26 +93,11 @@ func (s *Sweeper) planTraceSweep(batch *pb.SweepBlobsCommand, start, prefix []by
 
 // planPartSweep returns the command that drops the next parts of ended sessions from stripe, or nil if it has none.
 func planPartSweep(reader kv.Reader, stripe *pb.Stripe) (*pb.SweepBlobsCommand, error) {
-	sweep := &pb.SweepBlobsCommand{StripeId: stripe.Id}
-	err := ScanPackItems(reader, stripe.Id, func(item *pb.PackItem) error {
-		if len(sweep.PartHashes) == maxSweptPartCount {
-			return kv.ErrStopScan
-		}
-		key, part := encodePartKey(stripe.CollectionId, item.File.Hash, item.Extent), &pb.BlobPart{}
-		if isPart, err := kv.GetMessage(reader, key, part); !isPart || err != nil {
-			return err
-		}
-		endNanos, err := getSessionEnd(reader, part.SessionId)
-		isListed := func(hash []byte) bool { return bytes.Equal(hash, item.File.Hash) }
-		if endNanos != 0 && !slices.ContainsFunc(sweep.PartHashes, isListed) {
-			sweep.PartHashes = append(sweep.PartHashes, bytes.Clone(item.File.Hash))
-		}
-		return err
-	})
-	if len(sweep.PartHashes) == 0 {
+	hashes, err := listInterruptedHashes(reader, stripe.Id, nil)
+	if len(hashes) == 0 {
 		return nil, err
 	}
-	return sweep, err
+	return &pb.SweepBlobsCommand{StripeId: stripe.Id, PartHashes: hashes[:min(len(hashes), maxSweptPartCount)]}, err
 }
 
 // isStripeGone reports whether a stripe has been deleted, and its stores have confirmed that.

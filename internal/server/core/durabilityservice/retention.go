@@ -72,10 +72,14 @@ func (s *service) updateAllCopies(
 	var releaseIndex uint64
 	for startAfter, isFirst := (&pb.FileVersion{}), true; ; isFirst = false {
 		files, err := listCopies(s.replica.GetReader(raftgroup.Durability), collection.Id, request.Path, startAfter)
-		if err == nil && len(files) == 0 && isFirst {
-			return errcode.New(errcode.NotFound, "%q has no durable copy", request.Collection+":"+string(request.Path))
+		if err != nil {
+			return err
 		}
-		if err != nil || len(files) == 0 {
+		if len(files) == 0 {
+			hasParts, err := s.releaseParts(ctx, collection.Id, request)
+			if err == nil && isFirst && !hasParts {
+				return errcode.New(errcode.NotFound, "%q has no durable copy", request.Collection+":"+string(request.Path))
+			}
 			return err
 		}
 		startAfter = files[len(files)-1]
@@ -111,6 +115,24 @@ func (s *service) updateAllCopies(
 			return err
 		}
 	}
+}
+
+// releaseParts drops the parts of the interrupted uploads that request releases, and reports whether there were any.
+// They are no saved data, so they have no retention period.
+func (s *service) releaseParts(ctx context.Context, collectionID uint64, request *pb.UpdateCopiesRequest) (bool, error) {
+	if request.Action != pb.CopyAction_COPY_ACTION_RELEASE || s.replica.GetVersion(raftgroup.Durability) < version.Fenced {
+		return false, nil
+	}
+	view := s.replica.OpenView(raftgroup.Durability)
+	sweeps, err := durability.PlanPartRelease(view, collectionID, request.Path)
+	view.Close()
+	for _, sweep := range sweeps {
+		command := &pb.SnapshotCommand{CollectionId: collectionID, Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: sweep}}
+		if _, _, err := s.proposeSnapshotCommand(ctx, command); err != nil {
+			return false, err
+		}
+	}
+	return len(sweeps) > 0, err
 }
 
 // predictRefusal reports whether each of files, which belong to one collection, is held or retained, and is not
