@@ -29,10 +29,20 @@ stops `syncSites` for good. A run that admitted the site again showed its group 
 admitted again outside the stripe's region makes `placement.Validate` refuse that stripe's repairs until a compaction
 replaces it.
 
-**Still open.** The restore cannot use content that a `protect` saved again. Those sources still wait for the last export, unless they hold erased or narrowed data. Compactions by cbb6760
-left no copies.
+**Content that was saved again** has a new record, so no origin address of the backup leads to it. Each commit that
+saves content or a part of it again now copies its manifest too, and every copy carries the salts and ranges of the blobs
+whose roots it has. The items would not do, because a compaction strips `parts` and `dropped_ranges`. After the moves,
+the restore replaces each blob that is still lost, if it finds every range of a later one in such stripes or in the
+backup's base blob. Runs recovered a file of 1.2 GiB in two stripes, and one that a compaction had then moved. The
+sources still wait for the last export, since a commit does not require the copy.
+
+**Still open.** A later blob that reuses blocks of a version which the backup lacks has ranges in ordinary stripes,
+which have no copy. Copying every manifest would add a round of disk writes to each commit. A copy of format 1 is not
+converted to the later blob, which was not tried; a link to an existing blob would send no copy either. A copy omits
+blobs beyond 16,384 further ranges, and compactions by cbb6760 left no copies.
 
 **Tests.** `TestRestoreFollowsSuccessiveCompactions`, `TestCopiedManifestsEndTheRetentionOfSources`,
 `TestRestoreRecoversATargetAtLaterSitesAndStores`, `TestOnlyAStoredBackupEndsTheRetentionForThePreviousOne`, `testErasure`,
 `test/reproductions/loss/exported_backup_loses_files_after_erasure.py`, and
-`backup_lacks_store_of_compacted_stripe.py` beside it.
+`backup_lacks_store_of_compacted_stripe.py` and `backup_lacks_resaved_content.py` beside it;
+`TestRestoreFindsContentThatWasSavedAgain`, and `TestRestoreFindsACopyOfFormat1ThatWasSavedAgain`, an expected failure.

@@ -2363,9 +2363,12 @@ type UpdateCopiesCommand struct {
 	// With COPY_ACTION_RELEASE: an unprotect of this path that has released nothing so far.
 	BegunRelease *PathRelease `protobuf:"bytes,51,opt,name=begun_release,json=begunRelease,proto3" json:"begun_release,omitempty"`
 	// For its later batches: the log index of the first that released a copy.
-	ReleaseIndex  uint64 `protobuf:"varint,52,opt,name=release_index,json=releaseIndex,proto3" json:"release_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReleaseIndex uint64 `protobuf:"varint,52,opt,name=release_index,json=releaseIndex,proto3" json:"release_index,omitempty"`
+	// With COPY_ACTION_DELETE: copies with this delete_after_ns are due, because the proposer's monotonic clock has
+	// measured their retention period.
+	ElapsedDeleteAfterNs int64 `protobuf:"varint,55,opt,name=elapsed_delete_after_ns,json=elapsedDeleteAfterNs,proto3" json:"elapsed_delete_after_ns,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *UpdateCopiesCommand) Reset() {
@@ -2457,6 +2460,13 @@ func (x *UpdateCopiesCommand) GetBegunRelease() *PathRelease {
 func (x *UpdateCopiesCommand) GetReleaseIndex() uint64 {
 	if x != nil {
 		return x.ReleaseIndex
+	}
+	return 0
+}
+
+func (x *UpdateCopiesCommand) GetElapsedDeleteAfterNs() int64 {
+	if x != nil {
+		return x.ElapsedDeleteAfterNs
 	}
 	return 0
 }
@@ -2950,8 +2960,10 @@ type DurabilityResult struct {
 	HoldSet         *HoldSet          `protobuf:"bytes,91,opt,name=hold_set,json=holdSet,proto3" json:"hold_set,omitempty"`
 	// The items that keep a stripe from committing, or the files that were not linked, by index.
 	RefusedIndexes []uint32 `protobuf:"varint,131,rep,packed,name=refused_indexes,json=refusedIndexes,proto3" json:"refused_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The committed stripe holds content, or a part of it, that other stripes held before.
+	SupersedesStripes bool `protobuf:"varint,132,opt,name=supersedes_stripes,json=supersedesStripes,proto3" json:"supersedes_stripes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DurabilityResult) Reset() {
@@ -3052,6 +3064,13 @@ func (x *DurabilityResult) GetRefusedIndexes() []uint32 {
 		return x.RefusedIndexes
 	}
 	return nil
+}
+
+func (x *DurabilityResult) GetSupersedesStripes() bool {
+	if x != nil {
+		return x.SupersedesStripes
+	}
+	return false
 }
 
 var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
@@ -3257,7 +3276,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
 	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\x12\"\n" +
-	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\xcb\x03\n" +
+	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\x88\x04\n" +
 	"\x13UpdateCopiesCommand\x12/\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12.\n" +
@@ -3268,7 +3287,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\bpin_kind\x185 \x01(\x0e2\x14.fedstore.v1.PinKindB\x04\x88\xb5\x18\x03R\apinKind\x12-\n" +
 	"\x0fverifies_copies\x186 \x01(\bB\x04\x88\xb5\x18\x03R\x0everifiesCopies\x12C\n" +
 	"\rbegun_release\x183 \x01(\v2\x18.fedstore.v1.PathReleaseB\x04\x88\xb5\x18\x02R\fbegunRelease\x12)\n" +
-	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xf0\x0f\n" +
+	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\x12;\n" +
+	"\x17elapsed_delete_after_ns\x187 \x01(\x03B\x04\x88\xb5\x18\x03R\x14elapsedDeleteAfterNs\"\xf0\x0f\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3305,7 +3325,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0eswitch_stripes\x18\xa0\x01 \x01(\v2!.fedstore.v1.SwitchStripesCommandB\x04\x88\xb5\x18\x02H\x00R\rswitchStripes\x12^\n" +
 	"\x13clear_garbage_marks\x18\xa1\x01 \x01(\v2%.fedstore.v1.ClearGarbageMarksCommandB\x04\x88\xb5\x18\x02H\x00R\x11clearGarbageMarks\x12j\n" +
 	"\x17delete_replaced_stripes\x18\xa2\x01 \x01(\v2).fedstore.v1.DeleteReplacedStripesCommandB\x04\x88\xb5\x18\x02H\x00R\x15deleteReplacedStripesB\t\n" +
-	"\acommand\"\xba\x05\n" +
+	"\acommand\"\xf0\x05\n" +
 	"\x10DurabilityResult\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x12%\n" +
@@ -3316,7 +3336,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0eabsent_indexes\x183 \x03(\rR\rabsentIndexes\x12]\n" +
 	"\x10holding_projects\x18Z \x03(\v22.fedstore.v1.DurabilityResult.HoldingProjectsEntryR\x0fholdingProjects\x12/\n" +
 	"\bhold_set\x18[ \x01(\v2\x14.fedstore.v1.HoldSetR\aholdSet\x12(\n" +
-	"\x0frefused_indexes\x18\x83\x01 \x03(\rR\x0erefusedIndexes\x1a@\n" +
+	"\x0frefused_indexes\x18\x83\x01 \x03(\rR\x0erefusedIndexes\x124\n" +
+	"\x12supersedes_stripes\x18\x84\x01 \x01(\bB\x04\x88\xb5\x18\x03R\x11supersedesStripes\x1a@\n" +
 	"\x12RetainUntilNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +

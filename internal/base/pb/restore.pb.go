@@ -261,13 +261,16 @@ func (x *StoredStripes) GetManifestStripeIds() []uint64 {
 	return nil
 }
 
-// ManifestCopy describes a target of a compaction to the restore of an earlier backup.
+// ManifestCopy describes a target of a compaction, or a stripe that has saved content again, to the restore of an
+// earlier backup.
 type ManifestCopy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With its fragment hashes.
 	Stripe *Stripe `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	// As in CommitStripeCommand.
-	Items         []byte `protobuf:"bytes,2,opt,name=items,proto3" json:"items,omitempty"`
+	Items []byte `protobuf:"bytes,2,opt,name=items,proto3" json:"items,omitempty"`
+	// By the offset of the item that has its root: the salt and all ranges of a blob. Only origin addresses are read.
+	Blobs         map[uint64]*Blob `protobuf:"bytes,3,rep,name=blobs,proto3" json:"blobs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +315,13 @@ func (x *ManifestCopy) GetStripe() *Stripe {
 func (x *ManifestCopy) GetItems() []byte {
 	if x != nil {
 		return x.Items
+	}
+	return nil
+}
+
+func (x *ManifestCopy) GetBlobs() map[uint64]*Blob {
+	if x != nil {
+		return x.Blobs
 	}
 	return nil
 }
@@ -604,7 +614,7 @@ type AgentRegistrations_Registration struct {
 
 func (x *AgentRegistrations_Registration) Reset() {
 	*x = AgentRegistrations_Registration{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +626,7 @@ func (x *AgentRegistrations_Registration) String() string {
 func (*AgentRegistrations_Registration) ProtoMessage() {}
 
 func (x *AgentRegistrations_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +668,7 @@ type AgentNarrowings_Narrowing struct {
 
 func (x *AgentNarrowings_Narrowing) Reset() {
 	*x = AgentNarrowings_Narrowing{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +680,7 @@ func (x *AgentNarrowings_Narrowing) String() string {
 func (*AgentNarrowings_Narrowing) ProtoMessage() {}
 
 func (x *AgentNarrowings_Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,10 +738,15 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\n" +
 	"stripe_ids\x18\x01 \x03(\x04R\tstripeIds\x12\x19\n" +
 	"\bdisk_ids\x18\x02 \x03(\x04R\adiskIds\x12.\n" +
-	"\x13manifest_stripe_ids\x18\x03 \x03(\x04R\x11manifestStripeIds\"Q\n" +
+	"\x13manifest_stripe_ids\x18\x03 \x03(\x04R\x11manifestStripeIds\"\xda\x01\n" +
 	"\fManifestCopy\x12+\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x13.fedstore.v1.StripeR\x06stripe\x12\x14\n" +
-	"\x05items\x18\x02 \x01(\fR\x05items\"5\n" +
+	"\x05items\x18\x02 \x01(\fR\x05items\x12:\n" +
+	"\x05blobs\x18\x03 \x03(\v2$.fedstore.v1.ManifestCopy.BlobsEntryR\x05blobs\x1aK\n" +
+	"\n" +
+	"BlobsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fedstore.v1.BlobR\x05value:\x028\x01\"5\n" +
 	"\x16GetManifestCopyRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\"U\n" +
 	"\x15CheckKeptGroupRequest\x12\x1b\n" +
@@ -785,7 +800,7 @@ func file_fedstore_v1_restore_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_restore_proto_rawDescData
 }
 
-var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fedstore_v1_restore_proto_goTypes = []any{
 	(*ReplicaExtractRequest)(nil),           // 0: fedstore.v1.ReplicaExtractRequest
 	(*ReplicaExtractChunk)(nil),             // 1: fedstore.v1.ReplicaExtractChunk
@@ -798,42 +813,46 @@ var file_fedstore_v1_restore_proto_goTypes = []any{
 	(*CheckHistoryResponse)(nil),            // 8: fedstore.v1.CheckHistoryResponse
 	(*AgentRegistrations)(nil),              // 9: fedstore.v1.AgentRegistrations
 	(*AgentNarrowings)(nil),                 // 10: fedstore.v1.AgentNarrowings
-	(*AgentRegistrations_Registration)(nil), // 11: fedstore.v1.AgentRegistrations.Registration
-	nil,                                     // 12: fedstore.v1.AgentRegistrations.RegistrationsEntry
-	(*AgentNarrowings_Narrowing)(nil),       // 13: fedstore.v1.AgentNarrowings.Narrowing
-	(*Stripe)(nil),                          // 14: fedstore.v1.Stripe
-	(*Directory)(nil),                       // 15: fedstore.v1.Directory
-	(*Collection)(nil),                      // 16: fedstore.v1.Collection
-	(*Empty)(nil),                           // 17: fedstore.v1.Empty
+	nil,                                     // 11: fedstore.v1.ManifestCopy.BlobsEntry
+	(*AgentRegistrations_Registration)(nil), // 12: fedstore.v1.AgentRegistrations.Registration
+	nil,                                     // 13: fedstore.v1.AgentRegistrations.RegistrationsEntry
+	(*AgentNarrowings_Narrowing)(nil),       // 14: fedstore.v1.AgentNarrowings.Narrowing
+	(*Stripe)(nil),                          // 15: fedstore.v1.Stripe
+	(*Directory)(nil),                       // 16: fedstore.v1.Directory
+	(*Blob)(nil),                            // 17: fedstore.v1.Blob
+	(*Collection)(nil),                      // 18: fedstore.v1.Collection
+	(*Empty)(nil),                           // 19: fedstore.v1.Empty
 }
 var file_fedstore_v1_restore_proto_depIdxs = []int32{
-	14, // 0: fedstore.v1.ManifestCopy.stripe:type_name -> fedstore.v1.Stripe
-	15, // 1: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.Directory
-	12, // 2: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
-	13, // 3: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
-	16, // 4: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
-	11, // 5: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
-	17, // 6: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
-	0,  // 7: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
-	17, // 8: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
-	17, // 9: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
-	4,  // 10: fedstore.v1.StripeWitness.SaveManifestCopy:input_type -> fedstore.v1.ManifestCopy
-	5,  // 11: fedstore.v1.StripeWitness.GetManifestCopy:input_type -> fedstore.v1.GetManifestCopyRequest
-	6,  // 12: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
-	7,  // 13: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
-	15, // 14: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
-	1,  // 15: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
-	2,  // 16: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
-	3,  // 17: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
-	17, // 18: fedstore.v1.StripeWitness.SaveManifestCopy:output_type -> fedstore.v1.Empty
-	4,  // 19: fedstore.v1.StripeWitness.GetManifestCopy:output_type -> fedstore.v1.ManifestCopy
-	17, // 20: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
-	8,  // 21: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
-	14, // [14:22] is the sub-list for method output_type
-	6,  // [6:14] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	15, // 0: fedstore.v1.ManifestCopy.stripe:type_name -> fedstore.v1.Stripe
+	11, // 1: fedstore.v1.ManifestCopy.blobs:type_name -> fedstore.v1.ManifestCopy.BlobsEntry
+	16, // 2: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.Directory
+	13, // 3: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
+	14, // 4: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
+	17, // 5: fedstore.v1.ManifestCopy.BlobsEntry.value:type_name -> fedstore.v1.Blob
+	18, // 6: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
+	12, // 7: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
+	19, // 8: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
+	0,  // 9: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
+	19, // 10: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
+	19, // 11: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
+	4,  // 12: fedstore.v1.StripeWitness.SaveManifestCopy:input_type -> fedstore.v1.ManifestCopy
+	5,  // 13: fedstore.v1.StripeWitness.GetManifestCopy:input_type -> fedstore.v1.GetManifestCopyRequest
+	6,  // 14: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
+	7,  // 15: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
+	16, // 16: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
+	1,  // 17: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
+	2,  // 18: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
+	3,  // 19: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
+	19, // 20: fedstore.v1.StripeWitness.SaveManifestCopy:output_type -> fedstore.v1.Empty
+	4,  // 21: fedstore.v1.StripeWitness.GetManifestCopy:output_type -> fedstore.v1.ManifestCopy
+	19, // 22: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
+	8,  // 23: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_restore_proto_init() }
@@ -851,7 +870,7 @@ func file_fedstore_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_restore_proto_rawDesc), len(file_fedstore_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

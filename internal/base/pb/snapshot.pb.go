@@ -798,8 +798,10 @@ type PruneSnapshotsCommand struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Rules             *PruneRules            `protobuf:"bytes,1,opt,name=rules,proto3" json:"rules,omitempty"`
 	RetentionPeriodNs int64                  `protobuf:"varint,2,opt,name=retention_period_ns,json=retentionPeriodNs,proto3" json:"retention_period_ns,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Instead of a prune: the pruned snapshots with this delete_after_ns become due, as in UpdateCopiesCommand.
+	ElapsedDeleteAfterNs int64 `protobuf:"varint,55,opt,name=elapsed_delete_after_ns,json=elapsedDeleteAfterNs,proto3" json:"elapsed_delete_after_ns,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PruneSnapshotsCommand) Reset() {
@@ -842,6 +844,13 @@ func (x *PruneSnapshotsCommand) GetRules() *PruneRules {
 func (x *PruneSnapshotsCommand) GetRetentionPeriodNs() int64 {
 	if x != nil {
 		return x.RetentionPeriodNs
+	}
+	return 0
+}
+
+func (x *PruneSnapshotsCommand) GetElapsedDeleteAfterNs() int64 {
+	if x != nil {
+		return x.ElapsedDeleteAfterNs
 	}
 	return 0
 }
@@ -1942,10 +1951,11 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"PruneRules\x12&\n" +
 	"\x0fkeep_last_count\x18\x01 \x01(\rR\rkeepLastCount\x12(\n" +
 	"\x10keep_daily_count\x18\x02 \x01(\rR\x0ekeepDailyCount\x12,\n" +
-	"\x12keep_monthly_count\x18\x03 \x01(\rR\x10keepMonthlyCount\"v\n" +
+	"\x12keep_monthly_count\x18\x03 \x01(\rR\x10keepMonthlyCount\"\xb3\x01\n" +
 	"\x15PruneSnapshotsCommand\x12-\n" +
 	"\x05rules\x18\x01 \x01(\v2\x17.fedstore.v1.PruneRulesR\x05rules\x12.\n" +
-	"\x13retention_period_ns\x18\x02 \x01(\x03R\x11retentionPeriodNs\")\n" +
+	"\x13retention_period_ns\x18\x02 \x01(\x03R\x11retentionPeriodNs\x12;\n" +
+	"\x17elapsed_delete_after_ns\x187 \x01(\x03B\x04\x88\xb5\x18\x03R\x14elapsedDeleteAfterNs\")\n" +
 	"\x11SweepPathsCommand\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\"\x87\x01\n" +
 	"\x11SweepBlobsCommand\x12\x1f\n" +

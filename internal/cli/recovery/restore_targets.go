@@ -61,7 +61,7 @@ func (s stoppedCore) recoverTargets(
 			return err
 		}
 	}
-	return nil
+	return recovery.ReplaceBlobs()
 }
 
 // mayBeDeleted reports whether stripe has fewer holders than groups, and a store lacks it on a working disk. A holder

@@ -190,7 +190,11 @@ func (w *copyWriter) listReusedRanges(baseHash []byte, dropped []*pb.BlobRange) 
 func (w *copyWriter) saveRecord(stripe *pb.Stripe, item *pb.PackItem, plan *blobPlan, isNew bool) error {
 	file := item.File
 	if !item.Abandoned && item.Record.RootSize == 0 {
-		w.session.UnreferencedCollectionId = w.collectionID
+		existing, err := w.blobs.findBlob(w.collectionID, file.Hash)
+		if err != nil {
+			return err
+		}
+		w.session.UnreferencedCollectionId, w.resavesPart = w.collectionID, w.resavesPart || existing != nil
 		w.blobs.references[stripe.Id]++
 		part := &pb.BlobPart{Extent: item.Extent, Record: item.Record, SessionId: w.sessionID, KeyId: stripe.KeyId}
 		return w.setMessage(encodePartKey(w.collectionID, file.Hash, item.Extent), part)
@@ -199,7 +203,7 @@ func (w *copyWriter) saveRecord(stripe *pb.Stripe, item *pb.PackItem, plan *blob
 	var saved *Blob
 	var err error
 	if isUsed {
-		saved, err = w.createBlob(stripe, item, plan)
+		saved, err = w.blobs.createBlob(stripe, item, plan)
 	} else if err = w.saveHashTrace(w.collectionID, file.Hash, stripe.Id); err == nil && !item.Abandoned {
 		saved, err = w.blobs.findBlob(w.collectionID, file.Hash)
 	}
@@ -217,10 +221,10 @@ func (w *copyWriter) saveRecord(stripe *pb.Stripe, item *pb.PackItem, plan *blob
 }
 
 // createBlob stores the blob whose root is in item. It replaces an existing one for all its copies.
-func (w *copyWriter) createBlob(stripe *pb.Stripe, item *pb.PackItem, plan *blobPlan) (*Blob, error) {
+func (w *blobWriter) createBlob(stripe *pb.Stripe, item *pb.PackItem, plan *blobPlan) (*Blob, error) {
 	record := plan.record
 	end := getOriginEnd(record)
-	created := &Blob{CollectionID: w.collectionID, Hash: item.File.Hash, StoredBlob: &pb.StoredBlob{
+	created := &Blob{CollectionID: stripe.CollectionId, Hash: item.File.Hash, StoredBlob: &pb.StoredBlob{
 		Size: item.File.Size, Region: stripe.Region,
 		Blob: &pb.Blob{
 			Root: SliceRange(record, end-uint64(item.Record.RootSize), end), RecordOffset: record.OriginOffset,
@@ -229,9 +233,9 @@ func (w *copyWriter) createBlob(stripe *pb.Stripe, item *pb.PackItem, plan *blob
 	}}
 	if plan.existing != nil {
 		created.CopyCount = plan.existing.CopyCount
-		if err := w.blobs.removeRanges(plan.existing); err != nil {
+		if err := w.removeRanges(plan.existing); err != nil {
 			return nil, err
 		}
 	}
-	return created, w.blobs.addRanges(created, plan.ranges)
+	return created, w.addRanges(created, plan.ranges)
 }

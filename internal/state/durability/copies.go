@@ -91,6 +91,8 @@ func (w *copyWriter) saveItems(stripe *pb.Stripe, items []*pb.PackItem, plans []
 	}
 	delete(references, stripe.Id)
 	maps.DeleteFunc(references, func(_ uint64, change int64) bool { return change == 0 })
+	isSuperseding := slices.ContainsFunc(slices.Collect(maps.Values(references)), func(change int64) bool { return change < 0 })
+	t.result.SupersedesStripes = t.entry.Version >= version.Fenced && (isSuperseding || w.resavesPart)
 	return errors.Join(t.markSuperseded(references, stripe.Id), t.applyReferenceChanges(references))
 }
 

@@ -18,6 +18,8 @@ type copyWriter struct {
 	blobs     *blobWriter
 	// claimedPaths have a copy that the command pins or stages.
 	claimedPaths [][]byte
+	// resavesPart is set if the command stores a part of a hash that has a blob.
+	resavesPart bool
 }
 
 // copyContent is a blob, or else extents, that was written or linked in region.

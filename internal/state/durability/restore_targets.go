@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
@@ -14,10 +16,10 @@ import (
 // and moves the references of deleted stripes into it. No compaction changes the origin address of a range or the
 // blocks of an extent, so the last of any number of successive targets suffices.
 
-// GetManifestCopy returns nil unless stripeID is a committed target. The groups have their stores' addresses.
+// GetManifestCopy returns nil unless stripeID is committed. The groups have their stores' addresses.
 func GetManifestCopy(reader kv.Reader, table *SiteTable, stripeID uint64) (*pb.ManifestCopy, error) {
 	stripe, err := GetStripe(reader, stripeID)
-	if !stripe.GetIsCompacted() {
+	if stripe == nil {
 		return nil, err
 	}
 	items, isCommitted, err := reader.Get(encodeKey(prefixItems, stripeID))
@@ -25,7 +27,8 @@ func GetManifestCopy(reader kv.Reader, table *SiteTable, stripeID uint64) (*pb.M
 		return nil, err
 	}
 	table.Annotate(stripe)
-	return &pb.ManifestCopy{Stripe: stripe, Items: items}, nil
+	blobs, err := describeBlobs(reader, stripeID)
+	return &pb.ManifestCopy{Stripe: stripe, Items: items, Blobs: blobs}, err
 }
 
 // TargetRecovery moves the references of deleted stripes to later targets. It follows PrepareRestore.
@@ -37,12 +40,28 @@ type TargetRecovery struct {
 	entry kv.LogEntry
 	// sourceIDs has the deleted stripes by the content of their items.
 	sourceIDs map[blobKey][]uint64
+	isDeleted map[uint64]bool
+	// resavedRoots and stripesByOrigin, which has the holders of each origin stripe's records, serve ReplaceBlobs.
+	resavedRoots    []resavedRoot
+	stripesByOrigin map[uint64][]*laterStripe
+}
+
+// laterStripe is a stripe that followed the backup, with a legal placement.
+type laterStripe struct {
+	manifest       *pb.ManifestCopy
+	items          []*pb.PackItem
+	locations      *targetTable
+	replacesSource func(sourceID uint64) bool
 }
 
 // NewTargetRecovery returns the recovery of the referenced stripes with deletedIDs.
 func NewTargetRecovery(tx kv.Writer, entry kv.LogEntry, deletedIDs []uint64) (*TargetRecovery, error) {
-	r := &TargetRecovery{tx: tx, entry: entry, sourceIDs: map[blobKey][]uint64{}}
+	r := &TargetRecovery{
+		tx: tx, entry: entry, sourceIDs: map[blobKey][]uint64{}, isDeleted: map[uint64]bool{},
+		stripesByOrigin: map[uint64][]*laterStripe{},
+	}
 	for _, stripeID := range deletedIDs {
+		r.isDeleted[stripeID] = true
 		err := ScanPackItems(tx, stripeID, func(item *pb.PackItem) error {
 			key := newBlobKey(item.File.CollectionId, item.File.Hash)
 			r.sourceIDs[key] = append(r.sourceIDs[key], stripeID)
@@ -55,7 +74,7 @@ func NewTargetRecovery(tx kv.Writer, entry kv.LogEntry, deletedIDs []uint64) (*T
 	return r, nil
 }
 
-// AddTarget does nothing unless manifest has bytes of a deleted stripe for which replacesSource is true.
+// AddTarget changes no state unless manifest has bytes of a deleted stripe for which replacesSource is true.
 func (r *TargetRecovery) AddTarget(manifest *pb.ManifestCopy, replacesSource func(sourceID uint64) bool) error {
 	t, err := beginTransaction(r.tx, r.entry)
 	if err != nil {
@@ -74,18 +93,24 @@ func (r *TargetRecovery) AddTarget(manifest *pb.ManifestCopy, replacesSource fun
 	if err := t.addTargetStores(target, r.Sites); err != nil || placement.Validate(target, t.table) != nil {
 		return err
 	}
+	later := &laterStripe{manifest, items, newTargetTable(items), replacesSource}
+	if err := r.moveReferences(t, later); err != nil {
+		return err
+	}
+	return r.noteResavedContent(later)
+}
+
+func (r *TargetRecovery) moveReferences(t *transaction, target *laterStripe) error {
 	s := t.newStripeSwitch()
 	defer s.cursor.Close()
-	s.targets, s.locations = []*pb.Stripe{target}, newTargetTable(items)
+	s.targets, s.locations = []*pb.Stripe{target.manifest.Stripe}, target.locations
 	var sourceIDs []uint64
-	hasLaterContent := false
-	for _, item := range items {
-		itemSourceIDs := r.sourceIDs[newBlobKey(target.CollectionId, item.File.Hash)]
-		sourceIDs, hasLaterContent = append(sourceIDs, itemSourceIDs...), hasLaterContent || len(itemSourceIDs) == 0
+	for _, item := range target.items {
+		sourceIDs = append(sourceIDs, r.listSourceIDs(item)...)
 	}
 	slices.Sort(sourceIDs)
 	for _, sourceID := range slices.Compact(sourceIDs) {
-		if !replacesSource(sourceID) {
+		if !target.replacesSource(sourceID) {
 			continue
 		}
 		if err := s.planRecovery(sourceID); err != nil {
@@ -95,20 +120,38 @@ func (r *TargetRecovery) AddTarget(manifest *pb.ManifestCopy, replacesSource fun
 	if len(s.blobMoves)+len(s.movedCopies) == 0 {
 		return nil
 	}
+	if err := r.saveLaterStripe(t, target, s.locations.hasGarbage(s.targets[0])); err != nil {
+		return err
+	}
+	if err := errors.Join(s.saveMovedCopies(), s.saveMovedBlobs()); err != nil {
+		return err
+	}
+	return errors.Join(t.applyReferenceChanges(s.references), t.flushTable())
+}
+
+func (r *TargetRecovery) listSourceIDs(item *pb.PackItem) []uint64 {
+	return r.sourceIDs[newBlobKey(item.File.CollectionId, item.File.Hash)]
+}
+
+// saveLaterStripe adds later to the state without a reference, unless it is there. The caller flushes the table.
+func (r *TargetRecovery) saveLaterStripe(t *transaction, later *laterStripe, mayHaveGarbage bool) error {
+	if known, err := GetStripeWithoutHashes(t.tx, later.manifest.Stripe.Id); known != nil || err != nil {
+		return err
+	}
+	manifest := proto.CloneOf(later.manifest)
+	if err := t.addTargetStores(manifest.Stripe, r.Sites); err != nil {
+		return err
+	}
 	if err := t.saveRecoveredTarget(manifest); err != nil {
 		return err
 	}
-	err = errors.Join(t.saveSummary(target, getItemRange(items)),
-		t.indexForCompaction(target, len(items), s.locations.hasGarbage(target)), s.saveMovedCopies(), s.saveMovedBlobs())
-	if err != nil {
-		return err
-	}
 	// Other content may have its only copy here, which a later backup needs.
-	if !hasLaterContent {
+	if !slices.ContainsFunc(later.items, func(item *pb.PackItem) bool { return len(r.listSourceIDs(item)) == 0 }) {
 		restore := GetLastRestore(t.header.Restores)
-		restore.RecoveredStripeIds = append(restore.RecoveredStripeIds, target.Id)
+		restore.RecoveredStripeIds = append(restore.RecoveredStripeIds, manifest.Stripe.Id)
 	}
-	return errors.Join(t.applyReferenceChanges(s.references), t.flushTable())
+	return errors.Join(t.saveSummary(manifest.Stripe, getItemRange(later.items)),
+		t.indexForCompaction(manifest.Stripe, len(later.items), mayHaveGarbage))
 }
 
 // planRecovery is planMoves for the references whose bytes the one target has. The others stay in the source.

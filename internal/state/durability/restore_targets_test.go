@@ -1,6 +1,8 @@
 package durability_test
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -33,6 +35,7 @@ func (f blobFixture) restoreWithTargets(backup kv.Reader, deletedIDs ...uint64) 
 	for _, manifest := range manifests {
 		require.NoError(f.t, recovery.AddTarget(manifest, func(uint64) bool { return true }))
 	}
+	require.NoError(f.t, recovery.ReplaceBlobs())
 	f.checkState()
 }
 
@@ -204,4 +207,65 @@ func TestPreservedTargetStaysReplacedUntilItsRelease(t *testing.T) {
 		f.deleteReplacedStripes()
 		require.Nil(t, f.getStripe(targetID))
 	}
+}
+
+func TestRestoreFindsContentThatWasSavedAgain(t *testing.T) {
+	for _, shape := range []string{"one record", "parts", "base"} {
+		for _, isCompacted := range []bool{false, true} {
+			t.Run(fmt.Sprint(shape, " ", isCompacted), func(t *testing.T) { checkResavedContent(t, shape, isCompacted) })
+		}
+	}
+}
+
+func checkResavedContent(t *testing.T, shape string, isCompacted bool) {
+	f, file, base := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 1<<31), newFile("b", 1<<30)
+	deletedIDs := []uint64{f.saveBlobs(wideRegion, file), f.saveBlobs(wideRegion, base)}
+	backup := f.state.Clone()
+	f.damageGroups(deletedIDs[0], 1)
+	commitItems := func(items ...*pb.PackItem) {
+		commit := durabilitytest.NewCommitCommand(f.reserveRecords(1, wideRegion, items...), items)
+		require.True(t, f.requireApplied(commit).SupersedesStripes)
+	}
+	root := newRootItem(renameFile(file, "b"))
+	switch shape {
+	case "parts":
+		part := newPartItem(root.File, 0)
+		commitItems(part)
+		root = newRootItem(root.File, part)
+	case "base":
+		root = f.newSuccessorItem(root.File, base)
+	}
+	root.Record.LabelSalt = bytes.Repeat([]byte{1}, len(root.Record.LabelSalt))
+	commitItems(durabilitytest.NewBlobItem(newFile("later", 40), 100), root)
+	if isCompacted {
+		f.runCompaction(newCompactionRequest())
+	} else {
+		deletedIDs = deletedIDs[:1]
+	}
+	f.deleteReplacedStripes()
+	describeBlob := func() string {
+		ranges, err := f.getBlob(file).ListRanges(f.state)
+		require.NoError(t, err)
+		return fmt.Sprint(f.getBlob(file).Blob, ranges)
+	}
+	expected := describeBlob()
+	require.Equal(t, isCompacted, len(f.getBlob(file).Blob.MaskedRecordKey) > 0)
+
+	f.restoreWithTargets(backup, deletedIDs...)
+	require.Equal(t, expected, describeBlob())
+	require.Nil(t, f.getStripe(deletedIDs[0]))
+}
+
+// An expected failure: see journal/exported_backup_loses_files_after_erasure.md.
+func TestRestoreFindsACopyOfFormat1ThatWasSavedAgain(t *testing.T) {
+	f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
+	sourceID := f.saveInFormat(1, file)
+	backup := f.state.Clone()
+	f.damageGroups(sourceID, 3)
+	f.saveBlobs(wideRegion, file)
+	f.deleteReplacedStripes()
+	require.Nil(t, f.getStripe(sourceID))
+	f.restoreWithTargets(backup, sourceID)
+	require.Equal(t, []uint64{sourceID}, f.listStripeIDs(file), "the expected failure is absent; update the known issues")
+	t.Skip("expected failure: the file is still in the deleted stripe")
 }

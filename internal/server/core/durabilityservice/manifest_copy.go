@@ -28,12 +28,22 @@ func (s *service) copyTargetManifests(ctx context.Context, request *pb.SwitchStr
 	areCopied := true
 	for _, stripeID := range request.Command.GetTargetStripeIds() {
 		manifest, err := s.getManifestCopy(stripeID)
-		if stripe := manifest.GetStripe(); stripe.GetPublisherId() != publisher.Id || stripe.SessionId != request.SessionId {
+		if stripe := manifest.GetStripe(); !stripe.GetIsCompacted() || stripe.PublisherId != publisher.Id ||
+			stripe.SessionId != request.SessionId {
 			return false, err
 		}
 		areCopied = s.sendManifestCopy(ctx, manifest) >= durability.RequiredBackupCount && areCopied
 	}
 	return areCopied, nil
+}
+
+// copySupersedingManifest follows the commit of a stripe that has saved content again, also if its writer has left.
+func (s *service) copySupersedingManifest(ctx context.Context, stripeID uint64) error {
+	manifest, err := s.getManifestCopy(stripeID)
+	if manifest != nil && err == nil {
+		s.sendManifestCopy(context.WithoutCancel(ctx), manifest)
+	}
+	return err
 }
 
 func (s *service) getManifestCopy(stripeID uint64) (*pb.ManifestCopy, error) {

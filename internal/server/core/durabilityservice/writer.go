@@ -254,6 +254,9 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	if err == nil && len(result.StaleGroupIndexes)+len(result.RefusedIndexes) == 0 {
 		err = errors.Join(s.recordProtect(ctx, publisher, stripe, request.Items), s.confirmCommit(ctx, stripe.Id, logIndex))
 	}
+	if result.GetSupersedesStripes() {
+		err = errors.Join(err, s.copySupersedingManifest(ctx, stripe.Id))
+	}
 	if err != nil {
 		return nil, err
 	}
