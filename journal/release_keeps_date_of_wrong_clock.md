@@ -6,8 +6,19 @@
 
 **Cause.** A release stores an absolute time, which nothing lowers.
 
-**Status: open.** No fix was built. Clocks that are corrected backwards look the same to every core as right clocks that
-are wrongly set back. Lowering the date in the second case would delete the copy before its retention period ends, as
-soon as the clocks are right again. `unprotect --undo` and another `unprotect` give it a new date.
+**Fix.** Each core notes when it first sees a release or a prune that is dated in the future. Once its monotonic clock
+has advanced by the retention period, it proposes the deletion of what has exactly that date. No step of a wall clock
+can shorten that period. With all clocks 3 hours ahead and a retention period of 30 s, a run deleted the copy between 25 s
+and 33 s after its release.
 
-**Test.** `TestReleaseIsDueAfterTheClockIsCorrected`, an expected failure.
+| Other option | Why not |
+|---|---|
+| Lower the date at the correction, or at a repeated `unprotect` | Clocks that are corrected look the same as clocks that are wrongly set back. In the second case the copy would be due as soon as they are right again |
+| Lower it, and restore it if the clocks return | Two wrong settings in a row still delete early |
+
+**Still open.** The measurement is in memory, so it needs one core that runs for the whole period. Keeping it across
+restarts needs a replicated count of elapsed time. `unprotect --undo` and another `unprotect` give a copy a new date.
+
+**Tests.** `TestReleaseIsDueAfterTheClockIsCorrected`, `TestPrunedSnapshotIsDueAfterTheClockIsCorrected`, and
+`TestFutureReleaseIsDueAlthoughEveryCoreRestarts`, an expected failure. The first replaces an expected failure that
+required the rejected lowering at a repeated `unprotect`.

@@ -6,26 +6,48 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
-// An expected failure: see journal/release_keeps_date_of_wrong_clock.md.
-func TestReleaseIsDueAfterTheClockIsCorrected(t *testing.T) {
-	f, file := newFixture(t, 5, 2), newFile("file", 1)
-	_, err := f.SaveFiles(file)
-	require.NoError(t, err)
-	entry := kv.LogEntry{Index: 1000, TimeNanos: int64(365 * 24 * time.Hour), Version: version.Supported}
-	f.Propose = func(command []byte) ([]byte, error) {
-		entry.Index, entry.TimeNanos, entry.Command = entry.Index+1, entry.TimeNanos+int64(time.Hour), command
-		return durability.Apply(f.state, entry)
+func TestPrunedSnapshotIsDueAfterTheClockIsCorrected(t *testing.T) {
+	const clockError = int64(365 * 24 * time.Hour)
+	m := newVersionedModel(t, 1, version.Fenced)
+	for _, number := range []int{1, 2} {
+		p := m.beginProtect(modelTree{"a": number})
+		m.saveFile(p, "a")
+		m.stageEntry(p, "a")
+		require.True(t, m.commitProtect(p))
+		require.NoError(t, m.EndSession(p.sessionID))
 	}
-	f.updateCopies(pb.CopyAction_COPY_ACTION_RELEASE, file)
-	entry.TimeNanos = 0
-	f.updateCopies(pb.CopyAction_COPY_ACTION_RELEASE, file)
-	f.updateCopies(pb.CopyAction_COPY_ACTION_DELETE, file)
-	require.NotNil(t, f.getCopy(file), "the expected failure is absent; update the known issues")
-	t.Skipf("expected failure: the copy is due in %s", time.Duration(f.getCopy(file).DeleteAfterNs-entry.TimeNanos))
+	applyCommand := func(command *pb.SnapshotCommand) {
+		_, err := m.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}})
+		require.NoError(t, err)
+		for m.runMaintenance() {
+		}
+	}
+	m.nowNanos += clockError
+	applyCommand(&pb.SnapshotCommand{CollectionId: modelCollectionID, Command: &pb.SnapshotCommand_PruneSnapshots{
+		PruneSnapshots: &pb.PruneSnapshotsCommand{Rules: &pb.PruneRules{KeepLastCount: 1}, RetentionPeriodNs: int64(modelRetention)},
+	}})
+	listFutureTimes := func() (times []int64) {
+		require.NoError(t, durability.ScanFutureReleases(m.state, m.nowNanos, modelRetention, func(deleteAfterNanos int64) {
+			times = append(times, deleteAfterNanos)
+		}))
+		return times
+	}
+	require.Empty(t, listFutureTimes())
+	m.nowNanos -= clockError
+	require.Len(t, listFutureTimes(), 1)
+	require.NotNil(t, m.getCopy("a", 1))
+
+	commands, err := durability.PlanSnapshotExpiries(m.state, listFutureTimes()[0])
+	require.NoError(t, err)
+	require.Len(t, commands, 1)
+	applyCommand(commands[0])
+	for m.nowNanos += int64(time.Minute); m.runMaintenance(); {
+	}
+	require.Nil(t, m.getCopy("a", 1))
+	require.NotNil(t, m.getCopy("a", 2))
 }

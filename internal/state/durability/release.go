@@ -22,7 +22,13 @@ func encodeReleaseKey(durableCopy *pb.DurableCopy) []byte {
 // ScanExpiredCopies calls visit with the collection, path and hash of each released copy whose
 // deletion is due at nowNanos. visit may keep the file, and may return kv.ErrStopScan.
 func ScanExpiredCopies(reader kv.Reader, nowNanos int64, visit func(*pb.FileVersion) error) error {
-	return kv.ScanRange(reader, encodeKey(prefixRelease), encodeKey(prefixRelease, uint64(nowNanos)), func(key, _ []byte) error {
+	return ScanReleasedCopies(reader, 0, nowNanos, visit)
+}
+
+// ScanReleasedCopies is ScanExpiredCopies for the deletion times in [startNanos, endNanos).
+func ScanReleasedCopies(reader kv.Reader, startNanos, endNanos int64, visit func(*pb.FileVersion) error) error {
+	lower, upper := encodeKey(prefixRelease, uint64(startNanos)), encodeKey(prefixRelease, uint64(endNanos))
+	return kv.ScanRange(reader, lower, upper, func(key, _ []byte) error {
 		file := &pb.FileVersion{CollectionId: decodeNumber(key, 1)}
 		file.Path, file.Hash = splitCopyKey(bytes.Clone(key[8:]))
 		return visit(file)
@@ -77,7 +83,8 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 			continue
 		}
 		isReleased := durableCopy.DeleteAfterNs != 0
-		isDue := isReleased && durableCopy.DeleteAfterNs <= t.entry.TimeNanos
+		isDue := isReleased &&
+			(durableCopy.DeleteAfterNs <= t.entry.TimeNanos || durableCopy.DeleteAfterNs == command.ElapsedDeleteAfterNs)
 		isHeld := false
 		if action := command.Action; action == pb.CopyAction_COPY_ACTION_RELEASE || action == pb.CopyAction_COPY_ACTION_DELETE && isDue {
 			if isHeld, err = t.reportHold(uint32(i), file); err != nil {

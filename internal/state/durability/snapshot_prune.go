@@ -57,6 +57,13 @@ func SelectPrunedSnapshots(snapshots []*pb.Snapshot, rules *pb.PruneRules, nowNa
 }
 
 func (u *collectionUpdate) pruneSnapshots(command *pb.PruneSnapshotsCommand) error {
+	if command.ElapsedDeleteAfterNs != 0 {
+		snapshots, err := listPrunedSnapshots(u.tx, u.collectionID, command.ElapsedDeleteAfterNs)
+		if err != nil {
+			return err
+		}
+		return u.releaseSnapshots(snapshots, 0)
+	}
 	if command.RetentionPeriodNs <= 0 {
 		return errcode.New(errcode.Invalid, "retention_period_ns is %d; expected a positive value", command.RetentionPeriodNs)
 	}

@@ -33,12 +33,21 @@ func (s *service) runRetention(ctx context.Context) {
 	}
 }
 
-// deleteExpiredCopies handles one batch, and reports whether it made progress. A version that a
-// project has frozen since its release is restored instead.
+// deleteExpiredCopies handles one batch, and reports whether it made progress.
 func (s *service) deleteExpiredCopies(ctx context.Context) (bool, error) {
 	files, err := listExpiredCopies(s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos())
-	if err != nil || len(files) == 0 {
+	if err != nil {
 		return false, err
+	}
+	return s.deleteCopies(ctx, &pb.UpdateCopiesCommand{Files: files})
+}
+
+// deleteCopies sets the action of command, and reports whether it made progress. A version that a project has frozen
+// since its release is restored instead.
+func (s *service) deleteCopies(ctx context.Context, command *pb.UpdateCopiesCommand) (bool, error) {
+	files := command.Files
+	if len(files) == 0 {
+		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, passTimeout)
 	defer cancel()
@@ -49,7 +58,7 @@ func (s *service) deleteExpiredCopies(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	command := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_DELETE, Files: files}
+	command.Action = pb.CopyAction_COPY_ACTION_DELETE
 	if len(projectByFile) > 0 {
 		command.Action = pb.CopyAction_COPY_ACTION_RESTORE
 		command.Files = slices.DeleteFunc(files, func(file *pb.FileVersion) bool { return projectByFile[file] == "" })
@@ -62,9 +71,14 @@ func (s *service) deleteExpiredCopies(ctx context.Context) (bool, error) {
 }
 
 // listExpiredCopies returns one batch of the copies that are due, all of one collection.
-func listExpiredCopies(reader kv.Reader, nowNanos int64) (files []*pb.FileVersion, err error) {
+func listExpiredCopies(reader kv.Reader, nowNanos int64) ([]*pb.FileVersion, error) {
+	return listReleasedCopies(reader, 0, nowNanos)
+}
+
+// listReleasedCopies is listExpiredCopies for the deletion times in [startNanos, endNanos).
+func listReleasedCopies(reader kv.Reader, startNanos, endNanos int64) (files []*pb.FileVersion, err error) {
 	stripeIDs, traceCount, pathBytes := map[uint64]bool{}, 0, 0
-	err = durability.ScanExpiredCopies(reader, nowNanos, func(file *pb.FileVersion) error {
+	err = durability.ScanReleasedCopies(reader, startNanos, endNanos, func(file *pb.FileVersion) error {
 		isFull := isBatchFull(len(files), pathBytes) || len(stripeIDs) >= maxDeletedStripeCount ||
 			traceCount >= maxTraceCount
 		if isFull || len(files) > 0 && file.CollectionId != files[0].CollectionId {

@@ -77,6 +77,7 @@ func New(
 		loops.Go(func() { (&controller{service: s}).runLoop(ctx) })
 		loops.Go(func() { s.runScheduler(ctx) })
 		loops.Go(func() { s.runRetention(ctx) })
+		loops.Go(func() { s.runFutureReleases(ctx) })
 		loops.Go(func() { s.runSweeps(ctx) })
 		loops.Go(func() { s.runReplacedDeletions(ctx) })
 		loops.Go(func() { s.runProbes(ctx) })
