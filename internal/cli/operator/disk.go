@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/absolutepath"
 	"github.com/fedstore/fedstore/internal/base/blockdevice"
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -308,6 +309,9 @@ func newDiskRemoveCommand(environment *command.Environment) *cobra.Command {
 				}
 				return s.PrintResult(map[string]string{"id": arguments[0]}, fmt.Sprintf("disk %d stays in use", diskID))
 			}
+			if err := s.requireStoreOfDisk(ctx, diskID, configPath); err != nil {
+				return err
+			}
 			if err := s.removeDisk(ctx, diskID, configPath, isErased); err != nil {
 				return err
 			}
@@ -341,22 +345,35 @@ func (s session) getOfflineStoreBlocker(ctx context.Context, disk diskJSON, isEr
 	return blocker{description: fmt.Sprintf(format, disk.Store, disk.ID)}, nil
 }
 
-// removeDisk returns once the core has forgotten the disk. It then deletes the disk's path from
-// the configuration at configPath, if any, unless another disk has it or it is the last.
-func (s session) removeDisk(ctx context.Context, diskID uint64, configPath string, isErased bool) error {
-	if configPath != "" {
-		if _, err := s.loadStoreConfig(configPath); err != nil {
-			return err
-		}
+// requireStoreOfDisk fails if configPath is set, and another store than that one has the disk.
+func (s session) requireStoreOfDisk(ctx context.Context, diskID uint64, configPath string) error {
+	if configPath == "" {
+		return nil
 	}
-	removed, err := s.findDisk(ctx, diskID)
+	node, err := s.loadStoreConfig(configPath)
 	if err != nil {
 		return err
 	}
+	own, err := s.findStoreDisk(ctx, node.Name, diskID)
+	if err != nil {
+		return err
+	}
+	disk, err := s.findDisk(ctx, diskID)
+	isWorking := disk.State != "removed" && !disk.hasFailed && disk.isStoreOnline
+	if err != nil || disk.ID == 0 || disk.Store == node.Name || own.ID != 0 && !isWorking {
+		return err
+	}
+	return errcode.New(errcode.Invalid, "disk %d is at store %s, but %q configures store %s; give the configuration of the disk's store",
+		diskID, disk.Store, configPath, node.Name)
+}
+
+// removeDisk returns once the core has forgotten the disk. It then deletes the disk's path from
+// the configuration at configPath, if any, unless another disk has it or it is the last.
+func (s session) removeDisk(ctx context.Context, diskID uint64, configPath string, isErased bool) error {
 	if err := s.changeDisk(ctx, diskID, pb.DiskAction_DISK_ACTION_EVACUATE); err != nil {
 		return err
 	}
-	err = s.waitUntilDone(ctx, func() (blocker, error) {
+	err := s.waitUntilDone(ctx, func() (blocker, error) {
 		disk, err := s.findDisk(ctx, diskID)
 		if err != nil || disk.State == "removed" {
 			return blocker{}, err
@@ -385,21 +402,50 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	if err != nil {
 		return err
 	}
-	disks, err := s.listDisks(ctx, s.Principal.Site)
-	isPathInUse := slices.ContainsFunc(disks, func(disk diskJSON) bool { return disk.Store == removed.Store && disk.Path == removed.Path })
-	if err != nil || isPathInUse || node.Name != removed.Store {
+	removed, err := s.findStoreDisk(ctx, node.Name, diskID)
+	if err != nil {
 		return err
 	}
+	disks, err := s.listDisks(ctx, s.Principal.Site)
+	if err != nil || removed.ID == 0 {
+		return err
+	}
+	removedPath := findUnusedPath(node, removed, disks)
+	if removedPath == "" {
+		return nil
+	}
 	if len(node.Disks) > 1 {
-		if err := node.RemoveSpareDirectories(removed.Path); err != nil {
+		if err := node.RemoveSpareDirectories(removedPath); err != nil {
 			return err
 		}
 	}
 	return config.UpdateNode(configPath, func(current *config.Node) {
 		if len(current.Disks) > 1 {
-			current.Disks = slices.DeleteFunc(current.Disks, func(path string) bool { return path == removed.Path })
+			current.Disks = slices.DeleteFunc(current.Disks, func(path string) bool { return path == removedPath })
 		}
 	})
+}
+
+// findUnusedPath returns the path of removed in the store node, or "" if another of disks has it. It prefers the
+// labels, because a stopped store has not reported that its disks have changed paths.
+func findUnusedPath(node *config.Node, removed diskJSON, disks []diskJSON) string {
+	var occupantID uint64
+	for _, path := range node.Disks {
+		label, err := diskguard.CallIn(diskguard.Directory{Path: path, IsOptional: true},
+			func() (disklabel.Label, error) { return disklabel.Read(path) })
+		if err == nil && label.ID == removed.ID {
+			return path
+		}
+		if err == nil && path == removed.Path {
+			occupantID = label.ID
+		}
+	}
+	if slices.ContainsFunc(disks, func(disk diskJSON) bool {
+		return disk.Store == removed.Store && (disk.Path == removed.Path || disk.ID == occupantID)
+	}) {
+		return ""
+	}
+	return removed.Path
 }
 
 func newDiskReplaceCommand(environment *command.Environment) *cobra.Command {
