@@ -820,8 +820,10 @@ func (x *PrepareRegenerationsResponse) GetRefusedIndexes() []uint32 {
 type AcquireBandwidthRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Repair bytes that the caller is about to send to, or request from, other sites.
-	SendBytes     uint64 `protobuf:"varint,1,opt,name=send_bytes,json=sendBytes,proto3" json:"send_bytes,omitempty"`
-	ReceiveBytes  uint64 `protobuf:"varint,2,opt,name=receive_bytes,json=receiveBytes,proto3" json:"receive_bytes,omitempty"`
+	SendBytes    uint64 `protobuf:"varint,1,opt,name=send_bytes,json=sendBytes,proto3" json:"send_bytes,omitempty"`
+	ReceiveBytes uint64 `protobuf:"varint,2,opt,name=receive_bytes,json=receiveBytes,proto3" json:"receive_bytes,omitempty"`
+	// If set, this other site sends or receives the bytes, at most 1 MiB, and its budget is charged. It needs version 3.
+	PartnerSite   string `protobuf:"bytes,3,opt,name=partner_site,json=partnerSite,proto3" json:"partner_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,10 +872,19 @@ func (x *AcquireBandwidthRequest) GetReceiveBytes() uint64 {
 	return 0
 }
 
+func (x *AcquireBandwidthRequest) GetPartnerSite() string {
+	if x != nil {
+		return x.PartnerSite
+	}
+	return ""
+}
+
 type AcquireBandwidthResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller waits this long first.
-	DelayNs       int64 `protobuf:"varint,1,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	DelayNs int64 `protobuf:"varint,1,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	// Nothing was granted, and the caller repeats the request after the delay. Only with partner_site.
+	IsDeferred    bool `protobuf:"varint,2,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +924,13 @@ func (x *AcquireBandwidthResponse) GetDelayNs() int64 {
 		return x.DelayNs
 	}
 	return 0
+}
+
+func (x *AcquireBandwidthResponse) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
 }
 
 type CheckOptions struct {
@@ -1249,13 +1267,16 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\x1bPrepareRegenerationsRequest\x12?\n" +
 	"\rregenerations\x18\x01 \x03(\v2\x19.fedstore.v1.RegenerationR\rregenerations\"G\n" +
 	"\x1cPrepareRegenerationsResponse\x12'\n" +
-	"\x0frefused_indexes\x18\x01 \x03(\rR\x0erefusedIndexes\"]\n" +
+	"\x0frefused_indexes\x18\x01 \x03(\rR\x0erefusedIndexes\"\x80\x01\n" +
 	"\x17AcquireBandwidthRequest\x12\x1d\n" +
 	"\n" +
 	"send_bytes\x18\x01 \x01(\x04R\tsendBytes\x12#\n" +
-	"\rreceive_bytes\x18\x02 \x01(\x04R\freceiveBytes\"5\n" +
+	"\rreceive_bytes\x18\x02 \x01(\x04R\freceiveBytes\x12!\n" +
+	"\fpartner_site\x18\x03 \x01(\tR\vpartnerSite\"V\n" +
 	"\x18AcquireBandwidthResponse\x12\x19\n" +
-	"\bdelay_ns\x18\x01 \x01(\x03R\adelayNs\"`\n" +
+	"\bdelay_ns\x18\x01 \x01(\x03R\adelayNs\x12\x1f\n" +
+	"\vis_deferred\x18\x02 \x01(\bR\n" +
+	"isDeferred\"`\n" +
 	"\fCheckOptions\x12\x1d\n" +
 	"\n" +
 	"names_only\x18\x01 \x01(\bR\tnamesOnly\x121\n" +

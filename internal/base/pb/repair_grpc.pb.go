@@ -41,7 +41,8 @@ type RepairClient interface {
 	// AdoptGroup makes the caller's fragments the placement of their group. It needs version 2.
 	AdoptGroup(ctx context.Context, in *AdoptGroupRequest, opts ...grpc.CallOption) (*Empty, error)
 	ListStoreGroups(ctx context.Context, in *ListStoreGroupsRequest, opts ...grpc.CallOption) (*ListStoreGroupsResponse, error)
-	// AcquireBandwidth shares the repair budget of the caller's site among its stores and agents.
+	// AcquireBandwidth shares the repair budget of the caller's site among its stores and agents, and the
+	// compactions of other sites.
 	AcquireBandwidth(ctx context.Context, in *AcquireBandwidthRequest, opts ...grpc.CallOption) (*AcquireBandwidthResponse, error)
 }
 
@@ -127,7 +128,8 @@ type RepairServer interface {
 	// AdoptGroup makes the caller's fragments the placement of their group. It needs version 2.
 	AdoptGroup(context.Context, *AdoptGroupRequest) (*Empty, error)
 	ListStoreGroups(context.Context, *ListStoreGroupsRequest) (*ListStoreGroupsResponse, error)
-	// AcquireBandwidth shares the repair budget of the caller's site among its stores and agents.
+	// AcquireBandwidth shares the repair budget of the caller's site among its stores and agents, and the
+	// compactions of other sites.
 	AcquireBandwidth(context.Context, *AcquireBandwidthRequest) (*AcquireBandwidthResponse, error)
 	mustEmbedUnimplementedRepairServer()
 }

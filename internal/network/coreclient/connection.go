@@ -64,6 +64,13 @@ func (c *Connection) WithLane(lane string) *Connection {
 	return connection
 }
 
+// WithSite returns a new Connection that prefers the core of site.
+func (c *Connection) WithSite(site string) *Connection {
+	connection := c.WithLane(c.lane)
+	connection.site = site
+	return connection
+}
+
 // RequireEpoch makes each call wait for the node's instance epoch, and declare it. It must precede all calls.
 func (c *Connection) RequireEpoch(waitForEpoch func(context.Context) (uint64, error)) {
 	c.waitForEpoch = waitForEpoch

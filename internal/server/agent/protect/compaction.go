@@ -55,10 +55,11 @@ type compactor struct {
 // delete them.
 func Compact(ctx context.Context, job Compaction) error {
 	runtime := job.Runtime
+	readPacer, writePacer := newPartnerPacers(job)
 	c := &compactor{job, pb.NewCompactionsClient(runtime.Core), bandwidth.NewLimiter(runtime.Core),
 		sync.OnceValue(func() *fetch.Engine {
 			return fetch.NewEngine(fetch.NewRemote(runtime.Core, runtime.Dialer, runtime.Trust), coreTimeout)
-		}), newPartnerPacer(job), newPartnerPacer(job)}
+		}), readPacer, writePacer}
 	request := job.Request
 	request.CollectionId = job.Collection.Id
 	var firstFailure error

@@ -1,6 +1,7 @@
 package protect
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,4 +30,25 @@ func TestCompactionKeepsToTheLowestBudgetOfItsSites(t *testing.T) {
 		}
 		require.Equal(t, 10*time.Second, time.Since(start))
 	})
+}
+
+func TestCompactionDrawsOnTheBudgetOfEachSiteThatItUses(t *testing.T) {
+	stripe := &pb.Stripe{Groups: []*pb.Group{{Site: "a"}, {Site: "b"}, {Site: "c"}, {Site: "d", Unavailable: true}}}
+	for isReading, expected := range map[bool][]string{true: {"a", "b"}, false: {"a", "b", "c"}} {
+		sites := make(chan string, len(stripe.Groups))
+		pacer := &partnerPacer{isReading: isReading, getBudget: func(string) uint64 { return 1 << 30 }}
+		pacer.waitForShare = func(_ context.Context, site string, byteCount uint64) error {
+			if byteCount == 500 {
+				sites <- site
+			}
+			return nil
+		}
+		require.NoError(t, pacer.waitForTransfer(t.Context(), stripe, 1000))
+		close(sites)
+		var actual []string
+		for site := range sites {
+			actual = append(actual, site)
+		}
+		require.ElementsMatch(t, expected, actual)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -21,6 +22,8 @@ const (
 	maxReceiveCredit = 100 * time.Millisecond
 	// maxBudgetDebt bounds how long after a burst of consensus traffic repair is slowed.
 	maxBudgetDebt = 5 * time.Second
+	// maxPartnerBacklog bounds how far ahead other sites reserve a link, so that they cannot stop its repairs.
+	maxPartnerBacklog = 200 * time.Millisecond
 	// A grant is charged grantOverheadBytes for its requests, and one part in framingDivisor for TLS records.
 	grantOverheadBytes = 1 << 10
 	framingDivisor     = 512
@@ -30,6 +33,10 @@ const (
 type budgetTable struct {
 	mutex sync.Mutex
 	links map[linkDirection]*linkBudget
+	// partnerMutex serializes reserveForPartner.
+	partnerMutex sync.Mutex
+	// partnerEnds has the time when the last grant to another site will have crossed each link. It requires partnerMutex.
+	partnerEnds map[linkDirection]time.Time
 }
 
 type linkDirection struct {
@@ -97,6 +104,36 @@ func (b *budgetTable) reserveBytes(direction linkDirection, byteCount, bytesPerS
 	return max(0, start.Sub(now))
 }
 
+// reserveForPartner is reserveBytes for a caller at another site. It reserves nothing if isDeferred is true.
+func (b *budgetTable) reserveForPartner(
+	direction linkDirection, byteCount, bytesPerSecond uint64, now time.Time,
+) (delay time.Duration, isDeferred bool) {
+	b.partnerMutex.Lock()
+	defer b.partnerMutex.Unlock()
+	if backlog := b.partnerEnds[direction].Sub(now); backlog > maxPartnerBacklog {
+		return backlog - maxPartnerBacklog, true
+	}
+	if b.partnerEnds == nil {
+		b.partnerEnds = map[linkDirection]time.Time{}
+	}
+	delay = b.reserveBytes(direction, byteCount, bytesPerSecond, now)
+	b.partnerEnds[direction] = now.Add(delay + getTransferTime(byteCount, bytesPerSecond))
+	return delay, false
+}
+
+func (s *service) acquirePartnerBandwidth(request *pb.AcquireBandwidthRequest) (*pb.AcquireBandwidthResponse, error) {
+	site, byteCount := s.trust.GetSite(request.PartnerSite), max(request.SendBytes, request.ReceiveBytes)
+	if site == nil || byteCount == 0 || byteCount > bandwidth.PieceSize || min(request.SendBytes, request.ReceiveBytes) > 0 {
+		return nil, errcode.New(errcode.Invalid,
+			"the request is for %d bytes at site %.80q; expected a known site, and 1 to %d bytes in one direction",
+			byteCount, request.PartnerSite, bandwidth.PieceSize)
+	}
+	now, direction := time.Now(), linkDirection{site: site.Name, isSending: request.SendBytes > 0}
+	s.chargeConsensusTraffic(now)
+	delay, isDeferred := s.budgets.reserveForPartner(direction, byteCount, placement.GetRepairBudget(site), now)
+	return &pb.AcquireBandwidthResponse{DelayNs: int64(delay), IsDeferred: isDeferred}, nil
+}
+
 // chargeConsensusTraffic charges this core's traffic to the budget of its site. Repair causes much of
 // it: the log carries every repair, and each regeneration makes the key holders read the grants.
 func (s *service) chargeConsensusTraffic(now time.Time) {
@@ -111,6 +148,9 @@ func (s *service) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandw
 	caller, err := transport.RequirePeer(ctx, principal.RoleStore, principal.RoleAgent)
 	if err != nil {
 		return nil, err
+	}
+	if request.PartnerSite != "" {
+		return s.acquirePartnerBandwidth(request)
 	}
 	if byteCount := max(request.SendBytes, request.ReceiveBytes); byteCount > maxGrantBytes {
 		return nil, errcode.New(errcode.Invalid, "the request is for %d bytes; the maximum is %d", byteCount, maxGrantBytes)

@@ -44,3 +44,19 @@ func TestConsensusTrafficTakesAtMostHalfOfTheBudget(t *testing.T) {
 	budgets.chargeConsensus(testUplink, 100*testBudget, testBudget, now)
 	require.Equal(t, []float64{0, 2, 3, 4, 5}, listStartSeconds(), "idle time repays the debt")
 }
+
+func TestPartnersShareTheBudgetAndCannotReserveItAhead(t *testing.T) {
+	var budgets budgetTable
+	now, grantCount := time.Now(), 0
+	for range 100 {
+		if _, isDeferred := budgets.reserveForPartner(testUplink, testGrantBytes, testBudget, now); !isDeferred {
+			grantCount++
+		}
+	}
+	require.Equal(t, 1, grantCount)
+	require.Equal(t, time.Second-maxSendCredit, budgets.reserveBytes(testUplink, testGrantBytes, testBudget, now))
+	retryDelay, _ := budgets.reserveForPartner(testUplink, testGrantBytes, testBudget, now)
+	delay, isDeferred := budgets.reserveForPartner(testUplink, testGrantBytes, testBudget, now.Add(retryDelay))
+	require.False(t, isDeferred)
+	require.Equal(t, 2*time.Second-maxSendCredit, retryDelay+delay, "it follows the site's own grant")
+}
