@@ -19,6 +19,10 @@ degraded until somebody attests an erasure. That would break the promised recove
 `disk replace`, and a dead disk cannot be told from a detached one. A disk that returns as an old image has its fragments
 before any program runs.
 
+**Failed attempt.** The scheduler was made never to use such a site. With two removed disks of one group, the lost group
+was still not rebuilt after 50 grace periods, and a failing exchange stopped a repair for good
+(`TestFailingExchangeDelaysARepairOnlyBriefly`). Those disks are usually dead, so that trades a saved file's margin for nothing.
+
 **Test.** `TestSiteWithARemovedDiskGetsNoOtherGroup`, `TestFailingExchangeDelaysARepairOnlyBriefly` and
 `test/reproductions/placement/detached_disk_keeps_second_group.py`. `TestKnownIssueOnlyTargetHasAnotherGroupOnARemovedDisk`
 is an expected failure.
