@@ -37,12 +37,14 @@ backup's base blob. Runs recovered a file of 1.2 GiB in two stripes, and one tha
 sources still wait for the last export, since a commit does not require the copy.
 
 **Still open.** A later blob that reuses blocks of a version which the backup lacks has ranges in ordinary stripes,
-which have no copy. Copying every manifest would add a round of disk writes to each commit. A copy of format 1 is not
-converted to the later blob, which was not tried; a link to an existing blob would send no copy either. A copy omits
+which have no copy. Copying every manifest would add a round of disk writes to each commit. For the same reason, a copy of
+format 1 gets the later blob only if its own path was uploaded, and not if it was linked to a duplicate. A backup of
+federation version 1 resumes at that version, which has no blobs. A copy omits
 blobs beyond 16,384 further ranges, and compactions by cbb6760 left no copies.
 
 **Tests.** `TestRestoreFollowsSuccessiveCompactions`, `TestCopiedManifestsEndTheRetentionOfSources`,
 `TestRestoreRecoversATargetAtLaterSitesAndStores`, `TestOnlyAStoredBackupEndsTheRetentionForThePreviousOne`, `testErasure`,
 `test/reproductions/loss/exported_backup_loses_files_after_erasure.py`, and
 `backup_lacks_store_of_compacted_stripe.py` and `backup_lacks_resaved_content.py` beside it;
-`TestRestoreFindsContentThatWasSavedAgain`, and `TestRestoreFindsACopyOfFormat1ThatWasSavedAgain`, an expected failure.
+`TestRestoreFindsContentThatWasSavedAgain`, `TestRestoreFindsACopyOfFormat1ThatWasSavedAgain`, and
+`TestRestoreFindsContentThatWasSavedAgainOnALaterBase`, an expected failure.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // A protect that saves content again writes new records, so no origin address of an earlier backup leads to them. The
@@ -47,41 +48,56 @@ func describeBlobs(reader kv.Reader, stripeID uint64) (map[uint64]*pb.Blob, erro
 	})
 }
 
-// noteResavedContent keeps target for ReplaceBlobs if it has another record of a blob that is still lost.
+// noteResavedContent keeps target for ReplaceBlobs if it has another record of content that is still lost.
 func (r *TargetRecovery) noteResavedContent(target *laterStripe) error {
 	for _, item := range target.items {
 		if item.Record == nil || item.Abandoned {
 			continue
 		}
-		existing, err := r.findLostBlob(item, target)
+		lost, err := r.findLostContent(item, target)
 		if err != nil {
 			return err
 		}
-		if existing == nil {
+		if lost == nil {
 			continue
 		}
 		originID := getOriginRecord(item).OriginStripeId
 		if !slices.Contains(r.stripesByOrigin[originID], target) {
 			r.stripesByOrigin[originID] = append(r.stripesByOrigin[originID], target)
 		}
-		if target.manifest.Blobs[item.Extent.Offset] != nil && !existing.hasRootIn(item) {
+		if target.manifest.Blobs[item.Extent.Offset] != nil && (lost.blob == nil || !lost.blob.hasRootIn(item)) {
 			r.resavedRoots = append(r.resavedRoots, resavedRoot{target, item})
 		}
 	}
 	return nil
 }
 
-// findLostBlob returns the blob with the hash of item, if that uses a deleted stripe which target may replace.
-func (r *TargetRecovery) findLostBlob(item *pb.PackItem, target *laterStripe) (*Blob, error) {
-	existing, err := GetBlob(r.tx, item.File.CollectionId, item.File.Hash)
-	if existing == nil || existing.Size != item.File.Size {
-		return nil, err
+// lostContent is a blob of the backup, or else a copy of format 1.
+type lostContent struct {
+	blob        *Blob
+	durableCopy *pb.DurableCopy
+	region      string
+}
+
+// findLostContent returns nil unless the backup has the file of item in a deleted stripe that target may replace.
+func (r *TargetRecovery) findLostContent(item *pb.PackItem, target *laterStripe) (*lostContent, error) {
+	file, lost := item.File, &lostContent{}
+	var stripeIDs []uint64
+	var err error
+	if lost.blob, err = GetBlob(r.tx, file.CollectionId, file.Hash); lost.blob != nil && lost.blob.Size == file.Size {
+		lost.region = lost.blob.Region
+		stripeIDs, err = lost.blob.ListStripeIDs(r.tx)
+	} else if lost.blob == nil && err == nil && r.entry.Version >= version.Hashed { // Version 1 has no blobs.
+		lost.durableCopy, err = GetCopy(r.tx, file.CollectionId, file.Path, file.Hash)
+		if lost.durableCopy != nil && lost.durableCopy.File.Size == file.Size {
+			lost.region = lost.durableCopy.Region
+			stripeIDs, err = ListCopyStripeIDs(r.tx, lost.durableCopy)
+		}
 	}
-	stripeIDs, err := existing.ListStripeIDs(r.tx)
 	if !slices.ContainsFunc(stripeIDs, func(id uint64) bool { return r.isDeleted[id] && target.replacesSource(id) }) {
 		return nil, err
 	}
-	return existing, err
+	return lost, err
 }
 
 // resavedRoot is an item of stripe with the root of a later blob.
@@ -90,7 +106,7 @@ type resavedRoot struct {
 	item   *pb.PackItem
 }
 
-// ReplaceBlobs follows the last AddTarget. It gives each blob that is still lost the records of a later protect.
+// ReplaceBlobs follows the last AddTarget. It gives the content that is still lost the records of a later protect.
 func (r *TargetRecovery) ReplaceBlobs() error {
 	t, err := beginTransaction(r.tx, r.entry)
 	if err != nil {
@@ -110,11 +126,11 @@ func (r *TargetRecovery) ReplaceBlobs() error {
 	return errors.Join(blobs.finishBlobs(), t.flushTable())
 }
 
-// replaceBlob does nothing unless it finds each range of the later blob, inside the region of the earlier one.
+// replaceBlob does nothing unless it finds each range of the later blob, inside the region of the lost content.
 func (r *TargetRecovery) replaceBlob(blobs *blobWriter, root resavedRoot) error {
 	item, rootStripe := root.item, root.stripe.manifest.Stripe
-	existing, err := r.findLostBlob(item, root.stripe)
-	if existing == nil || err != nil {
+	lost, err := r.findLostContent(item, root.stripe)
+	if lost == nil || err != nil {
 		return err
 	}
 	base, baseRegion, err := r.loadBaseRanges(blobs, item)
@@ -122,7 +138,7 @@ func (r *TargetRecovery) replaceBlob(blobs *blobWriter, root resavedRoot) error 
 		return err
 	}
 	described, record := root.stripe.manifest.Blobs[item.Extent.Offset], getOriginRecord(item)
-	plan, holders := &blobPlan{existing: existing}, []*laterStripe{root.stripe}
+	plan, holders := &blobPlan{existing: lost.blob}, []*laterStripe{root.stripe}
 	var maskedRecordKey []byte
 	plan.record, maskedRecordKey = root.stripe.locateRange(record)
 	for _, blobRange := range described.Ranges {
@@ -141,12 +157,12 @@ func (r *TargetRecovery) replaceBlob(blobs *blobWriter, root resavedRoot) error 
 		plan.ranges = append(plan.ranges, located)
 	}
 	isInside := func(region string) bool {
-		return blobs.table.IsInside(existing.CollectionID, cmp.Or(baseRegion, region), region) &&
+		return blobs.table.IsInside(rootStripe.CollectionId, cmp.Or(baseRegion, region), region) &&
 			!slices.ContainsFunc(holders, func(holder *laterStripe) bool {
-				return !blobs.table.IsInside(existing.CollectionID, holder.manifest.Stripe.Region, region)
+				return !blobs.table.IsInside(rootStripe.CollectionId, holder.manifest.Stripe.Region, region)
 			})
 	}
-	if plan.record == nil || slices.Contains(plan.ranges, nil) || !isInside(existing.Region) {
+	if plan.record == nil || slices.Contains(plan.ranges, nil) || !isInside(lost.region) {
 		return nil
 	}
 	for _, holder := range holders {
@@ -161,9 +177,16 @@ func (r *TargetRecovery) replaceBlob(blobs *blobWriter, root resavedRoot) error 
 	}
 	created.Blob.MaskedRecordKey = maskedRecordKey
 	if !isInside(created.Region) {
-		created.Region = existing.Region
+		created.Region = lost.region
 	}
-	return nil
+	if lost.durableCopy == nil {
+		return nil
+	}
+	if err := blobs.detachCopy(lost.durableCopy); err != nil {
+		return err
+	}
+	blobs.attachCopy(lost.durableCopy, created)
+	return blobs.saveCopy(lost.durableCopy)
 }
 
 // loadBaseRanges returns the ranges of the base of item that are in no deleted stripe, if the backup has that blob.

@@ -256,13 +256,26 @@ func checkResavedContent(t *testing.T, shape string, isCompacted bool) {
 	require.Nil(t, f.getStripe(deletedIDs[0]))
 }
 
-// An expected failure: see journal/exported_backup_loses_files_after_erasure.md.
 func TestRestoreFindsACopyOfFormat1ThatWasSavedAgain(t *testing.T) {
 	f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
 	sourceID := f.saveInFormat(1, file)
 	backup := f.state.Clone()
 	f.damageGroups(sourceID, 3)
-	f.saveBlobs(wideRegion, file)
+	laterID := f.saveBlobs(wideRegion, file)
+	f.deleteReplacedStripes()
+	f.restoreWithTargets(backup, sourceID)
+	require.Equal(t, []uint64{laterID}, f.listStripeIDs(file))
+	require.Nil(t, f.getStripe(sourceID))
+}
+
+// An expected failure: see journal/exported_backup_loses_files_after_erasure.md.
+func TestRestoreFindsContentThatWasSavedAgainOnALaterBase(t *testing.T) {
+	f, file, base := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 1<<31), newFile("a", 1<<30)
+	sourceID := f.saveBlobs(wideRegion, file)
+	backup := f.state.Clone()
+	f.saveBlobs(wideRegion, base)
+	f.damageGroups(sourceID, 3)
+	require.True(t, f.saveRecord(1, wideRegion, f.newSuccessorItem(file, base)))
 	f.deleteReplacedStripes()
 	require.Nil(t, f.getStripe(sourceID))
 	f.restoreWithTargets(backup, sourceID)
