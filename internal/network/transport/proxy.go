@@ -58,6 +58,8 @@ func (p Proxy) isDirect(address string) bool {
 	return false
 }
 
+var errConnectRefused = errors.New("CONNECT failed")
+
 // Dial returns a TCP connection that leads to address.
 func (p Proxy) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil || strings.ContainsAny(address, " \r\n") {
@@ -67,13 +69,21 @@ func (p Proxy) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if p.isDirect(address) {
 		return dialer.DialContext(ctx, "tcp", address)
 	}
-	if err := p.logins.checkBackoff(address); err != nil {
+	releaseLogin, err := p.logins.reserveLogin(address)
+	if err != nil {
 		return nil, fmt.Errorf("proxy %s: %w", p.url.Host, err)
 	}
+	isAnswered := false
+	defer func() {
+		if !isAnswered {
+			releaseLogin()
+		}
+	}()
 	connection, err := dialer.DialContext(ctx, "tcp", p.url.Host)
 	if err == nil {
 		stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
 		err = p.requestTunnel(connection, address)
+		isAnswered = err == nil || errors.Is(err, errConnectRefused)
 		if !stop() {
 			err = ctx.Err()
 		}
@@ -111,7 +121,7 @@ func (p Proxy) requestTunnel(connection net.Conn, address string) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
-		err = fmt.Errorf("CONNECT failed with status %.80q", response.Status)
+		err = fmt.Errorf("%w with status %.80q", errConnectRefused, response.Status)
 	}
 	if p.url.User != nil && response.StatusCode == http.StatusProxyAuthRequired {
 		p.logins.recordLogin(address, err)

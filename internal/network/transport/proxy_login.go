@@ -29,16 +29,21 @@ func (l *loginLimiter) getBackoff(address string) *loginBackoff {
 	return &l.defaultBackoff
 }
 
-// checkBackoff returns the last refusal until the next login for address is due.
-func (l *loginLimiter) checkBackoff(address string) error {
+// reserveLogin returns the last refusal until the next login for address is due. The caller calls release if the
+// proxy gives no answer.
+func (l *loginLimiter) reserveLogin(address string) (release func(), _ error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	b := l.getBackoff(address)
 	if b.refusal == nil || time.Now().Before(b.retryTime) {
-		return b.refusal
+		return func() {}, b.refusal
 	}
 	b.retryTime = time.Now().Add(min(2*time.Since(b.firstRefusalTime), maxLoginDelay))
-	return nil
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		b.retryTime = time.Now().Add(minLoginDelay)
+	}, nil
 }
 
 // recordLogin takes a nil refusal for an accepted password.
