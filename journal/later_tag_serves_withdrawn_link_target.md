@@ -6,6 +6,6 @@
 
 **Cause.** The withdrawal of a target named the frozen project and each tag that existed.
 
-**Fix.** What is withdrawn from a frozen project is also withdrawn from its later tags.
+**Fix.** Each tag [derives the targets](link_withdrawal_breaks_backups.md) from the withdrawals that apply to it.
 
 **Tests.** `TestSnapshots/unlinked-tag`, and `test/reproductions/access/later_tag_serves_withdrawn_link_target.py`.

@@ -7,7 +7,7 @@ other left the target shared.
 
 **Cause.** The restore hid the dropped link, but kept its record.
 
-**Fix.** The restore's stage reduces each chain to the part that the surviving replica still has, and ends the rules of the
-targets that neither state needs.
+**Fix.** The restore's stage reduces each chain to the part that the surviving replica still has, and hides the targets that
+no link then needs.
 
 **Tests.** `TestRestoreForgetsTheLinksThatItHides`, and `test/reproductions/access/restore_keeps_target_of_dropped_link.py`.

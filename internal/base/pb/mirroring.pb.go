@@ -89,14 +89,12 @@ func (PathRuleKind) EnumDescriptor() ([]byte, []int) {
 type LinkEventKind int32
 
 const (
-	// The symbolic link at path needs the targets at paths, and no others.
+	// The symbolic link at path leads through paths, in that order, and needs no others.
 	LinkEventKind_LINK_EVENT_KIND_LINK LinkEventKind = 0
 	// The subtree at path is pinned for links, except for what is NAMED.
 	LinkEventKind_LINK_EVENT_KIND_TARGET LinkEventKind = 1
 	// A request has named the subtree at path.
 	LinkEventKind_LINK_EVENT_KIND_NAMED LinkEventKind = 2
-	// The stage drops the target at path, except for the subtrees at paths.
-	LinkEventKind_LINK_EVENT_KIND_DROPPED LinkEventKind = 3
 )
 
 // Enum value maps for LinkEventKind.
@@ -105,13 +103,11 @@ var (
 		0: "LINK_EVENT_KIND_LINK",
 		1: "LINK_EVENT_KIND_TARGET",
 		2: "LINK_EVENT_KIND_NAMED",
-		3: "LINK_EVENT_KIND_DROPPED",
 	}
 	LinkEventKind_value = map[string]int32{
-		"LINK_EVENT_KIND_LINK":    0,
-		"LINK_EVENT_KIND_TARGET":  1,
-		"LINK_EVENT_KIND_NAMED":   2,
-		"LINK_EVENT_KIND_DROPPED": 3,
+		"LINK_EVENT_KIND_LINK":   0,
+		"LINK_EVENT_KIND_TARGET": 1,
+		"LINK_EVENT_KIND_NAMED":  2,
 	}
 )
 
@@ -649,12 +645,11 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\x14PATH_RULE_KIND_FIXED\x10\x02\x12\x19\n" +
 	"\x15PATH_RULE_KIND_LEGACY\x10\x03\x12\x1a\n" +
 	"\x16PATH_RULE_KIND_REMOVED\x10\x04\x12\x1d\n" +
-	"\x19PATH_RULE_KIND_CHAIN_LINK\x10\x05*}\n" +
+	"\x19PATH_RULE_KIND_CHAIN_LINK\x10\x05*`\n" +
 	"\rLinkEventKind\x12\x18\n" +
 	"\x14LINK_EVENT_KIND_LINK\x10\x00\x12\x1a\n" +
 	"\x16LINK_EVENT_KIND_TARGET\x10\x01\x12\x19\n" +
-	"\x15LINK_EVENT_KIND_NAMED\x10\x02\x12\x1b\n" +
-	"\x17LINK_EVENT_KIND_DROPPED\x10\x03*[\n" +
+	"\x15LINK_EVENT_KIND_NAMED\x10\x02*[\n" +
 	"\n" +
 	"LinkPolicy\x12\x16\n" +
 	"\x12LINK_POLICY_REFUSE\x10\x00\x12\x1b\n" +

@@ -1533,15 +1533,9 @@ func (x *Project) GetTagCount() uint32 {
 }
 
 type ProjectItemChange_Removal struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
-	Path         []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	// The request did not name path, but the last symbolic link that needed it.
-	IsLinkTarget bool `protobuf:"varint,3,opt,name=is_link_target,json=isLinkTarget,proto3" json:"is_link_target,omitempty"`
-	// The subtrees of a link target that stay, with their parent directories.
-	KeptPaths [][]byte `protobuf:"bytes,4,rep,name=kept_paths,json=keptPaths,proto3" json:"kept_paths,omitempty"`
-	// Limits the withdrawal of a link target to one tag or, if 0, to the frozen project.
-	TagId         *uint64 `protobuf:"varint,5,opt,name=tag_id,json=tagId,proto3,oneof" json:"tag_id,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1588,27 +1582,6 @@ func (x *ProjectItemChange_Removal) GetPath() []byte {
 		return x.Path
 	}
 	return nil
-}
-
-func (x *ProjectItemChange_Removal) GetIsLinkTarget() bool {
-	if x != nil {
-		return x.IsLinkTarget
-	}
-	return false
-}
-
-func (x *ProjectItemChange_Removal) GetKeptPaths() [][]byte {
-	if x != nil {
-		return x.KeptPaths
-	}
-	return nil
-}
-
-func (x *ProjectItemChange_Removal) GetTagId() uint64 {
-	if x != nil && x.TagId != nil {
-		return *x.TagId
-	}
-	return 0
 }
 
 var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
@@ -1704,22 +1677,17 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x03tag\x18\x02 \x01(\v2\x10.fedstore.v1.TagR\x03tag\"n\n" +
 	"\x11ProjectWithdrawal\x12\x15\n" +
 	"\x06tag_id\x18\x01 \x01(\x04R\x05tagId\x12B\n" +
-	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\"\xa1\x03\n" +
+	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\"\xa2\x02\n" +
 	"\x11ProjectItemChange\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12B\n" +
 	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\x12\x16\n" +
 	"\x06scopes\x18P \x03(\fR\x06scopes\x12+\n" +
 	"\x05rules\x18Q \x03(\v2\x15.fedstore.v1.PathRuleR\x05rules\x12%\n" +
 	"\vlink_events\x18R \x01(\fB\x04\x88\xb5\x18\x03R\n" +
-	"linkEvents\x1a\xc0\x01\n" +
+	"linkEvents\x1aB\n" +
 	"\aRemoval\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\x12*\n" +
-	"\x0eis_link_target\x18\x03 \x01(\bB\x04\x88\xb5\x18\x03R\fisLinkTarget\x12#\n" +
-	"\n" +
-	"kept_paths\x18\x04 \x03(\fB\x04\x88\xb5\x18\x03R\tkeptPaths\x12 \n" +
-	"\x06tag_id\x18\x05 \x01(\x04B\x04\x88\xb5\x18\x03H\x00R\x05tagId\x88\x01\x01B\t\n" +
-	"\a_tag_id\"\xc9\x02\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xc9\x02\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1859,7 +1827,6 @@ func file_fedstore_v1_sharing_proto_init() {
 		(*SharingCommand_AcceptHold)(nil),
 		(*SharingCommand_DeleteTag)(nil),
 	}
-	file_fedstore_v1_sharing_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -227,7 +227,7 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 	})
 	filter := &auditFilter{
 		request: r, resolved: resolved, path: message.Path, historyIDs: historyIDs,
-		seeds: cache.New[uint64, *seedContent](maxCachedSeedPathCount),
+		orphans: map[orphanSource]map[uint64][][]byte{}, seeds: cache.New[uint64, *seedContent](maxCachedSeedPathCount),
 	}
 	if err := filter.loadCreationTime(); err != nil {
 		return err

@@ -37,7 +37,9 @@ type auditFilter struct {
 	changes map[string][]*pathChange
 	// visibilities is loaded on first use.
 	visibilities []*sharing.Visibility
-	seeds        *cache.Cache[uint64, *seedContent]
+	// orphans holds the results of listOrphanPaths.
+	orphans map[orphanSource]map[uint64][][]byte
+	seeds   *cache.Cache[uint64, *seedContent]
 	// pathsByHash holds the saved versions within path that the name lists, unless hasOmittedPaths is set.
 	pathsByHash     map[blobID][][]byte
 	hasOmittedPaths bool
@@ -214,21 +216,6 @@ func (f *auditFilter) isOfLostNamesake(record *pb.AuditRecord) bool {
 	default:
 		return record.TimeNs < f.creationNanos && record.StageId == 0
 	}
-}
-
-// listTargetRemovals returns records for the link targets that left a project with record, a change of its history.
-func (f *auditFilter) listTargetRemovals(record *pb.AuditRecord) (removals []*pb.AuditRecord, _ error) {
-	if record.Site != "" || record.ProjectVersion == 0 || record.Action == "restore" {
-		return nil, nil
-	}
-	paths, err := sharing.ListRemovedLinkTargets(f.replica.GetReader(raftgroup.Access), record.NameId, record, f.getPath(record))
-	for chunk := range slices.Chunk(paths, sharing.MaxHistoryPathCount) {
-		removals = append(removals, &pb.AuditRecord{
-			TimeNs: record.TimeNs, User: record.User, Action: "remove", Name: record.Name, IsProject: true, Tag: record.Tag,
-			ProjectVersion: record.ProjectVersion, Paths: chunk,
-		})
-	}
-	return removals, err
 }
 
 // filterRecord visits what the audit reports of record, which it modifies.

@@ -69,10 +69,6 @@ type itemSource struct {
 	recordsLinks bool
 	linkGraph    *sharing.LinkGraph
 	linkEvents   []*pb.LinkEvent
-	// formerTargets are those of the links that the change drops or redirects.
-	formerTargets [][]byte
-	// replacedLinks are those links, until cutReplacedChains has seen them.
-	replacedLinks map[string]bool
 }
 
 // resolveForAddition refuses, before anything is staged, a request that the state machine would
@@ -166,7 +162,7 @@ func (c *itemChange) openSource(ctx context.Context, collection *pb.Collection) 
 		pathRules:     c.rules.GetPathRules(collection.Id),
 		hasTombstones: c.replica.GetVersion(group) >= version.Hashed, directories: map[string]bool{},
 		recordsLinks: c.replica.GetVersion(raftgroup.Access) >= version.Fenced,
-		linkGraph:    c.rules.GetLinkGraph(collection.Id), replacedLinks: map[string]bool{},
+		linkGraph:    c.rules.GetLinkGraph(collection.Id),
 	}
 	return c.sources[collection.Name], nil
 }

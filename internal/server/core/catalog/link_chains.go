@@ -16,37 +16,26 @@ func (s *itemSource) setLinkTargets(path []byte, chain [][]byte) {
 	for len(chain) > 0 && !s.linkGraph.IsImplicit(chain[len(chain)-1]) {
 		chain = chain[:len(chain)-1]
 	}
-	if previous := s.linkGraph.GetTargets(path); !slices.EqualFunc(previous, chain, bytes.Equal) {
-		s.formerTargets = append(s.formerTargets, previous...)
+	if !slices.EqualFunc(s.linkGraph.GetTargets(path), chain, bytes.Equal) {
 		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_LINK, path, chain)
 	}
 }
 
-// forgetLink records that the change drops old, or replaces its content.
+// forgetLink ends the recorded chains at old, which the change drops or gives other content.
 func (s *itemSource) forgetLink(old *pb.FileVersion) {
-	if old.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
-		s.setLinkTargets(old.Path, nil)
-		s.replacedLinks[string(old.Path)] = true
-	}
-}
-
-// cutReplacedChains ends each recorded chain at its first link that the change has dropped or replaced.
-func (s *itemSource) cutReplacedChains() {
-	if len(s.replacedLinks) == 0 {
+	if old.Type != pb.EntryType_ENTRY_TYPE_SYMLINK {
 		return
 	}
-	for _, link := range s.linkGraph.ListLinks() {
-		chain := s.linkGraph.GetTargets([]byte(link))
-		if index := slices.IndexFunc(chain, func(path []byte) bool { return s.replacedLinks[string(path)] }); index >= 0 {
-			s.setLinkTargets([]byte(link), chain[:index+1])
-		}
+	s.setLinkTargets(old.Path, nil)
+	for _, link := range s.linkGraph.ListLinksThrough(old.Path) {
+		chain := s.linkGraph.GetTargets(link)
+		index := slices.IndexFunc(chain, func(path []byte) bool { return bytes.Equal(path, old.Path) })
+		s.setLinkTargets(link, chain[:index+1])
 	}
-	clear(s.replacedLinks)
 }
 
 // recordLinks follows pinTargets. A directory target within a wider one gets its own rule, since it can outlive that.
 func (l *linkChecker) recordLinks(ctx context.Context, links []*pb.FileVersion, results []*pb.ScanProgress) error {
-	l.cutReplacedChains()
 	nestedDirectories := subtrees{}
 	for i, result := range results {
 		link, resolved := links[i], result.Link

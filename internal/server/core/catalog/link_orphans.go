@@ -62,14 +62,23 @@ func (s *itemSource) recordTarget(target []byte) (err error) {
 
 // dropOrphans drops the items that the project had only for links which the change drops or redirects.
 func (s *itemSource) dropOrphans(ctx context.Context) error {
-	s.cutReplacedChains()
-	if len(s.formerTargets) == 0 || len(s.refusals) > 0 {
+	orphans := s.linkGraph.DropOrphans()
+	if len(orphans) == 0 || len(s.refusals) > 0 {
 		return nil
 	}
 	if err := s.waitForStage(ctx); err != nil {
 		return err
 	}
-	orphans := s.linkGraph.ListOrphans(s.collection.Id, s.formerTargets, func([]byte) bool { return false })
+	// The merge of an orphan covers those within it.
+	roots := subtrees{}
+	for _, orphan := range orphans {
+		roots[string(orphan.Path)] = true
+	}
+	orphans = slices.DeleteFunc(orphans, func(orphan sharing.Orphan) bool {
+		root, _ := roots.findRoot(orphan.Path)
+		return len(root) < len(orphan.Path)
+	})
+	slices.SortFunc(orphans, func(a, b sharing.Orphan) int { return bytes.Compare(a.Path, b.Path) })
 	for _, orphan := range orphans {
 		kept, keptAncestors := subtrees{}, map[string]bool{}
 		for _, path := range orphan.KeptPaths {
@@ -88,7 +97,6 @@ func (s *itemSource) dropOrphans(ctx context.Context) error {
 		if err := s.mergeItems(ctx, selected, getPolicy, func(*itemMerge) error { return nil }); err != nil {
 			return err
 		}
-		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_DROPPED, orphan.Path, orphan.KeptPaths)
 	}
 	return nil
 }
@@ -108,9 +116,7 @@ func (c *itemChange) encodeLinkEvents() (err error) {
 	if err != nil || proto.Size(c.mirroring) <= maxRuleBytes {
 		return err
 	}
-	events = slices.DeleteFunc(events, func(event *pb.LinkEvent) bool {
-		return event.Kind != pb.LinkEventKind_LINK_EVENT_KIND_DROPPED
-	})
+	events = nil
 	for _, source := range sources {
 		events = append(events, &pb.LinkEvent{CollectionId: source.collection.Id, Kind: pb.LinkEventKind_LINK_EVENT_KIND_NAMED})
 		c.progress.addWarning(source.getProjectPath(nil), "the request has too many symbolic links to record: "+

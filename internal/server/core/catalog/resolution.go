@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/cache"
@@ -125,6 +127,8 @@ type resolutionKey struct {
 // resolutions, so a cached one equals a fresh read and cannot outlive a revocation.
 type resolutionCache struct {
 	replica *consensus.Node
+	// loads lets concurrent requests share one LoadVisibility, which may replay all links of a project.
+	loads singleflight.Group
 
 	mutex sync.RWMutex
 	// appliedIndex is the access position at which all of resolutions were read.
@@ -247,12 +251,16 @@ func (c *resolutionCache) loadVisibility(reader kv.Reader, key sharing.View) (*s
 	if isCached {
 		return visibility, nil
 	}
-	visibility, err := key.LoadVisibility(reader)
-	if err != nil {
-		return nil, err
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.visibilities.SetWeighted(key, visibility, 1+visibility.GetRecordCount())
-	return visibility, nil
+	loaded, err, _ := c.loads.Do(fmt.Sprint(key), func() (any, error) {
+		visibility, err := key.LoadVisibility(reader)
+		if err != nil {
+			return nil, err
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.visibilities.SetWeighted(key, visibility, 1+visibility.GetRecordCount())
+		return visibility, nil
+	})
+	visibility, _ = loaded.(*sharing.Visibility)
+	return visibility, err
 }

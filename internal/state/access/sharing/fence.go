@@ -98,7 +98,7 @@ func (m *mutation) checkStageFence(project *pb.Project, stage *pb.ProjectStage) 
 	return scanRemovals(m.tx, project.Id, readVersion+1, func(atVersion uint64, change *pb.ProjectItemChange) error {
 		for _, removal := range change.Removals {
 			name, isStaged := collectionNames[removal.CollectionId]
-			if path := names.JoinProjectPath(name, removal.Path); isStaged && !removal.IsLinkTarget && added.hasOverlap(path) {
+			if path := names.JoinProjectPath(name, removal.Path); isStaged && added.hasOverlap(path) {
 				return newFenceError(project, "a removal of "+names.EscapeText(string(path)), atVersion, readVersion)
 			}
 		}

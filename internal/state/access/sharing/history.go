@@ -3,7 +3,6 @@ package sharing
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -39,51 +38,22 @@ func ScanHistory(reader kv.Reader, id uint64, visit func(*pb.AuditRecord) error)
 	})
 }
 
-// getRemovals returns the paths that a version has removed from a project, dropped as link targets, or only withdrawn.
+// getRemovals returns the paths that a version has removed from a project, or only withdrawn.
 func getRemovals(reader kv.Reader, projectID, projectVersion uint64) ([]*pb.ProjectItemChange_Removal, error) {
 	var change pb.ProjectItemChange
 	found, err := kv.GetMessage(reader, makeKey(tableItemChange, projectID, projectVersion), &change)
 	if found || err != nil {
-		linkEvents, decodeErr := decodeLinkEvents(change.LinkEvents)
-		return append(change.Removals, listDroppedTargets(linkEvents)...), cmp.Or(err, decodeErr)
+		return change.Removals, err
 	}
 	var withdrawal pb.ProjectWithdrawal
 	_, err = kv.GetMessage(reader, makeKey(tableWithdrawal, projectID, projectVersion), &withdrawal)
 	return withdrawal.Removals, err
 }
 
-// ListRemovedLinkTargets returns the paths in the project of the link targets that left with the change of record,
-// from the version or tag that it names. It omits a directory if selected is within a part of it that stayed.
-func ListRemovedLinkTargets(
-	reader kv.Reader, projectID uint64, record *pb.AuditRecord, selected []byte,
-) (paths [][]byte, _ error) {
-	removals, err := getRemovals(reader, projectID, record.ProjectVersion)
-	if err != nil {
-		return nil, err
-	}
-	var collection *pb.Collection
-	for _, removal := range removals {
-		if !removal.IsLinkTarget || removal.GetTagId() != 0 && record.Tag == "" {
-			continue
-		}
-		if collection.GetId() != removal.CollectionId {
-			if collection, err = GetCollection(reader, removal.CollectionId); err != nil {
-				return nil, err
-			}
-		}
-		isKept := func(path []byte) bool { return names.IsWithin(selected, names.JoinProjectPath(collection.Name, path)) }
-		if !slices.ContainsFunc(removal.KeptPaths, isKept) {
-			paths = append(paths, names.JoinProjectPath(collection.Name, removal.Path))
-		}
-	}
-	return paths, nil
-}
-
 // appendOmittedPaths completes record from the removals that it describes.
 func appendOmittedPaths(
 	reader kv.Reader, record *pb.AuditRecord, removals []*pb.ProjectItemChange_Removal,
 ) (err error) {
-	removals = slices.DeleteFunc(removals, (*pb.ProjectItemChange_Removal).GetIsLinkTarget)
 	if uint64(len(removals)) != uint64(len(record.Paths))+record.OmittedPathCount {
 		return nil
 	}

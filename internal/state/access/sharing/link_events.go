@@ -33,15 +33,3 @@ func decodeLinkEvents(compressed []byte) ([]*pb.LinkEvent, error) {
 	}
 	return list.Events, nil
 }
-
-// listDroppedTargets returns the events of the kind DROPPED as removals.
-func listDroppedTargets(events []*pb.LinkEvent) (removals []*pb.ProjectItemChange_Removal) {
-	for _, event := range events {
-		if event.Kind == pb.LinkEventKind_LINK_EVENT_KIND_DROPPED {
-			removals = append(removals, &pb.ProjectItemChange_Removal{
-				CollectionId: event.CollectionId, Path: event.Path, IsLinkTarget: true, KeptPaths: event.Paths,
-			})
-		}
-	}
-	return removals
-}

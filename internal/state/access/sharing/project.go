@@ -206,11 +206,6 @@ func (m *mutation) removeItems(paths []*pb.ProjectPath, tagName string) (*pb.Sha
 		record.Tag = tagName
 		return m.saveProject(project, record)
 	}
-	orphans, err := m.listOrphans([]View{{ProjectID: project.Id, ItemVersion: project.ItemVersion}}, change.Removals)
-	if err != nil {
-		return nil, err
-	}
-	change.Removals = append(change.Removals, orphans[0]...)
 	if err := m.appendItemChange(project, change); err != nil {
 		return nil, err
 	}

@@ -241,12 +241,6 @@ func (c *carryOver) copyRemovals(project *pb.Project) error {
 			return err
 		}
 		// A project that was frozen after the backup has recorded no removal with it.
-		change := &pb.ProjectItemChange{}
-		for _, removal := range withdrawal.Removals {
-			if removal.GetTagId() == 0 {
-				change.Removals = append(change.Removals, removal)
-			}
-		}
-		return addRemovals(projectVersion, change)
+		return addRemovals(projectVersion, &pb.ProjectItemChange{Removals: withdrawal.Removals})
 	})
 }

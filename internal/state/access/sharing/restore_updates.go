@@ -54,7 +54,7 @@ func PublishRestoreStages(tx kv.Writer, entry kv.LogEntry, later kv.Reader) (upd
 }
 
 // encodeRestoreLinkEvents returns the events that reduce each chain of project to the part that laterProject still
-// has, since the restore hides the links that have changed, and that drop the targets which neither needs any more.
+// has, since the restore hides the links that have changed.
 func encodeRestoreLinkEvents(reader kv.Reader, project *pb.Project, later kv.Reader, laterProject *pb.Project) ([]byte, error) {
 	rules, err := LoadProjectRules(reader, project)
 	laterRules, laterErr := LoadProjectRules(later, laterProject)
@@ -62,24 +62,15 @@ func encodeRestoreLinkEvents(reader kv.Reader, project *pb.Project, later kv.Rea
 		return nil, err
 	}
 	var events []*pb.LinkEvent
-	isRemoved := func([]byte) bool { return false }
 	for _, id := range slices.Sorted(maps.Keys(rules.linkGraphs)) {
 		graph, laterGraph := rules.linkGraphs[id], laterRules.GetLinkGraph(id)
-		var formerTargets [][]byte
-		for _, link := range graph.ListLinks() {
-			chain, laterChain := graph.targetsByLink[link], laterGraph.targetsByLink[link]
-			if count := CountCommonElements(chain, laterChain); count < len(chain) {
-				event := &pb.LinkEvent{CollectionId: id, Kind: pb.LinkEventKind_LINK_EVENT_KIND_LINK, Path: []byte(link), Paths: chain[:count]}
-				graph.ApplyEvent(event)
-				events, formerTargets = append(events, event), append(formerTargets, chain[count:]...)
+		for _, link := range slices.Sorted(maps.Keys(graph.targetsByLink)) {
+			chain := graph.targetsByLink[link]
+			if count := CountCommonElements(chain, laterGraph.targetsByLink[link]); count < len(chain) {
+				events = append(events, &pb.LinkEvent{
+					CollectionId: id, Kind: pb.LinkEventKind_LINK_EVENT_KIND_LINK, Path: []byte(link), Paths: chain[:count],
+				})
 			}
-		}
-		needed := graph.findReachableTargets(isRemoved)
-		needed.addPaths(laterGraph.findReachableTargets(isRemoved).listRoots())
-		for _, orphan := range graph.listUnreachable(id, needed, formerTargets, isRemoved) {
-			events = append(events, &pb.LinkEvent{
-				CollectionId: id, Kind: pb.LinkEventKind_LINK_EVENT_KIND_DROPPED, Path: orphan.Path, Paths: orphan.KeptPaths,
-			})
 		}
 	}
 	return EncodeLinkEvents(events)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 )
@@ -14,24 +13,13 @@ func TestRestoreForgetsTheLinksThatItHides(t *testing.T) {
 	f := newFixture(t)
 	f.entry.Version = version.Fenced
 	collectionID := f.project.CollectionIds[0]
-	newEvent := func(kind pb.LinkEventKind, path string, targets ...[]byte) *pb.LinkEvent {
-		return &pb.LinkEvent{CollectionId: collectionID, Kind: kind, Path: []byte(path), Paths: targets}
-	}
-	publishEvents := func(rules []*pb.PathRule, events ...*pb.LinkEvent) {
-		encoded, err := EncodeLinkEvents(events)
-		require.NoError(t, err)
-		command := newStage(f.entry.Index+1000, collectionID)
-		command.GetPublishStage().Paths = [][]byte{[]byte("data")}
-		command.GetPublishStage().Mirroring = &pb.StageMirroring{BaseItemVersion: f.project.ItemVersion, Rules: rules, LinkEvents: encoded}
-		f.requireCode(errcode.OK, owner, "study", command)
-	}
 	const link, target = pb.LinkEventKind_LINK_EVENT_KIND_LINK, pb.LinkEventKind_LINK_EVENT_KIND_TARGET
 	file, tree := []byte("file"), []byte("tree")
-	publishEvents([]*pb.PathRule{{CollectionId: collectionID, Path: tree, Kind: pb.PathRuleKind_PATH_RULE_KIND_MIRRORED}},
-		newEvent(target, "file"), newEvent(target, "tree"),
-		newEvent(link, "first", file), newEvent(link, "second", file), newEvent(link, "all", tree))
+	f.publishLinkEvents([]*pb.PathRule{{CollectionId: collectionID, Path: tree, Kind: pb.PathRuleKind_PATH_RULE_KIND_MIRRORED}},
+		f.newLinkEvent(target, "file"), f.newLinkEvent(target, "tree"),
+		f.newLinkEvent(link, "first", file), f.newLinkEvent(link, "second", file), f.newLinkEvent(link, "all", tree))
 	backup := f.state.Clone()
-	publishEvents(nil, newEvent(link, "first"), newEvent(link, "all"), newEvent(pb.LinkEventKind_LINK_EVENT_KIND_DROPPED, "tree"))
+	f.publishLinkEvents(nil, f.newLinkEvent(link, "first"), f.newLinkEvent(link, "all"))
 
 	f.entry.Index += 1 << 40
 	_, err := PublishRestoreStages(backup, f.entry, f.state)
@@ -41,6 +29,10 @@ func TestRestoreForgetsTheLinksThatItHides(t *testing.T) {
 	require.NoError(t, err)
 	rules, err := LoadProjectRules(backup, project)
 	require.NoError(t, err)
-	require.Equal(t, []string{"second"}, rules.GetLinkGraph(collectionID).ListLinks())
+	require.Equal(t, [][]byte{[]byte("second")}, rules.GetLinkGraph(collectionID).ListLinksThrough(file))
+	visibility, err := LoadVisibility(backup, project.Id, project.ItemVersion)
+	require.NoError(t, err)
+	require.Zero(t, visibility.GetRemovalVersion(collectionID, file))
+	require.Equal(t, project.ItemVersion, visibility.GetRemovalVersion(collectionID, tree))
 	require.Empty(t, rules.GetPathRules(collectionID).ListRoots(pb.PathRuleKind_PATH_RULE_KIND_MIRRORED))
 }

@@ -146,7 +146,7 @@ func (r PathRules) ListRoots(kind pb.PathRuleKind) []string {
 // ProjectRules are the rules of one project version.
 type ProjectRules struct {
 	byCollection map[uint64]PathRules
-	linkGraphs   map[uint64]*LinkGraph
+	linkGraphs   linkGraphs
 	// LegacyRecords holds, by project version, the history of the stages that stored no rules.
 	LegacyRecords map[uint64]*pb.AuditRecord
 }
@@ -161,15 +161,12 @@ func (p *ProjectRules) GetPathRules(collectionID uint64) PathRules {
 
 // GetLinkGraph returns the graph of a collection, which the caller may extend.
 func (p *ProjectRules) GetLinkGraph(collectionID uint64) *LinkGraph {
-	if p.linkGraphs[collectionID] == nil {
-		p.linkGraphs[collectionID] = newLinkGraph()
-	}
-	return p.linkGraphs[collectionID]
+	return p.linkGraphs.getGraph(collectionID)
 }
 
 func newProjectRules() *ProjectRules {
 	return &ProjectRules{
-		byCollection: map[uint64]PathRules{}, linkGraphs: map[uint64]*LinkGraph{},
+		byCollection: map[uint64]PathRules{}, linkGraphs: linkGraphs{},
 		LegacyRecords: map[uint64]*pb.AuditRecord{},
 	}
 }
@@ -179,18 +176,15 @@ func (p *ProjectRules) applyChange(version uint64, change *pb.ProjectItemChange)
 		p.GetPathRules(rule.CollectionId).AddRule(rule.Path, rule.Kind, cmp.Or(rule.Version, version))
 	}
 	for _, removal := range change.Removals {
-		if !removal.IsLinkTarget {
-			rules := p.GetPathRules(removal.CollectionId)
-			events := rules[string(removal.Path)]
-			events.removalVersion = version
-			rules[string(removal.Path)] = events
-		}
+		rules := p.GetPathRules(removal.CollectionId)
+		events := rules[string(removal.Path)]
+		events.removalVersion = version
+		rules[string(removal.Path)] = events
 	}
-	linkEvents, err := decodeLinkEvents(change.LinkEvents)
-	for _, event := range linkEvents {
-		p.GetLinkGraph(event.CollectionId).ApplyEvent(event)
+	orphansByCollection, err := p.linkGraphs.applyChange(change)
+	for id, orphans := range orphansByCollection {
+		p.GetPathRules(id).dropOrphans(orphans)
 	}
-	p.removeLinks(slices.Concat(change.Removals, listDroppedTargets(linkEvents)))
 	return err
 }
 

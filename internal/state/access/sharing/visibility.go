@@ -1,7 +1,6 @@
 package sharing
 
 import (
-	"encoding/binary"
 	"math"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -10,7 +9,7 @@ import (
 )
 
 // Visibility decides which staged items belong to one version of a project. It is immutable. Its
-// size grows with the number of additions and removed paths, not with the number of items.
+// size grows with the number of additions, removed paths and their orphans, not with the number of items.
 type Visibility struct {
 	// stageVersions maps a published stage to the project version that published it.
 	stageVersions map[uint64]uint64
@@ -19,7 +18,7 @@ type Visibility struct {
 	// partialRemovals are those with kept paths, which removalVersions omits.
 	partialRemovals map[withdrawnPath][]partialRemoval
 	recordCount     int
-	// withdrawals is nil unless the version is frozen or tagged, and has withdrawn items.
+	// withdrawals is empty unless the version is frozen or tagged, and has withdrawn items.
 	withdrawals map[withdrawnPath][]partialRemoval
 }
 
@@ -30,9 +29,25 @@ type partialRemoval struct {
 	keptPaths pathSet
 }
 
-func addPartialRemoval(removals map[withdrawnPath][]partialRemoval, removal *pb.ProjectItemChange_Removal, version uint64) {
-	key, partial := withdrawnPath{removal.CollectionId, string(removal.Path)}, partialRemoval{version, pathSet{}}
-	partial.keptPaths.addPaths(removal.KeptPaths)
+// addRemoval hides the subtree at path, except for keptPaths. version is 0 for a withdrawal.
+func (v *Visibility) addRemoval(version, collectionID uint64, path []byte, keptPaths [][]byte) {
+	v.recordCount += 1 + len(keptPaths)
+	if version != 0 && len(keptPaths) == 0 {
+		if v.removalVersions[collectionID] == nil {
+			v.removalVersions[collectionID] = map[string]uint64{}
+		}
+		versions := v.removalVersions[collectionID]
+		versions[string(path)] = max(versions[string(path)], version)
+		return
+	}
+	key, partial, removals := withdrawnPath{collectionID, string(path)}, partialRemoval{version: version}, v.partialRemovals
+	if len(keptPaths) > 0 {
+		partial.keptPaths = pathSet{}
+		partial.keptPaths.addPaths(keptPaths)
+	}
+	if version == 0 {
+		removals = v.withdrawals
+	}
 	removals[key] = append(removals[key], partial)
 }
 
@@ -41,35 +56,58 @@ const LatestVersion = math.MaxUint64 - 1
 
 // LoadVisibility returns the visibility of a version of a project, which reader must have reached.
 func LoadVisibility(reader kv.Reader, projectID, version uint64) (*Visibility, error) {
-	v := &Visibility{
+	return View{ProjectID: projectID, ItemVersion: version}.LoadVisibility(reader)
+}
+
+// LoadVisibility returns a visibility that hides the withdrawn items.
+func (v View) LoadVisibility(reader kv.Reader) (*Visibility, error) {
+	visibility := &Visibility{
 		stageVersions: map[uint64]uint64{}, removalVersions: map[uint64]map[string]uint64{},
-		partialRemovals: map[withdrawnPath][]partialRemoval{},
+		partialRemovals: map[withdrawnPath][]partialRemoval{}, withdrawals: map[withdrawnPath][]partialRemoval{},
 	}
-	prefix := makeKey(tableItemChange, projectID)
-	err := kv.ScanRange(reader, prefix, makeKey(tableItemChange, projectID, version+1), func(key, value []byte) error {
-		var change pb.ProjectItemChange
-		if err := decodeValue(key, value, &change); err != nil {
-			return err
-		}
-		changeVersion := binary.BigEndian.Uint64(key[len(prefix):])
+	// The second scan ends at the version that the first has seen, since reader may advance.
+	scanned, hasLinks, mayHaveOrphans := v, false, false
+	err := scanItemChanges(reader, v.ProjectID, 0, v.ItemVersion, func(version uint64, change *pb.ProjectItemChange) error {
 		if len(change.Removals) == 0 {
-			v.stageVersions[change.StageId] = changeVersion
+			visibility.stageVersions[change.StageId] = version
 		}
 		for _, removal := range change.Removals {
-			if len(removal.KeptPaths) > 0 {
-				addPartialRemoval(v.partialRemovals, removal, changeVersion)
-				v.recordCount += len(removal.KeptPaths)
-				continue
-			}
-			if v.removalVersions[removal.CollectionId] == nil {
-				v.removalVersions[removal.CollectionId] = map[string]uint64{}
-			}
-			v.removalVersions[removal.CollectionId][string(removal.Path)] = changeVersion
+			visibility.addRemoval(version, removal.CollectionId, removal.Path, nil)
 		}
-		v.recordCount += 1 + len(change.Removals)
+		visibility.recordCount++
+		if v.ItemVersion == LatestVersion {
+			scanned.ItemVersion = version
+		}
+		mayHaveOrphans = mayHaveOrphans || hasLinks && hidesOrphans(version, change)
+		hasLinks = hasLinks || len(change.LinkEvents) > 0
 		return nil
 	})
-	return v, err
+	if err != nil {
+		return nil, err
+	}
+	err = v.scanWithdrawals(reader, func(_ uint64, withdrawal *pb.ProjectWithdrawal) error {
+		for _, removal := range withdrawal.Removals {
+			visibility.addRemoval(0, removal.CollectionId, removal.Path, nil)
+		}
+		mayHaveOrphans = hasLinks
+		return nil
+	})
+	if err != nil || !mayHaveOrphans {
+		return visibility, err
+	}
+	return visibility, scanned.ScanOrphans(reader, func(version uint64, isStaged bool, orphans map[uint64][]Orphan) {
+		if isStaged {
+			return
+		}
+		if version > v.ItemVersion {
+			version = 0
+		}
+		for collectionID := range orphans {
+			for _, orphan := range orphans[collectionID] {
+				visibility.addRemoval(version, collectionID, orphan.Path, orphan.KeptPaths)
+			}
+		}
+	})
 }
 
 // GetItemVersion implements index.Visibility.

@@ -34,11 +34,6 @@ func (m *mutation) withdrawItems(project *pb.Project, tagName string, paths []*p
 	if !NeedsHolds(project) || len(paths) == 0 {
 		return nil
 	}
-	orphans, err := m.listOrphanWithdrawals(project, withdrawal)
-	if err != nil {
-		return err
-	}
-	withdrawal.Removals = append(withdrawal.Removals, orphans...)
 	project.HoldVersion = project.Version + 1
 	return kv.SetMessage(m.tx, makeKey(tableWithdrawal, project.Id, project.HoldVersion), withdrawal)
 }
@@ -58,38 +53,20 @@ func GetView(project *pb.Project, tag *pb.Tag) View {
 	return view
 }
 
-// LoadVisibility returns a visibility that hides the withdrawn items.
-func (v View) LoadVisibility(reader kv.Reader) (*Visibility, error) {
-	visibility, err := LoadVisibility(reader, v.ProjectID, v.ItemVersion)
-	if err != nil {
-		return visibility, err
-	}
-	return visibility, v.loadWithdrawals(reader, visibility)
-}
-
-func (v View) loadWithdrawals(reader kv.Reader, visibility *Visibility) error {
+// scanWithdrawals visits the withdrawals from v, oldest first.
+func (v View) scanWithdrawals(reader kv.Reader, visit func(version uint64, withdrawal *pb.ProjectWithdrawal) error) error {
 	if v.HoldVersion <= v.ItemVersion {
 		return nil
 	}
 	lower := makeKey(tableWithdrawal, v.ProjectID, v.ItemVersion+1)
 	upper := makeKey(tableWithdrawal, v.ProjectID, v.HoldVersion+1)
-	visibility.withdrawals = map[withdrawnPath][]partialRemoval{}
-	err := kv.ScanRange(reader, lower, upper, func(key, value []byte) error {
-		var withdrawal pb.ProjectWithdrawal
-		err := decodeValue(key, value, &withdrawal)
-		if withdrawal.TagId == 0 || withdrawal.TagId == v.TagID {
-			// A tag's ID is the version that created it. A later tag of a frozen project has that project's items.
-			isLaterTag := v.TagID > binary.BigEndian.Uint64(key[len(key)-8:])
-			for _, removal := range withdrawal.Removals {
-				if removal.TagId == nil || *removal.TagId == v.TagID || *removal.TagId == 0 && isLaterTag {
-					addPartialRemoval(visibility.withdrawals, removal, 0)
-				}
-			}
+	return kv.ScanRange(reader, lower, upper, func(key, value []byte) error {
+		withdrawal := &pb.ProjectWithdrawal{}
+		if err := decodeValue(key, value, withdrawal); err != nil || withdrawal.TagId != 0 && withdrawal.TagId != v.TagID {
+			return err
 		}
-		return err
+		return visit(binary.BigEndian.Uint64(key[len(key)-8:]), withdrawal)
 	})
-	visibility.recordCount += len(visibility.withdrawals)
-	return err
 }
 
 // IsWithdrawn reports whether a withdrawal covers path.

@@ -1,0 +1,117 @@
+package sharing
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/fedstore/fedstore/internal/base/names"
+)
+
+// Orphan is a link target that leaves a project because no link needs it any more.
+type Orphan struct {
+	Path []byte
+	// KeptPaths are the subtrees of Path that stay, with their parent directories.
+	KeptPaths [][]byte
+}
+
+// removeSubtree forgets the links within root, and ends each chain before its first element there, except for what
+// is within kept.
+func (g *LinkGraph) removeSubtree(root []byte, kept pathSet) {
+	isRemoved := func(path []byte) bool { return names.IsWithin(path, root) && !kept.coversPath(path) }
+	for _, entry := range g.links.listSubtree(string(root)) {
+		if isRemoved([]byte(entry.link)) {
+			g.setChain(entry.link, nil)
+		} else {
+			// A link that stays only within another's chain no longer needs its own.
+			g.formerTargets = append(g.formerTargets, g.targetsByLink[entry.link]...)
+		}
+	}
+	for _, entry := range g.elements.listSubtree(string(root)) {
+		chain := g.targetsByLink[entry.link]
+		if index := slices.IndexFunc(chain, isRemoved); index >= 0 {
+			g.setChain(entry.link, chain[:index])
+		}
+	}
+}
+
+// DropOrphans forgets and returns the implicit paths that the events since its last call have left without a link.
+// Its time depends on those events, not on the size of the graph.
+func (g *LinkGraph) DropOrphans() []Orphan { return g.removePaths(nil) }
+
+// removePaths is DropOrphans after the removal of paths from the project.
+func (g *LinkGraph) removePaths(paths [][]byte) (orphans []Orphan) {
+	removed := pathSet{}
+	removed.addPaths(paths)
+	for _, path := range paths {
+		g.removeSubtree(path, nil)
+	}
+	search := &targetSearch{graph: g, hasNeededLink: map[string]bool{}}
+	for ; len(g.formerTargets) > 0; g.formerTargets = g.formerTargets[1:] {
+		target := g.formerTargets[0]
+		if !g.IsImplicit(target) || removed.coversPath(target) || search.isNeeded(target) {
+			continue
+		}
+		kept := pathSet{}
+		for _, entry := range g.elements.listSubtree(string(target)) {
+			if search.isNeeded([]byte(entry.path)) {
+				kept.addPath([]byte(entry.path))
+			}
+		}
+		if g.namedRoots.hasOverlap(target) {
+			for path, isMember := range g.namedRoots {
+				if isMember && names.IsWithin([]byte(path), target) {
+					kept.addPath([]byte(path))
+				}
+			}
+		}
+		orphans = append(orphans, Orphan{Path: target, KeptPaths: kept.listRoots()})
+		removed.addPath(target)
+		g.removeSubtree(target, kept)
+	}
+	return orphans
+}
+
+// targetSearch follows chains backwards. A path is needed if it is within an element of the chain of a named link, or
+// of a link in a needed directory. A link within a chain needs nothing, since that chain has all that it uses.
+type targetSearch struct {
+	graph *LinkGraph
+	// hasNeededLink is by element. It is false for those in visited until their search has ended, which breaks cycles.
+	hasNeededLink map[string]bool
+	visited       []string
+}
+
+func (s *targetSearch) isNeeded(path []byte) bool {
+	isNeeded := s.searchAncestors(path)
+	for _, element := range s.visited {
+		if isNeeded && !s.hasNeededLink[element] {
+			delete(s.hasNeededLink, element)
+		}
+	}
+	s.visited = s.visited[:0]
+	return isNeeded
+}
+
+func (s *targetSearch) searchAncestors(path []byte) bool {
+	for ancestor := range names.WalkAncestors(path) {
+		if s.searchElement(string(ancestor)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *targetSearch) searchElement(element string) bool {
+	if hasNeededLink, isKnown := s.hasNeededLink[element]; isKnown {
+		return hasNeededLink
+	}
+	s.hasNeededLink[element], s.visited = false, append(s.visited, element)
+	for entry := range s.graph.elements.walkPath(element) {
+		directory, _ := path.Split(entry.link)
+		if !s.graph.IsImplicit([]byte(entry.link)) || s.searchAncestors([]byte(strings.TrimSuffix(directory, "/"))) {
+			s.hasNeededLink[element] = true
+			return true
+		}
+	}
+	return false
+}
