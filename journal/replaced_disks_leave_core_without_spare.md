@@ -7,8 +7,8 @@ store found no credentials.
 
 **Cause.** Only the gateway read added `spare_directories` while it ran.
 
-**Fix.** Every node reads them before it repairs its key files. The core's Raft mirror still takes new spares only at a
-start; `status` warns when it lacks a member.
+**Fix.** Every node reads them before it repairs its key files. The core's Raft mirror
+[followed later](running_core_never_mirrors_to_replaced_disks.md).
 
 **Tests.** `TestRunningNodesCopyTheirKeysToAReplacementAtANewPath`, and
 `test/reproductions/other/replaced_disks_leave_core_without_spare.py`.

@@ -49,6 +49,8 @@ type Config struct {
 	Directories []string
 	// SpareDirectories are on the site's other disks. One holds a copy while a metadata disk is out.
 	SpareDirectories []string
+	// ListSpareDirectories, if set, also returns those that were added since the start.
+	ListSpareDirectories func() []string
 	// CanWriteSpare, if set, excludes a spare directory while another federation's disk is mounted there.
 	CanWriteSpare func(spare string) bool
 	// Machines is indexed by raftgroup.ID.
@@ -80,8 +82,8 @@ func openStore(config *Config) (*raftstore.Store, error) {
 func (c *Config) getStoreOptions() raftstore.Options {
 	return raftstore.Options{
 		FS: vfs.Default, Directories: c.Directories, SpareDirectories: c.SpareDirectories,
-		CanWriteSpare: c.CanWriteSpare,
-		SiteID:        c.SiteID, CacheBytes: c.CacheBytes, Logger: cmp.Or(c.Logger, slog.Default()), Abort: exitProcess,
+		ListSpareDirectories: c.ListSpareDirectories, CanWriteSpare: c.CanWriteSpare,
+		SiteID: c.SiteID, CacheBytes: c.CacheBytes, Logger: cmp.Or(c.Logger, slog.Default()), Abort: exitProcess,
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,23 +27,32 @@ type disk struct {
 // guardedFS turns a call that blocks on one disk, while another works, into diskguard.ErrHung.
 type guardedFS struct {
 	vfs.FS
-	disks []*disk
+	// disks is replaced when a spare is added.
+	disks atomic.Pointer[[]*disk]
 }
+
+func (g *guardedFS) listDisks() []*disk { return *g.disks.Load() }
 
 // guardDisks replaces f.base.
 func (f *FS) guardDisks() {
-	guarded := &guardedFS{FS: f.base}
+	f.guarded = &guardedFS{FS: f.base}
+	f.guarded.disks.Store(new([]*disk))
+	f.base = f.guarded
 	for _, root := range slices.Concat(f.roots, f.spares) {
-		canContinue := func() bool { return f.probeOtherDisks(root) }
-		guarded.disks = append(guarded.disks, &disk{diskguard.New(root), root, canContinue})
+		f.addGuard(root)
 	}
-	f.base, f.disks = guarded, guarded.disks
+}
+
+// addGuard must not run concurrently with itself.
+func (f *FS) addGuard(root string) {
+	added := &disk{diskguard.New(root), root, func() bool { return f.probeOtherDisks(root) }}
+	f.guarded.disks.Store(new(append(slices.Clone(f.guarded.listDisks()), added)))
 }
 
 // probeOtherDisks reports whether a complete copy other than that in root has just synced a write.
 func (f *FS) probeOtherDisks(root string) bool {
 	isOpening := f.members.Load() == nil
-	return slices.ContainsFunc(f.disks, func(other *disk) bool {
+	return slices.ContainsFunc(f.guarded.listDisks(), func(other *disk) bool {
 		isCandidate := other.root != root && (isOpening || f.isMember(other.root))
 		if !isCandidate || !other.IsResponding() || f.lacksLabel(other.root) {
 			return false
@@ -58,16 +68,17 @@ func (f *FS) probeOtherDisks(root string) bool {
 
 // findDisk returns the disk whose root holds path, or else the nearest one beneath path.
 func (g *guardedFS) findDisk(path string) *disk {
-	for _, d := range g.disks {
+	disks := g.listDisks()
+	for _, d := range disks {
 		if rest, found := strings.CutPrefix(path, d.root); found && (rest == "" || os.IsPathSeparator(rest[0])) {
 			return d
 		}
 	}
-	i := slices.IndexFunc(g.disks, func(d *disk) bool { return g.PathDir(d.root) == path })
+	i := slices.IndexFunc(disks, func(d *disk) bool { return g.PathDir(d.root) == path })
 	if i < 0 {
-		i = slices.IndexFunc(g.disks, func(d *disk) bool { return g.PathDir(g.PathDir(d.root)) == path })
+		i = slices.IndexFunc(disks, func(d *disk) bool { return g.PathDir(g.PathDir(d.root)) == path })
 	}
-	return g.disks[max(i, 0)]
+	return disks[max(i, 0)]
 }
 
 func getFromDisk[T any](d *disk, call func() (T, error)) (T, error) {

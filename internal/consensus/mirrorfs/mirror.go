@@ -60,11 +60,12 @@ type member struct {
 // FS implements vfs.FS. Names are relative to the members' roots.
 type FS struct {
 	base          vfs.FS
-	roots, spares []string
+	roots         []string
+	listSpares    func() []string
 	isSpareUsable func(string) bool
 	isStale       bool
 	logger        *slog.Logger
-	disks         []*disk
+	guarded       *guardedFS
 	// failures holds, by root, the last error that kept it out of the mirror.
 	failures sync.Map
 	// unfinishedTables holds, by name, a channel for each table that is being written. Closing the table closes it.
@@ -77,7 +78,8 @@ type FS struct {
 	labelMutex sync.Mutex
 	label      label
 
-	// Only Check uses these.
+	// Only Open and Check use these.
+	spares              []string
 	failedAt            map[string]time.Time // of the last failed rebuild, by root
 	degradedAt          time.Time            // since when members are missing
 	witnessedGeneration int64

@@ -166,6 +166,23 @@ func TestMembersLeaveSparesThatAreTakenOutOfUse(t *testing.T) {
 	requireCopies(t, remaining, "1.log", "before and after")
 }
 
+func TestSparesThatAreAddedAfterOpenReplaceFailedRoots(t *testing.T) {
+	t.Parallel()
+	roots, added := makeRoots(t), makeRoots(t)
+	options := makeOptions(roots, nil)
+	options.ListSpares = func() []string { return added }
+	mirror, err := mirrorfs.Open(options)
+	require.NoError(t, err)
+	log := writeFile(t, mirror, "1.log", "before")
+	for _, root := range roots {
+		require.NoError(t, os.RemoveAll(filepath.Dir(root)))
+		require.Eventually(t, func() bool { return mirror.Check() == nil && mirror.GetMemberCount() == 2 }, time.Minute, 100*time.Millisecond)
+	}
+	appendContent(t, log, " and after")
+	require.NoError(t, mirror.Close())
+	requireCopies(t, added, "1.log", "before and after")
+}
+
 func TestSparesRevealADroppedMemberThatReturnsAlone(t *testing.T) {
 	roots, spares := makeRoots(t), makeRoots(t)
 	mirror := openMirror(t, roots, spares...)

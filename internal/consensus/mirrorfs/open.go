@@ -27,6 +27,8 @@ type Options struct {
 	Roots []string
 	// Spares stand in for unusable roots, and record every change of members.
 	Spares []string
+	// ListSpares, if set, returns the spares that are configured now. Check adds those that it lacks.
+	ListSpares func() []string
 	// IsSpareUsable reports whether the disk of a spare is mounted.
 	IsSpareUsable func(spare string) bool
 	Logger        *slog.Logger
@@ -36,6 +38,7 @@ type Options struct {
 // it; Check adds the others. If none has a label, the file system starts empty.
 func Open(options Options) (*FS, error) {
 	f := &FS{base: options.Base, roots: options.Roots, spares: options.Spares, isSpareUsable: options.IsSpareUsable, logger: options.Logger}
+	f.listSpares = options.ListSpares
 	f.guardDisks()
 	f.label.Stamp = f.readWitnesses()
 	witnessedGeneration := f.label.Stamp

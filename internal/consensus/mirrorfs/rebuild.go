@@ -21,7 +21,7 @@ const (
 func (f *FS) IsStale() bool { return f.isStale }
 
 // GetTargetCount returns the number of members that Check aims for.
-func (f *FS) GetTargetCount() int { return max(len(f.roots), min(len(f.roots)+len(f.spares), 2)) }
+func (f *FS) GetTargetCount() int { return max(len(f.roots), min(len(f.guarded.listDisks()), 2)) }
 
 func (f *FS) exists(path string) bool {
 	_, err := f.base.Stat(path)
@@ -33,7 +33,7 @@ func (f *FS) lacksLabel(root string) bool { return !f.exists(f.base.PathJoin(roo
 // ListFailures returns one error, which names the directory, for each root that is not a member and
 // for each member that does not respond. It does not block.
 func (f *FS) ListFailures() (failures []error) {
-	for _, d := range f.disks {
+	for _, d := range f.guarded.listDisks() {
 		isMember := f.isMember(d.root)
 		if !isMember && !slices.Contains(f.roots, d.root) {
 			continue
@@ -64,6 +64,7 @@ func (f *FS) Check() error {
 			f.tryRebuild(root)
 		}
 	}
+	f.addNewSpares()
 	// A member on a spare that was taken out of use stays until another has replaced it.
 	outgoing := slices.DeleteFunc(slices.Clone(f.spares), func(spare string) bool {
 		return !f.isMember(spare) || f.isSpareUsable(spare)
@@ -84,6 +85,18 @@ func (f *FS) Check() error {
 	}
 	f.writeWitnesses()
 	return nil
+}
+
+func (f *FS) addNewSpares() {
+	if f.listSpares == nil {
+		return
+	}
+	for _, spare := range f.listSpares() {
+		if !slices.Contains(f.spares, spare) && !slices.Contains(f.roots, spare) && f.isSpareUsable(spare) {
+			f.addGuard(spare)
+			f.spares, f.witnessedGeneration = append(slices.Clone(f.spares), spare), 0
+		}
+	}
 }
 
 func (f *FS) tryRebuild(root string) {

@@ -204,7 +204,7 @@ func (f *FS) RepairFile(name string) (err error) {
 			}
 		}
 	}
-	for _, d := range f.disks {
+	for _, d := range f.guarded.listDisks() {
 		if err != nil && !f.isMember(d.root) && f.mergeCopies(path, f.base.PathJoin(d.root, name), false) == nil {
 			return nil
 		}

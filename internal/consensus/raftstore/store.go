@@ -70,11 +70,12 @@ type Options struct {
 	// FS is vfs.Default outside tests.
 	FS                            vfs.FS
 	Directories, SpareDirectories []string
-	// CanWriteSpare may be nil.
-	CanWriteSpare func(spare string) bool
-	SiteID        uint32
-	CacheBytes    int64
-	Logger        *slog.Logger
+	// ListSpareDirectories and CanWriteSpare may be nil.
+	ListSpareDirectories func() []string
+	CanWriteSpare        func(spare string) bool
+	SiteID               uint32
+	CacheBytes           int64
+	Logger               *slog.Logger
 	// Abort ends the process, because a write may or may not be durable. It must not return.
 	Abort func(cause error)
 }
@@ -110,6 +111,12 @@ func addSubdirectory(directories []string) (roots []string) {
 func openMirror(options Options) (*mirrorfs.FS, error) {
 	return mirrorfs.Open(mirrorfs.Options{
 		Base: options.FS, Roots: addSubdirectory(options.Directories), Spares: addSubdirectory(options.SpareDirectories), Logger: options.Logger,
+		ListSpares: func() []string {
+			if options.ListSpareDirectories == nil {
+				return nil
+			}
+			return addSubdirectory(options.ListSpareDirectories())
+		},
 		IsSpareUsable: func(spare string) bool {
 			spare = filepath.Dir(spare)
 			return (options.CanWriteSpare == nil || options.CanWriteSpare(spare)) && statedir.IsUsableSpare(spare)

@@ -86,6 +86,14 @@ func (n *Node) ListOwnSpares(federation string) []string {
 	})
 }
 
+// ListCurrentSpares returns the spare directories that the configuration file has now, or those of n if it is invalid.
+func (n *Node) ListCurrentSpares() []string {
+	if current, err := LoadNode(n.Path); err == nil {
+		return current.SpareDirectories
+	}
+	return n.SpareDirectories
+}
+
 // CanWriteSpare reports whether the configuration file still has spare, and its disk is known to be the
 // site's or holds nothing.
 func (n *Node) CanWriteSpare(federation, spare string) bool {

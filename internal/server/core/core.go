@@ -55,6 +55,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	config := NewReplicaConfig(site, runtime.Trust.GetDirectory().GetIndexShardCount(), runtime.Config.StateDirectories, runtime.Logger)
 	federationID := runtime.Trust.GetDirectory().GetFederationId()
 	config.Dialer, config.SpareDirectories = runtime.Dialer, runtime.Config.ListOwnSpares(federationID)
+	config.ListSpareDirectories = runtime.Config.ListCurrentSpares
 	config.CanWriteSpare = func(spare string) bool { return runtime.Config.CanWriteSpare(federationID, spare) }
 	commandIndexes := logwitness.TrackCommands(config.Machines)
 	replica, err := openReplica(runtime, config)

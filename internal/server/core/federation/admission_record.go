@@ -33,7 +33,8 @@ type admissionRecord struct {
 // visitCopies calls visit concurrently with each copy whose disk is mounted.
 func (a *admissionRecord) visitCopies(visit func(parent string, store *statedir.Store)) {
 	config, federationID := a.runtime.Config, a.runtime.Trust.GetDirectory().GetFederationId()
-	parents := slices.Clone(config.SpareDirectories)
+	spares := config.ListCurrentSpares()
+	parents := slices.Clone(spares)
 	if config.Path != "" {
 		// A systemd unit names a writable directory, and protects that of the configuration.
 		parents = append(parents, cmp.Or(os.Getenv("STATE_DIRECTORY"), filepath.Dir(config.Path)))
@@ -42,7 +43,7 @@ func (a *admissionRecord) visitCopies(visit func(parent string, store *statedir.
 	for _, parent := range parents {
 		visits.Go(func() {
 			// Another federation's disk may be mounted in place of one of the site's.
-			isForeign := slices.Contains(config.SpareDirectories, parent) && !config.CanWriteSpare(federationID, parent)
+			isForeign := slices.Contains(spares, parent) && !config.CanWriteSpare(federationID, parent)
 			if !isForeign && statedir.IsUsableSpare(parent) {
 				visit(parent, statedir.New(filepath.Join(parent, admissionRecordName)))
 			}
@@ -87,7 +88,7 @@ func (a *admissionRecord) recordDirectory(directory *pb.Directory) {
 	}
 	config := a.runtime.Config
 	a.visitCopies(func(parent string, store *statedir.Store) {
-		if slices.Contains(config.SpareDirectories, parent) && !config.CanWriteSpare(directory.GetFederationId(), parent) {
+		if slices.Contains(config.ListCurrentSpares(), parent) && !config.CanWriteSpare(directory.GetFederationId(), parent) {
 			return
 		}
 		if err := cmp.Or(statedir.CreateDirectory(parent), identity.SaveDirectory(store, directory)); err != nil {
