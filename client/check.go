@@ -22,12 +22,12 @@ import (
 func (c *Client) CheckDirectory(
 	ctx context.Context, target Target, directory string, reportFailure func(FileFailure),
 ) (fileCount uint64, err error) {
-	return c.checkListedFiles(ctx, target, directory, reportFailure, func(string) {})
+	return c.checkListedFiles(ctx, target, directory, reportFailure, func(Entry) {})
 }
 
-// checkListedFiles is CheckDirectory, and passes the path of each listed entry to visitPath.
+// checkListedFiles is CheckDirectory, and passes each listed entry to visit.
 func (c *Client) checkListedFiles(
-	ctx context.Context, target Target, directory string, reportFailure func(FileFailure), visitPath func(string),
+	ctx context.Context, target Target, directory string, reportFailure func(FileFailure), visit func(Entry),
 ) (fileCount uint64, err error) {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
@@ -39,7 +39,7 @@ func (c *Client) checkListedFiles(
 		if err != nil || ctx.Err() != nil {
 			return fileCount, cmp.Or(err, ctx.Err())
 		}
-		visitPath(entry.Path)
+		visit(entry)
 		if entry.Type != TypeFile {
 			continue
 		}
@@ -58,10 +58,10 @@ func (c *Client) checkListedFiles(
 func (c *Client) CheckExactDirectory(
 	ctx context.Context, target Target, directory string, reportFailure func(FileFailure),
 ) (fileCount uint64, err error) {
-	expectedPaths, topNames := map[string]bool{}, map[string]bool{}
-	fileCount, err = c.checkListedFiles(ctx, target, directory, reportFailure, func(path string) {
-		topName, _, _ := strings.Cut(path, "/")
-		expectedPaths[path], topNames[topName] = true, true
+	expectedTypes, topNames := map[string]EntryType{}, map[string]bool{}
+	fileCount, err = c.checkListedFiles(ctx, target, directory, reportFailure, func(entry Entry) {
+		topName, _, _ := strings.Cut(entry.Path, "/")
+		expectedTypes[entry.Path], topNames[topName] = entry.Type, true
 	})
 	if err != nil {
 		return fileCount, err
@@ -72,8 +72,8 @@ func (c *Client) CheckExactDirectory(
 		return fileCount, err
 	}
 	defer root.Close()
-	visit := func(path string) {
-		if !expectedPaths[path] {
+	visit := func(path string, mode fs.FileMode) {
+		if expected := expectedTypes[path]; expected != TypeFile && (expected != TypeSymlink || mode&fs.ModeSymlink == 0) {
 			failures.addFailure([]byte(path), errcode.New(errcode.Corrupt, "%s has no such file", target.Name))
 		}
 	}
@@ -87,14 +87,14 @@ func (c *Client) CheckExactDirectory(
 
 // walkFiles visits everything but directories within the entry name of parent, which has path. Unlike
 // filepath.WalkDir and fs.WalkDir, it accepts paths of any length and encoding.
-func walkFiles(ctx context.Context, parent *os.Root, name, path string, visit func(path string)) error {
+func walkFiles(ctx context.Context, parent *os.Root, name, path string, visit func(string, fs.FileMode)) error {
 	switch info, err := parent.Lstat(name); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
 		return err
 	case !info.IsDir():
-		visit(path)
+		visit(path, info.Mode())
 		return ctx.Err()
 	}
 	directory, err := parent.OpenRoot(name)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -46,4 +47,30 @@ func TestExactCheckComparesWithOneVersion(t *testing.T) {
 	fileCount, err := c.CheckExactDirectory(t.Context(), Target{Name: "study"}, directory, nil)
 	require.ErrorContains(t, err, `"data/b": study has no such file`)
 	require.EqualValues(t, 1, fileCount)
+}
+
+type fixedCatalog struct {
+	pb.CatalogClient
+	entries []*pb.Entry
+}
+
+func (c fixedCatalog) List(context.Context, *pb.ListRequest, ...grpc.CallOption) (pb.Catalog_ListClient, error) {
+	return &singlePageStream{page: &pb.ListPage{Version: &pb.ListingVersion{ProjectId: 1}, Entries: c.entries}}, nil
+}
+
+func TestExactCheckRefusesAFileAtThePathOfAnotherType(t *testing.T) {
+	for _, entryType := range []pb.EntryType{pb.EntryType_ENTRY_TYPE_SYMLINK, pb.EntryType_ENTRY_TYPE_DIRECTORY} {
+		directory, entry := t.TempDir(), &pb.Entry{Path: []byte("data/a"), File: &pb.FileVersion{Type: entryType}}
+		c := &Client{options: Options{Timeout: time.Minute}, positions: newPositionStore("")}
+		c.catalog = fixedCatalog{entries: []*pb.Entry{entry}}
+		checkDirectory := func() error {
+			_, err := c.CheckExactDirectory(t.Context(), Target{Name: "study"}, directory, nil)
+			return err
+		}
+		require.NoError(t, checkDirectory(), "a download through S3 has only regular files")
+		require.NoError(t, errors.Join(os.Mkdir(directory+"/data", 0o755), os.WriteFile(directory+"/data/a", nil, 0o644)))
+		require.ErrorContains(t, checkDirectory(), "no such file")
+		require.NoError(t, errors.Join(os.Remove(directory+"/data/a"), os.Symlink("target", directory+"/data/a")))
+		require.Equal(t, entryType == pb.EntryType_ENTRY_TYPE_SYMLINK, checkDirectory() == nil)
+	}
 }
