@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -27,6 +28,10 @@ func AddFilesFromFlag(subcommand *cobra.Command, listPath *string) *cobra.Comman
 // ReadOperands returns arguments followed by the entries of the file list at listPath, which is "" for
 // none and "-" for standard input. An empty result is an error, so that it never selects everything.
 func ReadOperands(arguments []string, listPath string) ([]string, error) {
+	// It would name a whole collection or project, and comes from an unset shell variable.
+	if slices.Contains(arguments, "") {
+		return nil, errcode.New(errcode.Invalid, "a path argument is empty")
+	}
 	var list []byte
 	var err error
 	switch listPath {
