@@ -16,6 +16,7 @@ var errBaseEntry = errors.New("this file, and perhaps later ones, were saved wit
 func (d *directoryFetch) checkSnapshotEntry(entry *pb.Entry) bool {
 	if entry.Failure != nil {
 		d.reportPathFailure(entry.Path, errcode.FromFailure(entry.Failure))
+		d.tree.AddFailedEntry(entry.Path, entry.File)
 		return false
 	}
 	if query := d.request.Query; d.request.ReportWarning == nil || query.AtNs == 0 && query.SnapshotId == nil {

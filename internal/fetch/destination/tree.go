@@ -37,6 +37,8 @@ type Tree struct {
 	topNode     *Directory
 	// stack holds the directories in which the listing may still have entries.
 	stack []*Directory
+	// failedDirectories has, by path, the arguments of AddFailedEntry that are directories.
+	failedDirectories map[string]*pb.FileVersion
 	// syncs counts the directories that the syncer holds.
 	syncs sync.WaitGroup
 }
@@ -47,7 +49,7 @@ func (r *Root) NewTree(ctx context.Context, options TreeOptions) *Tree {
 	r.isExclusive.Store(r.wasEmpty && !r.hasTree)
 	r.hasTree = true
 	r.writeLog.beginListing()
-	t := &Tree{Root: r, ctx: ctx, treeOptions: options}
+	t := &Tree{Root: r, ctx: ctx, treeOptions: options, failedDirectories: map[string]*pb.FileVersion{}}
 	t.topNode = &Directory{tree: t, path: ".", isCreated: r.wasAbsent}
 	t.topNode.referenceCount.Store(1)
 	t.stack = []*Directory{t.topNode}
@@ -88,6 +90,14 @@ func (t *Tree) AddEntry(entryPath []byte, version *pb.FileVersion) (*Directory, 
 	return directory, nil
 }
 
+// AddFailedEntry is AddEntry for an entry that cannot be fetched. A directory is created, with its own attributes,
+// only if the listing has entries beneath it.
+func (t *Tree) AddFailedEntry(entryPath []byte, version *pb.FileVersion) {
+	if IsDirectory(version) {
+		t.failedDirectories[string(entryPath)] = version
+	}
+}
+
 // validatePath refuses a path that could leave the output directory. It comes from the index, so
 // its error is no usage error.
 func validatePath(entryPath []byte) error {
@@ -106,6 +116,9 @@ func (t *Tree) findDirectory(directoryPath string, version *pb.FileVersion) *Dir
 		if directory.path == directoryPath {
 			return directory
 		}
+	}
+	if version == nil {
+		version = t.failedDirectories[directoryPath]
 	}
 	parent := t.findDirectory(path.Dir(directoryPath), nil)
 	parent.addListedName(path.Base(directoryPath))

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -52,8 +54,17 @@ func (j *joinCursor) seekVersion(target []byte) ([]byte, bool) {
 // findParent returns the parent directory at a path of the collection, or nil. It moves the cursor.
 func (j *joinCursor) findParent(path []byte) (*pb.FileVersion, error) {
 	if cursor := j.getVersionCursor(); cursor != nil {
-		if actual, found := cursor.Seek(path); found && bytes.Equal(actual, path) && cursor.IsParent() {
+		if actual, found := cursor.Seek(path); !found || !bytes.Equal(actual, path) {
+			return nil, nil
+		}
+		if cursor.IsParent() {
 			return cursor.GetFile()
+		}
+		// A later protect may have saved entries beneath a directory that is missing as a whole.
+		if c := j.snapshot; c != nil && c.isMissing && c.file.Type.IsDirectory() {
+			parent := proto.CloneOf(c.file)
+			parent.Type = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+			return parent, nil
 		}
 	}
 	return nil, nil

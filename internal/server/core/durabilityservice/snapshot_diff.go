@@ -370,9 +370,9 @@ func (p *diffPage) compareAncestor(path []byte, isTraversed bool) error {
 	if isTraversed && err == nil {
 		return p.addEmptyDirectory(file, previous)
 	}
-	entry := durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false)
 	// Only a scan of a missing directory itself can tell that it is complete again.
-	if err == nil && !previous.IsMissing() && !bytes.Equal(previous, entry) {
+	entry := durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), previous.IsMissing())
+	if err == nil && !bytes.Equal(previous, entry) {
 		p.addEntry(path, entry)
 	}
 	return err
