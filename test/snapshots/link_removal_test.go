@@ -147,6 +147,11 @@ func testNamedChainLinkKeepsItsTarget(c *collection) {
 	c.runProjectCommand(0, "add", ":alias", "--links", "content")
 	c.removeItem("alias")
 	c.requireProjectPaths("latest", "v2")
+
+	c.runCommand(0, "protect", c.getProject()+":")
+	c.runProjectCommand(0, "freeze")
+	c.removeItem("latest")
+	c.runCommand(0, "unprotect", c.name+":v2")
 }
 
 func testNestedTargetStaysMirrored(c *collection) {
@@ -158,6 +163,18 @@ func testNestedTargetStaysMirrored(c *collection) {
 	require.NoError(c.t, os.Remove(c.getPath("tree/inner/private")))
 	c.runProjectCommand(0, "update")
 	c.requireProjectPaths("one", "tree/inner/public")
+
+	// A named directory stays too, even if it has no item when the link is added.
+	c.writeFiles("", "other/notes", "other/output/first")
+	c.runProjectCommand(0, "add", ":other/output")
+	require.NoError(c.t, os.RemoveAll(c.getPath("other/output")))
+	c.runProjectCommand(0, "update")
+	c.writeLinks(map[string]string{"second": "other"})
+	c.runProjectCommand(0, "add", ":second", "--links", "content")
+	c.removeItem("second")
+	c.writeFiles("", "other/output/second")
+	c.runProjectCommand(0, "update")
+	c.requireProjectPaths("one", "tree/inner/public", "other/output/second")
 }
 
 func testUpdateRecordsUnchangedLink(c *collection) {
@@ -169,6 +186,17 @@ func testUpdateRecordsUnchangedLink(c *collection) {
 	c.runProjectCommand(0, "update", "--links", "content")
 	c.removeItem("second")
 	c.requireProjectPaths("data/notes", "data/first", "objects/key")
+
+	// A target from a snapshot follows the mirrored directory around it once its own link is gone.
+	c.writeFiles("", "tree/notes", "tree/deleted")
+	c.writeLinks(map[string]string{"one": "tree/deleted", "all": "tree"})
+	c.protectPath(0, "")
+	require.NoError(c.t, os.Remove(c.getPath("tree/deleted")))
+	c.runProjectCommand(0, "add", ":one", "--snapshot", "1", "--links", "content")
+	c.runProjectCommand(0, "add", ":all", "--links", "content")
+	c.removeItem("one")
+	c.runProjectCommand(0, "update")
+	c.requireProjectPaths("data/notes", "data/first", "objects/key", "all", "tree/notes")
 }
 
 func testAuditListsRemovedTargets(c *collection) {

@@ -172,7 +172,8 @@ func (s *server) scanUnneededHolds(
 		}
 		cursors = append(cursors, cursor)
 	}
-	if selectors == nil {
+	// The target of a withdrawn link can be anywhere in the collection.
+	if selectors == nil || slices.ContainsFunc(views, func(view *resolution) bool { return view.visibility.HasOrphans }) {
 		selectors = []*selector{{collectionName: collection.GetName()}}
 	}
 	isOutside := func(selected *selector) bool {

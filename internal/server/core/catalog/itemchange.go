@@ -69,6 +69,8 @@ type itemSource struct {
 	recordsLinks bool
 	linkGraph    *sharing.LinkGraph
 	linkEvents   []*pb.LinkEvent
+	// mirroredRoots is nil until the change records its first link target.
+	mirroredRoots []string
 }
 
 // resolveForAddition refuses, before anything is staged, a request that the state machine would

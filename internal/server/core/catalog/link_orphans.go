@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -37,6 +38,7 @@ func (s *itemSource) recordTarget(target []byte) (err error) {
 		s.linkGraph.IsNamed(target) {
 		return nil
 	}
+	s.recordNamedDirectories(target)
 	items, err := s.openItems(target)
 	if err != nil {
 		return err
@@ -58,6 +60,20 @@ func (s *itemSource) recordTarget(target []byte) (err error) {
 	}
 	s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_TARGET, target, nil)
 	return nil
+}
+
+// recordNamedDirectories covers the mirrored directories beneath target, which may have no item at present.
+func (s *itemSource) recordNamedDirectories(target []byte) {
+	if s.mirroredRoots == nil {
+		s.mirroredRoots = append([]string{}, s.pathRules.ListRoots(pb.PathRuleKind_PATH_RULE_KIND_MIRRORED)...)
+	}
+	prefix := strings.TrimPrefix(string(target)+"/", "/")
+	index, _ := slices.BinarySearch(s.mirroredRoots, prefix)
+	for ; index < len(s.mirroredRoots) && strings.HasPrefix(s.mirroredRoots[index], prefix); index++ {
+		if root := []byte(s.mirroredRoots[index]); !s.linkGraph.IsImplicit(root) && !s.linkGraph.IsNamed(root) {
+			s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_NAMED, root, nil)
+		}
+	}
 }
 
 // dropOrphans drops the items that the project had only for links which the change drops or redirects.

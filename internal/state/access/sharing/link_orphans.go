@@ -13,6 +13,12 @@ type Orphan struct {
 	Path []byte
 	// KeptPaths are the subtrees of Path that stay, with their parent directories.
 	KeptPaths [][]byte
+	// isCovered marks a target that stays within a wider one, and so loses only its own rule.
+	isCovered bool
+}
+
+func omitCovered(orphans []Orphan) []Orphan {
+	return slices.DeleteFunc(orphans, func(orphan Orphan) bool { return orphan.isCovered })
 }
 
 // removeSubtree forgets the links within root, and ends each chain before its first element there, except for what
@@ -37,9 +43,9 @@ func (g *LinkGraph) removeSubtree(root []byte, kept pathSet) {
 
 // DropOrphans forgets and returns the implicit paths that the events since its last call have left without a link.
 // Its time depends on those events, not on the size of the graph.
-func (g *LinkGraph) DropOrphans() []Orphan { return g.removePaths(nil) }
+func (g *LinkGraph) DropOrphans() []Orphan { return omitCovered(g.removePaths(nil)) }
 
-// removePaths is DropOrphans after the removal of paths from the project.
+// removePaths is DropOrphans after the removal of paths from the project. It also returns the covered orphans.
 func (g *LinkGraph) removePaths(paths [][]byte) (orphans []Orphan) {
 	removed := pathSet{}
 	removed.addPaths(paths)
@@ -47,14 +53,15 @@ func (g *LinkGraph) removePaths(paths [][]byte) (orphans []Orphan) {
 		g.removeSubtree(path, nil)
 	}
 	search := &targetSearch{graph: g, hasNeededLink: map[string]bool{}}
+	covered := map[string]bool{}
 	for ; len(g.formerTargets) > 0; g.formerTargets = g.formerTargets[1:] {
 		target := g.formerTargets[0]
-		if !g.IsImplicit(target) || removed.coversPath(target) || search.isNeeded(target) {
+		if !g.IsImplicit(target) || removed.coversPath(target) || covered[string(target)] || search.isChainElement(target) {
 			continue
 		}
 		kept := pathSet{}
 		for _, entry := range g.elements.listSubtree(string(target)) {
-			if search.isNeeded([]byte(entry.path)) {
+			if search.isChainElement([]byte(entry.path)) {
 				kept.addPath([]byte(entry.path))
 			}
 		}
@@ -65,9 +72,14 @@ func (g *LinkGraph) removePaths(paths [][]byte) (orphans []Orphan) {
 				}
 			}
 		}
-		orphans = append(orphans, Orphan{Path: target, KeptPaths: kept.listRoots()})
-		removed.addPath(target)
-		g.removeSubtree(target, kept)
+		isCovered := search.isNeeded(target)
+		orphans = append(orphans, Orphan{Path: target, KeptPaths: kept.listRoots(), isCovered: isCovered})
+		if isCovered {
+			covered[string(target)] = true
+		} else {
+			removed.addPath(target)
+			g.removeSubtree(target, kept)
+		}
 	}
 	return orphans
 }
@@ -81,8 +93,15 @@ type targetSearch struct {
 	visited       []string
 }
 
-func (s *targetSearch) isNeeded(path []byte) bool {
-	isNeeded := s.searchAncestors(path)
+func (s *targetSearch) isNeeded(path []byte) bool { return s.finishSearch(s.searchAncestors(path)) }
+
+// isChainElement reports whether path itself is in the chain of a needed link.
+func (s *targetSearch) isChainElement(path []byte) bool {
+	return s.finishSearch(s.searchElement(string(path)))
+}
+
+// finishSearch keeps the negative results only of a search that has tried every link.
+func (s *targetSearch) finishSearch(isNeeded bool) bool {
 	for _, element := range s.visited {
 		if isNeeded && !s.hasNeededLink[element] {
 			delete(s.hasNeededLink, element)

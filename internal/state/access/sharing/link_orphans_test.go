@@ -104,7 +104,7 @@ func TestOrphansEqualTheReference(t *testing.T) {
 		for range 4 {
 			path := choosePath(links, links, directories)
 			removed.addPath(path)
-			for _, orphan := range graph.removePaths([][]byte{path}) {
+			for _, orphan := range omitCovered(graph.removePaths([][]byte{path})) {
 				visibility.addRemoval(0, 1, orphan.Path, orphan.KeptPaths)
 				orphanCount++
 			}

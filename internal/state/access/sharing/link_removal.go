@@ -44,6 +44,9 @@ func (v View) ScanOrphans(reader kv.Reader, visit func(version uint64, isStaged 
 	graphs := linkGraphs{}
 	applyChange := func(version uint64, change *pb.ProjectItemChange) error {
 		orphans, err := graphs.applyChange(change)
+		for id := range orphans {
+			orphans[id] = omitCovered(orphans[id])
+		}
 		if len(orphans) > 0 {
 			visit(version, !hidesOrphans(version, change), orphans)
 		}

@@ -18,6 +18,8 @@ type Visibility struct {
 	// partialRemovals are those with kept paths, which removalVersions omits.
 	partialRemovals map[withdrawnPath][]partialRemoval
 	recordCount     int
+	// HasOrphans tells that link targets may have left with their links.
+	HasOrphans bool
 	// withdrawals is empty unless the version is frozen or tagged, and has withdrawn items.
 	withdrawals map[withdrawnPath][]partialRemoval
 }
@@ -95,6 +97,7 @@ func (v View) LoadVisibility(reader kv.Reader) (*Visibility, error) {
 	if err != nil || !mayHaveOrphans {
 		return visibility, err
 	}
+	visibility.HasOrphans = true
 	return visibility, scanned.ScanOrphans(reader, func(version uint64, isStaged bool, orphans map[uint64][]Orphan) {
 		if isStaged {
 			return
