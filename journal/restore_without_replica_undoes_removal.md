@@ -14,11 +14,16 @@ works for a backup of any version. A further restore takes it from the surviving
 
 **Cost.** One flag in the first grant of each project. A core of an earlier release ignores the mark.
 
-**Still open.** Owners are not checked: a lost transfer returns a name to its former owner, and a project's owner reads
-what a contributor withdrew. No node but a core records either, so the survivors are the same with and without that
-command, and refusing every owner would break the promise that the backup's copies are readable. Agents are no general
-witness of `unpublish` either: it goes to a core, and works while the agent is down.
+**Second fix.** A lost transfer returned a name to its former owner, and a lost `unpublish` served files again. Under
+version 3, the directory lists the last 1,024 of both, by the name's ID, so any core or gateway tells the restore. Each
+now changes the directory, which grows by some tens of KiB at most, and shows every member who received a name's ID.
+
+**Still open.** A project's owner reads what a contributor withdrew. The directory cannot record withdrawals in the
+same way: their paths, or hashes of those, would reveal file names to every member, and have no bound. Recording only
+the collection would make the restore withdraw all its files, for good from tags and frozen projects, which breaks the
+promise that the backup's copies are readable. Neither was built. Version 2 records no transfer outside the replicas.
 
 **Tests.** `TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica`,
-`test/reproductions/access/restore_without_replica_undoes_removal.py`, and `restore_without_replica_undoes_transfer.py`
-beside it, an expected failure.
+`TestRestoreTakesTransfersAndUnpublicationsFromACachedDirectory`, and in `test/reproductions/access/`:
+`restore_without_replica_undoes_removal.py`, `restore_without_replica_undoes_transfer.py`, and
+`restore_without_replica_undoes_withdrawal.py`, an expected failure.

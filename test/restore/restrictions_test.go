@@ -21,7 +21,9 @@ func TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica(t *testing.T) {
 	f.RunAsUser(t, owner, "publish", f.WriteFiles(t, "data", map[string][]byte{"file": nil}), "--name", "data")
 	f.RunAsUser(t, owner, "project", "create", "study")
 	f.RunAsUser(t, owner, "project", "add", "study", "data:")
+	f.RunAsUser(t, owner, "project", "create", "given")
 	backup := f.takeBackup()
+	f.RunAsUser(t, owner, "transfer", "given", sim.GetUser("site02"))
 	f.RunAsAdmin(t, "site03", "user", "disable", "researcher")
 	f.RunAsAdmin(t, "site04", "user", "revoke-credentials", "researcher")
 	root := f.WriteFiles(t, "survey", map[string][]byte{"patients/a": []byte("first"), "secret": []byte("secret")})
@@ -37,6 +39,8 @@ func TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica(t *testing.T) {
 
 	f.requireUserDenied("site03")
 	f.requireUserDenied("site04")
+	f.RequireExit(t, 3, f.GetUserProfile(owner), "project", "show", "given")
+	f.RunAsUser(t, "site02", "project", "show", "given")
 	f.WriteFiles(t, "survey", map[string][]byte{"patients/b": []byte("second")})
 	simtest.WaitUntil(t, func() error { return f.RunJSON(ctx, f.GetUserProfile(owner), &struct{}{}, "protect", "survey:") })
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "stat", "survey:secret")

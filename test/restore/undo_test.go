@@ -18,6 +18,22 @@ func TestSiteReturnsFromAMistakenRestore(t *testing.T) {
 	t.Run("lost sites", func(t *testing.T) { testMistakenRestore(t, true) })
 }
 
+// getRestoreID returns the first log index after the last restore.
+func (f *federation) getRestoreID(site string) uint64 {
+	var status struct {
+		Restore struct {
+			ID uint64 `json:"id,string"`
+		}
+	}
+	simtest.WaitUntil(f.t, func() error {
+		if err := f.runAdminCommand(site, &status, "status"); err != nil || status.Restore.ID != 0 {
+			return err
+		}
+		return errors.New("status has no restore")
+	})
+	return status.Restore.ID
+}
+
 func testMistakenRestore(t *testing.T, declaresSitesLost bool) {
 	t.Parallel()
 	f, ctx := startFederation(t, 5, 2), t.Context()
@@ -42,6 +58,7 @@ func testMistakenRestore(t *testing.T, declaresSitesLost bool) {
 		"--without-site", "site01,site02,site03,site04,site05", "--allow-unknown-restrictions")
 	require.NoError(t, f.StartTarget(ctx, site+"-core"))
 	waitForSuccess(f.GetUserProfile(site), "project", "create", "mistaken")
+	mistakenRestoreID := f.getRestoreID(site)
 	mistakenAdmin := filepath.Join(t.TempDir(), "admin")
 	require.NoError(t, os.Remove(fragmentPath))
 	simtest.WaitUntil(t, func() error {
@@ -84,4 +101,26 @@ func testMistakenRestore(t *testing.T, declaresSitesLost bool) {
 		return nil
 	})
 	f.RequireExit(t, 3, mistakenAdmin, "core", "status")
+	if declaresSitesLost {
+		return
+	}
+
+	// Another site's restore begins above the undone one, whose credentials would otherwise be valid in some runs.
+	restorer := owner
+	if site == owner {
+		restorer = "site02"
+	}
+	backup = f.takeBackup()
+	f.forEachSite(func(other string) error {
+		if other == site {
+			return nil
+		}
+		return f.KillTarget(ctx, other+"-core")
+	})
+	configPath := f.getConfigPath(restorer, "core")
+	f.RunAsAdmin(t, restorer, "core", "reset", "--config", configPath)
+	waitForSuccess(f.GetAdminProfile(restorer),
+		"core", "restore", backup, "--config", configPath, "--allow-data-loss", "--allow-unknown-restrictions")
+	require.NoError(t, f.StartTarget(ctx, restorer+"-core"))
+	require.Greater(t, f.getRestoreID(restorer), mistakenRestoreID+1<<40)
 }

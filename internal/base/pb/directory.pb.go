@@ -453,10 +453,12 @@ type Directory struct {
 	LostFederationVersion uint32 `protobuf:"varint,70,opt,name=lost_federation_version,json=lostFederationVersion,proto3" json:"lost_federation_version,omitempty"`
 	// The last version that changed anything on which a departure or the choice of voters depends. 0 stands for version.
 	TopologyVersion uint64 `protobuf:"varint,71,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
-	// The log indexes that restores have skipped.
+	// The log indexes that restores have skipped. Only a restore writes them, and Apply never reads them.
 	SkippedIndexes []*SkippedIndexes `protobuf:"bytes,72,rep,name=skipped_indexes,json=skippedIndexes,proto3" json:"skipped_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest transfers and unpublications, newest first, so that every node can tell a restore.
+	NameChanges   []*NameChange `protobuf:"bytes,73,rep,name=name_changes,json=nameChanges,proto3" json:"name_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -580,6 +582,85 @@ func (x *Directory) GetSkippedIndexes() []*SkippedIndexes {
 	return nil
 }
 
+func (x *Directory) GetNameChanges() []*NameChange {
+	if x != nil {
+		return x.NameChanges
+	}
+	return nil
+}
+
+// NameChange is the transfer of a collection or project, or the unpublication of a collection.
+type NameChange struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NameId uint64                 `protobuf:"varint,1,opt,name=name_id,json=nameId,proto3" json:"name_id,omitempty"`
+	// Of the access entry that made it.
+	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// Of a transfer: NAME@SITE.
+	NewOwner string `protobuf:"bytes,3,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
+	// Of an unpublication: the collection's new incarnation.
+	Incarnation   uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameChange) Reset() {
+	*x = NameChange{}
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameChange) ProtoMessage() {}
+
+func (x *NameChange) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameChange.ProtoReflect.Descriptor instead.
+func (*NameChange) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NameChange) GetNameId() uint64 {
+	if x != nil {
+		return x.NameId
+	}
+	return 0
+}
+
+func (x *NameChange) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *NameChange) GetNewOwner() string {
+	if x != nil {
+		return x.NewOwner
+	}
+	return ""
+}
+
+func (x *NameChange) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // SkippedIndexes lie between two histories. Only a restore that was undone can have used them.
 type SkippedIndexes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -593,7 +674,7 @@ type SkippedIndexes struct {
 
 func (x *SkippedIndexes) Reset() {
 	*x = SkippedIndexes{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +686,7 @@ func (x *SkippedIndexes) String() string {
 func (*SkippedIndexes) ProtoMessage() {}
 
 func (x *SkippedIndexes) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +699,7 @@ func (x *SkippedIndexes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedIndexes.ProtoReflect.Descriptor instead.
 func (*SkippedIndexes) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SkippedIndexes) GetKnownIndex() uint64 {
@@ -656,7 +737,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +749,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +762,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *User) GetAddress() string {
@@ -749,7 +830,7 @@ type Publisher struct {
 
 func (x *Publisher) Reset() {
 	*x = Publisher{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +842,7 @@ func (x *Publisher) String() string {
 func (*Publisher) ProtoMessage() {}
 
 func (x *Publisher) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +855,7 @@ func (x *Publisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publisher.ProtoReflect.Descriptor instead.
 func (*Publisher) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Publisher) GetId() uint64 {
@@ -848,7 +929,7 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x14CredentialRevocation\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\xd6\x04\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\x92\x05\n" +
 	"\tDirectory\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -863,8 +944,15 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x12federation_version\x18\n" +
 	" \x01(\rB\x04\x88\xb5\x18\x02R\x11federationVersion\x12<\n" +
 	"\x17lost_federation_version\x18F \x01(\rB\x04\x88\xb5\x18\x03R\x15lostFederationVersion\x12/\n" +
-	"\x10topology_version\x18G \x01(\x04B\x04\x88\xb5\x18\x03R\x0ftopologyVersion\x12J\n" +
-	"\x0fskipped_indexes\x18H \x03(\v2\x1b.fedstore.v1.SkippedIndexesB\x04\x88\xb5\x18\x03R\x0eskippedIndexes\"V\n" +
+	"\x10topology_version\x18G \x01(\x04B\x04\x88\xb5\x18\x03R\x0ftopologyVersion\x12D\n" +
+	"\x0fskipped_indexes\x18H \x03(\v2\x1b.fedstore.v1.SkippedIndexesR\x0eskippedIndexes\x12@\n" +
+	"\fname_changes\x18I \x03(\v2\x17.fedstore.v1.NameChangeB\x04\x88\xb5\x18\x03R\vnameChanges\"\x81\x01\n" +
+	"\n" +
+	"NameChange\x12\x17\n" +
+	"\aname_id\x18\x01 \x01(\x04R\x06nameId\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
+	"\tnew_owner\x18\x03 \x01(\tR\bnewOwner\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"V\n" +
 	"\x0eSkippedIndexes\x12\x1f\n" +
 	"\vknown_index\x18\x01 \x01(\x04R\n" +
 	"knownIndex\x12#\n" +
@@ -903,28 +991,30 @@ func file_fedstore_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fedstore_v1_directory_proto_goTypes = []any{
 	(SiteState)(0),               // 0: fedstore.v1.SiteState
 	(*Site)(nil),                 // 1: fedstore.v1.Site
 	(*Outage)(nil),               // 2: fedstore.v1.Outage
 	(*CredentialRevocation)(nil), // 3: fedstore.v1.CredentialRevocation
 	(*Directory)(nil),            // 4: fedstore.v1.Directory
-	(*SkippedIndexes)(nil),       // 5: fedstore.v1.SkippedIndexes
-	(*User)(nil),                 // 6: fedstore.v1.User
-	(*Publisher)(nil),            // 7: fedstore.v1.Publisher
+	(*NameChange)(nil),           // 5: fedstore.v1.NameChange
+	(*SkippedIndexes)(nil),       // 6: fedstore.v1.SkippedIndexes
+	(*User)(nil),                 // 7: fedstore.v1.User
+	(*Publisher)(nil),            // 8: fedstore.v1.Publisher
 }
 var file_fedstore_v1_directory_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.Site.state:type_name -> fedstore.v1.SiteState
 	3, // 1: fedstore.v1.Site.revocations:type_name -> fedstore.v1.CredentialRevocation
 	2, // 2: fedstore.v1.Site.outages:type_name -> fedstore.v1.Outage
 	1, // 3: fedstore.v1.Directory.sites:type_name -> fedstore.v1.Site
-	5, // 4: fedstore.v1.Directory.skipped_indexes:type_name -> fedstore.v1.SkippedIndexes
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 4: fedstore.v1.Directory.skipped_indexes:type_name -> fedstore.v1.SkippedIndexes
+	5, // 5: fedstore.v1.Directory.name_changes:type_name -> fedstore.v1.NameChange
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_directory_proto_init() }
@@ -939,7 +1029,7 @@ func file_fedstore_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_directory_proto_rawDesc), len(file_fedstore_v1_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

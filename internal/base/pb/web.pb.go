@@ -262,8 +262,10 @@ type NodeReport struct {
 	DirectoryVersion uint64 `protobuf:"varint,20,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// Of a store or gateway, by Raft group: the log index of the last command that it has seen since its start.
 	CommittedIndexes []uint64 `protobuf:"varint,21,rep,packed,name=committed_indexes,json=committedIndexes,proto3" json:"committed_indexes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A log index of the last undone restore that the node had followed, or 0.
+	AbandonedIndex uint64 `protobuf:"varint,22,opt,name=abandoned_index,json=abandonedIndex,proto3" json:"abandoned_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -345,6 +347,13 @@ func (x *NodeReport) GetCommittedIndexes() []uint64 {
 	return nil
 }
 
+func (x *NodeReport) GetAbandonedIndex() uint64 {
+	if x != nil {
+		return x.AbandonedIndex
+	}
+	return 0
+}
+
 var File_fedstore_v1_web_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_web_proto_rawDesc = "" +
@@ -366,7 +375,7 @@ const file_fedstore_v1_web_proto_rawDesc = "" +
 	"\bendpoint\x18\x01 \x01(\v2\x18.fedstore.v1.WebEndpointR\bendpoint\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xc2\x02\n" +
+	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xeb\x02\n" +
 	"\n" +
 	"NodeReport\x12\x1d\n" +
 	"\n" +
@@ -376,7 +385,8 @@ const file_fedstore_v1_web_proto_rawDesc = "" +
 	"\bwarnings\x18\x04 \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x12?\n" +
 	"\vmaintenance\x18\x05 \x01(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12+\n" +
 	"\x11directory_version\x18\x14 \x01(\x04R\x10directoryVersion\x12+\n" +
-	"\x11committed_indexes\x18\x15 \x03(\x04R\x10committedIndexes2\xa2\x01\n" +
+	"\x11committed_indexes\x18\x15 \x03(\x04R\x10committedIndexes\x12'\n" +
+	"\x0fabandoned_index\x18\x16 \x01(\x04R\x0eabandonedIndex2\xa2\x01\n" +
 	"\tWebAccess\x12S\n" +
 	"\x12IssueS3Credentials\x12!.fedstore.v1.S3CredentialsRequest\x1a\x1a.fedstore.v1.S3Credentials\x12@\n" +
 	"\x10IssueConsoleLink\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.ConsoleLink2L\n" +

@@ -33,3 +33,14 @@ func TestLaterRestoreKeepsUndoneGenerationsCleared(t *testing.T) {
 		require.Equal(t, expected, ClearUndoneGeneration(Principal{Generation: generation}, directory).Generation)
 	}
 }
+
+// An expected failure: see journal/restore_revives_credentials_of_undone_restore.md.
+func TestRestoreThatIsUnawareOfAnUndoneOneMayReuseItsIndexes(t *testing.T) {
+	const restoreIndex, undoneGeneration = 1 << 41, 1<<41 + 1<<29
+	directory := &pb.Directory{
+		Version: restoreIndex, SkippedIndexes: []*pb.SkippedIndexes{{KnownIndex: 50, RestoreIndex: restoreIndex}},
+	}
+	actual := ClearUndoneGeneration(Principal{Generation: undoneGeneration}, directory).Generation
+	require.NotZero(t, actual, "the expected failure is absent; update the known issues")
+	t.Skip("expected failure: a generation of an undone restore is valid if the next restore begins just below it")
+}

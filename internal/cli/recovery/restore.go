@@ -184,7 +184,7 @@ func (r *restoration) restoreChunks(
 	if err := cmp.Or(ctx.Err(), requireNoMajority(r.witnesses)); err != nil {
 		return err
 	}
-	err := consensus.Restore(r.core.replica, max(r.options.afterIndex, getKnownIndex(r.witnesses)), readChunk,
+	err := consensus.Restore(r.core.replica, max(r.options.afterIndex, getUsedIndex(r.witnesses)), readChunk,
 		func(group raftgroup.ID, tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error {
 			switch group {
 			case raftgroup.Access:
@@ -246,7 +246,15 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 		r.CarriedOver = append(r.CarriedOver, carried.Descriptions...)
 		r.untaggedProjectIDs = append(r.untaggedProjectIDs, carried.UntaggedProjectIDs...)
 	}
-	for _, later := range slices.Backward(r.listLaterReplicas(raftgroup.Access)) {
+	replicas, replicatedIndex := r.listLaterReplicas(raftgroup.Access), r.backupIndexes[raftgroup.Access]
+	if len(replicas) > 0 {
+		replicatedIndex = replicas[len(replicas)-1].extracts[raftgroup.Access].Index
+	}
+	if changes, err = sharing.CarryOverNameChanges(tx, entry, replicatedIndex); err != nil {
+		return err
+	}
+	r.CarriedOver = append(r.CarriedOver, changes...)
+	for _, later := range slices.Backward(replicas) {
 		projects, err := sharing.PublishRestoreStages(tx, entry, later.extracts[raftgroup.Access])
 		if err != nil {
 			return err

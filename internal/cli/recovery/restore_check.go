@@ -66,6 +66,16 @@ func getKnownIndex(witnesses []*witness) (index uint64) {
 	return index
 }
 
+// getUsedIndex is getKnownIndex, but also counts the restores that were undone. The generations of their credentials
+// must lie among the indexes that the new history skips.
+func getUsedIndex(witnesses []*witness) uint64 {
+	index := getKnownIndex(witnesses)
+	for _, w := range witnesses {
+		index = max(index, w.abandonedIndex)
+	}
+	return index
+}
+
 // hasCurrentReplica reports whether a replica has the newest directory and the last entries that any node has seen.
 // Gateways forget the entries when they restart. The directory changes when a core becomes unreachable, but only if
 // its site was up, so the replica of any other site needs the entries of a gateway whose site was up.

@@ -34,6 +34,8 @@ type witness struct {
 	// directory is nil for a node that predates pb.DirectoryWitness, which reports only directoryVersion.
 	directory        *pb.Directory
 	directoryVersion uint64
+	// abandonedIndex is of the last undone restore that the node had followed, or 0.
+	abandonedIndex uint64
 	// committedIndexes are those of the last commands that a gateway has seen, or zeros.
 	committedIndexes backup.Indexes
 	// failure is set if the node runs, but has not answered every call.
@@ -72,6 +74,7 @@ func (s stoppedCore) collectWitnesses(ctx context.Context) []*witness {
 			s.Trust.Update(answer.directory)
 		}
 		own := &witness{site: s.Config.Site, directory: directory, directoryVersion: directory.GetVersion()}
+		own.abandonedIndex = s.Trust.GetAbandonedIndex()
 		local = append(local, own)
 		// A newer directory may have other sites, addresses and authorities.
 		if s.Trust.GetDirectory() == directory {
@@ -148,6 +151,7 @@ func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*wi
 	callContext, cancelCalls := context.WithTimeout(ctx, diskReadTimeout)
 	defer cancelCalls()
 	node := &witness{site: target.Peer.Site, directoryVersion: report.GetDirectoryVersion()}
+	node.abandonedIndex = report.GetAbandonedIndex()
 	copy(node.committedIndexes[:], report.GetCommittedIndexes())
 	node.directory, err = pb.NewDirectoryWitnessClient(connection).GetCachedDirectory(callContext, &pb.Empty{})
 	node.failure = getFailure(err)

@@ -49,6 +49,7 @@ func (t *Trust) AbandonHistory(directory *pb.Directory) (err error) {
 			t.cacheDirectory(directory))
 	}
 	t.observedIndex.Store(0)
+	t.abandonedIndex.Store(historyIndex)
 	t.hasAbandonedHistory.Store(true)
 	t.snapshot.Store(newTrustSnapshot(directory))
 	close(current.replaced)
@@ -57,9 +58,16 @@ func (t *Trust) AbandonHistory(directory *pb.Directory) (err error) {
 
 // IsAbandoned reports whether logIndex is of the history that AbandonHistory has left.
 func (t *Trust) IsAbandoned(logIndex uint64) bool {
-	if t.state == nil || !raftgroup.IsLaterHistory(logIndex, t.GetDirectory().GetVersion()) {
-		return false
-	}
+	return raftgroup.IsLaterHistory(logIndex, t.GetDirectory().GetVersion()) &&
+		raftgroup.IsSameHistory(logIndex, t.GetAbandonedIndex())
+}
+
+// GetAbandonedIndex returns a log index of the last history that AbandonHistory has left, or 0.
+func (t *Trust) GetAbandonedIndex() uint64 { return t.abandonedIndex.Load() }
+
+func (t *Trust) loadAbandonedIndex() {
 	encoded, _ := t.state.Read(abandonedIndexFile) // Without the record, the history may be the current one.
-	return len(encoded) == 8 && raftgroup.IsSameHistory(logIndex, binary.BigEndian.Uint64(encoded))
+	if len(encoded) == 8 {
+		t.abandonedIndex.Store(binary.BigEndian.Uint64(encoded))
+	}
 }

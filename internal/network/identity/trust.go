@@ -40,6 +40,8 @@ type Trust struct {
 	// observedIndex is from ObserveLogIndex, and hasAbandonedHistory from AbandonHistory.
 	observedIndex       atomic.Uint64
 	hasAbandonedHistory atomic.Bool
+	// abandonedIndex is the content of abandonedIndexFile.
+	abandonedIndex atomic.Uint64
 
 	updateMutex sync.Mutex // serializes replacements of snapshot
 	saveMutex   sync.Mutex // serializes writes to state
@@ -86,6 +88,7 @@ func LoadTrust(state *statedir.Store) (*Trust, error) {
 	}
 	trust := NewTrust(directory)
 	trust.state = state
+	trust.loadAbandonedIndex()
 	return trust, nil
 }
 

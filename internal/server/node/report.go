@@ -46,6 +46,7 @@ func (r reporter) GetNodeReport(ctx context.Context, _ *pb.Empty) (*pb.NodeRepor
 		Warnings:      r.runtime.ListWarnings(),
 
 		DirectoryVersion: r.runtime.Trust.GetDirectory().GetVersion(),
+		AbandonedIndex:   r.runtime.Trust.GetAbandonedIndex(),
 	}
 	for group := range r.runtime.commandIndexes {
 		report.CommittedIndexes = append(report.CommittedIndexes, r.runtime.commandIndexes[group].Load())

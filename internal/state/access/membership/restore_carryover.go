@@ -36,6 +36,7 @@ func CarryOver(tx kv.Writer, directories []*pb.Directory, laterStates []kv.Reade
 	})
 	slices.SortFunc(directories, func(a, b *pb.Directory) int { return cmp.Compare(b.Version, a.Version) })
 	for _, later := range directories {
+		addNameChanges(directory, later.NameChanges...)
 		lostVersion := max(later.FederationVersion, later.LostFederationVersion)
 		if lostVersion > directory.FederationVersion {
 			directory.LostFederationVersion = max(directory.LostFederationVersion, lostVersion)

@@ -6,7 +6,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 const unknownEntriesPrefix = "mG" // + first index after a restore: index of its backup
@@ -41,7 +40,7 @@ func RecordUnknownEntries(
 // that newest has after backupIndex. It precedes PrepareRestore.
 func RecordSkippedIndexes(tx kv.Writer, entry kv.LogEntry, backupIndex, knownIndex uint64, newest *pb.Directory) error {
 	directory, err := GetDirectory(tx)
-	if err != nil || entry.Version < version.Fenced {
+	if err != nil {
 		return err
 	}
 	for _, skipped := range newest.GetSkippedIndexes() {

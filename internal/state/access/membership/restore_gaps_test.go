@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -24,4 +26,12 @@ func TestUnknownEntriesOutliveTheirRestore(t *testing.T) {
 	restoreBackup(30, true, first)
 	restoreBackup(20, true, restoreBackup(10, false, first))
 	restoreBackup(30, false, restoreBackup(20, false, kv.NewMemory()))
+}
+
+func TestRestoreOfAnyVersionSkipsTheGenerationsOfAnUndoneRestore(t *testing.T) {
+	m, undone := newMachine(t, 1), principal.Principal{Generation: 1 << 40}
+	entry := kv.LogEntry{Index: 1 << 42, Version: version.Hashed}
+	require.NoError(t, membership.RecordSkippedIndexes(m.state, entry, m.entry.Index, 0, nil))
+	require.NoError(t, membership.PrepareRestore(m.state, entry, "site01"))
+	require.Zero(t, principal.ClearUndoneGeneration(undone, m.getDirectory()).Generation)
 }

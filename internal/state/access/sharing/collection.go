@@ -102,6 +102,10 @@ func (m *mutation) unpublishCollection() (*pb.SharingResult, error) {
 	}
 	collection.Unpublished = true
 	collection.Incarnation++
+	change := &pb.NameChange{NameId: collection.Id, Incarnation: collection.Incarnation}
+	if err := m.recordNameChange(collection.Owner, change); err != nil {
+		return nil, err
+	}
 	return m.saveCollection(collection, &pb.AuditRecord{Action: "unpublish"})
 }
 

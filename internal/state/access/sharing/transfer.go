@@ -40,6 +40,10 @@ func (m *mutation) changeOwner(access *Access, newOwner string) (*pb.SharingResu
 	if err := m.tx.Set(makeUserKey(newOwner, access.Name), nil); err != nil {
 		return nil, err
 	}
+	change := &pb.NameChange{NameId: access.GetID(), NewOwner: newOwner}
+	if err := m.recordNameChange(access.getOwner(), change); err != nil {
+		return nil, err
+	}
 	record := &pb.AuditRecord{Action: "transfer", TargetUser: newOwner}
 	if access.Project == nil {
 		access.Collection.Owner = newOwner

@@ -1,0 +1,45 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+)
+
+// maxNameChangeCount keeps Directory.name_changes, which every node and profile caches, at some tens of KiB.
+const maxNameChangeCount = 1024
+
+// RecordNameChange adds change, which entry makes for a user of actorSite, to the directory.
+func RecordNameChange(tx kv.Writer, entry kv.LogEntry, actorSite string, change *pb.NameChange) error {
+	if entry.Version < version.Fenced {
+		return nil
+	}
+	directory, err := GetDirectory(tx)
+	if err != nil {
+		return err
+	}
+	change.LogIndex = entry.Index
+	addNameChanges(directory, change)
+	_, err = (&transaction{Writer: tx, entry: entry, actorSite: actorSite, directory: directory}).saveDirectory()
+	return err
+}
+
+// addNameChanges keeps the last transfer and the last unpublication of each name.
+func addNameChanges(directory *pb.Directory, added ...*pb.NameChange) {
+	type changeKey struct {
+		nameID     uint64
+		isTransfer bool
+	}
+	changes, isSeen := slices.Concat(directory.NameChanges, added), map[changeKey]bool{}
+	slices.SortStableFunc(changes, func(a, b *pb.NameChange) int { return cmp.Compare(b.LogIndex, a.LogIndex) })
+	directory.NameChanges = nil
+	for _, change := range changes {
+		key := changeKey{change.NameId, change.NewOwner != ""}
+		if !isSeen[key] && len(directory.NameChanges) < maxNameChangeCount {
+			isSeen[key], directory.NameChanges = true, append(directory.NameChanges, change)
+		}
+	}
+}

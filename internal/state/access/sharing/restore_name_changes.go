@@ -1,0 +1,68 @@
+package sharing
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+// recordNameChange lets every node tell a restore of a transfer from owner, or of an unpublication by owner.
+func (m *mutation) recordNameChange(owner string, change *pb.NameChange) error {
+	_, site, _ := strings.Cut(owner, "@")
+	return membership.RecordNameChange(m.tx, m.entry, site, change)
+}
+
+// CarryOverNameChanges repeats the transfers and unpublications that the directory in tx lists after knownIndex, the
+// last index of the backup and of the surviving replicas, and describes them. It follows each call of CarryOver.
+func CarryOverNameChanges(tx kv.Writer, entry kv.LogEntry, knownIndex uint64) (descriptions []string, _ error) {
+	directory, err := membership.GetDirectory(tx)
+	if err != nil {
+		return nil, err
+	}
+	c := &carryOver{tx: tx}
+	for _, change := range slices.Backward(directory.NameChanges) {
+		if change.LogIndex <= knownIndex {
+			continue
+		}
+		// The history gets the change under its original index, but without its user and its time.
+		m := &mutation{
+			tx: tx, entry: kv.LogEntry{Index: change.LogIndex, TimeNanos: entry.TimeNanos}, command: &pb.SharingCommand{},
+		}
+		if err := errors.Join(c.repeatCollectionChange(m, change), c.repeatProjectTransfer(m, change)); err != nil {
+			return nil, err
+		}
+	}
+	return c.Descriptions, nil
+}
+
+func (c *carryOver) repeatCollectionChange(m *mutation, change *pb.NameChange) (err error) {
+	collection, record := &pb.Collection{}, &pb.AuditRecord{Action: "transfer", TargetUser: change.NewOwner}
+	if found, err := kv.GetMessage(c.tx, makeKey(tableCollection, change.NameId), collection); !found {
+		return err
+	}
+	if change.NewOwner != "" {
+		err = c.moveName(collection.Name, &collection.Owner, change.NewOwner)
+	} else {
+		// If the owner has published again, the agent repeats that.
+		record.Action = "unpublish"
+		collection.Unpublished, collection.Incarnation = true, max(collection.Incarnation, change.Incarnation)
+		c.Descriptions = append(c.Descriptions, describeCollection(collection))
+	}
+	_, saveError := m.saveCollection(collection, record)
+	return errors.Join(err, saveError)
+}
+
+func (c *carryOver) repeatProjectTransfer(m *mutation, change *pb.NameChange) error {
+	project, err := FindProject(c.tx, change.NameId)
+	if project == nil || change.NewOwner == "" {
+		return err
+	}
+	err = errors.Join(m.deleteGrant(project, change.NewOwner), c.moveName(project.Name, &project.Owner, change.NewOwner))
+	record := &pb.AuditRecord{Action: "transfer", Name: project.Name, IsProject: true, TargetUser: change.NewOwner}
+	return errors.Join(err, m.appendHistory(project.Id, record),
+		kv.SetMessage(c.tx, makeKey(tableProject, project.Id), project))
+}
