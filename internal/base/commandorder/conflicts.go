@@ -171,6 +171,11 @@ func getProtectKeys(selected subtrees) Keys {
 	return Keys{Marked: selected.listMarkedKeys("protect"), Opposed: selected.listCheckedKeys("release")}
 }
 
+// getItemProtectKeys is getProtectKeys for single entries. A pinned directory is not affected by releases within it.
+func getItemProtectKeys(selected subtrees) Keys {
+	return Keys{Marked: selected.listMarkedKeys("protect"), Opposed: selected.listCoveringKeys("release")}
+}
+
 func getStageKeys(_ Call, request *pb.OpenStageRequest) Keys {
 	if request.FirstStageId != 0 {
 		return Keys{} // The stage omits what was released after the first one.
@@ -183,7 +188,7 @@ func getRetentionKeys(_ Call, request *pb.ExtendRetentionRequest) Keys {
 		return Keys{} // It neither cancels nor prevents a release.
 	}
 	selected := getFileSubtrees(request.Files)
-	keys := getProtectKeys(selected)
+	keys := getItemProtectKeys(selected)
 	if request.PinsCopies {
 		keys.Fences = listPinFences(selected)
 	}
@@ -207,7 +212,7 @@ func getLinkKeys(_ Call, request *pb.LinkCopiesRequest) Keys {
 		return Keys{}
 	}
 	selected := getFileSubtrees(request.Files)
-	return Keys{Checked: selected.listCheckedKeys("release"), Fences: listPinFences(selected)}
+	return Keys{Checked: selected.listCoveringKeys("release"), Fences: listPinFences(selected)}
 }
 
 func getCommitKeys(call Call, request *pb.CommitStripeRequest) Keys {
@@ -224,7 +229,7 @@ func getCommitKeys(call Call, request *pb.CommitStripeRequest) Keys {
 func getProtectedPathKeys(_ Call, request *pb.MarkProtectedPathsRequest) Keys {
 	selected := subtrees{request.CollectionId, request.Paths}
 	if request.IsForProject {
-		keys := getProtectKeys(selected)
+		keys := getItemProtectKeys(selected)
 		keys.MarkedByAttempt = listPinFences(selected)
 		return keys
 	}

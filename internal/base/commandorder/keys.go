@@ -99,6 +99,15 @@ func (s subtrees) listMarkedKeys(kind string) (keys []uint64) {
 	return slices.Compact(keys)
 }
 
+// listCoveringKeys is listCheckedKeys for paths that stand only for their own entries, so it meets no mark beneath them.
+func (s subtrees) listCoveringKeys(kind string) (keys []uint64) {
+	for _, path := range s.paths {
+		keys = append(keys, s.listNodeKeys(kind, path)...)
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
 func (s subtrees) listCheckedKeys(kind string) (keys []uint64) {
 	for _, path := range s.paths {
 		nodes := s.listNodeKeys(kind, path)
