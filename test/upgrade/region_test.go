@@ -87,6 +87,18 @@ func TestRegionsHoldBeforeAndAfterTheActivation(t *testing.T) {
 	requireExit(0, "protect", "narrowed:", "--region", "north")
 	requireExit(0, "protect", "narrowed:")
 
+	// The agent of site02 has not been upgraded.
+	requireOldAgentExit := func(expectedCode int, arguments ...string) {
+		result := f.RequireExit(t, expectedCode, f.GetUserProfile("site02"), arguments...)
+		require.Equal(t, expectedCode != 0, bytes.Contains(result.Stderr, []byte("upgrade it")), "%s", result.Stderr)
+	}
+	unruled := f.WriteFiles(t, "unruled", map[string][]byte{"a": {1}})
+	for range 2 {
+		requireOldAgentExit(0, "publish", unruled, "--name", "unruled", "--region", "valley")
+	}
+	requireOldAgentExit(4, "publish", unruled, "--name", "unruled", "--region", "north", "--timeout", "2s")
+	requireOldAgentExit(4, "protect", "unruled:", "--region", "north", "--timeout", "2s")
+
 	// The released client reads what a compaction has moved.
 	requireExit(0, "compact", "mixed")
 	requireExit(0, "publish", mixed, "--name", "mixed", "--region", "north")
