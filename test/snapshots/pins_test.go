@@ -1,9 +1,11 @@
 package snapshots
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -100,4 +102,33 @@ func TestProtectCancelsTheReleaseOfADegradedCopy(t *testing.T) {
 	require.NoError(t, c.StartTarget(t.Context(), store))
 	waitForDegradedCount(0)
 	c.runCommand(0, "protect", c.getProject()+":")
+}
+
+func TestSlowProjectProtectDoesNotSupersedeARevert(t *testing.T) {
+	t.Parallel()
+	c := &collection{Federation: simtest.Start(t, sim.NewTopology(5)), t: t, name: "slow"}
+	c.publishFiles("notes")
+	c.runProjectCommand(0, "create")
+	c.addAndProtectProject()
+	backupPath := c.directory + ".backup"
+	require.NoError(t, os.Rename(c.getPath("notes"), backupPath))
+	c.WriteFiles(t, c.name, map[string][]byte{"notes": []byte("reverted edit"), "raw": simtest.GenerateBytes(1, 16<<20)})
+	c.runProjectCommand(0, "add", ":")
+	require.NoError(t, c.SetLinkRate(ownerSite, 20))
+	slow := c.NewCommand(t.Context(), c.GetUserProfile(ownerSite), "protect", c.getProject()+":")
+	require.NoError(t, slow.Start())
+	checkReservation := func() error {
+		if listing := c.RunAsAdmin(t, "site02", "stripe", "list", "--reserved", "--json").Stdout; !bytes.Contains(listing, []byte(`"reserved"`)) {
+			return fmt.Errorf("no stripe is reserved: %s", listing)
+		}
+		return nil
+	}
+	simtest.WaitUntil(t, checkReservation)
+	time.Sleep(time.Second) // The agent reads the edit after the reservation.
+	require.NoError(t, os.Rename(backupPath, c.getPath("notes")))
+	c.runProjectCommand(0, "add", ":notes")
+	c.runCommand(0, "protect", c.getProject()+":slow/notes")
+	require.NoError(t, c.SetLinkRate(ownerSite, 1000))
+	_ = slow.Wait() // It fails if it had not read the edit.
+	require.Equal(t, "notes", c.readFromBase("notes"))
 }

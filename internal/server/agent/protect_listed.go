@@ -187,6 +187,8 @@ func (j *protectJob) saveListedFiles(
 	pinsCopies, retainUntilNanos := purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT, j.getImmediateRetention(target)
 	batchesByKind := j.newRetentionBatches(ctx, retainUntilNanos, pinsCopies)
 	unverified := &fileBatch{send: target.unverified.addFiles}
+	listing, endListing := j.getUpdater(target.collection.Name).projectUploads.beginListing()
+	defer endListing()
 	var offlineErr error
 	listUnsavedFiles := func(yield func(*pb.FileVersion, error) bool) {
 		for entry, err := range j.listItems(ctx, j.newListRequest(target), target.linked) {
@@ -204,7 +206,7 @@ func (j *protectJob) saveListedFiles(
 			}
 			// The origin cannot supply a superseded version, so its copy is pinned even if it is released.
 			usesCopy := entry.Durable || pinsCopies && entry.PinKind != pb.PinKind_PIN_KIND_CURRENT
-			needsPin := pinsCopies && (!entry.IsPinned || !entry.Durable)
+			needsPin := pinsCopies && (!entry.IsPinned || !entry.Durable || listing.hasEarlierUpload(entry.File.Path))
 			if regions.linkErr != nil && !usesCopy && !hasCopy(entry) {
 				continue
 			}
@@ -217,6 +219,8 @@ func (j *protectJob) saveListedFiles(
 			}
 			if usesCopy {
 				j.reporter.addExistingCopy(entry)
+			} else if pinsCopies {
+				listing.addPath(entry.File.Path)
 			}
 			if (err != nil || !usesCopy) && (!yield(entry.File, err) || err != nil) {
 				return

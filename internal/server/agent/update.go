@@ -40,6 +40,7 @@ type updater struct {
 	// stageLock is held while a protect opens a stage, and for as long as no other protect may abort that stage.
 	stageLock      *semaphore.Weighted
 	compactionLock compactionLock
+	projectUploads projectUploads
 	// fileCalls holds the collection's running reads, by scans and by readers.
 	fileCalls   watchdog.FileCalls
 	mountProbes scan.MountProbes

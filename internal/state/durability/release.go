@@ -125,7 +125,9 @@ func (t *transaction) keepCopy(
 		durableCopy.UnverifiedIndex = t.entry.Index
 	}
 	// A degraded pin only keeps the copy, so it does not replace the pin of a concurrent protect.
-	replacesPin := hasMetadata(file) && !IsPinnedAs(durableCopy, file, command.PinKind) &&
+	// A current pin is renewed, so that it follows the reservation of another version's upload.
+	replacesPin := hasMetadata(file) &&
+		(command.PinKind == pb.PinKind_PIN_KIND_CURRENT || !IsPinnedAs(durableCopy, file, command.PinKind)) &&
 		(command.PinKind != pb.PinKind_PIN_KIND_DEGRADED || durableCopy.DeleteAfterNs != 0)
 	if command.PinsCopies && (!durableCopy.IsPinned || replacesPin) {
 		if err := t.pinCopy(durableCopy, file, command.PinKind); err != nil {
