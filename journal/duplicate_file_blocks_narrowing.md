@@ -18,8 +18,7 @@ moves between unrelated regions.
 **Fix.** From version 3 on, the core names the copies that share such a blob with other paths. The agent saves them
 again in format 1, as first protects in both regions would have, and the blob stays with the other paths. The stripes
 that the blob has left must still be deleted before the confirmation. Keying blobs by region was rejected as a change
-of the stored format. A version whose original is gone still causes exit code 6, since a compaction cannot convert
-between the formats.
+of the stored format. A version whose original is gone is [read from its copy](duplicate_without_original_blocks_narrowing.md).
 
 **Cost.** Each such file is stored again, uncompressed and with the unsalted label of format 1.
 

@@ -14,9 +14,12 @@ an `unprotect` only if that stage commits. It binds the sweeps at once, so a fai
 than before. A project's protect sets the retention in its verification, after all uploads. A protect in which only
 single files fail still retains the others, and so does a project's protect for the batches that it has verified.
 
-**Status: open for the release,** which stays cancelled; another `unprotect` now succeeds. Restoring it was not tried:
-P32 says that a new `protect` cancels a release, and a failed command would then delete a copy that its owner has last
-asked to keep, as in [outage_keeps_protect_from_cancelling_release](outage_keeps_protect_from_cancelling_release.md).
+**Status: open for the release,** which stays cancelled; another `unprotect` now succeeds. Restoring it would break P32, by
+which a new `protect` cancels a release, whether or not it succeeds. The expected failure demands `delete_after` after a
+protect that exited 6 for lack of room, and `TestFailedProtectCancelsReleasesAndSetsNoRetention` forbids it in that same
+case. A failed command would delete a copy that its owner has last asked to keep, which testers have reported as a loss
+[three](outage_keeps_protect_from_cancelling_release.md) [separate](absent_link_keeps_protect_from_cancelling_release.md)
+[times](missing_root_keeps_protect_from_cancelling_release.md).
 
 **Test.** `TestFailedProtectCancelsReleasesAndSetsNoRetention`, `TestStagedRetentionRefusesAReleaseOnlyAfterTheCommit`.
 `test/reproductions/other/failed_protect_keeps_its_claims.py` is an expected failure for the release.

@@ -8,8 +8,22 @@ reproduced.
 
 **Cause.** The search for incoming links ignores what it cannot read.
 
-**Status: open.** No fix was written. The agent cannot tell this directory from one without the link, so a fix must refuse
-every unrestricted file of the collection while any restricted directory is unreadable. That was not tried, for lack of
-time.
+**Fix for an indexed link.** The same happened to a link that had been published, also on a missing mount and in a protect
+of the whole collection. The agent now follows the indexed version of each link and directory that it cannot read, with
+the [text in its stat cache](unresolved_pinned_link_fails_other_files.md).
 
-**Test.** `test/reproductions/placement/unreadable_link_target_leaves_region.py`, an expected failure.
+**Status: open for a link whose text the agent has never stored.** No fix keeps both P26 and B30. Take two unreadable
+directories, restricted to disjoint regions, and a new unrestricted file. The agent sees the same whether the first, the
+second or neither has a link to it. Without a link P26 requires that it is saved, and any placement is illegal in one of
+the other two cases. So neither of these was built:
+
+| Option | Why not |
+|---|---|
+| Refuse all unrestricted files | One missing mount or `lost+found` in a narrowed path would stop their saves, also in a collection without links |
+| Save them in the unreadable directory's region | A copy never widens, so a passing fault would confine them for good. It fails for two regions |
+
+The first `protect` that reads the link moves its target.
+
+**Tests.** `TestRegions/an_indexed_link_binds_its_target_while_it_cannot_be_read` and
+`test/reproductions/placement/unreadable_indexed_link_target_leaves_region.py`.
+`test/reproductions/placement/unreadable_link_target_leaves_region.py` is an expected failure.

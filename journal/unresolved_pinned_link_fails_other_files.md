@@ -8,7 +8,15 @@
 **Cause.** The index has only the hash of a link. The agent lacks the text if it never resolved the link, did so under
 an earlier release, or has lost its stat cache. Any file may then be the target, so none is saved outside the region.
 
-**Status: open.** Nothing is lost or misreported, and `project update` ends it. A fix needs link texts in the index,
-which was not tried.
+**Fix.** A scan now stores the text of each link that it indexes, so the way in which it is pinned no longer matters.
 
-**Test.** `test/reproductions/other/unresolved_pinned_link_fails_other_files.py`, an expected failure.
+**Cost.** The stat cache keeps one text for each distinct link that it has seen, until it is deleted.
+
+**Status: open after the loss of the cache,** and for a link that only an earlier release has indexed. An unsaved text
+then exists nowhere but as a hash, so any file may be the target. Saving one in the collection's region can break B30, and
+refusing it breaks P157. Saving all of them in the link's region was dismissed by reading: that never widens again, and
+two such links in unrelated regions leave no legal placement. Nothing is lost or misreported, and `project update` ends it.
+
+**Tests.** `TestRegions/a_changed_link_that_was_pinned_unchecked_fails_alone` and
+`test/reproductions/other/unresolved_pinned_link_fails_other_files.py`. The two tests of the refusal now delete the cache, as
+does `test/reproductions/other/forgotten_pinned_link_fails_other_files.py`, an expected failure.

@@ -114,7 +114,6 @@ func testChangedPinnedLink(f fixture) {
 	require.NoError(f, errors.Join(os.Symlink("../current/object", linkPath), os.Symlink("v1", aliasPath)))
 	f.publishFiles("changed", "n/new")
 	f.requireExit(0, "project", "create", "outdated")
-	// The agent resolves no link for this request, so it does not know the pinned texts.
 	f.requireExit(0, "project", "add", "outdated", "changed:n", "changed:current", "changed:v1",
 		"--links", "keep", "--no-scan")
 	for _, changeLink := range []func() error{
@@ -123,6 +122,7 @@ func testChangedPinnedLink(f fixture) {
 		func() error { return os.Remove(linkPath) },
 	} {
 		require.NoError(f, changeLink())
+		f.deleteStatCache()
 		message := f.requireExit(5, "protect", "outdated:")
 		f.requireRegion("", "changed:v1/object")
 		require.Contains(f, message, "may be the target")

@@ -84,6 +84,7 @@ func testChangedSavedLink(f fixture) {
 	f.requireExit(0, "project", "create", "chained")
 	f.requireExit(0, "project", "add", "chained", "chain:n", "chain:current", "chain:v1", "--links", "keep", "--no-scan")
 	require.NoError(f, errors.Join(os.Remove(aliasPath), os.Symlink("v2", aliasPath)))
+	f.deleteStatCache()
 	require.Contains(f, f.requireExit(5, "protect", "chained:"), "may be the target")
 	f.requireRegion("", "chain:v1/object")
 

@@ -114,6 +114,8 @@ func TestRegions(t *testing.T) {
 		{"a target that is saved alone follows the rule of its link", testTargetSavedAlone},
 		{"a narrowing moves the former targets of links", testFormerTargets},
 		{"a changed pinned link fails alone", testPinnedLinkFailsAlone},
+		{"a changed link that was pinned unchecked fails alone", testUncheckedLinkFailsAlone},
+		{"an indexed link binds its target while it cannot be read", testLinkOnMissingMount},
 		{"an earlier release's rule on a traversed link passes on no region", testTraversalRule},
 		{"an earlier release's rule on a project's link passes on its region", testUntraversedLinkRule},
 		{"a project's traversed link gets no rule", testProjectChainLink},
@@ -296,6 +298,7 @@ func testSharedBlobInTwoRegions(f fixture) {
 	dataByName := map[string][]byte{"a": []byte("equal content"), "empty": {}, "large": simtest.GenerateBytes(4, 1<<20)}
 	for name, data := range dataByName {
 		f.federation.WriteFiles(f.T, "split", map[string][]byte{"n/" + name: data, "e/" + name: data, "e2/" + name: data})
+		f.federation.WriteFiles(f.T, "split", map[string][]byte{"released/" + name: data})
 	}
 	directory := f.publishFiles("split", "neighbour")
 	f.requireExit(0, "protect", "split:")
@@ -304,11 +307,21 @@ func testSharedBlobInTwoRegions(f fixture) {
 		f.requireExit(0, "protect", "split:e", "--region", "east")
 	}
 
-	// Without its original, a version cannot leave the shared blob.
+	// A version without its original is read from the shared blob.
 	require.NoError(f, os.Remove(filepath.Join(directory, "e2", "a")))
-	require.Contains(f, f.requireExit(6, "protect", "split:e2", "--region", "east"), `"e2/a" cannot move`)
-	f.requireExit(0, "unprotect", "split:e2")
-	require.Contains(f, f.requireExit(6, "protect", "split:e2", "--region", "east"), "another path still has the same")
+	f.federation.WriteFiles(f.T, "split", map[string][]byte{"e2/large": simtest.GenerateBytes(5, 1<<20)})
+	f.requireExit(0, "protect", "split:e2", "--region", "east")
+	for name, data := range dataByName {
+		saved := f.federation.RunAsUser(f.T, ownerSite, "cat", "split:e2/"+name, "--snapshot", "1").Stdout
+		require.True(f, slices.Equal(data, saved), name)
+	}
+	versions := f.federation.RunAsUser(f.T, ownerSite, "ls", "split:e2", "--recursive", "--versions", "--json")
+	for _, version := range simtest.DecodeLines[struct{ Path, Region string }](f.T, versions) {
+		require.Equal(f, "east", version.Region, version.Path)
+	}
+	require.NoError(f, os.Remove(filepath.Join(directory, "released", "a")))
+	f.requireExit(0, "unprotect", "split:released")
+	require.Contains(f, f.requireExit(6, "protect", "split:released", "--region", "east"), "another path still has the same")
 	for name, data := range dataByName {
 		f.requireStoredInRegion("north", "split", "n/"+name, data)
 		f.requireStoredInRegion("east", "split", "e/"+name, data)

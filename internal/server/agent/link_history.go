@@ -41,9 +41,8 @@ type linkHistory struct {
 func (a *agent) newLinkHistory(
 	collection *pb.Collection, job scan.Job, versionsByPath map[string][]*pb.FileVersion,
 ) *linkHistory {
-	engine := fetch.NewEngine(fetch.NewRemote(a.runtime.Core, a.runtime.Dialer, a.runtime.Trust), linkReadTimeout)
 	job.Filter = &dataset.Filter{} // A target may have been saved before its exclusion.
-	return &linkHistory{a, collection, job, engine, versionsByPath, map[string]bool{}}
+	return &linkHistory{a, collection, job, a.newCopyEngine(), versionsByPath, map[string]bool{}}
 }
 
 // prepareRootlessJob is prepareJob for a linkHistory that ignores the file system. It needs no runExclusive.
@@ -149,7 +148,7 @@ func (h *linkHistory) listChains(ctx context.Context, linkPath string) (chains [
 	var choices []textChoice
 	var resolver *linkResolver
 	isVisited, canPrune := map[chainState]bool{}, true
-	resolver = u.newLinkResolver(h.job, h.collection, func(path string, presentText []byte) ([]byte, bool) {
+	resolver = u.newLinkResolver(h.job, h.collection, func(path string, presentText []byte, _ bool) ([]byte, bool) {
 		state := chainState{path, strings.Join(resolver.remainingComponents, "/")}
 		index := slices.IndexFunc(choices, func(choice textChoice) bool { return choice.path == path })
 		if index < 0 {

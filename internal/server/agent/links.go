@@ -179,8 +179,8 @@ func scanKeyBatches[V any](valueByPath map[string]V, targets map[string]scan.Sco
 }
 
 // entryReplacer may replace the entry at path by a link with text or, if that is nil, by a directory. presentText is
-// nil unless the file system has a link at path.
-type entryReplacer func(path string, presentText []byte) (text []byte, isReplaced bool)
+// nil unless the file system has a link at path. isUnreadable is false for an entry that is known to be absent.
+type entryReplacer func(path string, presentText []byte, isUnreadable bool) (text []byte, isReplaced bool)
 
 // resolveLinks follows the links at paths in the file system. job comes from prepareJob. replaceEntry may be nil, and
 // is called concurrently.
@@ -229,7 +229,7 @@ func (r *linkResolver) selectEntry(path string, remainingComponents []string) (p
 	r.remainingComponents = remainingComponents
 	entryType, presentText, err := r.readEntry(path)
 	if r.replaceEntry != nil {
-		if text, isReplaced := r.replaceEntry(path, presentText); isReplaced && text != nil {
+		if text, isReplaced := r.replaceEntry(path, presentText, err != nil && !r.isAbsent(path, err)); isReplaced && text != nil {
 			return pb.EntryType_ENTRY_TYPE_SYMLINK, text, nil
 		} else if isReplaced {
 			return pb.EntryType_ENTRY_TYPE_DIRECTORY, nil, nil
@@ -340,12 +340,20 @@ func (r *linkResolver) resolveLink(link *resolvedLink) {
 	}
 }
 
+// isAbsent reports whether err, from readEntry, proves that path does not exist.
+func (r *linkResolver) isAbsent(path string, err error) bool {
+	return isAbsenceError(err) && !scan.IsOnMissingMount(r.job.Root, r.job.Cache, r.mountProbes, path)
+}
+
+func isAbsenceError(err error) bool {
+	return dataset.IsAbsent(err) || errors.Is(err, syscall.ENAMETOOLONG)
+}
+
 // handleReadError ends the chain of link at path, before its remaining components.
 func (r *linkResolver) handleReadError(link *resolvedLink, path string, components []string, err error) {
 	target := filepath.Join(path, filepath.Join(components...))
-	isAbsent := dataset.IsAbsent(err) || errors.Is(err, syscall.ENAMETOOLONG)
 	switch {
-	case isAbsent && !scan.IsOnMissingMount(r.job.Root, r.job.Cache, r.mountProbes, path):
+	case r.isAbsent(path, err):
 		link.unresolvedReason = errLinkDangles
 		if !slices.Contains(components, "..") && !r.job.Filter.IsSubtreeExcluded(target) {
 			link.absentTarget = target
@@ -354,7 +362,7 @@ func (r *linkResolver) handleReadError(link *resolvedLink, path string, componen
 	case r.job.Filter.IsSubtreeExcluded(path):
 		link.unresolvedReason = errLinkExcluded
 		return
-	case isAbsent:
+	case isAbsenceError(err):
 		err = errMissingMount
 	}
 	if slices.Contains(components, "..") || len(target) > names.MaxPathSize {

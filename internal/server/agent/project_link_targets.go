@@ -158,7 +158,7 @@ func (j *protectJob) resolvePinnedLinks(ctx context.Context, history *linkHistor
 	var errorByLink sync.Map
 	links, err := history.resolveConcurrently(ctx, paths, func(ctx context.Context, linkPath string) ([]resolvedLink, error) {
 		link := resolvedLink{path: linkPath}
-		u.newLinkResolver(history.job, history.collection, func(path string, _ []byte) (text []byte, _ bool) {
+		u.newLinkResolver(history.job, history.collection, func(path string, _ []byte, _ bool) (text []byte, _ bool) {
 			for _, pinned := range history.versionsByPath[path] {
 				var err error
 				if text, err = history.readPinnedText(ctx, pinned); err != nil {

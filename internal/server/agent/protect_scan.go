@@ -141,7 +141,8 @@ func (j *protectJob) scanInEpoch(
 		return err
 	}
 	bindPaths := func(paths []string) error {
-		if err := incoming.bindPaths(ctx, paths); err != nil {
+		// A scan does not count the indexed links beneath a path that it cannot read.
+		if err := incoming.bindPaths(ctx, paths); err != nil || update.job.Counts.LinkCount.Load() == 0 && len(failed.paths) == 0 {
 			return err
 		}
 		return target.links.bindLinkTargets(ctx, update, paths)

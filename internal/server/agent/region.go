@@ -304,15 +304,15 @@ func (p *regionPolicy) waitForStep(ctx context.Context, request *pb.NarrowRegion
 		defer release()
 	}
 	deletions := p.agent.newDeletionWaiter(p.collection)
-	var lastSharedFiles []*pb.FileVersion
+	var lastAttempt sharedFileAttempt
 	for range timing.Repeat(ctx, deletionPollInterval, timing.FixedDelay, timing.Immediately) {
 		response, err := protect.CallCore(ctx, p.core.NarrowRegion, request)
 		switch {
 		case err != nil:
 			return errcode.FromRPC(err)
 		case len(response.SharedFiles) > 0:
-			err = p.saveSharedFiles(ctx, request.Region, response.SharedFiles, lastSharedFiles)
-			lastSharedFiles, deletions.lastProgress = response.SharedFiles, time.Now()
+			err = p.saveSharedFiles(ctx, request.Region, response.SharedFiles, &lastAttempt)
+			deletions.lastProgress = time.Now()
 		case response.NeedsCompaction:
 			job := p.agent.newCompaction(p.collection, &pb.PlanCompactionRequest{Narrowing: request})
 			job.ReportSwitch = func(*pb.CompactProgress) { deletions.lastProgress = time.Now() }

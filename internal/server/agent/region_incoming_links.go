@@ -64,7 +64,7 @@ func (l *linkRegions) findIncomingLinks(
 		}
 		for len(closure.pending) > 0 {
 			subtrees := closure.takePending()
-			err := scanPresentLinks(ctx, job, subtrees, func(paths []string) error { return addLinks(paths, nil) })
+			err := scanPresentLinks(ctx, job, subtrees, func(paths []string) error { return addLinks(paths, newIndexReplacer(job)) })
 			if err == nil {
 				err = scanKeyBatches(l.hashByPinnedLink, subtrees, func(paths []string) error {
 					return addLinks(paths, l.newPinReplacer(job))
@@ -79,6 +79,21 @@ func (l *linkRegions) findIncomingLinks(
 		}
 	}
 	return incoming, nil
+}
+
+// newIndexReplacer restores the indexed version of each link or directory that cannot be read.
+func newIndexReplacer(job scan.Job) entryReplacer {
+	return func(path string, _ []byte, isUnreadable bool) ([]byte, bool) {
+		if !isUnreadable {
+			return nil, false
+		}
+		record, _ := job.Cache.GetRecord(path) // A failed cache ends the scan of the links.
+		if record == nil || record.Type != pb.EntryType_ENTRY_TYPE_SYMLINK {
+			return nil, record != nil && record.Type.IsDirectory()
+		}
+		text, _ := job.Cache.GetLinkText(record.Hash[:])
+		return text, text != nil
+	}
 }
 
 // scanPresentLinks is scanLinkBatches, followed by the links that are new or changed in the file system.

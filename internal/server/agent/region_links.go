@@ -36,7 +36,7 @@ func newPendingLinkRegions(p *regionPolicy) *linkRegions {
 // bindLinkTargets follows the scan of the subtrees at paths, and precedes their uploads. It begins a rule for each
 // target of their links that needs one. l is nil under federation version 1.
 func (l *linkRegions) bindLinkTargets(ctx context.Context, update indexUpdate, paths []string) error {
-	if l == nil || update.job.Counts.LinkCount.Load() == 0 {
+	if l == nil {
 		return nil
 	}
 	p := l.policy

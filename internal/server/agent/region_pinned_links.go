@@ -11,11 +11,12 @@ import (
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
-// newPinReplacer restores the pinned version of each changed link whose text the cache of job has.
+// newPinReplacer restores the pinned version of each changed link whose text the cache of job has. For other
+// entries it is newIndexReplacer.
 func (l *linkRegions) newPinReplacer(job scan.Job) entryReplacer {
-	return func(path string, presentText []byte) ([]byte, bool) {
+	return func(path string, presentText []byte, isUnreadable bool) ([]byte, bool) {
 		if !l.differsFromPin(path, presentText) {
-			return nil, false
+			return newIndexReplacer(job)(path, presentText, isUnreadable)
 		}
 		text, _ := job.Cache.GetLinkText(l.hashByPinnedLink[path]) // listChangedLinks reports a link without its text.
 		return text, text != nil

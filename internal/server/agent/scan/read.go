@@ -131,6 +131,9 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 		if dataset.IsExternalLink(pending.path, target) {
 			record.Omissions |= dataset.OmitsLinkTarget
 		}
+		if err == nil && e.Mode == ModeIndex {
+			_ = e.Cache.StoreLinkText(target) // A failed cache also refuses the record.
+		}
 		return record, err
 	}
 	descriptor, err := e.directory.OpenFile(name)
