@@ -166,7 +166,9 @@ type ResolvedLink struct {
 	// The directories that the chain enters and leaves again with "..".
 	TraversedDirectories [][]byte `protobuf:"bytes,5,rep,name=traversed_directories,json=traversedDirectories,proto3" json:"traversed_directories,omitempty"`
 	// The path at which a dangling chain would end. A snapshot may still have it.
-	AbsentTarget  []byte `protobuf:"bytes,6,opt,name=absent_target,json=absentTarget,proto3" json:"absent_target,omitempty"`
+	AbsentTarget []byte `protobuf:"bytes,6,opt,name=absent_target,json=absentTarget,proto3" json:"absent_target,omitempty"`
+	// The text is absolute or leads above the root, so a copy of the link does not lead to the copy of its target.
+	IsExternal    bool `protobuf:"varint,7,opt,name=is_external,json=isExternal,proto3" json:"is_external,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *ResolvedLink) GetAbsentTarget() []byte {
 		return x.AbsentTarget
 	}
 	return nil
+}
+
+func (x *ResolvedLink) GetIsExternal() bool {
+	if x != nil {
+		return x.IsExternal
+	}
+	return false
 }
 
 type ScanProgress struct {
@@ -320,14 +329,16 @@ const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12#\n" +
 	"\rfollows_links\x18\x03 \x01(\bR\ffollowsLinks\x12?\n" +
 	"\vcaller_root\x18\x04 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
-	"callerRoot\"\xd7\x01\n" +
+	"callerRoot\"\xf8\x01\n" +
 	"\fResolvedLink\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
 	"\atargets\x18\x03 \x03(\fR\atargets\x12+\n" +
 	"\x11unresolved_reason\x18\x04 \x01(\tR\x10unresolvedReason\x123\n" +
 	"\x15traversed_directories\x18\x05 \x03(\fR\x14traversedDirectories\x12#\n" +
-	"\rabsent_target\x18\x06 \x01(\fR\fabsentTarget\"\x8f\x01\n" +
+	"\rabsent_target\x18\x06 \x01(\fR\fabsentTarget\x12\x1f\n" +
+	"\vis_external\x18\a \x01(\bR\n" +
+	"isExternal\"\x8f\x01\n" +
 	"\fScanProgress\x12\x1d\n" +
 	"\n" +
 	"work_count\x18\x01 \x01(\x04R\tworkCount\x121\n" +

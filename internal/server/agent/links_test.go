@@ -91,6 +91,8 @@ func TestLinksResolveWithinTheCollection(t *testing.T) {
 		require.Equal(t, expectedLink.toMessage().Targets, link.Targets, "%s", link.Path)
 		require.Equal(t, expectedLink.toMessage().UnresolvedReason, link.UnresolvedReason, "%s", link.Path)
 		require.Equal(t, files[string(link.Path)].Hash, link.Hash)
+		isExternal := slices.Contains([]string{"absolute", "reentering", "outside", "above-root"}, filepath.Base(string(link.Path)))
+		require.Equal(t, isExternal, link.IsExternal, "%s", link.Path)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
@@ -136,6 +137,7 @@ func (s scanningServer) ResolveLinks(request *pb.ScanRequest, stream scanStream)
 func (l *resolvedLink) toMessage() *pb.ResolvedLink {
 	hash := content.Sum(l.text)
 	message := &pb.ResolvedLink{Path: []byte(l.path), Hash: hash[:], AbsentTarget: []byte(l.absentTarget)}
+	message.IsExternal = dataset.IsExternalLink(l.path, l.text)
 	for _, target := range l.targets {
 		message.Targets = append(message.Targets, []byte(target))
 	}

@@ -266,6 +266,9 @@ func (l *linkChecker) checkLink(
 	}
 	if isCurrent && resolved.UnresolvedReason != "" {
 		l.reportUnresolved(link.Path, resolved.UnresolvedReason)
+	} else if isCurrent && resolved.IsExternal {
+		l.progress.addWarning(l.getProjectPath(link.Path), "this symbolic link is absolute or leads above the "+
+			"collection's root, so a fetched copy may not lead to its target")
 	}
 	if policy == pb.LinkPolicy_LINK_POLICY_PIN_LINK {
 		return nil
