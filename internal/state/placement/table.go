@@ -183,6 +183,12 @@ func isMember(site *pb.StorageSite, collectionID uint64, region string) bool {
 	return slices.Contains(site.Regions, region)
 }
 
+// IsInRegion reports whether, for the collection, the named site is in region.
+func (t *Table) IsInRegion(siteName string, collectionID uint64, region string) bool {
+	site := t.GetSite(siteName)
+	return site != nil && isMember(site, collectionID, region)
+}
+
 // IsInside reports whether, for the collection, every site of region inner is in region outer.
 func (t *Table) IsInside(collectionID uint64, inner, outer string) bool {
 	return inner == outer || !slices.ContainsFunc(t.Sites, func(site *pb.StorageSite) bool {

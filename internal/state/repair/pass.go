@@ -31,10 +31,11 @@ const (
 // pass plans one batch. It charges each proposal to its private table.
 type pass struct {
 	policy
-	input   Input
-	header  *pb.DurabilityHeader
-	table   *durability.SiteTable
-	planner placement.Planner
+	input           Input
+	header          *pb.DurabilityHeader
+	table           *durability.SiteTable
+	planner         placement.Planner
+	restoredRegions *durability.RestoredRegions
 	// mayDecodeInstead lets a stripe be decoded although its owner could regenerate it later.
 	mayDecodeInstead bool
 	proposals        []*pb.RepairProposal
@@ -74,7 +75,7 @@ func newPass(input Input, random *rand.Rand) (*pass, error) {
 	return &pass{
 		policy: newPolicy(table, header, input.NowNanos),
 		input:  input, header: header, table: table, planner: placement.Planner{Table: table, Random: random},
-		changedStripes: map[uint64]*pb.Stripe{},
+		changedStripes: map[uint64]*pb.Stripe{}, restoredRegions: durability.NewRestoredRegions(input.Reader, table, header),
 	}, nil
 }
 
@@ -158,6 +159,14 @@ type job struct {
 	// ownerSite is nil if the owner cannot regenerate.
 	ownerSite  *pb.StorageSite
 	placements []*pb.GroupPlacement
+	// requiredRegions bind new groups in addition to the stripe's own region.
+	requiredRegions []string
+}
+
+func (p *pass) isInRequiredRegions(job *job, target *pb.Group) bool {
+	return !slices.ContainsFunc(job.requiredRegions, func(region string) bool {
+		return !p.table.IsInRegion(target.Site, job.stripe.CollectionId, region)
+	})
 }
 
 func (p *pass) loadJob(stripeID uint64) (*job, error) {
@@ -173,6 +182,9 @@ func (p *pass) loadJob(stripeID uint64) (*job, error) {
 		return nil, err
 	}
 	result := &job{stripe: stripe, fragmentBytes: fragmentBytes}
+	if result.requiredRegions, err = p.restoredRegions.ListRegions(stripe); err != nil {
+		return nil, err
+	}
 	ownerSite, isPublished := p.input.GetOwnerSite(stripe.CollectionId)
 	p.planner.OwnerSite = ownerSite
 	if site := p.table.GetSite(ownerSite); isPublished && site != nil && placement.IsOnline(site.State) {
@@ -183,6 +195,9 @@ func (p *pass) loadJob(stripeID uint64) (*job, error) {
 
 // reservePlacement charges pending to the table and adds it to the job's proposal, unless it is illegal.
 func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
+	if pending.Method != pb.RepairMethod_REPAIR_METHOD_LOCAL && !p.isInRequiredRegions(job, pending.Group) {
+		return false
+	}
 	generation := job.stripe.Groups[pending.GroupIndex].Generation
 	pending.Group.Generation = math.MaxUint64
 	if pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
@@ -326,6 +341,9 @@ func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad 
 		p.candidateCounts[store.Id]++ // legal, but listed only if no partner is
 	}
 	for _, target := range p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
+		if !p.isInRequiredRegions(job, target) {
+			continue
+		}
 		store := p.table.GetStore(target.Site, target.Store)
 		p.candidateCounts[store.Id]++
 		// The stripes of source that store cannot take later: it has a group of them, or they were visited.

@@ -1,0 +1,51 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+)
+
+func TestRepairKeepsToARegionThatARestoreHasCarriedOver(t *testing.T) {
+	const narrowSiteCount = 4
+	newFixture := func() *timedFixture {
+		f := newTimedFixture(t, version.Fenced, slices.Repeat([]int{4}, 9)...)
+		f.addNarrowRegion(narrowSiteCount)
+		return f
+	}
+	later := newFixture()
+	for _, step := range []pb.NarrowingStep{pb.NarrowingStep_NARROWING_STEP_BEGIN, pb.NarrowingStep_NARROWING_STEP_CONFIRM} {
+		_, err := later.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_NarrowRegion{NarrowRegion: &pb.NarrowRegionCommand{
+			CollectionId: 1, Step: step, Paths: [][]byte{nil}, Region: durabilitytest.NarrowRegion,
+		}}})
+		require.NoError(t, err)
+	}
+	for _, isCarriedOver := range []bool{false, true} {
+		f := newFixture()
+		require.Equal(t, 1, f.saveStripes(durabilitytest.Region, 1))
+		backupIndex := f.entry.Index
+		f.entry.Index += 100
+		entry := kv.LogEntry{Index: f.entry.Index, TimeNanos: int64(f.now), Version: version.Fenced}
+		require.NoError(t, durability.PrepareRestore(f.state, entry, backupIndex))
+		if isCarriedOver {
+			ruleCount, err := durability.CarryOverRegions(f.state, entry, later.Reader)
+			require.NoError(t, err)
+			require.Equal(t, 1, ruleCount)
+		}
+		// Only sites outside the narrow region have room.
+		for _, site := range f.Directory.Sites[:narrowSiteCount] {
+			site.PledgeBytes = f.loadTable().GetSite(site.Name).UsedBytes
+		}
+		lostSite := f.getGroup(0).Site
+		f.setHolderState(f.getGroup(0), lost)
+		f.runRepairs(3)
+		require.Equal(t, isCarriedOver, f.getGroup(0).Site == lostSite)
+	}
+}
