@@ -54,9 +54,12 @@ type AuditRecord struct {
 	// A restore had no current replica, so it may have undone removals. The next grant needs the owner's confirmation.
 	NeedsConfirmation bool `protobuf:"varint,113,opt,name=needs_confirmation,json=needsConfirmation,proto3" json:"needs_confirmation,omitempty"`
 	// Of a read: the ID of name, which can go to another project after a restore. Earlier releases logged none.
-	NameId        uint64 `protobuf:"varint,114,opt,name=name_id,json=nameId,proto3" json:"name_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NameId uint64 `protobuf:"varint,114,opt,name=name_id,json=nameId,proto3" json:"name_id,omitempty"`
+	// Of a read through a project, only in a site's log: the owner of each collection of paths, by its name, which can go
+	// to another user after a restore. Earlier releases logged none.
+	CollectionOwners map[string]string `protobuf:"bytes,115,rep,name=collection_owners,json=collectionOwners,proto3" json:"collection_owners,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AuditRecord) Reset() {
@@ -206,6 +209,13 @@ func (x *AuditRecord) GetNameId() uint64 {
 		return x.NameId
 	}
 	return 0
+}
+
+func (x *AuditRecord) GetCollectionOwners() map[string]string {
+	if x != nil {
+		return x.CollectionOwners
+	}
+	return nil
 }
 
 type ReadAuditRequest struct {
@@ -399,7 +409,7 @@ var File_fedstore_v1_audit_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/audit.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xee\x03\n" +
+	"\x17fedstore/v1/audit.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x90\x05\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -422,7 +432,11 @@ const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"\x0fproject_version\x18o \x01(\x04R\x0eprojectVersion\x12\x19\n" +
 	"\bstage_id\x18p \x01(\x04R\astageId\x12-\n" +
 	"\x12needs_confirmation\x18q \x01(\bR\x11needsConfirmation\x12\x17\n" +
-	"\aname_id\x18r \x01(\x04R\x06nameId\"|\n" +
+	"\aname_id\x18r \x01(\x04R\x06nameId\x12[\n" +
+	"\x11collection_owners\x18s \x03(\v2..fedstore.v1.AuditRecord.CollectionOwnersEntryR\x10collectionOwners\x1aC\n" +
+	"\x15CollectionOwnersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +
 	"\x10ReadAuditRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\x12\x12\n" +
@@ -452,24 +466,26 @@ func file_fedstore_v1_audit_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_audit_proto_rawDescData
 }
 
-var file_fedstore_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fedstore_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_fedstore_v1_audit_proto_goTypes = []any{
 	(*AuditRecord)(nil),      // 0: fedstore.v1.AuditRecord
 	(*ReadAuditRequest)(nil), // 1: fedstore.v1.ReadAuditRequest
 	(*AuditPage)(nil),        // 2: fedstore.v1.AuditPage
 	(*AuditInventory)(nil),   // 3: fedstore.v1.AuditInventory
-	nil,                      // 4: fedstore.v1.AuditInventory.SegmentSizesEntry
-	(*Failure)(nil),          // 5: fedstore.v1.Failure
+	nil,                      // 4: fedstore.v1.AuditRecord.CollectionOwnersEntry
+	nil,                      // 5: fedstore.v1.AuditInventory.SegmentSizesEntry
+	(*Failure)(nil),          // 6: fedstore.v1.Failure
 }
 var file_fedstore_v1_audit_proto_depIdxs = []int32{
-	0, // 0: fedstore.v1.AuditPage.records:type_name -> fedstore.v1.AuditRecord
-	5, // 1: fedstore.v1.AuditPage.losses:type_name -> fedstore.v1.Failure
-	4, // 2: fedstore.v1.AuditInventory.segment_sizes:type_name -> fedstore.v1.AuditInventory.SegmentSizesEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: fedstore.v1.AuditRecord.collection_owners:type_name -> fedstore.v1.AuditRecord.CollectionOwnersEntry
+	0, // 1: fedstore.v1.AuditPage.records:type_name -> fedstore.v1.AuditRecord
+	6, // 2: fedstore.v1.AuditPage.losses:type_name -> fedstore.v1.Failure
+	5, // 3: fedstore.v1.AuditInventory.segment_sizes:type_name -> fedstore.v1.AuditInventory.SegmentSizesEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_audit_proto_init() }
@@ -484,7 +500,7 @@ func file_fedstore_v1_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_audit_proto_rawDesc), len(file_fedstore_v1_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

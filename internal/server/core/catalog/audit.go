@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -50,7 +51,25 @@ func (s *server) recordRead(resolved *resolution, record *pb.AuditRecord) error 
 	record.User, record.Name, record.IsProject, record.Site = resolved.User, resolved.Name, resolved.Project != nil, s.runtime.Principal.Site
 	record.Tag, record.NameId = resolved.tag.GetName(), resolved.GetID()
 	record.ProjectVersion = resolved.Project.GetVersion()
+	if record.IsProject {
+		record.CollectionOwners = getCollectionOwners(resolved, record.Paths)
+	}
 	return s.auditLog.Append(record)
+}
+
+// getCollectionOwners returns, by name, the owners of the collections of a project's paths.
+func getCollectionOwners(resolved *resolution, paths [][]byte) map[string]string {
+	owners := map[string]string{}
+	for _, path := range paths {
+		name, _, _ := bytes.Cut(path, []byte("/"))
+		owners[string(name)] = ""
+	}
+	for _, collection := range resolved.collections {
+		if _, isRead := owners[collection.Name]; isRead {
+			owners[collection.Name] = collection.Owner
+		}
+	}
+	return owners
 }
 
 // recordAddition logs the paths of staged that the history omits. It precedes the publication, so that no
@@ -229,7 +248,7 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 		request: r, resolved: resolved, path: message.Path, historyIDs: historyIDs,
 		orphans: map[orphanSource]map[uint64][][]byte{}, seeds: cache.New[uint64, *seedContent](maxCachedSeedPathCount),
 	}
-	if err := filter.loadCreationTime(); err != nil {
+	if err := filter.loadCreation(); err != nil {
 		return err
 	}
 	if len(message.Path) > 0 {
@@ -272,6 +291,11 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 			loss := fmt.Errorf("site %s: %w; --since a later time avoids it", source.site, errcode.FromRPC(source.err))
 			pager.page.Losses = append(pager.page.Losses, errcode.ToFailure(loss))
 		}
+	}
+	if filter.hasUnattributedRecords {
+		pager.page.Losses = append(pager.page.Losses, errcode.ToFailure(errcode.New(errcode.Corrupt,
+			"records of a collection %q that a restore has lost are omitted, because they do not name its owner; "+
+				"--since a later time avoids it", message.Name)))
 	}
 	return pager.send(pager.page)
 }

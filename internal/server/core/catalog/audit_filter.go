@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -30,8 +31,11 @@ type auditFilter struct {
 	path []byte
 	// historyIDs are the name and, for a collection, its projects.
 	historyIDs []uint64
-	// creationNanos is set for a project that was created after a restore.
+	// creationNanos is set for a name that was created after a restore, and owners if that is a collection.
 	creationNanos int64
+	owners        map[string]bool
+	// hasUnattributedRecords is set once a record is omitted that may be of the collection's owners.
+	hasUnattributedRecords bool
 
 	// changes holds, by project, the additions and removals that concern path, oldest first.
 	changes map[string][]*pathChange
@@ -192,25 +196,53 @@ func (f *auditFilter) isPublished(stageID uint64) (bool, error) {
 	return slices.ContainsFunc(f.visibilities, func(v *sharing.Visibility) bool { return v.IsPublished(stageID) }), nil
 }
 
-func (f *auditFilter) loadCreationTime() error {
-	projectID := f.resolved.Project.GetId()
-	if !raftgroup.IsLaterHistory(projectID, 0) {
+// loadCreation sets f.creationNanos and f.owners.
+func (f *auditFilter) loadCreation() error {
+	if !raftgroup.IsLaterHistory(f.resolved.GetID(), 0) {
 		return nil
 	}
-	return sharing.ScanHistory(f.replica.GetReader(raftgroup.Access), projectID, func(record *pb.AuditRecord) error {
-		f.creationNanos = record.TimeNs
-		return kv.ErrStopScan
+	f.owners = map[string]bool{}
+	reader := f.replica.GetReader(raftgroup.Access)
+	return sharing.ScanHistory(reader, f.resolved.GetID(), func(record *pb.AuditRecord) error {
+		f.creationNanos = cmp.Or(f.creationNanos, record.TimeNs)
+		switch {
+		case record.IsProject:
+			return kv.ErrStopScan
+		case record.Action == "publish":
+			f.owners[record.User] = true
+		case record.Action == "transfer":
+			f.owners[record.TargetUser] = true
+		}
+		return nil
 	})
 }
 
-// isOfLostNamesake reports whether record concerns an earlier holder of the name, which a restore has lost. A lost
-// collection is not told from its successor, because its agent publishes it again under a new ID.
+// isOfLostCollection reports whether record concerns a lost collection of another owner. IDs cannot tell, because an
+// agent publishes its lost collection again under a new one.
+func (f *auditFilter) isOfLostCollection(record *pb.AuditRecord) bool {
+	switch owner := record.CollectionOwners[f.resolved.Name]; {
+	case f.creationNanos == 0 || f.owners[record.User] || record.StageId != 0:
+		return false
+	case owner != "":
+		return !f.owners[owner]
+	case !record.IsProject && record.NameId != 0:
+		return record.NameId != f.resolved.GetID()
+	case record.TimeNs >= f.creationNanos || slices.Contains(f.historyIDs, record.NameId):
+		return false
+	default:
+		// Only its owner uses a collection other than through a project.
+		f.hasUnattributedRecords = f.hasUnattributedRecords || record.IsProject
+		return true
+	}
+}
+
+// isOfLostNamesake reports whether record concerns an earlier holder of the name, which a restore has lost.
 func (f *auditFilter) isOfLostNamesake(record *pb.AuditRecord) bool {
 	switch project := f.resolved.Project; {
 	case record.Site == "":
 		return false
 	case project == nil:
-		return record.IsProject && record.Name == f.resolved.Name
+		return record.IsProject && record.Name == f.resolved.Name || f.isOfLostCollection(record)
 	case record.NameId != 0:
 		return record.NameId != project.Id
 	default:
@@ -223,6 +255,7 @@ func (f *auditFilter) filterRecord(record *pb.AuditRecord, visit func(*pb.AuditR
 	if f.isOfLostNamesake(record) {
 		return nil
 	}
+	record.CollectionOwners = nil
 	selected, hasPaths := f.getPath(record), len(record.Paths) > 0
 	isHistoryLost := record.NameId != 0 && !slices.Contains(f.historyIDs, record.NameId)
 	isRelevant := !record.IsProject || isHistoryLost || len(f.path) == 0 || f.mayHoldPath(record.Name, 0)

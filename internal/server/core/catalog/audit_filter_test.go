@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
 func TestAuditKeepsTheSeedOfADeletedStripeAndSkipsAnUnpublishedStage(t *testing.T) {
@@ -58,5 +59,29 @@ func TestReadOfALostProjectIsReportedOnlyForItsCollection(t *testing.T) {
 			return nil
 		}))
 		require.Equal(t, expected, isReported, request.Name)
+	}
+}
+
+func TestRecordsOfALostCollectionAreReportedOnlyToItsOwner(t *testing.T) {
+	const newID, creationNanos = 1 << 41, 100
+	lost := &resolution{collections: []*pb.Collection{{Name: "data", Owner: "alice@a"}, {Name: "other", Owner: "bob@a"}}}
+	owners := getCollectionOwners(lost, [][]byte{[]byte("data/a")})
+	require.Equal(t, map[string]string{"data": "alice@a"}, owners)
+	for _, owner := range []string{"alice@a", "stranger@a"} {
+		filter := &auditFilter{
+			resolved:   &resolution{Access: &sharing.Access{Name: "data", Collection: &pb.Collection{Id: newID}}},
+			historyIDs: []uint64{newID}, creationNanos: creationNanos, owners: map[string]bool{owner: true},
+		}
+		for _, record := range []*pb.AuditRecord{
+			{Site: "a", User: "alice@a", Name: "data", Action: "protect"},
+			{Site: "a", User: "alice@a", Name: "data", NameId: 7, TimeNs: 2 * creationNanos},
+			{Site: "a", User: "reader@a", Name: "study", NameId: 8, IsProject: true, CollectionOwners: owners},
+		} {
+			require.Equal(t, owner != "alice@a", filter.isOfLostNamesake(record), "%s: %v", owner, record)
+		}
+		ofEarlierRelease := &pb.AuditRecord{Site: "a", User: "reader@a", Name: "study", IsProject: true, TimeNs: creationNanos}
+		require.False(t, filter.isOfLostNamesake(ofEarlierRelease) || filter.hasUnattributedRecords)
+		ofEarlierRelease.TimeNs--
+		require.True(t, filter.isOfLostNamesake(ofEarlierRelease) && filter.hasUnattributedRecords)
 	}
 }
