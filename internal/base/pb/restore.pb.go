@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ReplicaExtractRequest selects the whole access group, the counters and region rules of the durability group,
-// or one project's items in an index shard.
+// ReplicaExtractRequest selects the whole access group, the counters, sites and region rules of the durability
+// group, or one project's items in an index shard.
 type ReplicaExtractRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
