@@ -80,6 +80,7 @@ func Restore(config Config, knownIndex uint64, receive func() (*pb.RaftSnapshotC
 	now := time.Now()
 	var firstIndex uint64
 	var wereEmpty bool
+	var restoredVersion uint32
 	err := createStore(config, func(store *raftstore.Store, group raftgroup.ID, raftID uint64) error {
 		wereEmpty = true
 		first, err := receive()
@@ -116,7 +117,15 @@ func Restore(config Config, knownIndex uint64, receive func() (*pb.RaftSnapshotC
 			if err := spaces.Requests.DeleteRange(nil, nil); err != nil {
 				return nil, err
 			}
-			return snapshot.State, adapt(group, spaces.Machine, entry, header.GetState().GetIndex())
+			err := adapt(group, spaces.Machine, entry, header.GetState().GetIndex())
+			var command []byte
+			if err == nil && group == raftgroup.Access && config.PlanRestoredVersion != nil {
+				restoredVersion, command, err = config.PlanRestoredVersion(spaces.Machine)
+			}
+			if err != nil || restoredVersion <= entry.Version {
+				return snapshot.State, err
+			}
+			return protocol.ActivateRestoredState(config.Machines[group], spaces.Machine, snapshot.State, restoredVersion, command)
 		})
 	})
 	if err == nil || !wereEmpty {

@@ -13,13 +13,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/consensus/raftstore"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 var liveSites = []string{ownerSite, readerSite, revokedSite, expiredSite, addedSite}
@@ -309,6 +317,28 @@ func (f *fixture) checkNewCopy(t *testing.T) {
 	f.RunAsAdmin(t, readerSite, "fsck")
 }
 
+// requireSupportedVersion requires that the stopped core of site has version.Supported in its directory and every group.
+func (f *fixture) requireSupportedVersion(t *testing.T, site string) {
+	configuration, err := config.LoadNode(filepath.Join(f.Directory, "sites", site, "config", "core.toml"))
+	require.NoError(t, err)
+	trust, err := identity.LoadTrust(statedir.New(configuration.StateDirectories...))
+	require.NoError(t, err)
+	store, err := raftstore.Open(raftstore.Options{
+		FS: vfs.Default, Directories: configuration.StateDirectories, SiteID: trust.GetSite(site).GetId(),
+		CacheBytes: 64 << 20, Logger: slog.Default(), Abort: func(cause error) { panic(cause) },
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	directory, err := membership.GetDirectory(store.GetReader(raftgroup.Access))
+	require.NoError(t, err)
+	require.Equal(t, version.Supported, directory.FederationVersion)
+	for group := range raftgroup.Durability + 1 + directory.GetIndexShardCount() {
+		stored, err := store.LoadGroup(group)
+		require.NoError(t, err)
+		require.Equal(t, version.Supported, stored.Applied.GetFederationVersion(), "group %d", group)
+	}
+}
+
 // checkBackup follows the runbook for a core without a majority.
 func (f *fixture) checkBackup(t *testing.T) {
 	// The agent publishes "later" again when it starts, but without its snapshot.
@@ -323,6 +353,7 @@ func (f *fixture) checkBackup(t *testing.T) {
 		Site: readerSite, BackupPath: filepath.Join(f.Directory, backupFile),
 		DataLossCauses: []string{restoretest.CauseLaterCopies},
 	})
+	f.requireSupportedVersion(t, readerSite)
 	for _, site := range liveSites {
 		require.NoError(t, f.StartTarget(t.Context(), site+"-core"))
 	}

@@ -2,11 +2,14 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 )
@@ -18,6 +21,19 @@ var activationPrefix = []byte{0}
 // GetVersion returns the federation version that is active in state, which may be nil.
 func GetVersion(state *pb.RaftAppliedState) uint32 {
 	return version.Decode(state.GetFederationVersion())
+}
+
+// ActivateRestoredState applies an activation of federationVersion at the index of state, which no replica has loaded
+// yet, and returns the new state.
+func ActivateRestoredState(
+	machine kv.ApplyFunc, tx kv.Writer, state *pb.RaftAppliedState, federationVersion uint32, command []byte,
+) (*pb.RaftAppliedState, error) {
+	applier := NewApplier(machine, proto.CloneOf(state))
+	result, err := applier.runMachine(tx, &pb.RaftCommand{ActivatedVersion: federationVersion, Body: command})
+	if err := cmp.Or(err, errcode.FromFailure(result.GetFailure())); err != nil {
+		return nil, fmt.Errorf("activate federation version %d: %w", federationVersion, err)
+	}
+	return applier.state, nil
 }
 
 func encodeCommand(command *pb.RaftCommand) []byte {

@@ -62,9 +62,7 @@ func (s *service) runUpgradePass(ctx context.Context) error {
 	probes.Wait()
 	var blockers []string
 	isPending := s.replica.GetVersion(raftgroup.Access) < version.Supported
-	// A restore has gone back from a version that every site supported, and some sites may never answer again.
-	wasActive := directory.LostFederationVersion >= version.Supported
-	for i := 0; isPending && !wasActive && i < len(sites); i++ {
+	for i := 0; isPending && i < len(sites); i++ {
 		if blocker := describeBlocker(transport.GetCoreTarget(sites[i]), releases[i].GetSupportedVersion()); blocker != "" {
 			blockers = append(blockers, blocker)
 		}
@@ -91,7 +89,7 @@ func (s *service) runUpgradePass(ctx context.Context) error {
 			"version", version.Supported)
 		return s.replica.EndRollback()
 	}
-	if !s.replica.IsLeader(raftgroup.Access) || !wasActive && slices.ContainsFunc(releases, canRollBack) {
+	if !s.replica.IsLeader(raftgroup.Access) || slices.ContainsFunc(releases, canRollBack) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)

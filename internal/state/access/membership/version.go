@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -19,6 +21,19 @@ func Activate(tx kv.Writer, entry kv.LogEntry, command *pb.ActivateVersionComman
 	}
 	_, err = (&transaction{Writer: tx, entry: entry, directory: directory}).saveDirectory()
 	return err
+}
+
+// PlanRestoredVersion implements consensus.Config.PlanRestoredVersion. A restore continues at the version that the
+// federation had reached, since users rely on its guarantees and every site supports it.
+func PlanRestoredVersion(reader kv.Reader) (federationVersion uint32, command []byte, err error) {
+	directory, err := GetDirectory(reader)
+	if err != nil {
+		return 0, nil, err
+	}
+	federationVersion = min(max(directory.FederationVersion, directory.LostFederationVersion), version.Supported)
+	activation := &pb.ActivateVersionCommand{ExpectedDirectoryVersion: directory.Version}
+	command, err = proto.Marshal(&pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{ActivateVersion: activation}})
+	return federationVersion, command, err
 }
 
 // requireActiveVersion refuses the return or admission of a site that has declared an earlier
