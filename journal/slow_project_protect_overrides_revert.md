@@ -11,9 +11,14 @@ the second protect found its version pinned and wrote none.
 **Fix.** Both run in one agent, which remembers the paths that each running protect has begun to upload. One that began later
 renews its pin of such a path, and `Apply` appends a repeated pin of a current version.
 
-**Cost.** A hash in memory for each file that a running project's protect uploads.
+**Same mistake elsewhere.** The first fix missed an edit that needs no original, and that the slow protect reaches only after
+the later one has ended. With a duplicate behind 60,000 new files, that repeated. A later protect now also tells the earlier
+ones which versions it has found. They fail such a duplicate with exit code 5, as they do a changed original, and pin an existing
+copy as superseded.
 
-**Not covered** (from reading the code). A slow protect that has listed the edit, and reaches it only after the later one has
-ended, still pins it as the latest if it needs no original for that, as for a duplicate.
+**Cost.** A hash in memory for each file that a running project's protect uploads, and two for each that a later one lists.
 
-**Tests.** `TestSlowProjectProtectDoesNotSupersedeARevert`, `test/reproductions/wrong/slow_project_protect_overrides_revert.py`.
+**Not covered** (from reading the code). A link or pin whose call is between the agent and its core during the whole later protect.
+
+**Tests.** `TestSlowProjectProtectDoesNotSupersedeARevert`, `TestOnlyALaterListingMakesAPinSuperseded`, and the scripts
+`slow_project_protect_overrides_revert.py` and `slow_project_protect_links_reverted_duplicate.py` in `test/reproductions/wrong`.

@@ -107,12 +107,15 @@ func TestProtectCancelsTheReleaseOfADegradedCopy(t *testing.T) {
 func TestSlowProjectProtectDoesNotSupersedeARevert(t *testing.T) {
 	t.Parallel()
 	c := &collection{Federation: simtest.Start(t, sim.NewTopology(5)), t: t, name: "slow"}
-	c.publishFiles("notes")
+	c.publishFiles("notes", "z-duplicate")
 	c.runProjectCommand(0, "create")
 	c.addAndProtectProject()
 	backupPath := c.directory + ".backup"
 	require.NoError(t, os.Rename(c.getPath("notes"), backupPath))
-	c.WriteFiles(t, c.name, map[string][]byte{"notes": []byte("reverted edit"), "raw": simtest.GenerateBytes(1, 16<<20)})
+	require.NoError(t, os.Rename(c.getPath("z-duplicate"), backupPath+"2"))
+	// The duplicate is linked once the stripe with its content has committed.
+	edit := []byte("reverted edit")
+	c.WriteFiles(t, c.name, map[string][]byte{"notes": edit, "raw": simtest.GenerateBytes(1, 16<<20), "z-duplicate": edit})
 	c.runProjectCommand(0, "add", ":")
 	require.NoError(t, c.SetLinkRate(ownerSite, 20))
 	slow := c.NewCommand(t.Context(), c.GetUserProfile(ownerSite), "protect", c.getProject()+":")
@@ -126,9 +129,13 @@ func TestSlowProjectProtectDoesNotSupersedeARevert(t *testing.T) {
 	simtest.WaitUntil(t, checkReservation)
 	time.Sleep(time.Second) // The agent reads the edit after the reservation.
 	require.NoError(t, os.Rename(backupPath, c.getPath("notes")))
-	c.runProjectCommand(0, "add", ":notes")
-	c.runCommand(0, "protect", c.getProject()+":slow/notes")
+	require.NoError(t, os.Rename(backupPath+"2", c.getPath("z-duplicate")))
+	for _, path := range []string{"notes", "z-duplicate"} {
+		c.runProjectCommand(0, "add", ":"+path)
+		c.runCommand(0, "protect", c.getProject()+":slow/"+path)
+	}
 	require.NoError(t, c.SetLinkRate(ownerSite, 1000))
-	_ = slow.Wait() // It fails if it had not read the edit.
+	_ = slow.Wait() // It fails for a file that it had not read or linked.
 	require.Equal(t, "notes", c.readFromBase("notes"))
+	require.Equal(t, "z-duplicate", c.readFromBase("z-duplicate"))
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
 // projectUploads holds the paths of one collection that the running protects of projects have begun to upload. Such
@@ -20,13 +22,15 @@ type projectUploads struct {
 type uploadListing struct {
 	uploads    *projectUploads
 	pathHashes map[uint64]struct{}
+	// laterVersions has, by the hash of a path, that of the current version which a later listing has found there.
+	laterVersions map[uint64]uint64
 }
 
 // beginListing must precede the listing. The caller runs end after the last commit.
 func (u *projectUploads) beginListing() (listing *uploadListing, end func()) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	listing = &uploadListing{u, map[uint64]struct{}{}}
+	listing = &uploadListing{u, map[uint64]struct{}{}, map[uint64]uint64{}}
 	u.listings = append(u.listings, listing)
 	return listing, func() {
 		u.mutex.Lock()
@@ -46,9 +50,47 @@ func (l *uploadListing) addPath(path []byte) {
 func (l *uploadListing) hasEarlierUpload(path []byte) bool {
 	l.uploads.mutex.Lock()
 	defer l.uploads.mutex.Unlock()
-	earlierListings := l.uploads.listings[:max(slices.Index(l.uploads.listings, l), 0)]
-	return slices.ContainsFunc(earlierListings, func(earlier *uploadListing) bool {
+	return slices.ContainsFunc(l.listEarlierListings(), func(earlier *uploadListing) bool {
 		_, isFound := earlier.pathHashes[xxhash.Sum64(path)]
 		return isFound
 	})
+}
+
+// listEarlierListings requires l.uploads.mutex.
+func (l *uploadListing) listEarlierListings() []*uploadListing {
+	return l.uploads.listings[:max(slices.Index(l.uploads.listings, l), 0)]
+}
+
+// addCurrentVersion tells the earlier listings that l has found file to be the indexed version of its path.
+func (l *uploadListing) addCurrentVersion(file *pb.FileVersion) {
+	l.uploads.mutex.Lock()
+	defer l.uploads.mutex.Unlock()
+	for _, earlier := range l.listEarlierListings() {
+		earlier.laterVersions[xxhash.Sum64(file.Path)] = xxhash.Sum64(file.Hash)
+	}
+}
+
+// isOvertaken reports whether a later listing has found another version than file.
+func (l *uploadListing) isOvertaken(file *pb.FileVersion) bool {
+	l.uploads.mutex.Lock()
+	defer l.uploads.mutex.Unlock()
+	laterVersion, isFound := l.laterVersions[xxhash.Sum64(file.Path)]
+	return isFound && laterVersion != xxhash.Sum64(file.Hash)
+}
+
+// redirectOvertakenPins makes the batch of current pins send its overtaken files as superseded.
+func (l *uploadListing) redirectOvertakenPins(batchesByKind []*fileBatch) {
+	current := batchesByKind[pb.PinKind_PIN_KIND_CURRENT]
+	sendCurrent := current.send
+	current.send = func(files []*pb.FileVersion) error {
+		kept, overtaken := &fileBatch{send: sendCurrent}, &fileBatch{send: batchesByKind[pb.PinKind_PIN_KIND_SUPERSEDED].send}
+		for _, file := range files {
+			if l.isOvertaken(file) {
+				overtaken.files = append(overtaken.files, file)
+			} else {
+				kept.files = append(kept.files, file)
+			}
+		}
+		return flushBatches([]*fileBatch{kept, overtaken})
+	}
 }

@@ -34,6 +34,8 @@ type protectTarget struct {
 	linked *linkedItems
 	// unverified is set for a project from version.Fenced on. It has the files that this pass must verify and retain.
 	unverified *fileQueue
+	// isOvertaken is protect.Job.IsOvertaken.
+	isOvertaken func(*pb.FileVersion) bool
 }
 
 // Protect implements pb.AgentServer.
@@ -127,6 +129,7 @@ func (j *protectJob) saveFiles(
 	return regions.saveFiles(ctx, protect.Job{
 		Runtime: j.runtime, Source: j.source, Collection: target.collection, Purpose: purpose,
 		RetainUntilNanos: j.getImmediateRetention(target), Files: files, Report: j.reporter.beginUploads(),
+		IsOvertaken: target.isOvertaken,
 	})
 }
 

@@ -189,6 +189,8 @@ func (j *protectJob) saveListedFiles(
 	unverified := &fileBatch{send: target.unverified.addFiles}
 	listing, endListing := j.getUpdater(target.collection.Name).projectUploads.beginListing()
 	defer endListing()
+	target.isOvertaken = listing.isOvertaken
+	listing.redirectOvertakenPins(batchesByKind)
 	var offlineErr error
 	listUnsavedFiles := func(yield func(*pb.FileVersion, error) bool) {
 		for entry, err := range j.listItems(ctx, j.newListRequest(target), target.linked) {
@@ -203,6 +205,9 @@ func (j *protectJob) saveListedFiles(
 			if err != nil {
 				yield(nil, err)
 				return
+			}
+			if pinsCopies && !entry.Superseded {
+				listing.addCurrentVersion(entry.File)
 			}
 			// The origin cannot supply a superseded version, so its copy is pinned even if it is released.
 			usesCopy := entry.Durable || pinsCopies && entry.PinKind != pb.PinKind_PIN_KIND_CURRENT

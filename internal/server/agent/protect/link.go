@@ -39,6 +39,17 @@ func (p *jobPipeline) linkBatches(ctx context.Context, batches <-chan linkBatch)
 }
 
 func (p *jobPipeline) linkFiles(ctx context.Context, files []*sourceFile) error {
+	files = slices.DeleteFunc(slices.Clone(files), func(file *sourceFile) bool {
+		isOvertaken := p.job.IsOvertaken != nil && p.job.IsOvertaken(file.version)
+		if isOvertaken {
+			p.progress.addFailure(file.version, errcode.New(errcode.Corrupt,
+				"content changed: a later protect has found another version of %q; run protect again", file.version.Path))
+		}
+		return isOvertaken
+	})
+	if len(files) == 0 {
+		return nil
+	}
 	request := &pb.LinkCopiesRequest{
 		SessionId: p.session.template.SessionId, RetainUntilNs: p.job.RetainUntilNanos, Purpose: p.job.Purpose,
 	}

@@ -54,6 +54,9 @@ type Job struct {
 	route *regionRoute
 	// Files yields the versions that have no durable copy, in path order.
 	Files iter.Seq2[*pb.FileVersion, error]
+	// IsOvertaken, if set, reports whether a later job has another version of a path. A link reads no original that
+	// would tell, so such a file fails instead.
+	IsOvertaken func(*pb.FileVersion) bool
 	// Report receives the job's cumulative counts when they change. Calls do not overlap, and the
 	// last one precedes the return of Run.
 	Report func(*pb.ProtectProgress)
