@@ -108,3 +108,11 @@ func TestEverySiteMoves(t *testing.T) {
 	t.Setenv(transport.RedirectVariable, "")
 	f.RunAsAdmin(t, "site03", "user", "add", "after-move")
 }
+
+func TestAddressIsRecordedByAProfileThatKnowsOnlyMovedCores(t *testing.T) {
+	t.Parallel()
+	f := startFederation(t, 1, "")
+	address := f.moveCores("7550", owner)[owner]
+	f.RunAsAdmin(t, owner, "site", "set", owner, "--core-address", address, "--timeout", "20s")
+	f.RunAsAdmin(t, owner, "user", "add", "after-move")
+}

@@ -12,8 +12,10 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -21,6 +23,8 @@ const (
 	bytesPerMegabit = 1e6 / 8
 	// maxRepairMegabits is 10 Tbit/s.
 	maxRepairMegabits = 10_000_000
+	// addressCheckInterval separates the connections to a core that may still be starting.
+	addressCheckInterval = time.Second
 )
 
 // siteOutput is the JSON form of a site after a change.
@@ -33,8 +37,26 @@ type siteOutput struct {
 	AwayEnd      time.Time `json:"away_end,omitzero"`
 }
 
+type siteClient struct {
+	pb.MembershipClient
+	admin *profile.Profile
+}
+
+// redirectOwnCore uses address for the core of the profile's site, once that core answers there. The cached directory
+// may lack every site that has kept its address.
+func (c siteClient) redirectOwnCore(ctx context.Context, address string) {
+	site := c.admin.Principal.Site
+	target := transport.Target{Address: address, Peer: principal.Principal{Site: site, Role: principal.RoleCore}}
+	for range timing.Repeat(ctx, addressCheckInterval, timing.Immediately, timing.FixedDelay) {
+		if c.admin.Dialer.CheckAddress(ctx, target) == nil {
+			c.admin.Dialer.SetRedirect(site, address)
+			return
+		}
+	}
+}
+
 // newSiteCommand returns a command that changes the site in its argument and prints the result.
-func newSiteCommand(environment *command.Environment, usage, summary string, change func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error)) *cobra.Command {
+func newSiteCommand(environment *command.Environment, usage, summary string, change func(ctx context.Context, core siteClient, site string) (*pb.Directory, error)) *cobra.Command {
 	return &cobra.Command{
 		Use:   usage,
 		Short: summary,
@@ -43,7 +65,7 @@ func newSiteCommand(environment *command.Environment, usage, summary string, cha
 			if err := principal.ValidateName("site", arguments[0]); err != nil {
 				return err
 			}
-			directory, err := change(ctx, pb.NewMembershipClient(admin.Core), arguments[0])
+			directory, err := change(ctx, siteClient{pb.NewMembershipClient(admin.Core), admin}, arguments[0])
 			if err != nil {
 				return err
 			}
@@ -79,7 +101,7 @@ func newSiteSetCommand(environment *command.Environment) *cobra.Command {
 		request        pb.UpdateSiteRequest
 	)
 	subcommand = newSiteCommand(environment, "set SITE", "Change your site's pledge, link rate, repair budget or addresses",
-		func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error) {
+		func(ctx context.Context, core siteClient, site string) (*pb.Directory, error) {
 			request.Site = site
 			if subcommand.Flags().Changed("pledge") {
 				request.PledgeBytes = proto.Uint64(uint64(pledge))
@@ -95,6 +117,7 @@ func newSiteSetCommand(environment *command.Environment) *cobra.Command {
 			}
 			if subcommand.Flags().Changed("core-address") {
 				request.CoreAddress = &coreAddress
+				go core.redirectOwnCore(ctx, coreAddress) // A silent address must not delay the refusal.
 			}
 			return core.UpdateSite(ctx, &request)
 		})
@@ -113,7 +136,7 @@ func newAwayCommand(environment *command.Environment) *cobra.Command {
 	var duration time.Duration
 	var start time.Time
 	subcommand := newSiteCommand(environment, "away SITE", "Announce an absence of your site, during which its fragments are not rebuilt",
-		func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error) {
+		func(ctx context.Context, core siteClient, site string) (*pb.Directory, error) {
 			request := &pb.BookAbsenceRequest{Site: site, DurationNs: int64(duration)}
 			if !start.IsZero() {
 				if request.StartNs = start.UnixNano(); request.StartNs <= 0 || !time.Unix(0, request.StartNs).Equal(start) {
@@ -130,14 +153,14 @@ func newAwayCommand(environment *command.Environment) *cobra.Command {
 
 func newResumeCommand(environment *command.Environment) *cobra.Command {
 	return newSiteCommand(environment, "resume SITE", "End your site's absence, cancel its leaving, or bring it back after it was declared lost",
-		func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error) {
+		func(ctx context.Context, core siteClient, site string) (*pb.Directory, error) {
 			return core.ResumeSite(ctx, &pb.SiteRequest{Site: site})
 		})
 }
 
 func newDeclareLostCommand(environment *command.Environment) *cobra.Command {
 	return newSiteCommand(environment, "declare-lost SITE", "Skip the grace period of an unreachable site, and rebuild its fragments now",
-		func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error) {
+		func(ctx context.Context, core siteClient, site string) (*pb.Directory, error) {
 			return core.DeclareSiteLost(ctx, &pb.SiteRequest{Site: site})
 		})
 }
