@@ -933,6 +933,59 @@ func (x *AcquireBandwidthResponse) GetIsDeferred() bool {
 	return false
 }
 
+type GetRepairManifestRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StripeId uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	// Of the pending group.
+	LogIndex      uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRepairManifestRequest) Reset() {
+	*x = GetRepairManifestRequest{}
+	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRepairManifestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRepairManifestRequest) ProtoMessage() {}
+
+func (x *GetRepairManifestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRepairManifestRequest.ProtoReflect.Descriptor instead.
+func (*GetRepairManifestRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetRepairManifestRequest) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
+func (x *GetRepairManifestRequest) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 type CheckOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Check each fragment's name, size and header, and read no cell.
@@ -945,7 +998,7 @@ type CheckOptions struct {
 
 func (x *CheckOptions) Reset() {
 	*x = CheckOptions{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1010,7 @@ func (x *CheckOptions) String() string {
 func (*CheckOptions) ProtoMessage() {}
 
 func (x *CheckOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1023,7 @@ func (x *CheckOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckOptions.ProtoReflect.Descriptor instead.
 func (*CheckOptions) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckOptions) GetNamesOnly() bool {
@@ -999,7 +1052,7 @@ type CheckStoreRequest struct {
 
 func (x *CheckStoreRequest) Reset() {
 	*x = CheckStoreRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1064,7 @@ func (x *CheckStoreRequest) String() string {
 func (*CheckStoreRequest) ProtoMessage() {}
 
 func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1077,7 @@ func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoreRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckStoreRequest) GetStartAfter() uint64 {
@@ -1052,7 +1105,7 @@ type CheckStripesRequest struct {
 
 func (x *CheckStripesRequest) Reset() {
 	*x = CheckStripesRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1117,7 @@ func (x *CheckStripesRequest) String() string {
 func (*CheckStripesRequest) ProtoMessage() {}
 
 func (x *CheckStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1130,7 @@ func (x *CheckStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStripesRequest.ProtoReflect.Descriptor instead.
 func (*CheckStripesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckStripesRequest) GetStripeIds() []uint64 {
@@ -1118,7 +1171,7 @@ type CheckStoreProgress struct {
 
 func (x *CheckStoreProgress) Reset() {
 	*x = CheckStoreProgress{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[19]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1183,7 @@ func (x *CheckStoreProgress) String() string {
 func (*CheckStoreProgress) ProtoMessage() {}
 
 func (x *CheckStoreProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[19]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1196,7 @@ func (x *CheckStoreProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreProgress.ProtoReflect.Descriptor instead.
 func (*CheckStoreProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckStoreProgress) GetCheckedCount() uint64 {
@@ -1206,7 +1259,7 @@ var File_fedstore_v1_repair_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x18fedstore/v1/repair.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\",\n" +
+	"\x18fedstore/v1/repair.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x19fedstore/v1/restore.proto\",\n" +
 	"\x12ListRepairsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\"\xa2\x01\n" +
 	"\n" +
@@ -1276,7 +1329,10 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\x18AcquireBandwidthResponse\x12\x19\n" +
 	"\bdelay_ns\x18\x01 \x01(\x03R\adelayNs\x12\x1f\n" +
 	"\vis_deferred\x18\x02 \x01(\bR\n" +
-	"isDeferred\"`\n" +
+	"isDeferred\"T\n" +
+	"\x18GetRepairManifestRequest\x12\x1b\n" +
+	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"`\n" +
 	"\fCheckOptions\x12\x1d\n" +
 	"\n" +
 	"names_only\x18\x01 \x01(\bR\tnamesOnly\x121\n" +
@@ -1297,10 +1353,11 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\x0fviolation_count\x18\x05 \x01(\x04R\x0eviolationCount\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12'\n" +
 	"\x0fpreserved_count\x18\a \x01(\x04R\x0epreservedCount\x12/\n" +
-	"\x06groups\x18\b \x03(\v2\x17.fedstore.v1.StoreGroupR\x06groups2\xe9\x03\n" +
+	"\x06groups\x18\b \x03(\v2\x17.fedstore.v1.StoreGroupR\x06groups2\xc0\x04\n" +
 	"\x06Repair\x12P\n" +
 	"\vListRepairs\x12\x1f.fedstore.v1.ListRepairsRequest\x1a .fedstore.v1.ListRepairsResponse\x12F\n" +
-	"\rFinishRepairs\x12!.fedstore.v1.FinishRepairsRequest\x1a\x12.fedstore.v1.Empty\x12D\n" +
+	"\rFinishRepairs\x12!.fedstore.v1.FinishRepairsRequest\x1a\x12.fedstore.v1.Empty\x12U\n" +
+	"\x11GetRepairManifest\x12%.fedstore.v1.GetRepairManifestRequest\x1a\x19.fedstore.v1.ManifestCopy\x12D\n" +
 	"\fReportDamage\x12 .fedstore.v1.ReportDamageRequest\x1a\x12.fedstore.v1.Empty\x12@\n" +
 	"\n" +
 	"AdoptGroup\x12\x1e.fedstore.v1.AdoptGroupRequest\x1a\x12.fedstore.v1.Empty\x12\\\n" +
@@ -1323,7 +1380,7 @@ func file_fedstore_v1_repair_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_repair_proto_rawDescData
 }
 
-var file_fedstore_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fedstore_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fedstore_v1_repair_proto_goTypes = []any{
 	(*ListRepairsRequest)(nil),           // 0: fedstore.v1.ListRepairsRequest
 	(*RepairTask)(nil),                   // 1: fedstore.v1.RepairTask
@@ -1341,50 +1398,54 @@ var file_fedstore_v1_repair_proto_goTypes = []any{
 	(*PrepareRegenerationsResponse)(nil), // 13: fedstore.v1.PrepareRegenerationsResponse
 	(*AcquireBandwidthRequest)(nil),      // 14: fedstore.v1.AcquireBandwidthRequest
 	(*AcquireBandwidthResponse)(nil),     // 15: fedstore.v1.AcquireBandwidthResponse
-	(*CheckOptions)(nil),                 // 16: fedstore.v1.CheckOptions
-	(*CheckStoreRequest)(nil),            // 17: fedstore.v1.CheckStoreRequest
-	(*CheckStripesRequest)(nil),          // 18: fedstore.v1.CheckStripesRequest
-	(*CheckStoreProgress)(nil),           // 19: fedstore.v1.CheckStoreProgress
-	(*Stripe)(nil),                       // 20: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),               // 21: fedstore.v1.GroupPlacement
-	(*Subject)(nil),                      // 22: fedstore.v1.Subject
-	(*GroupAcknowledgement)(nil),         // 23: fedstore.v1.GroupAcknowledgement
-	(*Group)(nil),                        // 24: fedstore.v1.Group
-	(*Empty)(nil),                        // 25: fedstore.v1.Empty
+	(*GetRepairManifestRequest)(nil),     // 16: fedstore.v1.GetRepairManifestRequest
+	(*CheckOptions)(nil),                 // 17: fedstore.v1.CheckOptions
+	(*CheckStoreRequest)(nil),            // 18: fedstore.v1.CheckStoreRequest
+	(*CheckStripesRequest)(nil),          // 19: fedstore.v1.CheckStripesRequest
+	(*CheckStoreProgress)(nil),           // 20: fedstore.v1.CheckStoreProgress
+	(*Stripe)(nil),                       // 21: fedstore.v1.Stripe
+	(*GroupPlacement)(nil),               // 22: fedstore.v1.GroupPlacement
+	(*Subject)(nil),                      // 23: fedstore.v1.Subject
+	(*GroupAcknowledgement)(nil),         // 24: fedstore.v1.GroupAcknowledgement
+	(*Group)(nil),                        // 25: fedstore.v1.Group
+	(*Empty)(nil),                        // 26: fedstore.v1.Empty
+	(*ManifestCopy)(nil),                 // 27: fedstore.v1.ManifestCopy
 }
 var file_fedstore_v1_repair_proto_depIdxs = []int32{
-	20, // 0: fedstore.v1.RepairTask.stripe:type_name -> fedstore.v1.Stripe
-	21, // 1: fedstore.v1.RepairTask.placements:type_name -> fedstore.v1.GroupPlacement
-	22, // 2: fedstore.v1.RepairTask.owner:type_name -> fedstore.v1.Subject
+	21, // 0: fedstore.v1.RepairTask.stripe:type_name -> fedstore.v1.Stripe
+	22, // 1: fedstore.v1.RepairTask.placements:type_name -> fedstore.v1.GroupPlacement
+	23, // 2: fedstore.v1.RepairTask.owner:type_name -> fedstore.v1.Subject
 	1,  // 3: fedstore.v1.ListRepairsResponse.tasks:type_name -> fedstore.v1.RepairTask
-	23, // 4: fedstore.v1.RepairOutcome.acknowledgement:type_name -> fedstore.v1.GroupAcknowledgement
+	24, // 4: fedstore.v1.RepairOutcome.acknowledgement:type_name -> fedstore.v1.GroupAcknowledgement
 	3,  // 5: fedstore.v1.FinishRepairsRequest.outcomes:type_name -> fedstore.v1.RepairOutcome
 	5,  // 6: fedstore.v1.ReportDamageRequest.groups:type_name -> fedstore.v1.DamagedGroup
-	20, // 7: fedstore.v1.StoreGroup.stripe:type_name -> fedstore.v1.Stripe
-	24, // 8: fedstore.v1.StoreGroup.group:type_name -> fedstore.v1.Group
+	21, // 7: fedstore.v1.StoreGroup.stripe:type_name -> fedstore.v1.Stripe
+	25, // 8: fedstore.v1.StoreGroup.group:type_name -> fedstore.v1.Group
 	9,  // 9: fedstore.v1.ListStoreGroupsResponse.groups:type_name -> fedstore.v1.StoreGroup
 	11, // 10: fedstore.v1.PrepareRegenerationsRequest.regenerations:type_name -> fedstore.v1.Regeneration
-	16, // 11: fedstore.v1.CheckStoreRequest.options:type_name -> fedstore.v1.CheckOptions
-	16, // 12: fedstore.v1.CheckStripesRequest.options:type_name -> fedstore.v1.CheckOptions
+	17, // 11: fedstore.v1.CheckStoreRequest.options:type_name -> fedstore.v1.CheckOptions
+	17, // 12: fedstore.v1.CheckStripesRequest.options:type_name -> fedstore.v1.CheckOptions
 	9,  // 13: fedstore.v1.CheckStoreProgress.groups:type_name -> fedstore.v1.StoreGroup
 	0,  // 14: fedstore.v1.Repair.ListRepairs:input_type -> fedstore.v1.ListRepairsRequest
 	4,  // 15: fedstore.v1.Repair.FinishRepairs:input_type -> fedstore.v1.FinishRepairsRequest
-	6,  // 16: fedstore.v1.Repair.ReportDamage:input_type -> fedstore.v1.ReportDamageRequest
-	7,  // 17: fedstore.v1.Repair.AdoptGroup:input_type -> fedstore.v1.AdoptGroupRequest
-	8,  // 18: fedstore.v1.Repair.ListStoreGroups:input_type -> fedstore.v1.ListStoreGroupsRequest
-	14, // 19: fedstore.v1.Repair.AcquireBandwidth:input_type -> fedstore.v1.AcquireBandwidthRequest
-	17, // 20: fedstore.v1.StoreMaintenance.CheckStore:input_type -> fedstore.v1.CheckStoreRequest
-	18, // 21: fedstore.v1.StoreMaintenance.CheckStripes:input_type -> fedstore.v1.CheckStripesRequest
-	2,  // 22: fedstore.v1.Repair.ListRepairs:output_type -> fedstore.v1.ListRepairsResponse
-	25, // 23: fedstore.v1.Repair.FinishRepairs:output_type -> fedstore.v1.Empty
-	25, // 24: fedstore.v1.Repair.ReportDamage:output_type -> fedstore.v1.Empty
-	25, // 25: fedstore.v1.Repair.AdoptGroup:output_type -> fedstore.v1.Empty
-	10, // 26: fedstore.v1.Repair.ListStoreGroups:output_type -> fedstore.v1.ListStoreGroupsResponse
-	15, // 27: fedstore.v1.Repair.AcquireBandwidth:output_type -> fedstore.v1.AcquireBandwidthResponse
-	19, // 28: fedstore.v1.StoreMaintenance.CheckStore:output_type -> fedstore.v1.CheckStoreProgress
-	19, // 29: fedstore.v1.StoreMaintenance.CheckStripes:output_type -> fedstore.v1.CheckStoreProgress
-	22, // [22:30] is the sub-list for method output_type
-	14, // [14:22] is the sub-list for method input_type
+	16, // 16: fedstore.v1.Repair.GetRepairManifest:input_type -> fedstore.v1.GetRepairManifestRequest
+	6,  // 17: fedstore.v1.Repair.ReportDamage:input_type -> fedstore.v1.ReportDamageRequest
+	7,  // 18: fedstore.v1.Repair.AdoptGroup:input_type -> fedstore.v1.AdoptGroupRequest
+	8,  // 19: fedstore.v1.Repair.ListStoreGroups:input_type -> fedstore.v1.ListStoreGroupsRequest
+	14, // 20: fedstore.v1.Repair.AcquireBandwidth:input_type -> fedstore.v1.AcquireBandwidthRequest
+	18, // 21: fedstore.v1.StoreMaintenance.CheckStore:input_type -> fedstore.v1.CheckStoreRequest
+	19, // 22: fedstore.v1.StoreMaintenance.CheckStripes:input_type -> fedstore.v1.CheckStripesRequest
+	2,  // 23: fedstore.v1.Repair.ListRepairs:output_type -> fedstore.v1.ListRepairsResponse
+	26, // 24: fedstore.v1.Repair.FinishRepairs:output_type -> fedstore.v1.Empty
+	27, // 25: fedstore.v1.Repair.GetRepairManifest:output_type -> fedstore.v1.ManifestCopy
+	26, // 26: fedstore.v1.Repair.ReportDamage:output_type -> fedstore.v1.Empty
+	26, // 27: fedstore.v1.Repair.AdoptGroup:output_type -> fedstore.v1.Empty
+	10, // 28: fedstore.v1.Repair.ListStoreGroups:output_type -> fedstore.v1.ListStoreGroupsResponse
+	15, // 29: fedstore.v1.Repair.AcquireBandwidth:output_type -> fedstore.v1.AcquireBandwidthResponse
+	20, // 30: fedstore.v1.StoreMaintenance.CheckStore:output_type -> fedstore.v1.CheckStoreProgress
+	20, // 31: fedstore.v1.StoreMaintenance.CheckStripes:output_type -> fedstore.v1.CheckStoreProgress
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1399,13 +1460,14 @@ func file_fedstore_v1_repair_proto_init() {
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_options_proto_init()
+	file_fedstore_v1_restore_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_repair_proto_rawDesc), len(file_fedstore_v1_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

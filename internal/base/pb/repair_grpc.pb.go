@@ -19,12 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Repair_ListRepairs_FullMethodName      = "/fedstore.v1.Repair/ListRepairs"
-	Repair_FinishRepairs_FullMethodName    = "/fedstore.v1.Repair/FinishRepairs"
-	Repair_ReportDamage_FullMethodName     = "/fedstore.v1.Repair/ReportDamage"
-	Repair_AdoptGroup_FullMethodName       = "/fedstore.v1.Repair/AdoptGroup"
-	Repair_ListStoreGroups_FullMethodName  = "/fedstore.v1.Repair/ListStoreGroups"
-	Repair_AcquireBandwidth_FullMethodName = "/fedstore.v1.Repair/AcquireBandwidth"
+	Repair_ListRepairs_FullMethodName       = "/fedstore.v1.Repair/ListRepairs"
+	Repair_FinishRepairs_FullMethodName     = "/fedstore.v1.Repair/FinishRepairs"
+	Repair_GetRepairManifest_FullMethodName = "/fedstore.v1.Repair/GetRepairManifest"
+	Repair_ReportDamage_FullMethodName      = "/fedstore.v1.Repair/ReportDamage"
+	Repair_AdoptGroup_FullMethodName        = "/fedstore.v1.Repair/AdoptGroup"
+	Repair_ListStoreGroups_FullMethodName   = "/fedstore.v1.Repair/ListStoreGroups"
+	Repair_AcquireBandwidth_FullMethodName  = "/fedstore.v1.Repair/AcquireBandwidth"
 )
 
 // RepairClient is the client API for Repair service.
@@ -37,6 +38,8 @@ type RepairClient interface {
 	ListRepairs(ctx context.Context, in *ListRepairsRequest, opts ...grpc.CallOption) (*ListRepairsResponse, error)
 	// FinishRepairs is idempotent. It ignores an outcome whose pending group no longer exists.
 	FinishRepairs(ctx context.Context, in *FinishRepairsRequest, opts ...grpc.CallOption) (*Empty, error)
+	// GetRepairManifest is for the target of a pending group.
+	GetRepairManifest(ctx context.Context, in *GetRepairManifestRequest, opts ...grpc.CallOption) (*ManifestCopy, error)
 	ReportDamage(ctx context.Context, in *ReportDamageRequest, opts ...grpc.CallOption) (*Empty, error)
 	// AdoptGroup makes the caller's fragments the placement of their group. It needs version 2.
 	AdoptGroup(ctx context.Context, in *AdoptGroupRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -68,6 +71,16 @@ func (c *repairClient) FinishRepairs(ctx context.Context, in *FinishRepairsReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Repair_FinishRepairs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *repairClient) GetRepairManifest(ctx context.Context, in *GetRepairManifestRequest, opts ...grpc.CallOption) (*ManifestCopy, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ManifestCopy)
+	err := c.cc.Invoke(ctx, Repair_GetRepairManifest_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -124,6 +137,8 @@ type RepairServer interface {
 	ListRepairs(context.Context, *ListRepairsRequest) (*ListRepairsResponse, error)
 	// FinishRepairs is idempotent. It ignores an outcome whose pending group no longer exists.
 	FinishRepairs(context.Context, *FinishRepairsRequest) (*Empty, error)
+	// GetRepairManifest is for the target of a pending group.
+	GetRepairManifest(context.Context, *GetRepairManifestRequest) (*ManifestCopy, error)
 	ReportDamage(context.Context, *ReportDamageRequest) (*Empty, error)
 	// AdoptGroup makes the caller's fragments the placement of their group. It needs version 2.
 	AdoptGroup(context.Context, *AdoptGroupRequest) (*Empty, error)
@@ -146,6 +161,9 @@ func (UnimplementedRepairServer) ListRepairs(context.Context, *ListRepairsReques
 }
 func (UnimplementedRepairServer) FinishRepairs(context.Context, *FinishRepairsRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishRepairs not implemented")
+}
+func (UnimplementedRepairServer) GetRepairManifest(context.Context, *GetRepairManifestRequest) (*ManifestCopy, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRepairManifest not implemented")
 }
 func (UnimplementedRepairServer) ReportDamage(context.Context, *ReportDamageRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportDamage not implemented")
@@ -212,6 +230,24 @@ func _Repair_FinishRepairs_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(RepairServer).FinishRepairs(ctx, req.(*FinishRepairsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Repair_GetRepairManifest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRepairManifestRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RepairServer).GetRepairManifest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Repair_GetRepairManifest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RepairServer).GetRepairManifest(ctx, req.(*GetRepairManifestRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -302,6 +338,10 @@ var Repair_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinishRepairs",
 			Handler:    _Repair_FinishRepairs_Handler,
+		},
+		{
+			MethodName: "GetRepairManifest",
+			Handler:    _Repair_GetRepairManifest_Handler,
 		},
 		{
 			MethodName: "ReportDamage",

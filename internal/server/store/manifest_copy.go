@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"strconv"
 
@@ -36,15 +37,37 @@ func (w stripeWitness) SaveManifestCopy(ctx context.Context, manifest *pb.Manife
 	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
 		return nil, err
 	}
+	return &pb.Empty{}, w.server.disks.saveManifestCopy(ctx, manifest, w.server.disks.listWritable())
+}
+
+// saveRepairManifest puts the manifest beside the fragments of view.pending, since the copies of the former group are
+// deleted with it. A failure does not fail the repair: the stripe needs the group more.
+func (s *server) saveRepairManifest(ctx context.Context, view *stripeView) {
+	if view.pending == nil || !view.stripe.IsCompacted && !view.stripe.SupersedesStripes {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	manifest, err := s.repair.GetRepairManifest(ctx, &pb.GetRepairManifestRequest{StripeId: view.stripeID, LogIndex: view.pending.LogIndex})
+	if err == nil {
+		targets := s.disks.listWritable()
+		maps.DeleteFunc(targets, func(diskID uint64, _ *disk) bool { return !hasDisk(view.pending.Group, diskID) })
+		err = s.disks.saveManifestCopy(ctx, manifest, targets)
+	}
+	if err != nil {
+		s.logger.Warn("a repaired group has no copy of its manifest", "stripe_id", view.stripeID, "error", err)
+	}
+}
+
+func (s *diskSet) saveManifestCopy(ctx context.Context, manifest *pb.ManifestCopy, targets map[uint64]*disk) error {
 	encoded, err := proto.Marshal(manifest)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	disks, stripeID, checksum := w.server.disks, manifest.Stripe.GetId(), sha256.Sum256(encoded)
-	savedCount := 0
-	for diskID, target := range disks.listWritable() {
-		_, diskError := callDisk(ctx, disks, diskID, func() (any, error) {
-			return nil, disks.writeManifestCopy(diskID, target, stripeID, append(checksum[:], encoded...))
+	stripeID, checksum, savedCount := manifest.Stripe.GetId(), sha256.Sum256(encoded), 0
+	for diskID, target := range targets {
+		_, diskError := callDisk(ctx, s, diskID, func() (any, error) {
+			return nil, s.writeManifestCopy(diskID, target, stripeID, append(checksum[:], encoded...))
 		})
 		if diskError != nil {
 			err = errors.Join(err, diskError)
@@ -52,10 +75,10 @@ func (w stripeWitness) SaveManifestCopy(ctx context.Context, manifest *pb.Manife
 		}
 		savedCount++
 		if savedCount == manifestDiskCount {
-			return &pb.Empty{}, nil
+			return nil
 		}
 	}
-	return nil, errcode.New(errcode.Unavailable, "%d of %d disks took the manifest of stripe %d: %v",
+	return errcode.New(errcode.Unavailable, "%d of %d disks took the manifest of stripe %d: %v",
 		savedCount, manifestDiskCount, stripeID, err)
 }
 

@@ -74,7 +74,7 @@ func (s *server) executeRepair(ctx context.Context, owner *pb.Subject, isRefused
 		return nil
 	}
 	if err == nil {
-		results[0].Acknowledgement, err = s.acknowledgeGroup(group)
+		results[0].Acknowledgement, err = s.acknowledgeGroup(ctx, view, group)
 	}
 	if request.Supplied == nil {
 		return err
@@ -110,7 +110,7 @@ func (s *server) rebuildLocally(ctx context.Context, view *stripeView, target gr
 	}
 	var acknowledgement *pb.GroupAcknowledgement
 	if err == nil {
-		acknowledgement, err = s.acknowledgeGroup(group)
+		acknowledgement, err = s.acknowledgeGroup(ctx, view, group)
 	}
 	if reader.isBeyondParity || errcode.Get(err) == errcode.Corrupt {
 		return nil, errors.Join(err, cmp.Or(s.reportDamage(ctx, view), errDamageReported))

@@ -75,7 +75,7 @@ func (s *server) handleUpload(writer http.ResponseWriter, httpRequest *http.Requ
 	if err != nil {
 		return err
 	}
-	acknowledgement, err := s.acknowledgeGroup(group)
+	acknowledgement, err := s.acknowledgeGroup(ctx, view, group)
 	if err != nil {
 		return err
 	}
@@ -83,9 +83,10 @@ func (s *server) handleUpload(writer http.ResponseWriter, httpRequest *http.Requ
 }
 
 // acknowledgeGroup makes a group durable and signs its acknowledgement.
-func (s *server) acknowledgeGroup(group *groupWriter) (*pb.GroupAcknowledgement, error) {
+func (s *server) acknowledgeGroup(ctx context.Context, view *stripeView, group *groupWriter) (*pb.GroupAcknowledgement, error) {
 	acknowledgement, err := group.finishGroup()
 	if err == nil {
+		s.saveRepairManifest(ctx, view)
 		acknowledgement.Signature = s.credentials.Sign(erasure.EncodeAcknowledgement(acknowledgement))
 	}
 	return acknowledgement, err

@@ -86,13 +86,14 @@ func (w *copyWriter) saveItems(stripe *pb.Stripe, items []*pb.PackItem, plans []
 			return err
 		}
 	}
-	if err := errors.Join(t.indexOriginalStripe(stripe, len(items)), t.saveStripe(stripe)); err != nil {
-		return err
-	}
 	delete(references, stripe.Id)
 	maps.DeleteFunc(references, func(_ uint64, change int64) bool { return change == 0 })
 	isSuperseding := slices.ContainsFunc(slices.Collect(maps.Values(references)), func(change int64) bool { return change < 0 })
 	t.result.SupersedesStripes = t.entry.Version >= version.Fenced && (isSuperseding || w.resavesPart)
+	stripe.SupersedesStripes = t.result.SupersedesStripes
+	if err := errors.Join(t.indexOriginalStripe(stripe, len(items)), t.saveStripe(stripe)); err != nil {
+		return err
+	}
 	return errors.Join(t.markSuperseded(references, stripe.Id), t.applyReferenceChanges(references))
 }
 

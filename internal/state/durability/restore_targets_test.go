@@ -223,8 +223,9 @@ func checkResavedContent(t *testing.T, shape string, isCompacted bool) {
 	backup := f.state.Clone()
 	f.damageGroups(deletedIDs[0], 1)
 	commitItems := func(items ...*pb.PackItem) {
-		commit := durabilitytest.NewCommitCommand(f.reserveRecords(1, wideRegion, items...), items)
-		require.True(t, f.requireApplied(commit).SupersedesStripes)
+		stripe := f.reserveRecords(1, wideRegion, items...)
+		require.True(t, f.requireApplied(durabilitytest.NewCommitCommand(stripe, items)).SupersedesStripes)
+		require.True(t, f.getStripe(stripe.Id).SupersedesStripes)
 	}
 	root := newRootItem(renameFile(file, "b"))
 	switch shape {

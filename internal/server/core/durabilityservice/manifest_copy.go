@@ -2,11 +2,14 @@ package durabilityservice
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/durability"
@@ -44,6 +47,24 @@ func (s *service) copySupersedingManifest(ctx context.Context, stripeID uint64) 
 		s.sendManifestCopy(context.WithoutCancel(ctx), manifest)
 	}
 	return err
+}
+
+// GetRepairManifest implements pb.RepairServer.
+func (s *service) GetRepairManifest(ctx context.Context, request *pb.GetRepairManifestRequest) (*pb.ManifestCopy, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleStore)
+	if err == nil {
+		err = s.replica.WaitApplied(ctx, raftgroup.Durability, request.LogIndex)
+	}
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := s.getManifestCopy(request.StripeId)
+	if err == nil && !slices.ContainsFunc(manifest.GetStripe().GetPendingGroups(), func(pending *pb.GroupPlacement) bool {
+		return pending.Group.Site == caller.Site && pending.Group.Store == caller.Name
+	}) {
+		return nil, errcode.New(errcode.Denied, "store %s has no pending group of stripe %d", caller.GetAddress(), request.StripeId)
+	}
+	return manifest, err
 }
 
 func (s *service) getManifestCopy(stripeID uint64) (*pb.ManifestCopy, error) {

@@ -147,8 +147,8 @@ func TestEveryCallRefusesOtherRoles(t *testing.T) {
 	permittedRoles := map[string]string{
 		"ReportStore": "store", "ListDeletions": "store", "ConfirmDeletions": "store", "ReserveStripes": "agent", "ReassignGroups": "agent",
 		"CommitStripe": "agent", "AbortStripe": "agent", "RenewSession": "agent", "EndSession": "agent", "ExtendRetention": "agent", "GetStripe": "agent store gateway",
-		"MarkProtectedPaths": "agent",
-		"ListStripes":        "admin", "GetFederationStatus": "admin", "ListRepairs": "store", "FinishRepairs": "store", "ReportDamage": "store", "AdoptGroup": "store",
+		"MarkProtectedPaths": "agent", "GetRepairManifest": "store",
+		"ListStripes": "admin", "GetFederationStatus": "admin", "ListRepairs": "store", "FinishRepairs": "store", "ReportDamage": "store", "AdoptGroup": "store",
 		"ListStoreGroups": "store", "AcquireBandwidth": "store agent", "GetStorageSites": "admin", "CheckManifests": "admin",
 		"ChangeDisk": "admin", "ApproveRelease": "admin", "DeclareStoreLost": "admin", "UpdateCopies": "user admin",
 	}
