@@ -59,14 +59,25 @@ func (s *Store) openRecord(name string, content record) ([]byte, error) {
 	if !content.isSealed {
 		return content.data, nil
 	}
-	if id := content.getKeyID(); id != s.key.getID() {
-		key := combineShares(id, slices.Collect(maps.Values(s.readShares(id))))
-		if key == nil {
-			return nil, s.wrapReadError(name, ErrSealed)
-		}
-		s.key = key
+	key := s.findKey(content.getKeyID())
+	if key == nil {
+		return nil, s.wrapReadError(name, ErrSealed)
 	}
+	s.key = key
 	return s.key.aead.Open(nil, nil, content.data[keyIDSize:], []byte(name))
+}
+
+// findKey returns nil unless the key with id is in memory, or has two shares. It requires s.mutex.
+func (s *Store) findKey(id string) *sealingKey {
+	if id == s.key.getID() {
+		return s.key
+	}
+	return combineShares(id, slices.Collect(maps.Values(s.readShares(id))))
+}
+
+// canOpen requires s.mutex.
+func (s *Store) canOpen(content record) bool {
+	return !content.isSealed || s.findKey(content.getKeyID()) != nil
 }
 
 // readShares returns the intact shares of the key with id, by directory.

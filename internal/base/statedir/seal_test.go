@@ -192,3 +192,29 @@ func TestKnownIssueOneOfThreeDisksYieldsTheSecretName(t *testing.T) {
 	require.NoError(t, err, "the expected failure is absent; update the known issues")
 	t.Skip("expected failure: without two spares, one disk yields the credentials of a core or store")
 }
+
+func TestNewerRecordWithOneShareReplacesNoOther(t *testing.T) {
+	store, directories := createSealedDisks(t, 4)
+	requireShareCount(t, store, 4)
+	images := []string{copyDirectory(t, directories[0]), copyDirectory(t, directories[1]), copyDirectory(t, directories[2])}
+	_, err := store.Seal(true)
+	require.NoError(t, err)
+
+	// Neither record opens while only these two disks are mounted.
+	partial := New(images[0], directories[3])
+	_, err = partial.Read("authority")
+	require.ErrorIs(t, err, ErrSealed)
+	_, err = partial.Repair()
+	require.NoError(t, err)
+	requireAnyTwoYield(t, images, "authority", secret)
+
+	all := append(images, directories[3])
+	reverted := New(all...)
+	_, err = reverted.Repair()
+	require.NoError(t, err)
+	actual, err := reverted.Read("authority")
+	require.NoError(t, err)
+	require.Equal(t, secret, actual)
+	requireShareCount(t, reverted, 4)
+	requireAnyTwoYield(t, all, "authority", secret)
+}

@@ -232,7 +232,7 @@ func (s *Store) replaceFile(name string, next record, minCopyCount int) error {
 
 // replaceRecord requires s.mutex. It seals next under s.key.
 func (s *Store) replaceRecord(name string, next record, minCopyCount int) error {
-	newest, generations, err := s.findNewest(name)
+	_, generations, err := s.findNewest(name)
 	if errors.Is(err, errNewerVersion) {
 		return err
 	}
@@ -240,20 +240,22 @@ func (s *Store) replaceRecord(name string, next record, minCopyCount int) error 
 		next = s.getFileKey(name).sealRecord(name, next.data)
 	}
 	// The clock orders two writes that reached disjoint sets of directories.
-	next.generation = max(newest.generation+1, uint64(time.Now().UnixNano()))
+	next.generation = max(slices.Max(append(generations, 0))+1, uint64(time.Now().UnixNano()))
 	if copyCount, err := s.distributeRecord(name, next, generations); copyCount < minCopyCount {
 		return fmt.Errorf("state file %q was written to %d disks, expected at least %d: %w", name, copyCount, minCopyCount, cmp.Or(err, errNoSpare))
 	}
 	return nil
 }
 
-// findNewest requires s.mutex. It also returns the generation in each directory, or 0.
+// findNewest requires s.mutex. It prefers a record that can be opened to any that cannot, since a disk may be
+// newer than all others that have a share of its key. It also returns the generation in each directory, or 0.
 func (s *Store) findNewest(name string) (newest record, generations []uint64, _ error) {
 	if err := validateName(name); err != nil {
 		return record{}, nil, err
 	}
 	generations = make([]uint64, len(s.directories))
 	failure := fs.ErrNotExist
+	var records []record
 	for i, directory := range s.directories {
 		current, err := s.readCopy(directory, name)
 		if errors.Is(err, errNewerVersion) {
@@ -264,14 +266,16 @@ func (s *Store) findNewest(name string) (newest record, generations []uint64, _ 
 			failure = err
 		}
 		generations[i] = current.generation
-		if current.generation > newest.generation {
-			newest = current
+		if current.generation != 0 {
+			records = append(records, current)
 		}
 	}
-	if newest.generation == 0 {
+	if len(records) == 0 {
 		return record{}, generations, s.wrapReadError(name, failure)
 	}
-	return newest, generations, nil
+	slices.SortStableFunc(records, func(a, b record) int { return cmp.Compare(b.generation, a.generation) })
+	records = slices.CompactFunc(records, func(a, b record) bool { return a.generation == b.generation })
+	return records[max(0, slices.IndexFunc(records, s.canOpen))], generations, nil
 }
 
 func (s *Store) readCopy(directory, name string) (record, error) {
@@ -285,7 +289,8 @@ func (s *Store) wrapReadError(name string, err error) error {
 }
 
 // distributeRecord requires s.mutex. It brings content to the primary directories and the spares in use,
-// adds spares while copies are missing, and returns the number of copies.
+// adds spares while copies are missing, and returns the number of copies. It writes no content that cannot be
+// opened, because a copy that it would replace may become readable when another disk returns.
 func (s *Store) distributeRecord(name string, content record, generations []uint64) (copyCount int, _ error) {
 	var outdated, unusedSpares []string
 	// A spare that is present for its share needs no copy of the other files, which may change often.
@@ -298,6 +303,9 @@ func (s *Store) distributeRecord(name string, content record, generations []uint
 		} else {
 			unusedSpares = append(unusedSpares, directory)
 		}
+	}
+	if !s.canOpen(content) {
+		return copyCount, nil
 	}
 	writtenCount, err := s.writeCopies(outdated, name, content)
 	copyCount += writtenCount
