@@ -106,7 +106,8 @@ type resavedRoot struct {
 	item   *pb.PackItem
 }
 
-// ReplaceBlobs follows the last AddTarget. It gives the content that is still lost the records of a later protect.
+// ReplaceBlobs follows the last AddTarget. It gives the content that is still lost the records of a later protect,
+// and completes the recovery.
 func (r *TargetRecovery) ReplaceBlobs() error {
 	t, err := beginTransaction(r.tx, r.entry)
 	if err != nil {
@@ -123,7 +124,7 @@ func (r *TargetRecovery) ReplaceBlobs() error {
 			return err
 		}
 	}
-	return errors.Join(blobs.finishBlobs(), t.flushTable())
+	return errors.Join(blobs.finishBlobs(), r.recordRecoveredStripes(t), t.flushTable())
 }
 
 // replaceBlob does nothing unless it finds each range of the later blob, inside the region of the lost content.

@@ -39,8 +39,9 @@ type TargetRecovery struct {
 	tx    kv.Writer
 	entry kv.LogEntry
 	// sourceIDs has the deleted stripes by the content of their items.
-	sourceIDs map[blobKey][]uint64
-	isDeleted map[uint64]bool
+	sourceIDs    map[blobKey][]uint64
+	isDeleted    map[uint64]bool
+	savedStripes []savedLaterStripe
 	// resavedRoots and stripesByOrigin, which has the holders of each origin stripe's records, serve ReplaceBlobs.
 	resavedRoots    []resavedRoot
 	stripesByOrigin map[uint64][]*laterStripe
@@ -52,6 +53,12 @@ type laterStripe struct {
 	items          []*pb.PackItem
 	locations      *targetTable
 	replacesSource func(sourceID uint64) bool
+}
+
+// savedLaterStripe is a laterStripe that has been added to the state.
+type savedLaterStripe struct {
+	stripe      *pb.Stripe
+	recordCount uint64
 }
 
 // NewTargetRecovery returns the recovery of the referenced stripes with deletedIDs.
@@ -145,13 +152,26 @@ func (r *TargetRecovery) saveLaterStripe(t *transaction, later *laterStripe, may
 	if err := t.saveRecoveredTarget(manifest); err != nil {
 		return err
 	}
-	// Other content may have its only copy here, which a later backup needs.
-	if !slices.ContainsFunc(later.items, func(item *pb.PackItem) bool { return len(r.listSourceIDs(item)) == 0 }) {
-		restore := GetLastRestore(t.header.Restores)
-		restore.RecoveredStripeIds = append(restore.RecoveredStripeIds, manifest.Stripe.Id)
-	}
+	records := slices.DeleteFunc(slices.Clone(later.items), (*pb.PackItem).GetAbandoned)
+	r.savedStripes = append(r.savedStripes, savedLaterStripe{manifest.Stripe, uint64(len(records))})
 	return errors.Join(t.saveSummary(manifest.Stripe, getItemRange(later.items)),
 		t.indexForCompaction(manifest.Stripe, len(later.items), mayHaveGarbage))
+}
+
+// recordRecoveredStripes lets the stores delete the saved stripes whose every record the restored state references.
+// Any other record may be the only copy of a file that a later backup names.
+func (r *TargetRecovery) recordRecoveredStripes(t *transaction) error {
+	restore := GetLastRestore(t.header.Restores)
+	for _, saved := range r.savedStripes {
+		source, err := loadCompactionSource(t.tx, saved.stripe, nil)
+		if err != nil {
+			return err
+		}
+		if source.load.recordCount == saved.recordCount {
+			restore.RecoveredStripeIds = append(restore.RecoveredStripeIds, saved.stripe.Id)
+		}
+	}
+	return t.setMessage(encodeKey(prefixHeader), t.header)
 }
 
 // planRecovery is planMoves for the references whose bytes the one target has. The others stay in the source.

@@ -115,6 +115,24 @@ func TestRecoveredTargetIsPreservedOnlyForLaterContent(t *testing.T) {
 	}
 }
 
+func TestRecoveredTargetIsPreservedForGarbageThatWasSavedAgain(t *testing.T) {
+	for _, formatVersion := range []int{1, 2} {
+		f, kept, reverted := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10), newFile("b", 20)
+		sourceID := f.saveInFormat(formatVersion, kept, reverted)
+		f.deleteCopies(reverted)
+		backup := f.state.Clone()
+		f.saveInFormat(formatVersion, reverted)
+		f.runCompaction(newCompactionRequest())
+		f.deleteReplacedStripes()
+		targetIDs := f.listStripeIDs(reverted)
+		f.restoreWithTargets(backup, sourceID)
+		require.Equal(t, targetIDs, f.listStripeIDs(kept))
+		header, err := durability.GetHeader(f.state)
+		require.NoError(t, err)
+		require.False(t, durability.IsRecovered(header.Restores, targetIDs[0]), "format %d", formatVersion)
+	}
+}
+
 func TestRestoreRecoversATargetAtLaterSitesAndStores(t *testing.T) {
 	f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
 	sourceIDs := []uint64{f.saveBlobs(wideRegion, file), f.saveBlobs(wideRegion, newFile("b", 20))}
