@@ -3,6 +3,7 @@ package durability
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -216,7 +217,7 @@ func (t *transaction) isRepaired(stripe *pb.Stripe, pending *pb.GroupPlacement, 
 		expected.Fragments = append(expected.Fragments, &pb.Fragment{DiskId: fragment.DiskId, Hash: current.Fragments[i].Hash})
 	}
 	return bytes.Equal(digest, DigestAcknowledgement(expected)) && t.isWorking(pending.Group, pending.LogIndex) &&
-		placement.Validate(stripe, t.table) == nil, nil
+		placement.ValidateRepair(stripe, t.table) == nil, nil
 }
 
 // commitRepair replaces a group with pending, and retires the fragments that it supersedes.
@@ -282,13 +283,16 @@ func (t *transaction) reportDamage(command *pb.ReportDamageCommand) error {
 		if group.Damaged || group.Site != command.Site || group.Store != command.Store || group.Generation != report.Generation {
 			continue
 		}
-		group.Damaged, t.editStore(group).DamageLogIndex = true, t.entry.Index
-		if err := t.indexGroup(stripe, int(report.GroupIndex)); err != nil {
-			return err
-		}
-		if err := t.saveStripe(stripe); err != nil {
+		if err := t.markDamaged(stripe, int(report.GroupIndex)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// markDamaged requires that the group is not marked yet.
+func (t *transaction) markDamaged(stripe *pb.Stripe, groupIndex int) error {
+	group := stripe.Groups[groupIndex]
+	group.Damaged, t.editStore(group).DamageLogIndex = true, t.entry.Index
+	return errors.Join(t.indexGroup(stripe, groupIndex), t.saveStripe(stripe))
 }

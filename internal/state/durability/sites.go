@@ -41,6 +41,7 @@ func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
 		site.State = pb.SiteState_SITE_STATE_LOST
 		t.changedSites[site.Name] = true
 	}
+	var readmittedSites []*pb.StorageSite
 	for _, update := range command.Sites {
 		site := t.table.GetSite(update.Name)
 		if site == nil {
@@ -58,6 +59,7 @@ func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
 			if err := t.setSiteRegions(site, update.Regions); err != nil {
 				return err
 			}
+			readmittedSites = append(readmittedSites, site)
 		}
 		if placement.IsOnline(update.State) && !wasOnline[site.Name] {
 			t.recordReturn(site)
@@ -66,6 +68,11 @@ func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
 		site.Regions, site.PledgeBytes, site.State = update.Regions, update.PledgeBytes, update.State
 		site.StateSinceNs, site.RepairBytesPerSecond, site.LinkBytesPerSecond = update.StateSinceNs, update.RepairBytesPerSecond, update.LinkBytesPerSecond
 		t.changedSites[site.Name] = true
+	}
+	for _, site := range readmittedSites {
+		if err := t.abandonGroupsOutsideRegion(site); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -57,7 +57,7 @@ func SelectEmptiestGroups(table *Table, stripe *pb.Stripe, alternatives []*pb.Gr
 		if compareUse(alternative, fullest) >= 0 {
 			break
 		}
-		if validateGroup(stripe, groupPlacement{group: alternative}, table) == nil && checkGroupCapacity(table, alternative, fragmentBytes) == nil {
+		if validateGroup(stripe, groupPlacement{group: alternative}, table, true) == nil && checkGroupCapacity(table, alternative, fragmentBytes) == nil {
 			groups[slices.Index(groups, fullest)] = alternative
 		}
 	}

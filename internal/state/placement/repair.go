@@ -73,7 +73,7 @@ func ReserveRepair(table *Table, stripe *pb.Stripe, pending *pb.GroupPlacement, 
 		return newRefusal("the owner of stripe %d is at unknown site %q", stripe.Id, pending.OwnerSite)
 	}
 	stripe.PendingGroups = append(stripe.PendingGroups, pending)
-	err := Validate(stripe, table)
+	err := ValidateRepair(stripe, table)
 	if err == nil && isSameSite {
 		err = ReserveDisks(table, SubtractGroup(target, current), fragmentBytes)
 	} else if err == nil {

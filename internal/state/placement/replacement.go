@@ -62,7 +62,7 @@ func (p *Planner) newReplacement(
 ) (target candidate, ok bool) {
 	current := stripe.Groups[groupIndex]
 	switch {
-	case !IsStoreOnline(site, store), p.IsExcluded != nil && p.IsExcluded(site.Name):
+	case !IsStoreOnline(site, store), !isInRegion(site, stripe), p.IsExcluded != nil && p.IsExcluded(site.Name):
 	case site.Name != current.Site:
 		return p.newCandidate(stripe, site, store, groupBytes)
 	case stripe.State != pb.StripeState_STRIPE_STATE_COMMITTED:

@@ -54,7 +54,19 @@ func GetStoredBytes(stripe *pb.Stripe) (uint64, error) {
 // Validate returns an errcode.Placement error unless stripe has a layout of full tolerance, each
 // site holds at most one of its groups, each disk at most one of its fragments, and all its sites
 // are in its region. Pending and retired groups count, because their bytes may be on disk.
-func Validate(stripe *pb.Stripe, table *Table) error {
+func Validate(stripe *pb.Stripe, table *Table) error { return validatePlacements(stripe, table, 0) }
+
+// ValidateRepair is Validate for a change that places only pending groups. A current group may then be outside the
+// region, as when a site that a restore has added is admitted with other regions.
+func ValidateRepair(stripe *pb.Stripe, table *Table) error {
+	if !table.IsFenced {
+		return Validate(stripe, table)
+	}
+	return validatePlacements(stripe, table, len(stripe.Groups))
+}
+
+// validatePlacements does not check the region of the first exemptCount elements of listPlacements.
+func validatePlacements(stripe *pb.Stripe, table *Table, exemptCount int) error {
 	groupCount := int(stripe.GetLayout().GetDataGroupCount()) + ParityGroupCount
 	fragmentCount := int(stripe.GetLayout().GetDataFragmentCount()) + 1
 	if groupCount < minGroupCount || fragmentCount < 2 || len(stripe.Groups) != groupCount {
@@ -68,7 +80,7 @@ func Validate(stripe *pb.Stripe, table *Table) error {
 				return newRefusal("group %d of stripe %d has %d fragments; its layout has %d groups of %d",
 					placement.groupIndex, stripe.Id, len(placement.group.GetFragments()), groupCount, fragmentCount)
 			}
-			if err := validateGroup(stripe, placement, table); err != nil {
+			if err := validateGroup(stripe, placement, table, i >= exemptCount); err != nil {
 				return err
 			}
 		}
@@ -81,6 +93,11 @@ func Validate(stripe *pb.Stripe, table *Table) error {
 		}
 	}
 	return nil
+}
+
+// IsOutsideRegion reports whether the site of group may not hold fragments of stripe.
+func IsOutsideRegion(table *Table, stripe *pb.Stripe, group *pb.Group) bool {
+	return !isInRegion(table.GetSite(group.Site), stripe)
 }
 
 // groupPlacement is a current, pending or retired group.
@@ -110,13 +127,13 @@ func listPlacements(stripe *pb.Stripe, table *Table) []groupPlacement {
 	return placements
 }
 
-func validateGroup(stripe *pb.Stripe, placement groupPlacement, table *Table) error {
+func validateGroup(stripe *pb.Stripe, placement groupPlacement, table *Table, checksRegion bool) error {
 	group := placement.group
 	store := table.GetStore(group.Site, group.Store)
 	if store == nil {
 		return newRefusal("group %d of stripe %d names unknown store %q of site %q", placement.groupIndex, stripe.Id, group.Store, group.Site)
 	}
-	if !isInRegion(table.GetSite(group.Site), stripe) {
+	if checksRegion && !isInRegion(table.GetSite(group.Site), stripe) {
 		return newRefusal("group %d of stripe %d is at site %q, outside its region %q", placement.groupIndex, stripe.Id, group.Site, stripe.Region)
 	}
 	for i, fragment := range group.Fragments {
