@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -35,6 +36,10 @@ func (s stoppedCore) recoverTargets(
 	if err != nil || len(sourceHolderCounts) == 0 || len(holdersByTarget) == 0 {
 		return err
 	}
+	members, err := durability.LoadSiteTable(tx)
+	if err != nil {
+		return err
+	}
 	recovery, err := durability.NewTargetRecovery(tx, entry, slices.Sorted(maps.Keys(sourceHolderCounts)))
 	if err != nil {
 		return err
@@ -54,14 +59,25 @@ func (s stoppedCore) recoverTargets(
 		if len(inventories.listDeletingStores(manifest.Stripe)) > 0 {
 			continue
 		}
+		readable := inventories.selectMembers(members)
 		replacesSource := func(sourceID uint64) bool {
-			return inventories.isTargetBetter(manifest.Stripe, sourceHolderCounts[sourceID])
+			return readable.isTargetBetter(manifest.Stripe, sourceHolderCounts[sourceID])
 		}
 		if err := recovery.AddTarget(manifest, replacesSource); err != nil {
 			return err
 		}
 	}
 	return recovery.ReplaceBlobs()
+}
+
+// selectMembers omits the stores of the sites that table lacks, which the restored federation does not read.
+func (inventories storeInventories) selectMembers(table *durability.SiteTable) storeInventories {
+	members := maps.Clone(inventories)
+	maps.DeleteFunc(members, func(address string, _ *pb.StoredStripes) bool {
+		_, site, _ := strings.Cut(address, "@")
+		return table.GetSite(site) == nil
+	})
+	return members
 }
 
 // mayBeDeleted reports whether stripe has fewer holders than groups, and a store lacks it on a working disk. A holder

@@ -92,6 +92,13 @@ func (r *RegionRules) PlanNarrowing(
 	return newNarrowingCommands(finish), nil, nil
 }
 
+// IsOutsideFederation reports whether no narrowing waits for the site with name, whose record in the directory is
+// member or nil. It is expelled, or a restore has added it only for its groups, so that nobody can expel it.
+func (r *RegionRules) IsOutsideFederation(name string, member *pb.Site) bool {
+	site := r.table.GetSite(name)
+	return member.GetExpelled() || member == nil && site != nil && isRecoveredSite(site)
+}
+
 // checkErasure returns what a confirmation waits for once no compaction is needed, or nil.
 func (r *RegionRules) checkErasure(
 	wider *WiderData, collectionRegion, required string, isExpelled func(site string) bool,

@@ -200,7 +200,7 @@ func (s *service) planNarrowing(
 		}
 		return nil, &pb.NarrowRegionResponse{}, wider.CopyError
 	}
-	isExpelled := func(site string) bool { return s.trust.GetSite(site).GetExpelled() }
+	isExpelled := func(site string) bool { return rules.IsOutsideFederation(site, s.trust.GetSite(site)) }
 	commands, waiting, err := rules.PlanNarrowing(request, collection.Region, isExpelled)
 	return commands, cmp.Or(waiting, &pb.NarrowRegionResponse{}), err
 }
