@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"strconv"
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/gzip"
@@ -35,7 +36,8 @@ const (
 	// maxZstdWindowBytes is the largest window of the zstd command without --long or --ultra.
 	maxZstdWindowBytes = 8 << 20
 
-	tarMagicOffset = 257
+	tarMagicOffset, tarBlockSize       = 257, 512
+	tarChecksumOffset, tarChecksumSize = 148, 8
 	// A ZIP member begins with zipSignature, zipHeaderSize further bytes, its name and its extra field.
 	zipSignature, zipHeaderSize = "PK\x03\x04", 26
 	// zipDescriptorFlag means that a member's size follows its data. No method has a number above maxZipMethod.
@@ -123,13 +125,15 @@ func (a *archiveInspector) inspectHead(head []byte, rest io.Reader) bool {
 		return bufio.NewReaderSize(io.MultiReader(bytes.NewReader(head), rest), min(len(head), inputBufferSize)+zipHeaderSize)
 	}
 	switch {
-	case bytes.HasPrefix(head[min(len(head), tarMagicOffset):], []byte("ustar")):
+	case isTarHeader(head):
 		// With the file itself, tar.Reader seeks past the rest of each member.
 		if file, isFile := rest.(*io.SectionReader); isFile {
-			return a.inspectTar(tar.NewReader(io.NewSectionReader(file, 0, file.Size())))
+			return a.inspectTar(io.NewSectionReader(file, 0, file.Size()))
 		}
-		return a.inspectTar(tar.NewReader(io.MultiReader(bytes.NewReader(head), rest)))
-	case bytes.HasPrefix(head, []byte(zipSignature)):
+		return a.inspectTar(io.MultiReader(bytes.NewReader(head), rest))
+	// A split ZIP file begins with a marker.
+	case bytes.HasPrefix(head, []byte(zipSignature)), bytes.HasPrefix(head, []byte("PK\x07\x08"+zipSignature)),
+		bytes.HasPrefix(head, []byte("PK00"+zipSignature)):
 		return a.inspectZip(openInput())
 	case bytes.HasPrefix(head, []byte("\x1f\x8b\x08")):
 		a.remainingBytes -= flateDecoderBytes
@@ -138,7 +142,9 @@ func (a *archiveInspector) inspectHead(head []byte, rest io.Reader) bool {
 	case bytes.HasPrefix(head, []byte("BZh")):
 		a.remainingBytes -= blockDecoderBytes
 		return a.inspectMember(bzip2Reader{a, bzip2.NewReader(openInput())})
-	case bytes.HasPrefix(head, []byte("\x28\xb5\x2f\xfd")):
+	// The output of pzstd begins with a skippable frame.
+	case bytes.HasPrefix(head, []byte("\x28\xb5\x2f\xfd")),
+		len(head) > 0 && head[0]>>4 == 5 && bytes.HasPrefix(head[1:], []byte("\x2a\x4d\x18")):
 		a.remainingBytes -= blockDecoderBytes
 		decoder, err := zstd.NewReader(openInput(),
 			zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
@@ -161,17 +167,56 @@ func (a *archiveInspector) inspectMember(member io.Reader) bool {
 	return a.inspectHead(head[:size], metered)
 }
 
-func (a *archiveInspector) inspectTar(archive *tar.Reader) bool {
-	for a.remainingBytes > 0 {
-		// A header is also returned with tar.ErrInsecurePath.
-		if header, _ := archive.Next(); header == nil {
-			return false
+// sumTarHeader returns the checksum of the first block of head, whose checksum field counts as spaces.
+func sumTarHeader(head []byte) uint64 {
+	sum := uint64(' ' * tarChecksumSize)
+	for offset, value := range head[:tarBlockSize] {
+		if offset < tarChecksumOffset || offset >= tarChecksumOffset+tarChecksumSize {
+			sum += uint64(value)
 		}
-		if a.inspectMember(archive) {
+	}
+	return sum
+}
+
+// isTarHeader also accepts a volume label and the V7 format, which have no magic.
+func isTarHeader(head []byte) bool {
+	if len(head) < tarBlockSize {
+		return false
+	}
+	if bytes.HasPrefix(head[tarMagicOffset:], []byte("ustar")) {
+		return true
+	}
+	checksum, err := strconv.ParseUint(string(bytes.Trim(head[tarChecksumOffset:][:tarChecksumSize], " \x00")), 8, 32)
+	return err == nil && checksum == sumTarHeader(head)
+}
+
+// inspectTar continues after an end marker, since tar files may be concatenated.
+func (a *archiveInspector) inspectTar(input io.Reader) bool {
+	for archive := tar.NewReader(input); a.remainingBytes > 0; {
+		// A header is also returned with tar.ErrInsecurePath.
+		header, err := archive.Next()
+		if header == nil {
+			buffered := bufio.NewReader(input) // It returns input if that is buffered already.
+			if !errors.Is(err, io.EOF) || !skipTarPadding(buffered) {
+				return false
+			}
+			input, archive = buffered, tar.NewReader(buffered)
+		} else if a.inspectMember(archive) {
 			return true
 		}
 	}
 	return false
+}
+
+// skipTarPadding discards blocks of zeros, and reports whether another block follows.
+func skipTarPadding(input *bufio.Reader) bool {
+	for {
+		block, err := input.Peek(tarBlockSize)
+		if err != nil || bytes.Count(block, []byte{0}) < tarBlockSize {
+			return err == nil
+		}
+		_, _ = input.Discard(tarBlockSize)
+	}
 }
 
 // inspectZip searches for local headers, because zip.Reader needs the directory at the end of the file, which a
@@ -191,18 +236,64 @@ func (a *archiveInspector) inspectZip(input *bufio.Reader) bool {
 			_, _ = input.Discard(len(zipSignature))
 			continue
 		}
-		_, _ = input.Discard(len(header) + int(order.Uint16(fields[22:])) + int(order.Uint16(fields[24:])))
+		nameSize, extra := int(order.Uint16(fields[22:])), make([]byte, order.Uint16(fields[24:]))
+		_, _ = input.Discard(len(header) + nameSize)
+		_, _ = io.ReadFull(input, extra) // The next Peek fails too.
 		var member io.Reader = input
-		if flags&zipDescriptorFlag == 0 && size != math.MaxUint32 {
-			member = io.LimitReader(input, int64(size))
+		if flags&zipDescriptorFlag == 0 {
+			member = io.LimitReader(input, getZipMemberSize(size, extra))
 		} else if method != zip.Deflate {
-			// This loop then finds the members of a ZIP file that is stored in the member.
-			member = zipDataReader{input}
+			member = &describedMemberReader{input: input}
 		}
 		if method == zip.Deflate {
 			member = flate.NewReader(member)
 		}
 		if a.inspectMember(member) {
+			return true
+		}
+	}
+	return false
+}
+
+// getZipMemberSize takes the compressed size and the extra field of a local header.
+func getZipMemberSize(size uint32, extra []byte) int64 {
+	// A ZIP64 record has its ID and length, and then the plain and the compressed size.
+	const zip64ID, zip64RecordSize = 1, 20
+	order := binary.LittleEndian
+	for size == math.MaxUint32 && len(extra) >= zip64RecordSize {
+		if order.Uint16(extra) == zip64ID {
+			return int64(order.Uint64(extra[12:]))
+		}
+		extra = extra[min(len(extra), 4+int(order.Uint16(extra[2:]))):]
+	}
+	return int64(size)
+}
+
+// describedMemberReader ends before the first zipSignature that follows a descriptor with the member's size. Any
+// earlier one belongs to a ZIP file within the member.
+type describedMemberReader struct {
+	input *bufio.Reader
+	size  uint32
+	// tail has the last bytes that were read.
+	tail [16]byte
+}
+
+func (r *describedMemberReader) Read(data []byte) (int, error) {
+	size, err := zipDataReader{r.input}.Read(data)
+	if errors.Is(err, io.EOF) && size == 0 && !r.hasDescriptor() {
+		size, err = r.input.Read(data[:min(len(data), 1)])
+	}
+	addedSize := min(size, len(r.tail))
+	copy(r.tail[copy(r.tail[:], r.tail[addedSize:]):], data[size-addedSize:size])
+	r.size += uint32(size)
+	return size, err
+}
+
+// hasDescriptor accepts an optional signature, a checksum, and the compressed and plain sizes in 4 or 8 bytes each.
+func (r *describedMemberReader) hasDescriptor() bool {
+	for _, fieldSize := range []uint32{4, 8} {
+		remainder := r.size - binary.LittleEndian.Uint32(r.tail[16-2*fieldSize:]) - 2*fieldSize
+		if remainder == 4 || remainder == 8 {
 			return true
 		}
 	}

@@ -6,13 +6,18 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -157,5 +162,34 @@ func TestFailedSearchOfAnArchiveIsAnError(t *testing.T) {
 		}
 		_, err := reader.ReadAt(make([]byte, content.BlockSize), 0)
 		require.ErrorIs(t, err, context.Canceled, format)
+	}
+}
+
+func TestCredentialIsFoundInVariantsOfEachFormat(t *testing.T) {
+	key := []byte("FSST\x01\x00key")
+	oldTar := packMembers(t, "tar", []byte("label"), key)
+	clear(oldTar[tarMagicOffset:tarBlockSize])
+	copy(oldTar[tarChecksumOffset:], fmt.Sprintf("%06o\x00 ", sumTarHeader(oldTar)))
+	tarWithZip := packMembers(t, "tar", packMembers(t, "zip", []byte("sheet"), nil), key)
+	var largeZip bytes.Buffer
+	archive, order := zip.NewWriter(&largeZip), binary.LittleEndian
+	extra := order.AppendUint64(order.AppendUint64([]byte{1, 0, 16, 0}, 0), uint64(len(tarWithZip)))
+	writer, err := archive.CreateRaw(&zip.FileHeader{Name: "member", Extra: extra})
+	require.NoError(t, err)
+	_, err = writer.Write(tarWithZip)
+	require.NoError(t, errors.Join(err, archive.Flush()))
+	order.PutUint32(largeZip.Bytes()[18:], math.MaxUint32)
+
+	for name, file := range map[string][]byte{
+		"skippable zstd frame": slices.Concat([]byte("\x50\x2a\x4d\x18\x01\x00\x00\x00x"), packMembers(t, "zstd", key)),
+		"tar without magic":    oldTar,
+		"concatenated tar":     slices.Concat(packMembers(t, "tar", nil), make([]byte, tarBlockSize), packMembers(t, "tar", key)),
+		"split zip":            slices.Concat([]byte("PK\x07\x08"), packMembers(t, "zip", key)),
+		"zip of one part":      slices.Concat([]byte("PK00"), packMembers(t, "zip", key)),
+		"zip with descriptor":  packMembers(t, "stored zip", []byte("text"), tarWithZip),
+		"zip64":                largeZip.Bytes(),
+	} {
+		_, err := inspectFile(file)
+		assert.ErrorIs(t, err, ErrCredential, name)
 	}
 }
