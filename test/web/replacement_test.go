@@ -103,18 +103,27 @@ func TestS3RevocationDuringAGetIsNotAnAbsentKey(t *testing.T) {
 // A proxy that has taken a whole reply looks like a client that has, and that keeps its connection open.
 func TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy(t *testing.T) {
 	t.Parallel()
-	federation := startFederation(t, 2, map[string][]byte{"held": []byte("first"), "reused": []byte("first")})
+	federation := startFederation(t, 2, map[string][]byte{
+		"held": []byte("first"), "pooled": []byte("first"), "reused": []byte("first"),
+	})
 	reader, userAgent := newS3Client(t, federation, readerSite), []string{"User-Agent", "aws-cli/1.45.11"}
 	proxy := *reader
 	proxy.http = &http.Client{Transport: reader.http.Transport.(*http.Transport).Clone()}
 	for _, name := range []string{"reused", "held"} {
 		require.Equal(t, http.StatusOK, proxy.sendRequest(t, http.MethodGet, "/study/data/"+name, userAgent...).status)
 	}
-	federation.WriteFiles(t, "data", map[string][]byte{"held": []byte("2"), "reused": []byte("2")})
+	pool := *reader
+	pool.http = &http.Client{Transport: reader.http.Transport.(*http.Transport).Clone()}
+	defer pool.http.CloseIdleConnections()
+	require.Equal(t, http.StatusOK,
+		pool.sendRequest(t, http.MethodGet, "/study/data/pooled", "User-Agent", "Boto3/1.40.0 Botocore/1.40.0").status)
+	federation.WriteFiles(t, "data", map[string][]byte{"held": []byte("2"), "pooled": []byte("2"), "reused": []byte("2")})
 	federation.RunAsUser(t, ownerSite, "project", "update", "study")
 	require.Equal(t, http.StatusOK, reader.sendRequest(t, http.MethodGet, "/study").status)
 	proxy.http.CloseIdleConnections()
-	for name, expected := range map[string]int{"held": http.StatusPreconditionFailed, "reused": http.StatusOK} {
+	for name, expected := range map[string]int{
+		"held": http.StatusPreconditionFailed, "pooled": http.StatusOK, "reused": http.StatusOK,
+	} {
 		assert.Equal(t, expected, reader.sendRequest(t, http.MethodGet, "/study/data/"+name, userAgent...).status, name)
 	}
 }
