@@ -51,3 +51,37 @@ func TestPrunedSnapshotIsDueAfterTheClockIsCorrected(t *testing.T) {
 	require.Nil(t, m.getCopy("a", 1))
 	require.NotNil(t, m.getCopy("a", 2))
 }
+
+func TestCopyWithAFutureReleaseOutlivesItsHoldByTheRetentionPeriod(t *testing.T) {
+	const clockError = int64(365 * 24 * time.Hour)
+	m := newVersionedModel(t, 1, version.Fenced)
+	p := m.beginProtect(modelTree{"a": 1})
+	m.saveFile(p, "a")
+	m.stageEntry(p, "a")
+	require.True(t, m.commitProtect(p))
+	m.nowNanos += clockError
+	m.releaseCopy("a", 1)
+	m.nowNanos -= clockError
+
+	changeHolds := func(command *pb.HoldCommand) {
+		command.ProjectId = 2
+		_, err := m.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeHolds{ChangeHolds: command}})
+		require.NoError(t, err)
+	}
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_OpenAttempt{OpenAttempt: "paper"}})
+	attemptID, files := m.logIndex, []*pb.FileVersion{newModelFile("a", 1)}
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_AddHolds{AddHolds: &pb.HoldAddition{AttemptId: attemptID, Files: files}}})
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_CloseAttempt{CloseAttempt: &pb.HoldAttemptEnd{AttemptId: attemptID}}})
+	removal := &pb.HoldRemoval{Generation: attemptID, Files: files, RetentionPeriodNs: int64(modelRetention)}
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_RemoveHolds{RemoveHolds: removal}})
+
+	deletion := &pb.UpdateCopiesCommand{
+		Action: pb.CopyAction_COPY_ACTION_DELETE, Files: files, ElapsedDeleteAfterNs: m.getCopy("a", 1).DeleteAfterNs,
+	}
+	for _, isDue := range []bool{false, true} {
+		m.nowNanos += int64(modelRetention * 3 / 4)
+		_, err := m.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: deletion}})
+		require.NoError(t, err)
+		require.Equal(t, isDue, m.getCopy("a", 1) == nil)
+	}
+}

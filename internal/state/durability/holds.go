@@ -193,7 +193,7 @@ func (t *transaction) removeHolds(set *pb.HoldSet, removal *pb.HoldRemoval) erro
 	}
 	for _, file := range removal.Files {
 		durableCopy, err := GetCopy(t.tx, file.CollectionId, file.Path, file.Hash)
-		if durableCopy.GetIsAfterBase() {
+		if durableCopy.GetIsAfterBase() || durableCopy.GetDeleteAfterNs() != 0 && t.entry.Version >= version.Fenced {
 			if t.entry.Version < version.Fenced {
 				durableCopy.KeepUntilNs = 0
 			}

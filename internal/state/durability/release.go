@@ -83,8 +83,9 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 			continue
 		}
 		isReleased := durableCopy.DeleteAfterNs != 0
-		isDue := isReleased &&
-			(durableCopy.DeleteAfterNs <= t.entry.TimeNanos || durableCopy.DeleteAfterNs == command.ElapsedDeleteAfterNs)
+		// The proposer may have begun to measure the retention period before a hold ended.
+		hasElapsed := durableCopy.DeleteAfterNs == command.ElapsedDeleteAfterNs && durableCopy.KeepUntilNs <= t.entry.TimeNanos
+		isDue := isReleased && (durableCopy.DeleteAfterNs <= t.entry.TimeNanos || hasElapsed)
 		isHeld := false
 		if action := command.Action; action == pb.CopyAction_COPY_ACTION_RELEASE || action == pb.CopyAction_COPY_ACTION_DELETE && isDue {
 			if isHeld, err = t.reportHold(uint32(i), file); err != nil {
