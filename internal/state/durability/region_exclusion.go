@@ -25,21 +25,36 @@ func (t *transaction) addRegionExclusions(site *pb.StorageSite) error {
 			if !slices.Contains(site.Regions, inner) {
 				continue
 			}
-			// regions lacks the collection's own while no stripe has been in it.
-			collectionRegion, err := getLastCollectionRegion(t.tx, collectionID, inner)
+			outerRegions, err := t.listOuterRegions(collectionID, regions, inner)
 			if err != nil {
 				return err
 			}
-			isOutsideCollection := collectionRegion != "" && !slices.Contains(site.Regions, collectionRegion)
-			if isOutsideCollection || slices.ContainsFunc(regions, func(outer string) bool {
-				return !slices.Contains(site.Regions, outer) && t.table.IsInside(collectionID, inner, outer)
-			}) {
+			if slices.ContainsFunc(outerRegions, func(outer string) bool { return !slices.Contains(site.Regions, outer) }) {
 				site.RegionExclusions = append(site.RegionExclusions,
 					&pb.RegionExclusion{CollectionId: collectionID, Region: inner})
 			}
 		}
 		return nil
 	})
+}
+
+// listOuterRegions returns the regions that a site must be in to be in inner for the collection, which has used regions.
+func (t *transaction) listOuterRegions(collectionID uint64, regions []string, inner string) ([]string, error) {
+	var outerRegions []string
+	for _, region := range regions {
+		if t.table.IsInside(collectionID, inner, region) {
+			outerRegions = append(outerRegions, region)
+		}
+		// regions lacks the collection's own while no stripe has been in it.
+		collectionRegion, err := getLastCollectionRegion(t.tx, collectionID, region)
+		if err != nil {
+			return nil, err
+		}
+		if collectionRegion != "" && (region == inner || t.table.IsInside(collectionID, inner, collectionRegion)) {
+			outerRegions = append(outerRegions, collectionRegion)
+		}
+	}
+	return outerRegions, nil
 }
 
 // getLastCollectionRegion returns the collection_region of the last stripe in stripeRegion, or "".

@@ -1,6 +1,7 @@
 package durability_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -96,4 +97,70 @@ func TestJoinPreservesTheContainmentInACollectionRegionWithoutStripes(t *testing
 		assert.Equal(t, narrowRegion, resolved)
 		require.False(t, f.loadTable().IsInside(collectionID+1, narrowRegion, wideRegion), "others may use the site")
 	}
+}
+
+// joinRegionWithoutStripes adds a site that is only in outerRegion, which has a rule of the collection but no stripe.
+func joinRegionWithoutStripes(t *testing.T, joinVersion uint32) *regionFixture {
+	f := newRegionFixture(t, joinVersion)
+	for _, site := range f.Directory.Sites[:5] {
+		site.Regions = append(site.Regions, outerRegion)
+	}
+	require.NoError(t, f.SyncSites())
+	f.requireStep("north", confirmStep)
+	file := newFile("north/a", 1)
+	reservation := f.planUpload(narrowRegion, file)
+	reservation.GetReserveStripes().Stripes[0].CollectionRegion = wideRegion
+	require.NoError(t, f.commitFiles(f.requireApplied(reservation).Stripes[0], file))
+	request := &pb.NarrowRegionRequest{Step: confirmStep, Paths: [][]byte{nil}, Region: outerRegion}
+	for range 2 {
+		commands, _, err := f.loadRules().PlanNarrowing(request, wideRegion, func(string) bool { return false })
+		require.NoError(t, err)
+		for _, command := range commands {
+			f.requireApplied(command)
+		}
+	}
+
+	f.Directory.Sites = append(f.Directory.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{outerRegion}})
+	require.NoError(t, f.SyncSites())
+	return f
+}
+
+func TestJoinPreservesTheContainmentOfARuleWithoutStripes(t *testing.T) {
+	resolved, err := joinRegionWithoutStripes(t, version.Fenced).loadRules().ResolveRegion(wideRegion, []byte("b"), nil)
+	require.NoError(t, err)
+	require.Equal(t, outerRegion, resolved)
+}
+
+// An expected failure: see journal/site_join_blocks_rule_without_stripes.md.
+func TestActivationRestoresTheContainmentOfARuleWithoutStripes(t *testing.T) {
+	f := joinRegionWithoutStripes(t, version.Hashed)
+	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.Fenced, IsActivation: true})
+	require.NoError(t, err)
+	_, err = f.loadRules().ResolveRegion(wideRegion, []byte("b"), nil)
+	require.ErrorContains(t, err, "neither inside", "the expected failure is absent; update the known issues")
+	t.Skip("expected failure: the join preceded federation version 3")
+}
+
+func TestRestoreRecoversATargetInAnInnerRegionAtAnUnknownSite(t *testing.T) {
+	f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("d/a", 10)
+	sourceID := f.saveBlobs(wideRegion, file)
+	f.requireStep("other", confirmStep)
+	backup := f.state.Clone()
+	site := &pb.Site{Id: 7, Name: "site07", Regions: []string{wideRegion, narrowRegion}, PledgeBytes: 1 << 60}
+	f.Directory.Sites = append(f.Directory.Sites, site)
+	require.NoError(t, f.SyncSites())
+	require.NoError(t, f.UpdateStore(site.Name, &pb.StorageStore{Name: durabilitytest.StoreName, Disks: []*pb.StorageDisk{
+		{Id: 1, CapacityBytes: 1 << 56}, {Id: 2, CapacityBytes: 1 << 56},
+	}}))
+	f.Directory.Sites[0].PledgeBytes = 0
+	require.NoError(t, f.SyncSites())
+	f.requireRefusal("d", durabilitytest.ErrNeedsCompaction.Error())
+	require.Equal(t, 1, f.runCompaction(newNarrowingRequest("d")))
+	targetIDs := f.listStripeIDs(file)
+	isAtLaterSite := func(group *pb.Group) bool { return group.Site == site.Name }
+	require.True(t, slices.ContainsFunc(f.getStripe(targetIDs[0]).Groups, isAtLaterSite))
+
+	f.restoreWithTargets(backup, sourceID)
+	require.Equal(t, targetIDs, f.listStripeIDs(file))
+	require.True(t, f.loadTable().IsInside(collectionID, narrowRegion, wideRegion))
 }

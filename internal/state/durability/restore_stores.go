@@ -48,8 +48,17 @@ func (t *transaction) addTargetSite(name string, target *pb.Stripe, sites []*pb.
 	if !isRecoveredSite(site) || site.State != pb.SiteState_SITE_STATE_LOST {
 		return nil
 	}
-	// No directory may have the site after an earlier restore. It was in the regions of each of its stripes.
-	regions := append([]string{target.Region, target.CollectionRegion}, site.Regions...)
+	// No directory may have the site after an earlier restore. It was in the regions of each of its stripes, and
+	// in those without which it would have been excluded from them.
+	rules, err := LoadRegionRules(t.tx, t.table, target.CollectionId)
+	if err != nil {
+		return err
+	}
+	outerRegions, err := t.listOuterRegions(target.CollectionId, rules.Regions, target.Region)
+	if err != nil {
+		return err
+	}
+	regions := slices.Concat([]string{target.Region, target.CollectionRegion}, outerRegions, site.Regions)
 	if index := slices.IndexFunc(sites, func(other *pb.Site) bool { return other.Name == name }); index >= 0 {
 		regions = append(regions, sites[index].Regions...)
 	}
