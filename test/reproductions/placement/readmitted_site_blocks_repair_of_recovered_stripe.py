@@ -16,7 +16,8 @@ def get_site_settings(number: int) -> str:
 
 
 def run_scenario() -> None:
-    with start_federation(5, 'round_trip_ms = 4\nretention_period = "1s"', get_site_settings) as federation:
+    # The nodes of the admitted site never start, so its group is due for repair after the grace period.
+    with start_federation(5, 'round_trip_ms = 4\nretention_period = "1s"\nrepair_grace_period = "20s"', get_site_settings) as federation:
         root = federation.write_files("survey", {"kept": os.urandom(300_000), "released": os.urandom(300_000)})
         federation.run_command("publish", root, "--name", "survey", "--region", "north", site="site01")
         federation.run_command("protect", "survey:", site="site01")
