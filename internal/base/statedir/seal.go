@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -242,4 +243,20 @@ func (s *Store) eraseShares(name string) {
 	for _, directory := range s.listKnownDirectories() {
 		_ = s.getDisk(directory).RunCall(func() error { return eraseFile(filepath.Join(directory, name)) })
 	}
+}
+
+// EraseAllShares overwrites and removes every share in directory, a state or spare directory that its node no longer
+// reaches. It does nothing to any other directory.
+func EraseAllShares(directory string) error {
+	directory = filepath.Join(directory, subdirectory)
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), sharePrefix) && entry.Type().IsRegular() {
+			err = errors.Join(err, eraseFile(filepath.Join(directory, entry.Name())), SyncDirectory(directory))
+		}
+	}
+	return err
 }

@@ -414,6 +414,10 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	if removedPath == "" {
 		return nil
 	}
+	// A disk that fails or hangs must still leave the configuration.
+	if err := eraseForeignShares(node, removedPath, diskID); err != nil {
+		s.PrintMessage("Disk %d may still hold key shares of another machine's nodes, so erase it: %v", diskID, err)
+	}
 	if len(node.Disks) > 1 {
 		if err := node.RemoveSpareDirectories(removedPath); err != nil {
 			return err
@@ -423,6 +427,16 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 		if len(current.Disks) > 1 {
 			current.Disks = slices.DeleteFunc(current.Disks, func(path string) bool { return path == removedPath })
 		}
+	})
+}
+
+// eraseForeignShares does nothing unless the disk at path has a readable label with diskID.
+func eraseForeignShares(node *config.Node, path string, diskID uint64) error {
+	return diskguard.Directory{Path: path, IsOptional: true}.RunCall(func() error {
+		if label, err := disklabel.Read(path); err == nil && label.ID == diskID {
+			return node.EraseForeignShares(path)
+		}
+		return nil
 	})
 }
 

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -80,6 +81,27 @@ func (n *Node) RemoveSpareDirectories(diskPath string) error {
 		}
 	}
 	return nil
+}
+
+// EraseForeignShares erases the shares on diskPath of nodes other than ListSiteNodes. A disk that has moved from
+// another machine has them, and their nodes cannot reach it.
+func (n *Node) EraseForeignShares(diskPath string) error {
+	nodes, err := n.ListSiteNodes()
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(diskPath)
+	for _, entry := range entries {
+		directory := filepath.Join(diskPath, entry.Name())
+		isOwner := func(node *Node) bool {
+			return slices.Contains(slices.Concat(node.StateDirectories, node.SpareDirectories), directory)
+		}
+		// Only root may read lost+found.
+		if entry.IsDir() && entry.Name() != "lost+found" && !slices.ContainsFunc(nodes, isOwner) {
+			err = errors.Join(err, statedir.EraseAllShares(directory))
+		}
+	}
+	return err
 }
 
 // sealIfStopped replaces the sealing key of the node at configPath, and erases the shares in the spares that have

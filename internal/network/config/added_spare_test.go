@@ -91,3 +91,33 @@ func TestDisksRemovedFromAStoppedGatewayKeepNoShare(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "secret", string(actual))
 }
+
+func TestRemovedDisksKeepNoShareOfANodeOnAnotherMachine(t *testing.T) {
+	diskPaths := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	store := &config.Node{
+		Path: filepath.Join(t.TempDir(), "store.toml"), Role: principal.RoleStore, Site: "north", Name: "store",
+		ListenAddress: "127.0.0.1:7402", AdvertiseAddress: "127.0.0.1:7402", Disks: diskPaths,
+	}
+	var gatewayDirectories []string
+	for _, diskPath := range diskPaths {
+		require.NoError(t, os.WriteFile(filepath.Join(diskPath, "label"), nil, 0o600))
+		gatewayDirectories = append(gatewayDirectories, filepath.Join(diskPath, "gateway"))
+		store.StateDirectories = append(store.StateDirectories, filepath.Join(diskPath, "store"))
+	}
+	require.NoError(t, store.Save(store.Path))
+	for _, directories := range [][]string{gatewayDirectories, store.StateDirectories} {
+		state := statedir.New(directories...)
+		require.NoError(t, state.Write("authority", []byte("secret")))
+		shareCount, err := state.Seal(false)
+		require.NoError(t, err)
+		require.Equal(t, 3, shareCount)
+	}
+
+	for _, diskPath := range diskPaths[:2] {
+		require.NoError(t, store.EraseForeignShares(diskPath))
+	}
+	_, err := statedir.New(gatewayDirectories[:2]...).Read("authority")
+	require.ErrorIs(t, err, statedir.ErrSealed)
+	_, err = statedir.New(store.StateDirectories[:2]...).Read("authority")
+	require.NoError(t, err, "a local node replaces its own key")
+}
