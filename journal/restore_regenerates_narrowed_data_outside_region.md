@@ -13,9 +13,11 @@ rightly keeps a shared blob for other paths.
 
 **Cost.** Such a stripe stays degraded if the region has too few sites, until `protect --region` replaces it.
 
-**Still open, from reading.** An item names only the path from which its content was first saved, so a narrowed duplicate
-of another path's content is missed. No index leads from a blob to its paths. Refusing every wider stripe of the
-collection would stop the repair of files that were never narrowed.
+**Duplicates, found by reading.** An item names only the path from which its content was first saved, so the first fix
+missed a narrowed duplicate. The scheduler also follows the copies beneath each rule to their stripes. On real processes that
+was not enough, since the restore moves such a copy to a recovered stripe, so it matches their hashes too. Past 131,072
+copies it binds every wider stripe of the collection, which can delay the repair of files that were never narrowed.
 
-**Tests.** `TestRepairKeepsToARegionThatARestoreHasCarriedOver`,
-`test/reproductions/placement/restore_regenerates_narrowed_data_outside_region.py`.
+**Tests.** `TestRepairKeepsToARegionThatARestoreHasCarriedOver`, `TestRestoredRuleBindsTheStripeOfADuplicate`,
+`test/reproductions/placement/restore_regenerates_narrowed_data_outside_region.py`, and
+`restore_regenerates_narrowed_duplicate_outside_region.py` beside it.

@@ -1,6 +1,8 @@
 package durability
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -10,19 +12,44 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
+// maxExaminedCopyCount bounds the copies of one collection that a repair pass reads for RestoredRegions.
+const maxExaminedCopyCount = 1 << 17
+
+// restoredRules are the carried-over rules of one collection.
+type restoredRules struct {
+	regionByPath map[string]string
+	// regionsByStripe binds the stripes that the copies beneath a rule use, since their items may name other paths.
+	// Key 0 binds every stripe, for the rules that have too many copies to examine.
+	regionsByStripe map[uint64][]string
+	// regionsByHash binds the stripes that still contain the content of those copies, which a restore has moved.
+	regionsByHash map[string][]string
+}
+
+func appendRegions(regions []string, added ...string) []string {
+	for _, region := range added {
+		if region != "" && !slices.Contains(regions, region) {
+			regions = append(regions, region)
+		}
+	}
+	return regions
+}
+
+func (r *restoredRules) addStripe(stripeID uint64, region string) {
+	r.regionsByStripe[stripeID] = appendRegions(r.regionsByStripe[stripeID], region)
+}
+
 // RestoredRegions finds the region rules that a restore has carried over, and that bind the items of a wider stripe
 // from its backup.
 type RestoredRegions struct {
-	reader          kv.Reader
-	table           *SiteTable
-	restoreLogIndex uint64
-	// regionsByCollection caches the region of each such rule, by path.
-	regionsByCollection map[uint64]map[string]string
+	reader            kv.Reader
+	table             *SiteTable
+	restoreLogIndex   uint64
+	rulesByCollection map[uint64]*restoredRules
 }
 
 // NewRestoredRegions reads nothing yet. reader is a point-in-time view with table and header.
 func NewRestoredRegions(reader kv.Reader, table *SiteTable, header *pb.DurabilityHeader) *RestoredRegions {
-	return &RestoredRegions{reader, table, GetRestoreLogIndex(header.Restores), map[uint64]map[string]string{}}
+	return &RestoredRegions{reader, table, GetRestoreLogIndex(header.Restores), map[uint64]*restoredRules{}}
 }
 
 // ListRegions returns the regions that a site must be in to receive a group of stripe.
@@ -30,16 +57,16 @@ func (r *RestoredRegions) ListRegions(stripe *pb.Stripe) (regions []string, _ er
 	if stripe.Id > r.restoreLogIndex {
 		return nil, nil
 	}
-	regionByPath, err := r.loadRules(stripe.CollectionId)
-	if len(regionByPath) == 0 || err != nil {
+	rules, err := r.loadRules(stripe.CollectionId)
+	if err != nil || len(rules.regionByPath) == 0 {
 		return nil, err
 	}
+	regions = slices.Concat(rules.regionsByStripe[0], rules.regionsByStripe[stripe.Id])
 	err = ScanPackItems(r.reader, stripe.Id, func(item *pb.PackItem) error {
 		for scope := range names.WalkAncestors(item.File.GetPath()) {
-			if region := regionByPath[string(scope)]; region != "" && !slices.Contains(regions, region) {
-				regions = append(regions, region)
-			}
+			regions = appendRegions(regions, rules.regionByPath[string(scope)])
 		}
+		regions = appendRegions(regions, rules.regionsByHash[string(item.File.GetHash())]...)
 		return nil
 	})
 	// A stripe in an unrelated region keeps a shared blob for other paths, even if its item names this one.
@@ -48,22 +75,55 @@ func (r *RestoredRegions) ListRegions(stripe *pb.Stripe) (regions []string, _ er
 	}), err
 }
 
-func (r *RestoredRegions) loadRules(collectionID uint64) (map[string]string, error) {
-	if regionByPath := r.regionsByCollection[collectionID]; regionByPath != nil {
-		return regionByPath, nil
+func (r *RestoredRegions) loadRules(collectionID uint64) (*restoredRules, error) {
+	if rules := r.rulesByCollection[collectionID]; rules != nil {
+		return rules, nil
 	}
-	regionByPath, prefix := map[string]string{}, encodeRuleKey(collectionID, nil)
+	rules := &restoredRules{map[string]string{}, map[uint64][]string{}, map[string][]string{}}
+	prefix := encodeRuleKey(collectionID, nil)
 	err := kv.ScanPrefix(r.reader, prefix, func(key, value []byte) error {
 		rule := &pb.RegionRule{}
 		// A rule that a restore has carried over is pending again.
 		if err := proto.Unmarshal(value, rule); err != nil || rule.Region == "" || rule.Region != rule.PendingRegion {
 			return err
 		}
-		regionByPath[string(key[len(prefix):])] = rule.Region
+		rules.regionByPath[string(key[len(prefix):])] = rule.Region
 		return nil
 	})
 	if err == nil {
-		r.regionsByCollection[collectionID] = regionByPath
+		err = r.examineCopies(collectionID, rules)
 	}
-	return regionByPath, err
+	if err == nil {
+		r.rulesByCollection[collectionID] = rules
+	}
+	return rules, err
+}
+
+// examineCopies fills rules.regionsByStripe and rules.regionsByHash.
+func (r *RestoredRegions) examineCopies(collectionID uint64, rules *restoredRules) error {
+	copyCount := 0
+	for _, scope := range slices.Sorted(maps.Keys(rules.regionByPath)) {
+		region := rules.regionByPath[scope]
+		err := scanSubtree(r.reader, encodeKey(prefixCopy, collectionID), []byte(scope), hashSize, func(_, key, value []byte) error {
+			if copyCount++; scope == "" || copyCount > maxExaminedCopyCount {
+				rules.addStripe(0, region)
+				return kv.ErrStopScan
+			}
+			durableCopy, err := decodeCopy(key, value)
+			blob, blobErr := GetCopyBlob(r.reader, durableCopy)
+			if blob == nil {
+				return cmp.Or(err, blobErr)
+			}
+			rules.regionsByHash[string(blob.Hash)] = appendRegions(rules.regionsByHash[string(blob.Hash)], region)
+			stripeIDs, err := blob.ListStripeIDs(r.reader)
+			for _, stripeID := range stripeIDs {
+				rules.addStripe(stripeID, region)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
