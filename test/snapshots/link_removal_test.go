@@ -112,6 +112,15 @@ func testChainEndsAtRemovedLink(c *collection) {
 	c.runProjectCommand(0, "add", ":data", "--links", "content")
 	c.removeItem("data/table")
 	c.requireProjectPaths("data/notes", "data/latest")
+
+	// A link that was pinned before its target keeps it too, but one to a directory keeps nothing within that.
+	c.writeLinks(map[string]string{"first": "absent", "second": "absent", "tree": "objects", "third": "objects/key"})
+	c.runProjectCommand(0, "add", ":first", ":tree", "--links", "keep")
+	c.writeFiles("", "absent")
+	c.runProjectCommand(0, "add", ":second", ":third", "--links", "content")
+	c.removeItem("second")
+	c.removeItem("third")
+	c.requireProjectPaths("data/notes", "data/latest", "first", "tree", "absent")
 }
 
 func testChainEndsAtRedirectedLink(c *collection) {
@@ -133,6 +142,14 @@ func testChainLinkKeepsNoDirectory(c *collection) {
 	c.runProjectCommand(0, "create")
 	c.runProjectCommand(0, "add", ":one", "--links", "content")
 	c.runProjectCommand(0, "add", ":all", "--links", "content")
+	c.removeItem("all")
+	c.runProjectCommand(0, "update", "--links", "content")
+	c.requireProjectPaths("one", "store/current", "v1/public")
+
+	// The same holds if the link of the chain was first pinned with its directory.
+	c.removeItem("one")
+	c.runProjectCommand(0, "add", ":all", "--links", "content")
+	c.runProjectCommand(0, "add", ":one", "--links", "content")
 	c.removeItem("all")
 	c.runProjectCommand(0, "update", "--links", "content")
 	c.requireProjectPaths("one", "store/current", "v1/public")

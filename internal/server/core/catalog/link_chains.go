@@ -7,13 +7,20 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
+// mayBeImplicit reports whether the project has path only for links, or may get it for a later link.
+func (s *itemSource) mayBeImplicit(path []byte) bool {
+	_, _, hasRule := s.pathRules.GetRule(path)
+	return s.linkGraph.IsImplicit(path) || !hasRule && !s.linkGraph.IsNamed(path)
+}
+
 // setLinkTargets replaces the recorded chain of the link at path.
 func (s *itemSource) setLinkTargets(path []byte, chain [][]byte) {
-	for len(chain) > 0 && !s.linkGraph.IsImplicit(chain[len(chain)-1]) {
+	for len(chain) > 0 && !s.mayBeImplicit(chain[len(chain)-1]) {
 		chain = chain[:len(chain)-1]
 	}
 	if !slices.EqualFunc(s.linkGraph.GetTargets(path), chain, bytes.Equal) {
@@ -42,10 +49,15 @@ func (l *linkChecker) recordLinks(ctx context.Context, links []*pb.FileVersion, 
 		if !bytes.Equal(resolved.GetHash(), link.Hash) {
 			continue
 		}
-		if err := l.recordChain(ctx, link.Path, resolved.Targets); err != nil {
+		chain, previous := resolved.Targets, l.linkGraph.GetTargets(link.Path)
+		if resolved.UnresolvedReason != "" && len(resolved.AbsentTarget) > 0 && len(resolved.AbsentTarget) <= names.MaxPathSize &&
+			sharing.CountCommonElements(chain, previous) == len(previous) {
+			chain = append(slices.Clip(chain), resolved.AbsentTarget)
+		}
+		if err := l.recordChain(ctx, link.Path, chain); err != nil {
 			return err
 		}
-		chain := l.linkGraph.GetTargets(link.Path)
+		chain = l.linkGraph.GetTargets(link.Path)
 		if len(chain) == 0 {
 			continue
 		}
@@ -83,7 +95,7 @@ func (l *linkChecker) recordChain(ctx context.Context, path []byte, chain [][]by
 		l.setLinkTargets(path, chain)
 		return nil
 	}
-	if commonCount < len(previous) || !slices.ContainsFunc(chain[commonCount:], l.linkGraph.IsImplicit) {
+	if commonCount < len(previous) || !slices.ContainsFunc(chain[commonCount:], l.mayBeImplicit) {
 		return nil
 	}
 	for index, link := range links {

@@ -13,11 +13,11 @@ import (
 const linkIndexDegree = 32
 
 // LinkGraph records which paths of one collection a project has only as targets of symbolic links, and for which
-// links. It is empty for a project without such paths. What was pinned before federation version 3 counts as named.
+// links. What was pinned before federation version 3 counts as named.
 type LinkGraph struct {
 	// targetRoots were pinned for links. namedRoots override them, whether above or beneath.
 	targetRoots, namedRoots pathSet
-	// targetsByLink holds each link's chain in order, up to its last implicit element. An element is needed only while
+	// targetsByLink holds each link's chain in order, up to its last element that is not named. An element is needed only while
 	// the project has those before it, with the texts that it had.
 	targetsByLink map[string][][]byte
 	// links indexes targetsByLink by the link's path, and elements by each path of its chain.
@@ -123,14 +123,17 @@ func (g *LinkGraph) ListLinksThrough(path []byte) (links [][]byte) {
 	return links
 }
 
-// IsChainLink reports whether the symbolic link at path was pinned only as part of another link's chain. One from a
-// snapshot has the rule FIXED, so its graph tells.
+// IsChainLink reports whether the project has the symbolic link at path only as part of another link's chain. One from a
+// snapshot has the rule FIXED, and one that has outlived its directory has none, so their graph tells.
 func (p *ProjectRules) IsChainLink(collectionID uint64, path []byte) bool {
-	kind, _, _ := p.GetPathRules(collectionID).GetRule(path)
-	if kind != pb.PathRuleKind_PATH_RULE_KIND_FIXED {
+	kind, _, hasRule := p.GetPathRules(collectionID).GetRule(path)
+	if hasRule && kind != pb.PathRuleKind_PATH_RULE_KIND_FIXED {
 		return kind == pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK
 	}
 	graph := p.GetLinkGraph(collectionID)
+	if !graph.IsImplicit(path) {
+		return false
+	}
 	root, _ := graph.targetRoots.findRoot(path)
-	return graph.IsImplicit(path) && len(root) == len(path)
+	return len(root) == len(path) || !newTargetSearch(graph).isNeeded(getParent(path))
 }

@@ -1,9 +1,8 @@
 package sharing
 
 import (
-	"path"
+	"bytes"
 	"slices"
-	"strings"
 
 	"github.com/fedstore/fedstore/internal/base/names"
 )
@@ -52,7 +51,7 @@ func (g *LinkGraph) removePaths(paths [][]byte) (orphans []Orphan) {
 	for _, path := range paths {
 		g.removeSubtree(path, nil)
 	}
-	search := &targetSearch{graph: g, hasNeededLink: map[string]bool{}}
+	search := newTargetSearch(g)
 	covered := map[string]bool{}
 	for ; len(g.formerTargets) > 0; g.formerTargets = g.formerTargets[1:] {
 		target := g.formerTargets[0]
@@ -93,6 +92,12 @@ type targetSearch struct {
 	visited       []string
 }
 
+func newTargetSearch(graph *LinkGraph) *targetSearch {
+	return &targetSearch{graph: graph, hasNeededLink: map[string]bool{}}
+}
+
+func getParent(path []byte) []byte { return path[:max(bytes.LastIndexByte(path, '/'), 0)] }
+
 func (s *targetSearch) isNeeded(path []byte) bool { return s.finishSearch(s.searchAncestors(path)) }
 
 // isChainElement reports whether path itself is in the chain of a needed link.
@@ -126,8 +131,11 @@ func (s *targetSearch) searchElement(element string) bool {
 	}
 	s.hasNeededLink[element], s.visited = false, append(s.visited, element)
 	for entry := range s.graph.elements.walkPath(element) {
-		directory, _ := path.Split(entry.link)
-		if !s.graph.IsImplicit([]byte(entry.link)) || s.searchAncestors([]byte(strings.TrimSuffix(directory, "/"))) {
+		// A link to a directory that was never pinned for links keeps nothing within it.
+		if !s.graph.IsImplicit([]byte(element)) {
+			return false
+		}
+		if link := []byte(entry.link); !s.graph.IsImplicit(link) || s.searchAncestors(getParent(link)) {
 			s.hasNeededLink[element] = true
 			return true
 		}
