@@ -3,6 +3,7 @@ package regions
 import (
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 )
@@ -35,6 +36,34 @@ func testTargetSavedAlone(f fixture) {
 	f.setLink(directory, "n/conflict", "../e/new")
 	require.Contains(f, f.requireExit(6, "protect", "alone:e"), "n/conflict")
 	f.requireRegion("", "alone:e/new")
+}
+
+func testReplacedParent(f fixture) {
+	for name, path := range map[string]string{"whole": "", "part": "moved"} {
+		name = "relinked-" + name
+		directory := f.publishFiles(name, "data/sets/n/a")
+		f.requireExit(0, "protect", name+":data/sets/n", "--region", "north")
+		require.NoError(f, os.RemoveAll(filepath.Join(directory, "data")))
+		f.federation.WriteFiles(f.T, name, map[string][]byte{"moved/v2/n/new": {1}, "moved/v2/public": {2}, "moved/object": {3}})
+		f.setLink(directory, "data", "moved")
+		f.setLink(directory, "moved/sets", "v2")
+		f.setLink(directory, "moved/v2/n/link", "../../object")
+		f.requireExit(0, "protect", name+":"+path)
+		f.requireRegion("north", name+":moved/v2/n/new", name+":moved/object")
+		f.requireRegion("valley", name+":moved/v2/public")
+	}
+}
+
+func testAbsentTarget(f fixture) {
+	directory := f.publishFiles("dangling", "n/a")
+	f.setLink(directory, "n/link", "../objects/later")
+	f.setLink(directory, "n/overlong", "../"+strings.Repeat("x", 4090))
+	f.requireExit(0, "protect", "dangling:n", "--region", "north")
+	require.NoError(f, os.Remove(filepath.Join(directory, "n/link")))
+	f.publishFiles("dangling", "objects/later", "objects/public")
+	f.requireExit(0, "protect", "dangling:objects")
+	f.requireRegion("north", "dangling:objects/later")
+	f.requireRegion("valley", "dangling:objects/public")
 }
 
 func testFormerTargets(f fixture) {

@@ -112,6 +112,8 @@ func TestRegions(t *testing.T) {
 		{"a project cancels the release of a refused link target", testReleaseOfRefusedTarget},
 		{"a requested region follows a link to another directory", testRedirectedLink},
 		{"a target that is saved alone follows the rule of its link", testTargetSavedAlone},
+		{"a rule follows a link that has replaced its parent", testReplacedParent},
+		{"the absent target of a link gets its rule", testAbsentTarget},
 		{"a narrowing moves the former targets of links", testFormerTargets},
 		{"a changed pinned link fails alone", testPinnedLinkFailsAlone},
 		{"a changed link that was pinned unchecked fails alone", testUncheckedLinkFailsAlone},

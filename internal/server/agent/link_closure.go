@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
@@ -39,4 +40,51 @@ func (c *linkClosure) addLinks(links []resolvedLink) {
 			}
 		}
 	}
+}
+
+// followAncestorLinks adds the paths at which the pending subtrees are now, because a link to a directory has replaced
+// one of their ancestors. resolveLinks also receives paths that are not links.
+func (c *linkClosure) followAncestorLinks(resolveLinks func(paths []string) ([]resolvedLink, error)) error {
+	// Each pass shortens the unresolved suffix of a path.
+	for paths := slices.Collect(maps.Keys(c.pending)); len(paths) > 0; {
+		directoryByLink := map[string]string{}
+		for batch := range slices.Chunk(listAncestors(paths), linkBatchCount) {
+			links, err := resolveLinks(batch)
+			if err != nil {
+				return err
+			}
+			for _, link := range links {
+				if link.isDirectory {
+					directoryByLink[link.path] = link.getLastTarget()
+				}
+			}
+		}
+		var targets []string
+		for _, path := range paths {
+			for ancestor := range names.WalkAncestors([]byte(path)) {
+				directory, isLink := directoryByLink[string(ancestor)]
+				if !isLink || len(ancestor) == len(path) {
+					continue
+				}
+				target := dataset.JoinPath(directory, path[len(ancestor)+1:])
+				if !isCovered(c.covered, target) && len(target) <= names.MaxPathSize {
+					c.covered[target], c.pending[target], c.linkByTarget[target] = scan.ScopeSubtree, scan.ScopeSubtree, string(ancestor)
+					targets = append(targets, target)
+				}
+			}
+		}
+		paths = targets
+	}
+	return nil
+}
+
+// listAncestors returns the distinct proper ancestors of paths in byte order, without the root.
+func listAncestors(paths []string) []string {
+	isAncestor := map[string]bool{}
+	for _, path := range paths {
+		for parent, _ := dataset.SplitPath(path); parent != "" && !isAncestor[parent]; parent, _ = dataset.SplitPath(parent) {
+			isAncestor[parent] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(isAncestor))
 }

@@ -27,12 +27,12 @@ type unboundTargets struct {
 	linkByTarget map[string]string
 }
 
-// findIncomingLinks follows the present and pinned links of all restricted paths, except those within scanned. It
-// changes neither the index nor a rule, and runs within runExclusive. l is nil under federation version 1.
+// findIncomingLinks follows the links above all restricted paths, and their present and pinned links except those within
+// scanned. It changes neither the index nor a rule, and runs within runExclusive. l is nil under federation version 1.
 func (l *linkRegions) findIncomingLinks(
 	ctx context.Context, update indexUpdate, scanned map[string]scan.Scope,
 ) (*incomingLinks, error) {
-	if l == nil || isCovered(scanned, "") {
+	if l == nil || isCovered(scanned, "") && update.job.Counts.LinkCount.Load() == 0 {
 		return &incomingLinks{}, nil
 	}
 	p, incoming := l.policy, &incomingLinks{policy: l.policy}
@@ -51,6 +51,12 @@ func (l *linkRegions) findIncomingLinks(
 	defer release()
 	for _, linkRegion := range slices.Sorted(maps.Keys(rules.subtreesByRegion)) {
 		closure := newLinkClosure(rules.subtreesByRegion[linkRegion])
+		err := closure.followAncestorLinks(func(paths []string) ([]resolvedLink, error) {
+			return u.resolveLinks(ctx, job, p.collection, paths, newIndexReplacer(job))
+		})
+		if err != nil {
+			return nil, err
+		}
 		maps.DeleteFunc(closure.pending, func(path string, _ scan.Scope) bool { return isCovered(scanned, path) })
 		addLinks := func(linkPaths []string, replaceEntry entryReplacer) error {
 			links, err := u.resolveLinks(ctx, job, p.collection, linkPaths, replaceEntry)
@@ -109,7 +115,8 @@ func scanPresentLinks(
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, change := range changes {
-			if change.Record != nil && change.Record.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
+			// The scan also reports a link that has replaced an ancestor of subtrees.
+			if change.Record != nil && change.Record.Type == pb.EntryType_ENTRY_TYPE_SYMLINK && isCovered(subtrees, change.Path) {
 				changedPaths = append(changedPaths, change.Path)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/region"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
@@ -170,6 +171,9 @@ func (l *linkRegions) bindBatch(ctx context.Context, job scan.Job, linkPaths []s
 	if err == nil {
 		links, err = l.omitTraversalRules(ctx, job, links, func(path string) string { return regionByLink[path] })
 	}
+	if err == nil {
+		err = l.addAbsentTargets(ctx, links)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -207,6 +211,27 @@ func (l *linkRegions) bindBatch(ctx context.Context, job scan.Job, linkPaths []s
 		}
 	}
 	return boundPaths, nil
+}
+
+// addAbsentTargets makes a target of the path at which a link dangles, which may appear after the link has been deleted.
+// It skips chains and links outside restricted directories: with such a rule, hasTraversalRule would take the rule of a
+// traversed link for a requested one.
+func (l *linkRegions) addAbsentTargets(ctx context.Context, links []resolvedLink) error {
+	var danglingLinks []*resolvedLink
+	var parents []string
+	for i, link := range links {
+		if len(link.targets) == 0 && names.ValidatePath([]byte(link.absentTarget)) == nil {
+			parent, _ := dataset.SplitPath(link.path)
+			danglingLinks, parents = append(danglingLinks, &links[i]), append(parents, parent)
+		}
+	}
+	regions, err := l.resolvePaths(ctx, "", parents)
+	for i, parentRegion := range regions {
+		if parentRegion != l.policy.collection.Region {
+			danglingLinks[i].targets = []string{danglingLinks[i].absentTarget}
+		}
+	}
+	return err
 }
 
 // isRequested reports whether a region was requested for path, or for a link that leads to it.
