@@ -111,6 +111,10 @@ type ListOptions struct {
 	// At and SnapshotID select a snapshot, as for Fetch.
 	At         time.Time
 	SnapshotID uint64
+
+	// requiredRegion, if set, makes regionCheck receive the regions of each page before its entries, and the first failure.
+	requiredRegion string
+	regionCheck    *pb.RegionCheck
 }
 
 var errStopped = errors.New("the caller stopped the iteration")
@@ -149,7 +153,7 @@ func (c *Client) listInKeyOrder(ctx context.Context, target Target, options List
 			return c.catalog.List(ctx, &pb.ListRequest{
 				Name: target.getTaggedName(), Path: []byte(target.Path), Consistency: consistency, Version: pin.Version,
 				Recursive: options.Recursive, IncludeVersions: options.Versions, StartAfter: startAfter,
-				AtNs: toNanos(options.At), SnapshotId: toSnapshotID(options.SnapshotID),
+				AtNs: toNanos(options.At), SnapshotId: toSnapshotID(options.SnapshotID), RequiredRegion: options.requiredRegion,
 			})
 		}
 		visit := func(page *pb.ListPage) error {
@@ -157,6 +161,10 @@ func (c *Client) listInKeyOrder(ctx context.Context, target Target, options List
 				return fetch.ErrNoSnapshots
 			}
 			*version = ProjectVersion{pin.Version.GetProjectId(), pin.Version.GetItemVersion()}
+			if check := options.regionCheck; check != nil {
+				check.InnerRegions = page.GetRegionCheck().GetInnerRegions()
+				check.Failure = cmp.Or(check.Failure, page.GetRegionCheck().GetFailure())
+			}
 			for _, entry := range page.GetEntries() {
 				if !yield(toEntry(entry), nil) {
 					return errStopped

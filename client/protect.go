@@ -209,21 +209,27 @@ func (r *protectRun) checkForeignCollection(ctx context.Context, collection *pb.
 		return refusal
 	}
 	selected := Target{Name: r.target.Name, Path: cmp.Or(r.target.Path, collection.GetName())}
-	for entry, err := range r.client.List(ctx, selected, ListOptions{Recursive: true, Linearizable: true}) {
+	check := &pb.RegionCheck{}
+	options := ListOptions{Recursive: true, Linearizable: true, requiredRegion: r.options.Region, regionCheck: check}
+	for entry, err := range r.client.List(ctx, selected, options) {
 		if r.target.Path == "" && errcode.Get(err) == errcode.NotFound {
 			break // Every file of the collection has been removed from the project.
 		} else if err != nil {
 			return err
 		}
-		if err := r.checkForeignCopy(entry, refusal); err != nil {
+		if err := r.checkForeignCopy(entry, check.InnerRegions, refusal); err != nil {
 			r.failures.addFailure([]byte(entry.Path), err)
 		}
+	}
+	if check.Failure != nil {
+		violation := errcode.FromFailure(check.Failure)
+		r.failures.addFailure([]byte(selected.Path), fmt.Errorf("%w, and %s", violation, refusal.Error()))
 	}
 	return nil
 }
 
 // checkForeignCopy returns nil if the copy of entry satisfies the options, and otherwise includes refusal.
-func (r *protectRun) checkForeignCopy(entry Entry, refusal error) error {
+func (r *protectRun) checkForeignCopy(entry Entry, innerRegions []string, refusal error) error {
 	switch {
 	case entry.Withdrawn:
 	case !entry.Durable:
@@ -231,7 +237,7 @@ func (r *protectRun) checkForeignCopy(entry Entry, refusal error) error {
 	case !entry.DeleteAfter.IsZero():
 		return fmt.Errorf("its copy will be deleted after %s, and %w",
 			entry.DeleteAfter.UTC().Format(time.RFC3339), refusal)
-	case r.options.Region != "" &&
+	case r.options.Region != "" && !slices.Contains(innerRegions, entry.Region) &&
 		!region.IsInside(r.client.profile.Trust.GetDirectory().GetSites(), entry.Region, r.options.Region):
 		return errcode.New(errcode.Placement, "it is saved in region %q, which is not inside region %q, and %s",
 			entry.Region, r.options.Region, refusal.Error())

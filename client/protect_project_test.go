@@ -21,6 +21,7 @@ type changingCatalog struct {
 	pb.CatalogClient
 	itemVersion, changeCount uint64
 	getEntry                 func(collection string, itemVersion uint64) *pb.Entry
+	regionCheck              *pb.RegionCheck
 }
 
 type singlePageStream struct {
@@ -53,6 +54,9 @@ func (c *changingCatalog) List(
 		Entries: []*pb.Entry{c.getEntry(string(request.Path), c.itemVersion)},
 		Version: &pb.ListingVersion{ProjectId: 1, ItemVersion: c.itemVersion},
 	}
+	if request.RequiredRegion != "" {
+		page.RegionCheck = c.regionCheck
+	}
 	c.itemVersion = min(c.itemVersion+1, c.changeCount)
 	return &singlePageStream{page: page}, nil
 }
@@ -82,4 +86,18 @@ func TestProjectProtectSucceedsOnlyForOneWholeVersion(t *testing.T) {
 func TestProjectProtectRefusesForeignCopyThatWillBeDeleted(t *testing.T) {
 	getEntry := func(string, uint64) *pb.Entry { return &pb.Entry{Durable: true, DeleteAfterNs: 1} }
 	require.ErrorContains(t, protectProject(t, &changingCatalog{getEntry: getEntry}), "will be deleted")
+}
+
+func TestProjectProtectAcceptsForeignCopyInRegionThatExcludesALaterSite(t *testing.T) {
+	catalog := &changingCatalog{getEntry: func(string, uint64) *pb.Entry { return &pb.Entry{Durable: true, Region: "north"} }}
+	directory := &pb.Directory{Sites: []*pb.Site{{Name: "later", Regions: []string{"north"}}}}
+	c := &Client{
+		options: Options{Timeout: time.Minute}, positions: newPositionStore(t.TempDir()),
+		profile: &profile.Profile{Trust: identity.NewTrust(directory)}, catalog: catalog,
+	}
+	_, err := c.Protect(t.Context(), Target{Name: "study"}, ProtectOptions{Region: "union"})
+	require.Equal(t, errcode.Placement, errcode.Get(err))
+	catalog.regionCheck = &pb.RegionCheck{InnerRegions: []string{"north"}}
+	_, err = c.Protect(t.Context(), Target{Name: "study"}, ProtectOptions{Region: "union"})
+	require.NoError(t, err)
 }

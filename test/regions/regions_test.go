@@ -132,6 +132,7 @@ func TestRegions(t *testing.T) {
 		{"a repeated protect finishes the move of a link's target", testInterruptedMoveOfTarget},
 		{"a narrowing overtakes an upload", testRace},
 		{"a store has not confirmed", testUnconfirmedDeletion},
+		{"another owner's file still has wider data", testForeignWiderData},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(fixture{t, federation}) })
 	}

@@ -730,6 +730,8 @@ type ListRequest struct {
 	IsForProtect bool `protobuf:"varint,7,opt,name=is_for_protect,json=isForProtect,proto3" json:"is_for_protect,omitempty"`
 	// Sets Entry.is_chain_link.
 	MarksChainLinks bool `protobuf:"varint,8,opt,name=marks_chain_links,json=marksChainLinks,proto3" json:"marks_chain_links,omitempty"`
+	// Sets ListPage.region_check. The path must select one collection.
+	RequiredRegion string `protobuf:"bytes,9,opt,name=required_region,json=requiredRegion,proto3" json:"required_region,omitempty"`
 	// As in ResolveFetchRequest.
 	AtNs       int64   `protobuf:"varint,50,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
 	SnapshotId *uint64 `protobuf:"varint,51,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
@@ -827,6 +829,13 @@ func (x *ListRequest) GetMarksChainLinks() bool {
 	return false
 }
 
+func (x *ListRequest) GetRequiredRegion() string {
+	if x != nil {
+		return x.RequiredRegion
+	}
+	return ""
+}
+
 func (x *ListRequest) GetAtNs() int64 {
 	if x != nil {
 		return x.AtNs
@@ -855,12 +864,69 @@ func (x *ListRequest) GetVersion() *ListingVersion {
 	return nil
 }
 
+// RegionCheck compares the copies of a page with ListRequest.required_region.
+type RegionCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The collection's regions that are inside the required one, although a site may have joined only them.
+	InnerRegions []string `protobuf:"bytes,1,rep,name=inner_regions,json=innerRegions,proto3" json:"inner_regions,omitempty"`
+	// Set if a path whose copy is in one of those still has data outside the required region.
+	Failure       *Failure `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionCheck) Reset() {
+	*x = RegionCheck{}
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionCheck) ProtoMessage() {}
+
+func (x *RegionCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionCheck.ProtoReflect.Descriptor instead.
+func (*RegionCheck) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RegionCheck) GetInnerRegions() []string {
+	if x != nil {
+		return x.InnerRegions
+	}
+	return nil
+}
+
+func (x *RegionCheck) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
 type ListPage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Entries     []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	StalenessNs int64                  `protobuf:"varint,2,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
 	// The start_after that resumes the listing after this page.
 	ResumeAfter []byte `protobuf:"bytes,3,opt,name=resume_after,json=resumeAfter,proto3" json:"resume_after,omitempty"`
+	// Earlier releases omit it.
+	RegionCheck *RegionCheck `protobuf:"bytes,4,opt,name=region_check,json=regionCheck,proto3" json:"region_check,omitempty"`
 	// Cores of version 1 omit it.
 	Version       *ListingVersion `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -869,7 +935,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +947,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +960,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPage) GetEntries() []*Entry {
@@ -914,6 +980,13 @@ func (x *ListPage) GetStalenessNs() int64 {
 func (x *ListPage) GetResumeAfter() []byte {
 	if x != nil {
 		return x.ResumeAfter
+	}
+	return nil
+}
+
+func (x *ListPage) GetRegionCheck() *RegionCheck {
+	if x != nil {
+		return x.RegionCheck
 	}
 	return nil
 }
@@ -951,7 +1024,7 @@ type ResolveFetchRequest struct {
 
 func (x *ResolveFetchRequest) Reset() {
 	*x = ResolveFetchRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1036,7 @@ func (x *ResolveFetchRequest) String() string {
 func (*ResolveFetchRequest) ProtoMessage() {}
 
 func (x *ResolveFetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1049,7 @@ func (x *ResolveFetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveFetchRequest.ProtoReflect.Descriptor instead.
 func (*ResolveFetchRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResolveFetchRequest) GetName() string {
@@ -1054,7 +1127,7 @@ type FetchPage struct {
 
 func (x *FetchPage) Reset() {
 	*x = FetchPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1139,7 @@ func (x *FetchPage) String() string {
 func (*FetchPage) ProtoMessage() {}
 
 func (x *FetchPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1152,7 @@ func (x *FetchPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchPage.ProtoReflect.Descriptor instead.
 func (*FetchPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FetchPage) GetEntries() []*Entry {
@@ -1144,7 +1217,7 @@ type AuthorizeRequest struct {
 
 func (x *AuthorizeRequest) Reset() {
 	*x = AuthorizeRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1229,7 @@ func (x *AuthorizeRequest) String() string {
 func (*AuthorizeRequest) ProtoMessage() {}
 
 func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1242,7 @@ func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeRequest.ProtoReflect.Descriptor instead.
 func (*AuthorizeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuthorizeRequest) GetSubject() *Subject {
@@ -1231,7 +1304,7 @@ type AuthorizeResponse struct {
 
 func (x *AuthorizeResponse) Reset() {
 	*x = AuthorizeResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1316,7 @@ func (x *AuthorizeResponse) String() string {
 func (*AuthorizeResponse) ProtoMessage() {}
 
 func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1329,7 @@ func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeResponse.ProtoReflect.Descriptor instead.
 func (*AuthorizeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuthorizeResponse) GetRefusedFiles() map[uint32]*Failure {
@@ -1315,7 +1388,7 @@ type ProjectRequest struct {
 
 func (x *ProjectRequest) Reset() {
 	*x = ProjectRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1400,7 @@ func (x *ProjectRequest) String() string {
 func (*ProjectRequest) ProtoMessage() {}
 
 func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1413,7 @@ func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRequest.ProtoReflect.Descriptor instead.
 func (*ProjectRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProjectRequest) GetProject() string {
@@ -1450,7 +1523,7 @@ type ProjectResponse struct {
 
 func (x *ProjectResponse) Reset() {
 	*x = ProjectResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1535,7 @@ func (x *ProjectResponse) String() string {
 func (*ProjectResponse) ProtoMessage() {}
 
 func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1548,7 @@ func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectResponse.ProtoReflect.Descriptor instead.
 func (*ProjectResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProjectResponse) GetProject() *Project {
@@ -1575,7 +1648,7 @@ type ChangeNameRequest struct {
 
 func (x *ChangeNameRequest) Reset() {
 	*x = ChangeNameRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1660,7 @@ func (x *ChangeNameRequest) String() string {
 func (*ChangeNameRequest) ProtoMessage() {}
 
 func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1673,7 @@ func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNameRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeNameRequest) GetName() string {
@@ -1633,7 +1706,7 @@ type ChangeNameResponse struct {
 
 func (x *ChangeNameResponse) Reset() {
 	*x = ChangeNameResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1718,7 @@ func (x *ChangeNameResponse) String() string {
 func (*ChangeNameResponse) ProtoMessage() {}
 
 func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1731,7 @@ func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNameResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeNameResponse) GetPositions() []*Position {
@@ -1726,7 +1799,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fitem_version\x18\x02 \x01(\x04R\vitemVersion\x12$\n" +
 	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01B\x0e\n" +
-	"\f_snapshot_id\"\xed\x03\n" +
+	"\f_snapshot_id\"\x96\x04\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -1736,17 +1809,22 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vstart_after\x18\x06 \x01(\fR\n" +
 	"startAfter\x12$\n" +
 	"\x0eis_for_protect\x18\a \x01(\bR\fisForProtect\x12*\n" +
-	"\x11marks_chain_links\x18\b \x01(\bR\x0fmarksChainLinks\x12\x13\n" +
+	"\x11marks_chain_links\x18\b \x01(\bR\x0fmarksChainLinks\x12'\n" +
+	"\x0frequired_region\x18\t \x01(\tR\x0erequiredRegion\x12\x13\n" +
 	"\x05at_ns\x182 \x01(\x03R\x04atNs\x12$\n" +
 	"\vsnapshot_id\x183 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01\x12<\n" +
 	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\x125\n" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversionB\x0e\n" +
-	"\f_snapshot_id\"\xb5\x01\n" +
+	"\f_snapshot_id\"b\n" +
+	"\vRegionCheck\x12#\n" +
+	"\rinner_regions\x18\x01 \x03(\tR\finnerRegions\x12.\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\xf2\x01\n" +
 	"\bListPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
-	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x125\n" +
+	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x12;\n" +
+	"\fregion_check\x18\x04 \x01(\v2\x18.fedstore.v1.RegionCheckR\vregionCheck\x125\n" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xc5\x02\n" +
 	"\x13ResolveFetchRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1863,7 +1941,7 @@ func file_fedstore_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(ReadPurpose)(0),             // 0: fedstore.v1.ReadPurpose
 	(*Consistency)(nil),          // 1: fedstore.v1.Consistency
@@ -1876,129 +1954,132 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*StatReply)(nil),            // 8: fedstore.v1.StatReply
 	(*ListingVersion)(nil),       // 9: fedstore.v1.ListingVersion
 	(*ListRequest)(nil),          // 10: fedstore.v1.ListRequest
-	(*ListPage)(nil),             // 11: fedstore.v1.ListPage
-	(*ResolveFetchRequest)(nil),  // 12: fedstore.v1.ResolveFetchRequest
-	(*FetchPage)(nil),            // 13: fedstore.v1.FetchPage
-	(*AuthorizeRequest)(nil),     // 14: fedstore.v1.AuthorizeRequest
-	(*AuthorizeResponse)(nil),    // 15: fedstore.v1.AuthorizeResponse
-	(*ProjectRequest)(nil),       // 16: fedstore.v1.ProjectRequest
-	(*ProjectResponse)(nil),      // 17: fedstore.v1.ProjectResponse
-	(*ChangeNameRequest)(nil),    // 18: fedstore.v1.ChangeNameRequest
-	(*ChangeNameResponse)(nil),   // 19: fedstore.v1.ChangeNameResponse
-	nil,                          // 20: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	(*Position)(nil),             // 21: fedstore.v1.Position
-	(*FileVersion)(nil),          // 22: fedstore.v1.FileVersion
-	(*Extent)(nil),               // 23: fedstore.v1.Extent
-	(*Failure)(nil),              // 24: fedstore.v1.Failure
-	(PinKind)(0),                 // 25: fedstore.v1.PinKind
-	(*Blob)(nil),                 // 26: fedstore.v1.Blob
-	(*Project)(nil),              // 27: fedstore.v1.Project
-	(*Collection)(nil),           // 28: fedstore.v1.Collection
-	(*Stripe)(nil),               // 29: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),             // 30: fedstore.v1.KeyEpoch
-	(*Subject)(nil),              // 31: fedstore.v1.Subject
-	(*ProjectPath)(nil),          // 32: fedstore.v1.ProjectPath
-	(*Grant)(nil),                // 33: fedstore.v1.Grant
-	(*MirroringOptions)(nil),     // 34: fedstore.v1.MirroringOptions
-	(*FileFailure)(nil),          // 35: fedstore.v1.FileFailure
-	(*ItemCounts)(nil),           // 36: fedstore.v1.ItemCounts
-	(*LocateRangesRequest)(nil),  // 37: fedstore.v1.LocateRangesRequest
-	(*ReadAuditRequest)(nil),     // 38: fedstore.v1.ReadAuditRequest
-	(*LocateRangesResponse)(nil), // 39: fedstore.v1.LocateRangesResponse
-	(*AuditPage)(nil),            // 40: fedstore.v1.AuditPage
+	(*RegionCheck)(nil),          // 11: fedstore.v1.RegionCheck
+	(*ListPage)(nil),             // 12: fedstore.v1.ListPage
+	(*ResolveFetchRequest)(nil),  // 13: fedstore.v1.ResolveFetchRequest
+	(*FetchPage)(nil),            // 14: fedstore.v1.FetchPage
+	(*AuthorizeRequest)(nil),     // 15: fedstore.v1.AuthorizeRequest
+	(*AuthorizeResponse)(nil),    // 16: fedstore.v1.AuthorizeResponse
+	(*ProjectRequest)(nil),       // 17: fedstore.v1.ProjectRequest
+	(*ProjectResponse)(nil),      // 18: fedstore.v1.ProjectResponse
+	(*ChangeNameRequest)(nil),    // 19: fedstore.v1.ChangeNameRequest
+	(*ChangeNameResponse)(nil),   // 20: fedstore.v1.ChangeNameResponse
+	nil,                          // 21: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	(*Position)(nil),             // 22: fedstore.v1.Position
+	(*FileVersion)(nil),          // 23: fedstore.v1.FileVersion
+	(*Extent)(nil),               // 24: fedstore.v1.Extent
+	(*Failure)(nil),              // 25: fedstore.v1.Failure
+	(PinKind)(0),                 // 26: fedstore.v1.PinKind
+	(*Blob)(nil),                 // 27: fedstore.v1.Blob
+	(*Project)(nil),              // 28: fedstore.v1.Project
+	(*Collection)(nil),           // 29: fedstore.v1.Collection
+	(*Stripe)(nil),               // 30: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),             // 31: fedstore.v1.KeyEpoch
+	(*Subject)(nil),              // 32: fedstore.v1.Subject
+	(*ProjectPath)(nil),          // 33: fedstore.v1.ProjectPath
+	(*Grant)(nil),                // 34: fedstore.v1.Grant
+	(*MirroringOptions)(nil),     // 35: fedstore.v1.MirroringOptions
+	(*FileFailure)(nil),          // 36: fedstore.v1.FileFailure
+	(*ItemCounts)(nil),           // 37: fedstore.v1.ItemCounts
+	(*LocateRangesRequest)(nil),  // 38: fedstore.v1.LocateRangesRequest
+	(*ReadAuditRequest)(nil),     // 39: fedstore.v1.ReadAuditRequest
+	(*LocateRangesResponse)(nil), // 40: fedstore.v1.LocateRangesResponse
+	(*AuditPage)(nil),            // 41: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
-	21, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
-	22, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
-	23, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
-	24, // 3: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
-	25, // 4: fedstore.v1.Entry.pin_kind:type_name -> fedstore.v1.PinKind
-	26, // 5: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
+	22, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
+	23, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
+	24, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
+	25, // 3: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
+	26, // 4: fedstore.v1.Entry.pin_kind:type_name -> fedstore.v1.PinKind
+	27, // 5: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
 	1,  // 6: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	27, // 7: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	28, // 8: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	28, // 9: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	27, // 10: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	28, // 7: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	29, // 8: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	29, // 9: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	28, // 10: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
 	1,  // 11: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
 	2,  // 12: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
 	7,  // 13: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
-	24, // 14: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
+	25, // 14: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
 	1,  // 15: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
 	9,  // 16: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 17: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
-	9,  // 18: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
-	9,  // 19: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 20: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	28, // 21: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	29, // 22: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	30, // 23: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	30, // 24: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
-	9,  // 25: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
-	31, // 26: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	0,  // 27: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	22, // 28: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	20, // 29: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	29, // 30: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	28, // 31: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
-	32, // 32: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	33, // 33: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	34, // 34: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
-	27, // 35: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	21, // 36: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	35, // 37: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	33, // 38: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	35, // 39: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
-	36, // 40: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
-	28, // 41: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
-	21, // 42: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	24, // 43: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 44: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 45: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 46: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	10, // 47: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	12, // 48: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	37, // 49: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
-	14, // 50: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	16, // 51: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	16, // 52: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 53: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 54: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 55: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 56: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 57: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 58: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 59: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 60: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	18, // 61: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	18, // 62: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	38, // 63: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	38, // 64: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 65: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 66: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 67: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	11, // 68: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	13, // 69: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	39, // 70: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
-	15, // 71: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	17, // 72: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	17, // 73: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 74: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 75: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 76: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 77: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 78: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 79: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 80: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 81: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	19, // 82: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	19, // 83: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	40, // 84: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	40, // 85: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	65, // [65:86] is the sub-list for method output_type
-	44, // [44:65] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	25, // 17: fedstore.v1.RegionCheck.failure:type_name -> fedstore.v1.Failure
+	2,  // 18: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
+	11, // 19: fedstore.v1.ListPage.region_check:type_name -> fedstore.v1.RegionCheck
+	9,  // 20: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
+	9,  // 21: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 22: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
+	29, // 23: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	30, // 24: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	31, // 25: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	31, // 26: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
+	9,  // 27: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
+	32, // 28: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	0,  // 29: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	23, // 30: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	21, // 31: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	30, // 32: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	29, // 33: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
+	33, // 34: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	34, // 35: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	35, // 36: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
+	28, // 37: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	22, // 38: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	36, // 39: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	34, // 40: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	36, // 41: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
+	37, // 42: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
+	29, // 43: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
+	22, // 44: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	25, // 45: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 46: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 47: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	6,  // 48: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	10, // 49: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	13, // 50: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	38, // 51: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
+	15, // 52: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	17, // 53: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	17, // 54: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	17, // 55: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	17, // 56: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	17, // 57: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
+	17, // 58: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
+	17, // 59: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
+	17, // 60: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	17, // 61: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	17, // 62: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	19, // 63: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	19, // 64: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	39, // 65: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	39, // 66: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 67: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 68: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 69: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	12, // 70: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	14, // 71: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	40, // 72: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
+	16, // 73: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	18, // 74: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	18, // 75: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	18, // 76: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	18, // 77: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	18, // 78: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
+	18, // 79: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
+	18, // 80: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
+	18, // 81: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	18, // 82: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	18, // 83: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	20, // 84: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	20, // 85: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	41, // 86: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	41, // 87: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	67, // [67:88] is the sub-list for method output_type
+	46, // [46:67] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -2015,16 +2096,16 @@ func file_fedstore_v1_catalog_proto_init() {
 	file_fedstore_v1_sharing_proto_init()
 	file_fedstore_v1_catalog_proto_msgTypes[8].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[11].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[12].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[16].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_catalog_proto_rawDesc), len(file_fedstore_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

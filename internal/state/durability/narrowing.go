@@ -92,6 +92,41 @@ func (r *RegionRules) PlanNarrowing(
 	return newNarrowingCommands(finish), nil, nil
 }
 
+// FindViolation returns the reason why data of paths may be outside required, or nil. The reason names no path, because
+// the caller need not own the collection.
+func (r *RegionRules) FindViolation(
+	paths [][]byte, collectionRegion, required string, isExpelled func(site string) bool,
+) (violation, _ error) {
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	var lastStripeID uint64 // As in PlanNarrowing for confirmed paths.
+	for _, path := range paths {
+		if isConfirmed, err := r.isConfirmed(path, required); err != nil {
+			return nil, err
+		} else if !isConfirmed {
+			lastStripeID = math.MaxUint64
+			break
+		}
+	}
+	wider, err := r.findMovableData(&pb.NarrowRegionRequest{Region: required}, paths, lastStripeID)
+	if err != nil {
+		return nil, err
+	}
+	if cmp.Or(wider.CopyError, wider.PartialError, wider.RemnantError) != nil ||
+		len(wider.MovableStripeIDs)+len(wider.PartHashes) > 0 {
+		return errcode.New(errcode.Placement, "a stripe outside region %q holds data of the selected paths", required), nil
+	}
+	waiting, err := r.checkErasure(wider, collectionRegion, required, isExpelled)
+	if errcode.Get(err) == errcode.Unavailable {
+		return err, nil
+	} else if waiting != nil {
+		return errcode.New(errcode.Unavailable, "stripes outside region %q that may hold data of the selected paths "+
+			"have yet to be deleted", required), nil
+	}
+	return nil, err
+}
+
 // IsOutsideFederation reports whether no narrowing waits for the site with name, whose record in the directory is
 // member or nil. It is expelled, or a restore has added it only for its groups, so that nobody can expel it.
 func (r *RegionRules) IsOutsideFederation(name string, member *pb.Site) bool {

@@ -174,10 +174,14 @@ func (r *request) listEntries(ctx context.Context, message *pb.ListRequest, send
 				return err
 			}
 		}
+		regionCheck, err := r.checkRegion(resolved.selectCollections(message.Path), result.entries, message.RequiredRegion)
+		if err != nil {
+			return err
+		}
 		message.StartAfter, message.Version = result.resumeAfter, listing.version
 		return send(&pb.ListPage{
 			Entries: result.entries, StalenessNs: r.getStalenessNanos(groups), ResumeAfter: result.resumeAfter,
-			Version: listing.version,
+			Version: listing.version, RegionCheck: regionCheck,
 		})
 	})
 }
