@@ -222,6 +222,7 @@ func testAuditListsRemovedTargets(c *collection) {
 	c.runProjectCommand(0, "create")
 	c.runProjectCommand(0, "add", ":all", ":one", ":latest", "--links", "content")
 	c.removeItem("all")
+	c.runCommand(0, "project", "tag", c.getProject(), "first", "--allow-unprotected")
 	c.writeLinks(map[string]string{"latest": "new"})
 	c.runProjectCommand(0, "add", ":latest", "--links", "content")
 	for path, expectedCount := range map[string]int{"tree/removed": 1, "dropped": 1, "tree/kept": 0, "new": 0} {
@@ -230,4 +231,32 @@ func testAuditListsRemovedTargets(c *collection) {
 			require.Equal(c.t, expectedCount, strings.Count(records, `"action":"remove"`), "%s%s: %s", name, path, records)
 		}
 	}
+	// The former target also leaves the tag.
+	c.removeItem("latest")
+	records := string(c.runCommand(0, "audit", c.name+":dropped", "--json").Stdout)
+	require.Equal(c.t, 2, strings.Count(records, `"action":"remove"`), records)
+}
+
+func testChainEndsAtSnapshotLink(c *collection) {
+	c.publishFiles("v1/table", "v2/table")
+	c.writeLinks(map[string]string{"table": "latest/table", "latest": "v1"})
+	c.protectPath(0, "")
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":latest", "--snapshot", "1", "--links", "content")
+	c.writeLinks(map[string]string{"latest": "v2"})
+	c.runProjectCommand(0, "add", ":table", "--links", "content")
+	c.requireProjectPaths("latest", "table", "v1/table")
+}
+
+func testNamedFileOutlivesDirectoryTarget(c *collection) {
+	c.publishFiles("release/table", "release/notes")
+	c.writeLinks(map[string]string{"latest": "release"})
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":latest", "--links", "content")
+	c.removeItem("release/table")
+	c.runProjectCommand(0, "add", ":release/table")
+	c.removeItem("latest")
+	require.NoError(c.t, os.Remove(c.getPath("release/table")))
+	c.runProjectCommand(0, "update")
+	c.requireProjectPaths("release/table")
 }

@@ -140,6 +140,7 @@ func TestSnapshots(t *testing.T) {
 		"unlinked-chain": testChainEndsAtRemovedLink, "relinked-chain": testChainEndsAtRedirectedLink,
 		"unlinked-alias": testChainLinkKeepsNoDirectory, "relinked-named": testNamedChainLinkKeepsItsTarget,
 		"unlinked-nested": testNestedTargetStaysMirrored, "rechecked": testUpdateRecordsUnchangedLink,
+		"relinked-fixed": testChainEndsAtSnapshotLink, "unlinked-named": testNamedFileOutlivesDirectoryTarget,
 		"unlinked-audit": testAuditListsRemovedTargets,
 		"types":          testVersionsIncludeEachSavedType,
 	} {

@@ -195,6 +195,10 @@ func (s *itemSource) beginSelector(selected *selector, first *pb.FileVersion) {
 			previous == pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK && selected.isLinkTarget {
 			return
 		}
+		// A named file outlives a directory that the project has only for links.
+		if !selected.isLinkTarget && s.linkGraph.IsImplicit(directory) {
+			kind = pb.PathRuleKind_PATH_RULE_KIND_NAMED
+		}
 	}
 	s.addRule(selected.path, kind, 0)
 }

@@ -246,7 +246,7 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 	})
 	filter := &auditFilter{
 		request: r, resolved: resolved, path: message.Path, historyIDs: historyIDs,
-		orphans: map[orphanSource]map[uint64][][]byte{}, seeds: cache.New[uint64, *seedContent](maxCachedSeedPathCount),
+		orphans: map[uint64]map[uint64][]orphanPaths{}, seeds: cache.New[uint64, *seedContent](maxCachedSeedPathCount),
 	}
 	if err := filter.loadCreation(); err != nil {
 		return err
@@ -261,7 +261,7 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 	}
 	siteMessage := &pb.ReadAuditRequest{Name: message.Name, SinceNs: message.SinceNs}
 	sources, err := r.mergeAuditLogs(ctx, historyIDs, siteMessage, func(record *pb.AuditRecord) error {
-		removals, err := filter.listTargetRemovals(record)
+		removals, err := filter.listTargetRemovals(record, pager.sendIfDue)
 		if err != nil {
 			return err
 		}

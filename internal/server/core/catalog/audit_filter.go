@@ -41,8 +41,8 @@ type auditFilter struct {
 	changes map[string][]*pathChange
 	// visibilities is loaded on first use.
 	visibilities []*sharing.Visibility
-	// orphans holds the results of listOrphanPaths.
-	orphans map[orphanSource]map[uint64][][]byte
+	// orphans holds the results of loadOrphans by project ID.
+	orphans map[uint64]map[uint64][]orphanPaths
 	seeds   *cache.Cache[uint64, *seedContent]
 	// pathsByHash holds the saved versions within path that the name lists, unless hasOmittedPaths is set.
 	pathsByHash     map[blobID][][]byte

@@ -297,15 +297,24 @@ func (l *linkChecker) checkLink(
 			l.traversedDirectories[string(directory)] = true
 		}
 	}
-	for _, target := range resolved.Targets {
+	for i, target := range resolved.Targets {
 		if err := names.ValidatePrefix(target); err != nil {
 			return err
 		}
 		state, err := l.compareTarget(ctx, target)
 		kind, _, _ := l.pathRules.GetRule(target)
+		followsChain := true
+		if err == nil && state == targetComplete && kind == pb.PathRuleKind_PATH_RULE_KIND_FIXED &&
+			i < len(resolved.Targets)-1 && policy == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && !selectsDurableVersions(l.message) {
+			followsChain, err = l.hasIndexedVersion(ctx, target)
+		}
 		switch {
 		case err != nil:
 			return err
+		case !followsChain:
+			l.progress.addWarning(l.getProjectPath(link.Path), "nothing beyond %q is added for this symbolic link, because "+
+				"the project has that link as of a snapshot, with another text", l.getProjectPath(target))
+			return nil
 		case state == targetComplete:
 		case state == targetFixed:
 			return l.refuseLink(link,

@@ -22,7 +22,7 @@ type LinkGraph struct {
 	targetsByLink map[string][][]byte
 	// links indexes targetsByLink by the link's path, and elements by each path of its chain.
 	links, elements linkIndex
-	// formerTargets have left a chain since the last DropOrphans.
+	// formerTargets have left a chain since the last DropOrphans, or are new and may have entered none.
 	formerTargets [][]byte
 }
 
@@ -71,6 +71,7 @@ func (g *LinkGraph) ApplyEvent(event *pb.LinkEvent) {
 		g.setChain(string(event.Path), event.Paths)
 	case pb.LinkEventKind_LINK_EVENT_KIND_TARGET:
 		g.targetRoots.addPath(event.Path)
+		g.formerTargets = append(g.formerTargets, event.Path)
 	case pb.LinkEventKind_LINK_EVENT_KIND_NAMED:
 		g.namedRoots.addPath(event.Path)
 	}
