@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
+	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -57,8 +58,9 @@ type laterStripe struct {
 
 // savedLaterStripe is a laterStripe that has been added to the state.
 type savedLaterStripe struct {
-	stripe      *pb.Stripe
-	recordCount uint64
+	stripe *pb.Stripe
+	// recordBytes excludes abandoned records.
+	recordBytes uint64
 }
 
 // NewTargetRecovery returns the recovery of the referenced stripes with deletedIDs.
@@ -152,14 +154,29 @@ func (r *TargetRecovery) saveLaterStripe(t *transaction, later *laterStripe, may
 	if err := t.saveRecoveredTarget(manifest); err != nil {
 		return err
 	}
-	records := slices.DeleteFunc(slices.Clone(later.items), (*pb.PackItem).GetAbandoned)
-	r.savedStripes = append(r.savedStripes, savedLaterStripe{manifest.Stripe, uint64(len(records))})
+	r.savedStripes = append(r.savedStripes, savedLaterStripe{manifest.Stripe, sumRecordBytes(later.items)})
 	return errors.Join(t.saveSummary(manifest.Stripe, getItemRange(later.items)),
 		t.indexForCompaction(manifest.Stripe, len(later.items), mayHaveGarbage))
 }
 
-// recordRecoveredStripes lets the stores delete the saved stripes whose every record the restored state references.
-// Any other record may be the only copy of a file that a later backup names.
+// sumRecordBytes returns the bytes that a stripe has of those of its items that are not abandoned.
+func sumRecordBytes(items []*pb.PackItem) (size uint64) {
+	for _, item := range items {
+		switch {
+		case item.Abandoned:
+		case item.Record == nil:
+			size += pack.GetRecordSize(item.File.Size, item.Extent.FirstBlock, item.Extent.BlockCount)
+		default:
+			for _, run := range GetMovedRecord(item).Runs {
+				size += run.Length
+			}
+		}
+	}
+	return size
+}
+
+// recordRecoveredStripes lets the stores delete the saved stripes of whose records the restored state references every
+// byte. Any other byte may belong to the only copy of a file that a later backup names.
 func (r *TargetRecovery) recordRecoveredStripes(t *transaction) error {
 	restore := GetLastRestore(t.header.Restores)
 	for _, saved := range r.savedStripes {
@@ -167,7 +184,7 @@ func (r *TargetRecovery) recordRecoveredStripes(t *transaction) error {
 		if err != nil {
 			return err
 		}
-		if source.load.recordCount == saved.recordCount {
+		if source.load.liveBytes == saved.recordBytes {
 			restore.RecoveredStripeIds = append(restore.RecoveredStripeIds, saved.stripe.Id)
 		}
 	}

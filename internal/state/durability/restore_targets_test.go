@@ -133,6 +133,23 @@ func TestRecoveredTargetIsPreservedForGarbageThatWasSavedAgain(t *testing.T) {
 	}
 }
 
+func TestRecoveredTargetIsPreservedForAPartlyUsedRecord(t *testing.T) {
+	f, first, second := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 1<<31), newFile("a", 1<<30)
+	sourceID := f.saveBlobs(wideRegion, first)
+	backup := f.state.Clone()
+	f.deleteCopies(first)
+	f.saveBlobs(wideRegion, second)
+	require.True(t, f.saveRecord(1, wideRegion, f.newSuccessorItem(first, second)))
+	f.runCompaction(newCompactionRequest())
+	f.deleteReplacedStripes()
+	targetIDs := f.listStripeIDs(second)
+	f.restoreWithTargets(backup, sourceID)
+	require.Equal(t, targetIDs, f.listStripeIDs(first))
+	header, err := durability.GetHeader(f.state)
+	require.NoError(t, err)
+	require.False(t, durability.IsRecovered(header.Restores, targetIDs[0]))
+}
+
 func TestRestoreRecoversATargetAtLaterSitesAndStores(t *testing.T) {
 	f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
 	sourceIDs := []uint64{f.saveBlobs(wideRegion, file), f.saveBlobs(wideRegion, newFile("b", 20))}
