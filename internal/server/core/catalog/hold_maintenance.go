@@ -97,7 +97,7 @@ func (r *request) holdViews(ctx context.Context, attempt *holdAttempt) error {
 // loadHeldViews returns a project, or nil, with its frozen version and its tags, whose items the local
 // replica then holds.
 func (r *request) loadHeldViews(ctx context.Context, projectID uint64) (*pb.Project, []*resolution, error) {
-	project, views, err := r.resolutions.resolveHeldViews(projectID)
+	project, views, err := r.resolutions.resolveHeldViews(ctx, projectID, r.progress)
 	if err != nil || len(views) == 0 {
 		return project, nil, err
 	}

@@ -101,7 +101,7 @@ func (s *server) pruneItems(ctx context.Context, shard uint32, view kv.Reader, m
 		return err
 	}
 	// A tag that is created after this read names a version no older than that of visibility.
-	visibilities, err := s.loadTagVisibilities(mark.ProjectId)
+	visibilities, err := s.loadTagVisibilities(ctx, mark.ProjectId)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -200,8 +201,10 @@ func getSelectedTag(reader kv.Reader, access *sharing.Access, tagName string) (*
 }
 
 // resolveHeldViews returns a project, or nil, with resolutions for no user of its frozen version and
-// its tags, newest first.
-func (c *resolutionCache) resolveHeldViews(projectID uint64) (_ *pb.Project, views []*resolution, _ error) {
+// its tags, newest first. Each may replay the project's links, so it counts as progress, which may be nil.
+func (c *resolutionCache) resolveHeldViews(
+	ctx context.Context, projectID uint64, progress *progressReporter,
+) (_ *pb.Project, views []*resolution, _ error) {
 	reader := c.replica.OpenView(raftgroup.Access)
 	defer reader.Close()
 	project, err := sharing.FindProject(reader, projectID)
@@ -216,6 +219,10 @@ func (c *resolutionCache) resolveHeldViews(projectID uint64) (_ *pb.Project, vie
 		tags = append(tags, nil)
 	}
 	for _, tag := range slices.Backward(tags) {
+		if err := ctx.Err(); err != nil {
+			return nil, nil, err
+		}
+		progress.addWork()
 		resolved, err := c.loadResolution(reader, &sharing.Access{Name: project.Name, Project: project}, tag)
 		if err != nil {
 			return nil, nil, err

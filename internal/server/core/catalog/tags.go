@@ -117,8 +117,8 @@ func (s *server) newProjectTimeError(project *pb.Project) error {
 }
 
 // loadTagVisibilities returns what the manifests of a project's tags show, withdrawn items included.
-func (s *server) loadTagVisibilities(projectID uint64) (visibilities []index.Visibility, _ error) {
-	_, views, err := s.resolutions.resolveHeldViews(projectID)
+func (s *server) loadTagVisibilities(ctx context.Context, projectID uint64) (visibilities []index.Visibility, _ error) {
+	_, views, err := s.resolutions.resolveHeldViews(ctx, projectID, nil)
 	for _, resolved := range views {
 		visibilities = append(visibilities, resolved.visibility.IncludeWithdrawn())
 	}

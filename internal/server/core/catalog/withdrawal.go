@@ -35,16 +35,20 @@ func (r *request) finishWithdrawal(
 		return nil
 	}
 	r.tryEndHolds(ctx, project, selectors)
+	isCounted := func(selected *selector) bool { return selected.fileCount > 0 }
+	uncounted := slices.DeleteFunc(slices.Clone(selectors), isCounted)
+	if len(uncounted) == 0 {
+		return nil
+	}
 	_, views, err := r.loadHeldViews(ctx, project.Id)
 	if err != nil {
 		return err
 	}
-	isCounted := func(selected *selector) bool { return selected.fileCount > 0 }
-	uncounted := slices.DeleteFunc(slices.Clone(selectors), isCounted)
 	for _, resolved := range views {
-		if len(uncounted) == 0 || tagName != "" && resolved.tag.GetName() != tagName {
+		if tagName != "" && resolved.tag.GetName() != tagName {
 			continue
 		}
+		r.progress.addWork()
 		previous := resolved.view
 		previous.HoldVersion = project.Version - 1
 		visibility, err := r.resolutions.loadVisibility(r.replica.GetReader(raftgroup.Access), previous)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -43,4 +44,23 @@ func TestManagerRemovesOtherOwnersFilesOnlyFromTheCurrentVersion(t *testing.T) {
 	stat, err := f.connectClients(bob).Stat(f.ctx, &pb.StatRequest{Name: taggedName, Path: []byte("data/a")})
 	require.NoError(t, err)
 	require.False(t, stat.Entry.IsWithdrawn)
+}
+
+func TestLoadingOfTagsReportsProgressAndEndsWithItsContext(t *testing.T) {
+	f := newHoldFixture(t, newMachines())
+	f.pinFiles(newFile(f.collectionID, "a", 1))
+	f.createTag("v1")
+	f.createTag("v2")
+	shown, err := f.connectClients(alice).AddGrant(f.ctx, f.newProjectRequest("study"))
+	require.NoError(t, err)
+	r := &request{server: f.server, progress: &progressReporter{}}
+
+	_, _, err = r.loadHeldViews(f.ctx, shown.Project.Id)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, r.progress.workCount.Load())
+
+	cancelled, cancel := context.WithCancel(f.ctx)
+	cancel()
+	_, _, err = f.server.resolutions.resolveHeldViews(cancelled, shown.Project.Id, nil)
+	require.ErrorIs(t, err, context.Canceled)
 }
