@@ -107,7 +107,7 @@ func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
 		return 0, s.wrapReadError("*", fs.ErrNotExist) // s.key may be needed for the first disk that returns.
 	}
 	// A file that cannot be opened now keeps its record and the shares of its key.
-	contents, keyIDs, retainedIDs := map[string][]byte{}, map[string]string{}, map[string]bool{}
+	contents, recordIDs, retainedIDs := map[string][]byte{}, map[string]recordID{}, map[string]bool{}
 	for _, name := range entryNames {
 		newest, _, err := s.findNewest(name)
 		if err != nil && validateName(name) == nil && errcode.Get(err) != errcode.Corrupt {
@@ -117,7 +117,7 @@ func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
 			continue
 		}
 		if data, err := s.openRecord(name, newest); err == nil {
-			contents[name], keyIDs[name] = data, newest.getKeyID()
+			contents[name], recordIDs[name] = data, newest.getID()
 		} else {
 			retainedIDs[newest.getKeyID()] = true
 		}
@@ -141,8 +141,12 @@ func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
 	var failure error
 	for _, name := range slices.Sorted(maps.Keys(contents)) {
 		var err error
-		if keyIDs[name] != s.getFileKey(name).getID() {
-			err = s.replaceRecord(name, record{data: contents[name]}, s.getMirrorCount())
+		if recordIDs[name].keyID != s.getFileKey(name).getID() {
+			next := record{data: contents[name]}
+			if name != sharingName && name != shareDirectoriesName {
+				next.generation = recordIDs[name].generation + 1 // An absent disk may have newer content.
+			}
+			err = s.replaceRecord(name, next, s.getMirrorCount())
 		} else if s.isSecret(name) && slices.ContainsFunc(entryNames, s.isSupersededShare) {
 			err = s.requireMirrored(name) // A crash may have interrupted its replacement.
 		}

@@ -36,6 +36,8 @@ const (
 	// headerSize is magic, version, removal flag and generation, in bytes.
 	headerSize   = len(magic) + 1 + 1 + 8
 	checksumSize = 4
+	// minGenerationStep separates two contents of a file, since each resealing of the earlier one adds 1.
+	minGenerationStep = 1 << 16
 )
 
 var (
@@ -70,6 +72,14 @@ type record struct {
 	isSealed   bool
 	data       []byte
 }
+
+// recordID tells the copies of a file apart. Disjoint sets of directories can reseal one generation under different keys.
+type recordID struct {
+	generation uint64
+	keyID      string
+}
+
+func (r record) getID() recordID { return recordID{r.generation, r.getKeyID()} }
 
 // New returns the store in directories, without touching them. A write recreates a missing
 // directory only if its parent exists.
@@ -230,17 +240,24 @@ func (s *Store) replaceFile(name string, next record, minCopyCount int) error {
 	return s.replaceRecord(name, next, minCopyCount)
 }
 
-// replaceRecord requires s.mutex. It seals next under s.key.
+// replaceRecord requires s.mutex. It seals next under s.key. Unless next has a generation, it becomes the newest.
 func (s *Store) replaceRecord(name string, next record, minCopyCount int) error {
 	_, generations, err := s.findNewest(name)
 	if errors.Is(err, errNewerVersion) {
 		return err
 	}
+	generation := next.generation
+	if generation == 0 {
+		// The clock orders two writes that reached disjoint sets of directories.
+		generation = uint64(time.Now().UnixNano())
+		for _, id := range generations {
+			generation = max(generation, id.generation+minGenerationStep)
+		}
+	}
 	if !next.removed {
 		next = s.getFileKey(name).sealRecord(name, next.data)
 	}
-	// The clock orders two writes that reached disjoint sets of directories.
-	next.generation = max(slices.Max(append(generations, 0))+1, uint64(time.Now().UnixNano()))
+	next.generation = generation
 	if copyCount, err := s.distributeRecord(name, next, generations); copyCount < minCopyCount {
 		return fmt.Errorf("state file %q was written to %d disks, expected at least %d: %w", name, copyCount, minCopyCount, cmp.Or(err, errNoSpare))
 	}
@@ -248,12 +265,12 @@ func (s *Store) replaceRecord(name string, next record, minCopyCount int) error 
 }
 
 // findNewest requires s.mutex. It prefers a record that can be opened to any that cannot, since a disk may be
-// newer than all others that have a share of its key. It also returns the generation in each directory, or 0.
-func (s *Store) findNewest(name string) (newest record, generations []uint64, _ error) {
+// newer than all others that have a share of its key. It also returns the ID in each directory, or the zero value.
+func (s *Store) findNewest(name string) (newest record, generations []recordID, _ error) {
 	if err := validateName(name); err != nil {
 		return record{}, nil, err
 	}
-	generations = make([]uint64, len(s.directories))
+	generations = make([]recordID, len(s.directories))
 	failure := fs.ErrNotExist
 	var records []record
 	for i, directory := range s.directories {
@@ -265,7 +282,7 @@ func (s *Store) findNewest(name string) (newest record, generations []uint64, _ 
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && (i < s.primaryCount || errcode.Get(err) == errcode.Corrupt) {
 			failure = err
 		}
-		generations[i] = current.generation
+		generations[i] = current.getID()
 		if current.generation != 0 {
 			records = append(records, current)
 		}
@@ -273,8 +290,10 @@ func (s *Store) findNewest(name string) (newest record, generations []uint64, _ 
 	if len(records) == 0 {
 		return record{}, generations, s.wrapReadError(name, failure)
 	}
-	slices.SortStableFunc(records, func(a, b record) int { return cmp.Compare(b.generation, a.generation) })
-	records = slices.CompactFunc(records, func(a, b record) bool { return a.generation == b.generation })
+	slices.SortStableFunc(records, func(a, b record) int {
+		return cmp.Or(cmp.Compare(b.generation, a.generation), cmp.Compare(b.getKeyID(), a.getKeyID()))
+	})
+	records = slices.CompactFunc(records, func(a, b record) bool { return a.getID() == b.getID() })
 	return records[max(0, slices.IndexFunc(records, s.canOpen))], generations, nil
 }
 
@@ -291,14 +310,14 @@ func (s *Store) wrapReadError(name string, err error) error {
 // distributeRecord requires s.mutex. It brings content to the primary directories and the spares in use,
 // adds spares while copies are missing, and returns the number of copies. It writes no content that cannot be
 // opened, because a copy that it would replace may become readable when another disk returns.
-func (s *Store) distributeRecord(name string, content record, generations []uint64) (copyCount int, _ error) {
+func (s *Store) distributeRecord(name string, content record, generations []recordID) (copyCount int, _ error) {
 	var outdated, unusedSpares []string
 	// A spare that is present for its share needs no copy of the other files, which may change often.
 	needsEverySpare := name == PublicName || s.isSecret(name)
 	for i, directory := range s.directories {
-		if generations[i] == content.generation {
+		if generations[i] == content.getID() {
 			copyCount++
-		} else if i < s.primaryCount || generations[i] != 0 || needsEverySpare && s.isPresent(directory) {
+		} else if i < s.primaryCount || generations[i].generation != 0 || needsEverySpare && s.isPresent(directory) {
 			outdated = append(outdated, directory)
 		} else {
 			unusedSpares = append(unusedSpares, directory)
