@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 )
 
@@ -52,7 +53,7 @@ func (s *Store) getMinShareCount() int {
 	if s.SecretName == "" {
 		return MinSealedDiskCount
 	}
-	return max(MinSealedDiskCount, s.primaryCount+2)
+	return max(MinSealedDiskCount+1, s.primaryCount+2)
 }
 
 // openRecord requires s.mutex. The key stays in memory, so that a running node outlives any loss of disks.
@@ -222,10 +223,28 @@ func (s *Store) updateKey(renewsKey bool) (createdID string, shareCount int) {
 		count, _ := s.writeCopies([]string{directory}, sharePrefix+key.id, record{generation: 1, data: newShare()})
 		return count // Repair reports a directory that fails.
 	}
+	// A device gets one share, since the mount points of absent disks are all on the system disk. Spares come
+	// first, so that they outlast the loss of the primary directories.
+	var usedDevices []string
+	isUsed := func(device string) bool { return slices.Contains(usedDevices, device) }
+	for _, directory := range slices.Backward(s.directories) {
+		if shares[directory] == nil {
+			continue
+		}
+		if devices := s.listDirectoryDevices(directory); slices.ContainsFunc(devices, isUsed) {
+			delete(shares, directory)
+			renewsKey = true
+		} else {
+			usedDevices = append(usedDevices, devices...)
+		}
+	}
 	writtenCount := 0
-	for i, directory := range s.directories {
+	for i, directory := range slices.Backward(s.directories) {
 		if shares[directory] == nil && (i < s.primaryCount || IsUsableSpare(filepath.Dir(directory))) {
-			writtenCount += writeShare(directory)
+			if devices := s.listDirectoryDevices(directory); !slices.ContainsFunc(devices, isUsed) && writeShare(directory) == 1 {
+				usedDevices = append(usedDevices, devices...)
+				writtenCount++
+			}
 		}
 	}
 	if writtenCount == 0 && !renewsKey {
@@ -239,6 +258,21 @@ func (s *Store) updateKey(renewsKey bool) (createdID string, shareCount int) {
 	}
 	s.key = key
 	return key.id, writtenCount
+}
+
+// listDirectoryDevices returns the devices that a write to one of s.directories reaches, or nil if they are unknown.
+func (s *Store) listDirectoryDevices(directory string) []string {
+	if s.ListDevices == nil {
+		return nil
+	}
+	devices, _ := diskguard.CallIn(s.getDisk(directory), func() ([]string, error) {
+		path := filepath.Dir(directory)
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			path = filepath.Dir(path) // A write creates it there.
+		}
+		return s.ListDevices(path)
+	})
+	return devices
 }
 
 // eraseShares overwrites and removes the file name in every directory, also of spares that are no longer used.

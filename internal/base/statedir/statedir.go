@@ -59,8 +59,11 @@ type Store struct {
 	// SelectSpares, if set before the first use, returns those of spares that may be read and written now.
 	SelectSpares func(spares []string) []string
 	// SecretName, if set before the first use, is the only file of the caller that Seal encrypts. Seal then
-	// also needs two working spares, so that the file survives the loss of all other directories.
+	// also needs four working disks and two working spares, so that the file survives the loss of any two disks,
+	// or of all other directories.
 	SecretName string
+	// ListDevices, if set before the first use, returns the devices beneath path. Seal gives each at most one share.
+	ListDevices func(path string) ([]string, error)
 	// key seals writes. It is nil until Seal, or a sealed file, has set it.
 	key *sealingKey
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"slices"
 	"strings"
@@ -108,6 +109,12 @@ func installAuthority(ctx context.Context, environment *command.Environment, nod
 			return err
 		}
 		localState := local.OpenState()
+		// The thief of a disk may know the sealing key. A node without state has none.
+		if local != node && local.CanSealState(directory) {
+			if _, err := localState.Seal(true); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("replace the sealing key of the %s: %w", local.GetPrincipal(), err)
+			}
+		}
 		if err := errors.Join(credentials.Save(localState), identity.SaveDirectory(localState, directory)); err != nil {
 			return err
 		}

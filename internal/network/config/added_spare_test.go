@@ -66,7 +66,7 @@ func TestDisksRemovedFromAStoppedGatewayKeepNoShare(t *testing.T) {
 	gateway := &config.Node{
 		Path: filepath.Join(t.TempDir(), "gateway.toml"), Role: principal.RoleGateway, Site: "north", Name: "gateway",
 		ListenAddress: listener.Addr().String(), AdvertiseAddress: listener.Addr().String(),
-		StateDirectories: []string{t.TempDir(), t.TempDir()},
+		StateDirectories: []string{t.TempDir(), t.TempDir()}, AllowSharedDevice: true,
 	}
 	for range 3 {
 		spare := filepath.Join(t.TempDir(), "gateway")

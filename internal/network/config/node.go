@@ -13,6 +13,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/fedstore/fedstore/internal/base/blockdevice"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -132,6 +133,9 @@ func (n *Node) OpenState() *statedir.Store {
 	}
 	if n.Role == principal.RoleCore || n.Role == principal.RoleStore {
 		state.SecretName = statedir.CredentialsName
+	}
+	if !n.AllowSharedDevice {
+		state.ListDevices = blockdevice.List
 	}
 	return state
 }
