@@ -246,15 +246,11 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 		r.CarriedOver = append(r.CarriedOver, carried.Descriptions...)
 		r.untaggedProjectIDs = append(r.untaggedProjectIDs, carried.UntaggedProjectIDs...)
 	}
-	replicas, replicatedIndex := r.listLaterReplicas(raftgroup.Access), r.backupIndexes[raftgroup.Access]
-	if len(replicas) > 0 {
-		replicatedIndex = replicas[len(replicas)-1].extracts[raftgroup.Access].Index
-	}
-	if changes, err = sharing.CarryOverNameChanges(tx, entry, replicatedIndex); err != nil {
+	if changes, err = sharing.CarryOverNameChanges(tx, entry, r.backupIndexes[raftgroup.Access]); err != nil {
 		return err
 	}
 	r.CarriedOver = append(r.CarriedOver, changes...)
-	for _, later := range slices.Backward(replicas) {
+	for _, later := range slices.Backward(r.listLaterReplicas(raftgroup.Access)) {
 		projects, err := sharing.PublishRestoreStages(tx, entry, later.extracts[raftgroup.Access])
 		if err != nil {
 			return err

@@ -121,10 +121,21 @@ func (a *agent) repeatRegistrations(ctx context.Context, response *pb.BeginEpoch
 			continue
 		}
 		isRestored = true
+		if current[name].GetId() != known.Collection.GetId() {
+			if err := a.applyNameChanges(ctx, known, logIndex); err != nil {
+				return false, err
+			}
+		}
 		merged := mergeRegistrations(current[name], known.Collection, a.isRegionInside)
 		orderErr := dropRemovedExclusions(merged, current[name], response.RegistrationIndexes[name], known)
 		isOwn := merged.Owner == response.GetPublisher().GetOwner()
-		if orderErr == nil && proto.Equal(merged, current[name]) || current[name] == nil && (merged.Unpublished || !isOwn) {
+		if current[name] == nil && (merged.Unpublished || !isOwn) {
+			if a.findCollection(name) != nil { // An agent that has kept running must stop scanning it.
+				merged.Unpublished, refused = true, append(refused, merged)
+			}
+			continue
+		}
+		if orderErr == nil && proto.Equal(merged, current[name]) {
 			continue
 		}
 		var registered *pb.RegisterCollectionResponse
@@ -158,6 +169,28 @@ func (a *agent) repeatRegistrations(ctx context.Context, response *pb.BeginEpoch
 	a.recordRegistrations(logIndex, confirmed...)
 	response.Collections = slices.Concat(confirmed, refused)
 	return isRestored, nil
+}
+
+// applyNameChanges records in known the transfer and the unpublication that the directory lists for its ID. The restore
+// that began the history of logIndex could not repeat them, because its backup lacked that ID.
+func (a *agent) applyNameChanges(ctx context.Context, known *pb.AgentRegistrations_Registration, logIndex uint64) error {
+	if raftgroup.IsLaterHistory(logIndex, a.runtime.Trust.GetDirectory().GetVersion()) {
+		if err := a.runtime.Core.RefreshDirectory(ctx); err != nil {
+			return errcode.FromRPC(err)
+		}
+	}
+	collection := known.Collection
+	for _, change := range a.runtime.Trust.GetDirectory().GetNameChanges() {
+		switch {
+		case change.NameId != collection.GetId():
+		case change.NewOwner != "":
+			collection.Owner = change.NewOwner
+		case change.Incarnation > collection.Incarnation:
+			collection.Unpublished, collection.Incarnation = true, change.Incarnation
+		}
+	}
+	a.recordRegistrations(known.LogIndex, collection)
+	return nil
 }
 
 // mergeRegistrations combines restored, which may be nil, with what the agent knew before the restore. Either may

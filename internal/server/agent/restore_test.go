@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -91,5 +92,33 @@ func TestAmbiguousRemovalKeepsAddedExclusions(t *testing.T) {
 		refusal := a.getUpdater(collectionName).registrationError.Load()
 		require.NotNil(t, refusal)
 		require.ErrorContains(t, *refusal, `["raw"] may have been removed`)
+	}
+}
+
+func TestLostCollectionIsRegisteredAgainUnlessTheDirectoryListsALaterChange(t *testing.T) {
+	const owner, collectionID = "owner@site01", 7
+	for name, test := range map[string]struct {
+		change       *pb.NameChange
+		isRegistered bool
+	}{
+		"unpublished":        {&pb.NameChange{NameId: collectionID, Incarnation: 2}, false},
+		"transferred":        {&pb.NameChange{NameId: collectionID, NewOwner: "other@site01"}, false},
+		"published again":    {&pb.NameChange{NameId: collectionID, Incarnation: 1}, true},
+		"transferred back":   {&pb.NameChange{NameId: collectionID, NewOwner: owner}, true},
+		"another collection": {&pb.NameChange{NameId: collectionID + 1, Incarnation: 2}, true},
+	} {
+		runtime, core := transporttest.NewFederation(t, site).NewServer(agentPrincipal).Runtime, &restoredPublishingClient{}
+		a := &agent{runtime: runtime, publishing: core, updaters: map[string]*updater{}}
+		a.recordRegistrations(9, &pb.Collection{Id: collectionID, Name: collectionName, Owner: owner, Incarnation: 1})
+		// The agent's record outlasts the directory's entry.
+		for i, changes := range [][]*pb.NameChange{{test.change}, nil} {
+			directory := proto.CloneOf(runtime.Trust.GetDirectory())
+			directory.Version, directory.NameChanges = 1<<40+uint64(i), changes
+			runtime.Trust.Update(directory)
+			_, err := a.repeatRegistrations(t.Context(),
+				&pb.BeginEpochResponse{Publisher: &pb.Publisher{Owner: owner}, AccessIndex: directory.Version})
+			require.NoError(t, err, name)
+			require.Equal(t, test.isRegistered, core.collection != nil, name)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -97,7 +98,8 @@ func selectRegion(reader kv.Reader, siteName, region string) (string, error) {
 
 func (m *mutation) unpublishCollection() (*pb.SharingResult, error) {
 	collection, err := GetOwnedCollection(m.tx, m.command.User, m.command.Name)
-	if err != nil || collection.Unpublished {
+	// A restore can leave a collection unpublished for its agent to publish again. A higher incarnation prevents that.
+	if err != nil || collection.Unpublished && m.entry.Version < version.Fenced {
 		return &pb.SharingResult{Collection: collection}, err
 	}
 	collection.Unpublished = true

@@ -16,16 +16,18 @@ func (m *mutation) recordNameChange(owner string, change *pb.NameChange) error {
 	return membership.RecordNameChange(m.tx, m.entry, site, change)
 }
 
-// CarryOverNameChanges repeats the transfers and unpublications that the directory in tx lists after knownIndex, the
-// last index of the backup and of the surviving replicas, and describes them. It follows each call of CarryOver.
-func CarryOverNameChanges(tx kv.Writer, entry kv.LogEntry, knownIndex uint64) (descriptions []string, _ error) {
+// CarryOverNameChanges repeats the transfers and unpublications that the directory in tx lists after backupIndex and
+// that no replica has supplied, and describes them. It follows each call of CarryOver.
+func CarryOverNameChanges(tx kv.Writer, entry kv.LogEntry, backupIndex uint64) (descriptions []string, _ error) {
 	directory, err := membership.GetDirectory(tx)
 	if err != nil {
 		return nil, err
 	}
 	c := &carryOver{tx: tx}
 	for _, change := range slices.Backward(directory.NameChanges) {
-		if change.LogIndex <= knownIndex {
+		if isApplied, err := isNameChangeApplied(tx, change); err != nil {
+			return nil, err
+		} else if isApplied || change.LogIndex <= backupIndex {
 			continue
 		}
 		// The history gets the change under its original index, but without its user and its time.
@@ -37,6 +39,23 @@ func CarryOverNameChanges(tx kv.Writer, entry kv.LogEntry, knownIndex uint64) (d
 		}
 	}
 	return c.Descriptions, nil
+}
+
+// isNameChangeApplied reports whether the name's history has change, or a later one of its kind. The index of a replica
+// does not tell: it may stem from a backup that lacked the name.
+func isNameChangeApplied(reader kv.Reader, change *pb.NameChange) (isApplied bool, _ error) {
+	action := "unpublish"
+	if change.NewOwner != "" {
+		action = "transfer"
+	}
+	lower, upper := makeKey(tableHistory, change.NameId, change.LogIndex), makeKey(tableHistory, change.NameId+1)
+	err := kv.ScanRange(reader, lower, upper, func(key, value []byte) error {
+		record := &pb.AuditRecord{}
+		err := decodeValue(key, value, record)
+		isApplied = isApplied || record.Action == action
+		return err
+	})
+	return isApplied, err
 }
 
 func (c *carryOver) repeatCollectionChange(m *mutation, change *pb.NameChange) (err error) {

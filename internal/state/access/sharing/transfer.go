@@ -62,7 +62,7 @@ func isApprover(directory *pb.Directory, siteName string) bool {
 }
 
 // GetAbandonedName returns name if the administrators of adminSite may act for its owner: that site is not
-// lost, and the owner is disabled or at a lost site.
+// lost, and the owner is disabled, at a lost site, or at a site that a restore has dropped.
 func GetAbandonedName(reader kv.Reader, directory *pb.Directory, adminSite, name string) (*Access, error) {
 	if !isApprover(directory, adminSite) {
 		return nil, errcode.New(errcode.Denied, "site %s is lost or expelled and cannot act for an owner", adminSite)
@@ -73,10 +73,15 @@ func GetAbandonedName(reader kv.Reader, directory *pb.Directory, adminSite, name
 		return nil, cmp.Or(err, refusal)
 	}
 	owner, ownerErr := membership.GetUser(reader, access.getOwner())
+	if errcode.Get(ownerErr) == errcode.NotFound && directory.FederationVersion >= version.Fenced {
+		ownerErr = nil // A restore keeps the transfer to a user whom the backup lacks.
+	}
 	if err = cmp.Or(err, ownerErr); err != nil {
 		return nil, err
 	}
-	if _, site, _ := strings.Cut(owner.Address, "@"); !owner.Disabled && !isSiteLost(directory, site) {
+	_, site, _ := strings.Cut(access.getOwner(), "@")
+	isSiteUnknown := owner == nil && membership.FindSite(directory, site) == nil
+	if !owner.GetDisabled() && !isSiteLost(directory, site) && !isSiteUnknown {
 		return nil, refusal
 	}
 	return access, nil

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -28,4 +29,22 @@ func TestTransferApprovalOfRevokedAdministratorsIsVoid(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, approveTransfer("site01"))
 	require.Zero(t, approveTransfer("site02"))
+}
+
+func TestAdministratorsTransferANameWhoseOwnerARestoreHasLost(t *testing.T) {
+	for lostOwner, expectedCode := range map[string]errcode.Code{
+		"bob@lost": errcode.OK, "bob@later": errcode.OK, "bob@site02": errcode.Denied,
+	} {
+		f := newFixture(t)
+		f.collection.Owner = lostOwner
+		require.NoError(t, kv.SetMessage(f.state, makeKey(tableCollection, f.collection.Id), f.collection))
+		directory, err := membership.GetDirectory(f.state)
+		require.NoError(t, err)
+		directory.Sites = append(directory.Sites, &pb.Site{Name: "lost", State: pb.SiteState_SITE_STATE_LOST})
+		_, err = GetAbandonedName(f.state, directory, "site01", "data")
+		require.Equal(t, errcode.NotFound, errcode.Get(err), "released versions keep their result")
+		directory.FederationVersion = version.Fenced
+		_, err = GetAbandonedName(f.state, directory, "site01", "data")
+		require.Equal(t, expectedCode, errcode.Get(err), lostOwner)
+	}
 }
