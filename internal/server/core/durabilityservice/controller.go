@@ -39,7 +39,7 @@ type controller struct {
 	// expulsionIndex is that of the latest approved expulsion, which this core first saw at expulsionSeenAt.
 	expulsionIndex  uint64
 	expulsionSeenAt time.Time
-	// directoryVersion is the result of getAwaitedVersion since directorySeenAt.
+	// directoryVersion is the result of getAwaitedVersion at directorySeenAt.
 	directoryVersion uint64
 	directorySeenAt  time.Time
 	// lastDepartureCheck is the time of the last check by completeOverdueDepartures.
@@ -78,15 +78,17 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 	if index := membership.GetLastExpulsionIndex(c.trust.GetDirectory()); index != c.expulsionIndex {
 		c.expulsionIndex, c.expulsionSeenAt = index, now
 	}
-	if version := getAwaitedVersion(c.trust.GetDirectory()); version != c.directoryVersion {
-		c.directoryVersion, c.directorySeenAt = version, now
-	}
 	c.chargeConsensusTraffic(now)
 	state, err := c.openSnapshot()
 	if err != nil {
 		return err
 	}
 	defer state.Close()
+	header, err := durability.GetHeader(state)
+	if err != nil {
+		return err
+	}
+	c.observeDirectory(c.trust.GetDirectory(), header.DirectoryVersion, now)
 	err = errors.Join(c.markSilentStores(ctx, state.table, now), c.repairRate.addSample(state, now))
 	if !c.replica.IsLeader(raftgroup.Durability) {
 		c.renewals = nil
@@ -116,6 +118,14 @@ func (c *controller) completeOverdueDepartures(ctx context.Context, state snapsh
 	c.lastDepartureCheck = now
 	defer c.expulsionWarnings.Store(nil) // `status` has the leader's.
 	return errors.Join(c.completeLeaves(ctx, state), c.completeExpulsions(ctx, state))
+}
+
+// observeDirectory restarts the wait for the leader only once durability has the last awaited directory, so that frequent
+// changes cannot extend it.
+func (c *controller) observeDirectory(directory *pb.Directory, syncedVersion uint64, now time.Time) {
+	if version := getAwaitedVersion(directory); version != c.directoryVersion && syncedVersion >= c.directoryVersion {
+		c.directoryVersion, c.directorySeenAt = version, now
+	}
 }
 
 // getAwaitedVersion returns the version of directory whose change restarts the wait for the leader. During a departure
