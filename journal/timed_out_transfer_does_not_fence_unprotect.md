@@ -18,6 +18,6 @@ a leader of `durability`. They exit 0 only with the mark, and can be repeated.
 readable each time, and `publish` is the command that opposes it. A mark would let a nightly protect cancel a withdrawal.
 
 **Cost.** One more read and commit for each transfer of a collection, which takes no effect without a leader of `durability`.
-An `unprotect` that begins during a transfer, and stalls, is still not fenced if that transfer times out.
+An `unprotect` that begins during a transfer, and stalls, needed [another fix](delayed_transfer_does_not_fence_later_unprotect.md).
 
 **Tests.** `TestCommandOrder`, `test/reproductions/loss/timed_out_transfer_does_not_fence_unprotect.py`.

@@ -46,6 +46,12 @@ func listAuthorityKeys(call Call, collection string) []uint64 {
 	return slices.Concat(hashObject("owner", collection), hashObject("user", call.CallerSite, call.CallerName))
 }
 
+// addTransferFence orders the call with keys against the transfers of collection.
+func addTransferFence(keys Keys, collection string) Keys {
+	keys.MarkedInAccess, keys.CheckedInAccess = hashObject("owner's release", collection), hashObject("owner", collection)
+	return keys
+}
+
 func getNodeKeys(call Call, request namedRequest) Keys {
 	return makeExclusiveKeys("node", call.CallerSite, request.GetName())
 }
@@ -85,7 +91,8 @@ func getUnpublishKeys(_ Call, request *pb.ChangeNameRequest) Keys {
 
 func getTransferKeys(_ Call, request *pb.ChangeNameRequest) Keys {
 	keys := makeExclusiveKeys("owner", request.Name)
-	keys.Checked = slices.Concat(keys.Checked, hashObject("grant", request.Name, request.NewOwner))
+	keys.Checked = slices.Concat(keys.Checked, hashObject("grant", request.Name, request.NewOwner),
+		hashObject("owner's release", request.Name))
 	keys.MarkedInDurability = keys.Marked
 	return keys
 }
@@ -245,11 +252,11 @@ func getPruneKeys(call Call, request *pb.PruneSnapshotsRequest) Keys {
 		return Keys{}
 	}
 	undoKeys := subtrees{call.CollectionID, [][]byte{nil}}.listCheckedKeys("undo")
-	return Keys{
+	return addTransferFence(Keys{
 		Marked: hashObject("prune", call.CollectionID),
 		Checked: slices.Concat(
 			hashObject("snapshots", call.CollectionID), undoKeys, listAuthorityKeys(call, request.Collection)),
-	}
+	}, request.Collection)
 }
 
 func getCopyUpdateKeys(call Call, request *pb.UpdateCopiesRequest) Keys {
@@ -270,7 +277,7 @@ func getCopyUpdateKeys(call Call, request *pb.UpdateCopiesRequest) Keys {
 		keys.Opposed = append(keys.Opposed, selected.listCheckedKeys("protect")...)
 	}
 	keys.Checked = append(keys.Checked, listAuthorityKeys(call, request.Collection)...)
-	return keys
+	return addTransferFence(keys, request.Collection)
 }
 
 func getNarrowingKeys(_ Call, request *pb.NarrowRegionRequest) Keys {

@@ -31,6 +31,9 @@ type Keys struct {
 	// MarkedInDurability are marked there after a call of access has ended a right. Only a proposer checks rights for
 	// durability, so its late proposal would still apply.
 	MarkedInDurability []uint64
+	// MarkedInAccess and CheckedInAccess are committed there before the first proposal of a call of durability, so
+	// that a late transfer cannot apply between its authorization and that proposal.
+	MarkedInAccess, CheckedInAccess []uint64
 }
 
 // IsEmpty reports whether the call conflicts with no other.

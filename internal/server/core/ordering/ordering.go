@@ -102,6 +102,20 @@ func (a *attempt) markInDurability(ctx context.Context) error {
 	return err
 }
 
+func (a *attempt) markInAccess(ctx context.Context, keys commandorder.Keys) error {
+	if len(keys.MarkedInAccess) == 0 || a.hasProposed.Load() || a.replica.GetVersion(raftgroup.Access) < version.Fenced {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	result, err := a.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Order: &pb.CommandOrder{
+		CallId: commandorder.NewID(), ReadIndex: a.command.GetHeader().ReadIndexes[raftgroup.Access],
+		MarkedKeys: keys.MarkedInAccess, CheckedKeys: keys.CheckedInAccess,
+	}})
+	a.recordRejection(raftgroup.Access, result, err)
+	return err
+}
+
 // markBeforeTransfer fences the earlier releases of an owner who transfers a collection. The call can end between its
 // commit and its later mark, and a former owner cannot repeat it.
 func (a *attempt) markBeforeTransfer(ctx context.Context, proposal consensus.Proposal) error {
@@ -136,23 +150,38 @@ func (a *attempt) proposeInOrder(ctx context.Context, proposal consensus.Proposa
 	if err := a.command.GetRejection(); err != nil {
 		return consensus.Result{}, err
 	}
-	if err := a.addOrder(ctx, &proposal); err != nil || proposal.Message == nil && proposal.Order == nil {
+	keys, err := a.getKeys(ctx)
+	if err != nil {
 		return consensus.Result{}, err
+	}
+	if a.addOrder(ctx, keys, &proposal); proposal.Message == nil && proposal.Order == nil {
+		return consensus.Result{}, nil
+	}
+	if proposal.Message != nil {
+		if err := a.markInAccess(ctx, keys); err != nil {
+			return consensus.Result{}, err
+		}
 	}
 	if err := a.markBeforeTransfer(ctx, proposal); err != nil {
 		return consensus.Result{}, err
 	}
 	result, err := a.proposePastFences(ctx, proposal)
+	if err == nil && !a.hasProposed.Swap(true) && proposal.Group == raftgroup.Durability {
+		// The caller's next command takes its read index from this replica. Handlers of access wait by themselves.
+		ctx, cancel := context.WithTimeout(ctx, maxApplyWait)
+		defer cancel()
+		_ = a.replica.WaitApplied(ctx, proposal.Group, result.Index)
+	}
+	a.recordRejection(proposal.Group, result, err)
+	return result, err
+}
+
+// recordRejection ends the attempt if group has rejected a proposal as out of order, with result and err.
+func (a *attempt) recordRejection(group raftgroup.ID, result consensus.Result, err error) {
 	switch {
 	case err == nil:
-		if !a.hasProposed.Swap(true) && proposal.Group == raftgroup.Durability {
-			// The caller's next command takes its read index from this replica. Handlers of access wait by themselves.
-			ctx, cancel := context.WithTimeout(ctx, maxApplyWait)
-			defer cancel()
-			_ = a.replica.WaitApplied(ctx, proposal.Group, result.Index)
-		}
 	case result.IsOutOfOrder && errcode.Get(err) == errcode.Unavailable:
-		update := &pb.CommandHeader{ReadIndexes: map[raftgroup.ID]uint64{proposal.Group: result.Index}}
+		update := &pb.CommandHeader{ReadIndexes: map[raftgroup.ID]uint64{group: result.Index}}
 		update.StaleCount = a.command.GetHeader().StaleCount + 1
 		if a.hasProposed.Load() {
 			update.Id = commandorder.NewID() // The command is known to be unfinished, so it starts again.
@@ -161,7 +190,6 @@ func (a *attempt) proposeInOrder(ctx context.Context, proposal consensus.Proposa
 	case result.IsOutOfOrder:
 		a.command.SetRejection(err)
 	}
-	return result, err
 }
 
 // proposePastFences repeats proposal while its fence keys reject it and ctx lasts.
@@ -179,10 +207,9 @@ func (a *attempt) proposePastFences(ctx context.Context, proposal consensus.Prop
 	}
 }
 
-func (a *attempt) addOrder(ctx context.Context, proposal *consensus.Proposal) error {
-	keys, err := a.getKeys(ctx)
-	if err != nil || keys.IsEmpty() {
-		return err
+func (a *attempt) addOrder(ctx context.Context, keys commandorder.Keys, proposal *consensus.Proposal) {
+	if keys.IsEmpty() {
+		return
 	}
 	if commandorder.OmitsMarks(ctx) {
 		keys.Marked = nil
@@ -213,7 +240,6 @@ func (a *attempt) addOrder(ctx context.Context, proposal *consensus.Proposal) er
 			FenceKeys: keys.Fences, ProposerIndex: a.replica.GetAppliedIndex(proposal.Group),
 		}
 	}
-	return nil
 }
 
 func (a *attempt) getKeys(ctx context.Context) (commandorder.Keys, error) {

@@ -261,6 +261,27 @@ func TestRetryAfterALostReplyDoesNotUndoTheOppositeCommand(t *testing.T) {
 	}
 }
 
+func TestReleaseAndTransferFenceEachOtherInAccess(t *testing.T) {
+	f := newFixture(t)
+	transfer := call{"TransferName", &pb.ChangeNameRequest{}}
+	for _, release := range []call{unprotect, prune} {
+		ctx := f.beginCommand()
+		require.NoError(t, f.runCommand(release))
+		require.True(t, commandorder.IsStale(f.sendCall(ctx, f.direct, transfer)), release.name)
+		require.NoError(t, f.sendCall(ctx, f.direct, transfer), "a client that still waits continues")
+
+		// This transfer commits after the release was authorized, and ends before its mark in durability.
+		ctx = f.beginCommand()
+		f.swapHandler(func(propose func() error) error {
+			return errors.Join(propose(), errcode.New(errcode.Unavailable, "timeout"))
+		})
+		require.Error(t, f.sendCall(f.beginCommand(), f.direct, transfer))
+		expectedCount := f.getCommandCount()
+		require.True(t, commandorder.IsStale(f.sendCall(ctx, f.direct, release)), release.name)
+		require.Equal(t, expectedCount, f.getCommandCount())
+	}
+}
+
 func TestCallThatChangesNothingFencesAnEarlierOne(t *testing.T) {
 	f := newFixture(t)
 	ctx := f.beginCommand()
