@@ -33,3 +33,4 @@ too. Only a read on another machine excludes these: `fetch --source durable`.
 **Tests.** `TestStripeWithAWrongBlockIsNotCommitted` and `TestPayloadWithAWrongKeyIsNotSent` fail without the fix. Also
 `TestCompactionDetectsChangedBytesAndKeys` and `TestWriterDetectsACapsuleThatNoReaderCanOpen`.
 `TestOnlyTheCapsuleOfAStripesSeedIsAccepted` was an expected failure that asked a core for this check; it now asks the writer.
+`TestKnownIssueByteChangesBetweenItsCheckAndItsParity` is an expected failure.

@@ -127,6 +127,7 @@ func TestResetReplicaIsAWitnessAndASource(t *testing.T) {
 	f.waitUntilReadable("data")
 	f.RunAsUser(t, owner, "cat", "study:data/file")
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/dropped")
+	require.Contains(t, string(f.RunAsUser(t, owner, "stat", "study:data/redacted", "--json").Stdout), `"size":6`)
 	f.RunAsUser(t, owner, "publish", root, "--name", "data") // The agent may not have scanned yet.
 	require.Equal(t, "public", string(f.RunAsUser(t, owner, "cat", "study:data/redacted").Stdout))
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/dropped", "--tag", "first")

@@ -5,10 +5,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/content/contenttest"
+	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/format/threshold/thresholdtest"
 )
@@ -117,4 +120,34 @@ func TestCompactionDetectsChangedBytesAndKeys(t *testing.T) {
 	requireWriterFault(t, payload.fillRange(t.Context(), make([]byte, 1000), 0))
 	payload.items[0].Record.Moved.MaskedKey[0] ^= 1
 	requireWriterFault(t, payload.verifyMaskedKeys())
+}
+
+// bitFlipPayload changes a byte after its payload has verified it.
+type bitFlipPayload struct{ rangeFiller }
+
+func (p bitFlipPayload) fillRange(ctx context.Context, target []byte, offset uint64) error {
+	err := p.rangeFiller.fillRange(ctx, target, offset)
+	target[0] ^= 1
+	return err
+}
+
+func TestKnownIssueByteChangesBetweenItsCheckAndItsParity(t *testing.T) {
+	f := &fixture{memory: &contenttest.Source{}, contents: map[string][]byte{}}
+	f.addFiles(1000)
+	publicKey := thresholdtest.Generate(t, 2, "a", "b").Epoch.GetPublicKey()
+	for plan, err := range planStripes(listFiles(f.files, nil), defaultLimits) {
+		require.NoError(t, err)
+		geometry, err := erasure.NewGeometry(&pb.Layout{DataGroupCount: 2, DataFragmentCount: 2}, plan.payloadSize)
+		require.NoError(t, err)
+		payload, err := newPayload(f.memory, plan, 1, publicKey, pack.NewSeed(), nil)
+		require.NoError(t, err)
+		encoder := newStripeEncoder(bitFlipPayload{payload}, geometry, semaphore.NewWeighted(1))
+		pass := encoder.startPass(t.Context(), allGroups, 0, passEvents{})
+		encoder.running.Wait()
+		pass.cancel()
+		payload.closeReaders()
+		require.NoError(t, pass.batches[0].err, "the expected failure is absent; update the known issues")
+		t.Skip("expected failure: the encoder computes the parity of a byte that changed after its check")
+	}
+	t.Fatal("no stripe was planned")
 }
