@@ -11,7 +11,9 @@ import (
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 )
 
-func (p *regionPolicy) getNarrowingsFileName() string { return "narrowings-" + p.collection.Name }
+func (p *regionPolicy) getNarrowingsFileName() string { return getNarrowingsFileName(p.collection) }
+
+func getNarrowingsFileName(collection *pb.Collection) string { return "narrowings-" + collection.Name }
 
 // recordNarrowing keeps the confirmed rules of a protect in the agent's state, which outlives every replica.
 func (p *regionPolicy) recordNarrowing(ctx context.Context) error {
@@ -73,4 +75,27 @@ func (p *regionPolicy) repeatNarrowings(ctx context.Context) error {
 	}
 	_, err := p.requestRegions(ctx, nil, 0)
 	return err
+}
+
+// checkRestoredStripeRegion refuses to regenerate a stripe that a narrowing may have deleted before a restore, which
+// the core need not know. Paths are not compared, because an item names only the first path of its content. No group
+// is allowed inside the region either, because repair would decode the others from it.
+func (a *agent) checkRestoredStripeRegion(collection *pb.Collection, stripe *pb.Stripe, repairLogIndex uint64) error {
+	if !raftgroup.IsLaterHistory(repairLogIndex, stripe.Id) {
+		return nil
+	}
+	record := &pb.AgentNarrowings{}
+	if err := a.readRecord(getNarrowingsFileName(collection), record); err != nil {
+		return err
+	}
+	isNarrower := func(other string) bool {
+		return a.isRegionInside(other, stripe.Region) && !a.isRegionInside(stripe.Region, other)
+	}
+	if isNarrower(collection.Region) || slices.ContainsFunc(record.Narrowings, func(narrowing *pb.AgentNarrowings_Narrowing) bool {
+		return !raftgroup.IsSameHistory(narrowing.LogIndex, repairLogIndex) && isNarrower(narrowing.Region)
+	}) {
+		return errcode.New(errcode.Corrupt, "stripe %d precedes a restore, and may have data that was narrowed from its region %q",
+			stripe.Id, stripe.Region)
+	}
+	return nil
 }

@@ -62,3 +62,31 @@ func TestRefusedRepetitionFailsOnlyItsOwnFiles(t *testing.T) {
 	expected := map[string]errcode.Code{"e/a": errcode.OK, "g/a": errcode.Placement, "general": errcode.OK}
 	require.Equal(t, expected, codeByPath)
 }
+
+func TestNoRegenerationOfARestoredStripeThatWasNarrowed(t *testing.T) {
+	const narrowRegion, restoreIndex = "north", 1 << 40
+	federation := transporttest.NewFederation(t, site, "outside")
+	federation.UpdateSite(site, func(member *pb.Site) { member.Regions = append(member.Regions, narrowRegion) })
+	a := &agent{runtime: federation.NewServer(agentPrincipal).Runtime}
+	for name, test := range map[string]struct {
+		collectionRegion, stripeRegion string
+		stripeID, narrowingIndex       uint64
+		expected                       errcode.Code
+	}{
+		"collection":         {narrowRegion, transporttest.Region, 1, 0, errcode.Corrupt},
+		"path":               {transporttest.Region, transporttest.Region, 1, 100, errcode.Corrupt},
+		"no-narrowing":       {transporttest.Region, transporttest.Region, 1, 0, errcode.OK},
+		"narrow-stripe":      {narrowRegion, narrowRegion, 1, 100, errcode.OK},
+		"later-stripe":       {transporttest.Region, transporttest.Region, restoreIndex + 1, 100, errcode.OK},
+		"later-confirmation": {transporttest.Region, transporttest.Region, 1, restoreIndex + 1, errcode.OK},
+	} {
+		collection, record := &pb.Collection{Name: name, Region: test.collectionRegion}, &pb.AgentNarrowings{}
+		require.NoError(t, a.updateRecord(getNarrowingsFileName(collection), record, func() {
+			if test.narrowingIndex != 0 {
+				record.Narrowings = []*pb.AgentNarrowings_Narrowing{{Region: narrowRegion, LogIndex: test.narrowingIndex}}
+			}
+		}))
+		err := a.checkRestoredStripeRegion(collection, &pb.Stripe{Id: test.stripeID, Region: test.stripeRegion}, restoreIndex+100)
+		require.Equal(t, test.expected, errcode.Get(err), name)
+	}
+}

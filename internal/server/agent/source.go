@@ -50,13 +50,19 @@ func (a *agent) newSource() *source {
 }
 
 // openCollectionSource implements protect.SourceOpener.
-func (a *agent) openCollectionSource(ctx context.Context, collectionID uint64) (*pb.Collection, content.Source, func(), error) {
+func (a *agent) openCollectionSource(
+	ctx context.Context, stripe *pb.Stripe, repairLogIndex uint64,
+) (*pb.Collection, content.Source, func(), error) {
+	collectionID := stripe.GetCollectionId()
 	if _, err := a.getOwner(ctx); err != nil {
 		return nil, nil, nil, err
 	}
 	collection := a.getCollection(collectionID)
 	if collection == nil {
 		return nil, nil, nil, errcode.New(errcode.NotFound, "agent %q does not publish collection %d", a.runtime.Principal.GetAddress(), collectionID)
+	}
+	if err := a.checkRestoredStripeRegion(collection, stripe, repairLogIndex); err != nil {
+		return nil, nil, nil, err
 	}
 	// Decoding is faster than waiting, and a blocked request would hold memory that other collections need.
 	if a.getUpdater(collection.Name).fileCalls.DescribeOverdueCall(maxRegenerationDelay) != "" {

@@ -30,9 +30,11 @@ const (
 	maxRegenerationBytes = 256 << 20
 )
 
-// SourceOpener returns one of the agent's collections with a source of its files, and a function
-// that closes the source.
-type SourceOpener func(ctx context.Context, collectionID uint64) (collection *pb.Collection, source content.Source, closeSource func(), err error)
+// SourceOpener returns the collection of stripe with a source of its files, and a function that closes the source.
+// repairLogIndex is that of the group to regenerate.
+type SourceOpener func(
+	ctx context.Context, stripe *pb.Stripe, repairLogIndex uint64,
+) (collection *pb.Collection, source content.Source, closeSource func(), err error)
 
 // regenerator encodes lost groups again from the originals, for the stores that repair them.
 type regenerator struct {
@@ -143,7 +145,7 @@ func (r *regenerator) openStripe(
 	if err != nil {
 		return nil, err
 	}
-	collection, source, closeSource, err := r.openSource(ctx, stripe.GetCollectionId())
+	collection, source, closeSource, err := r.openSource(ctx, stripe, regeneration.GetLogIndex())
 	if err != nil {
 		return nil, err
 	}
