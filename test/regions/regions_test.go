@@ -108,6 +108,7 @@ func TestRegions(t *testing.T) {
 		{"a project's link targets follow the rules of their links", testProjectLinkTargets},
 		{"the target of a changed pinned link stays in its region", testChangedPinnedLink},
 		{"the target behind a changed saved link stays in its region", testChangedSavedLink},
+		{"the target of a changed link whose text is cached is saved in its region", testChangedCachedLinks},
 		{"a project cancels releases without the originals", testReleaseWithoutOriginals},
 		{"a project cancels the release of a refused link target", testReleaseOfRefusedTarget},
 		{"a requested region follows a link to another directory", testRedirectedLink},
@@ -318,10 +319,10 @@ func testSharedBlobInTwoRegions(f fixture) {
 		saved := f.federation.RunAsUser(f.T, ownerSite, "cat", "split:e2/"+name, "--snapshot", "1").Stdout
 		require.True(f, slices.Equal(data, saved), name)
 	}
+	type savedVersion struct{ Path, Region string }
 	versions := f.federation.RunAsUser(f.T, ownerSite, "ls", "split:e2", "--recursive", "--versions", "--json")
-	for _, version := range simtest.DecodeLines[struct{ Path, Region string }](f.T, versions) {
-		require.Equal(f, "east", version.Region, version.Path)
-	}
+	require.ElementsMatch(f, []savedVersion{{"e2/a", "east"}, {"e2/empty", "east"}, {"e2/large", "east"}, {"e2/large", "east"}},
+		simtest.DecodeLines[savedVersion](f.T, versions))
 	require.NoError(f, os.Remove(filepath.Join(directory, "released", "a")))
 	f.requireExit(0, "unprotect", "split:released")
 	require.Contains(f, f.requireExit(6, "protect", "split:released", "--region", "east"), "another path still has the same")

@@ -30,6 +30,7 @@ func TestRestoreForgetsTheLinksThatItHides(t *testing.T) {
 	rules, err := LoadProjectRules(backup, project)
 	require.NoError(t, err)
 	require.Equal(t, [][]byte{[]byte("second")}, rules.GetLinkGraph(collectionID).ListLinksThrough(file))
+	require.Empty(t, rules.GetLinkGraph(collectionID).GetTargets([]byte("all")))
 	visibility, err := LoadVisibility(backup, project.Id, project.ItemVersion)
 	require.NoError(t, err)
 	require.Zero(t, visibility.GetRemovalVersion(collectionID, file))

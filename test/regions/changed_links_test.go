@@ -1,0 +1,40 @@
+package regions
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/stretchr/testify/require"
+)
+
+// testChangedCachedLinks makes the changes of testChangedPinnedLink and testChangedSavedLink with an intact stat cache.
+func testChangedCachedLinks(f fixture) {
+	for i, change := range []struct {
+		path, target string // The link at path is removed if target is empty.
+		isAliasSaved bool
+	}{{"current", "v2", false}, {"n/link", "../v2/object", false}, {"n/link", "", false}, {"current", "v2", true}} {
+		name, project := fmt.Sprint("cached", i), fmt.Sprint("cached-project", i)
+		directory := f.publishFiles(name, "n/a", "v1/a", "v2/object")
+		f.setLink(directory, "current", "v1")
+		f.requireExit(0, "protect", name+":n", "--region", "north")
+		if change.isAliasSaved {
+			f.requireExit(0, "protect", name+":")
+		}
+		f.setLink(directory, "n/link", "../current/object")
+		f.publishFiles(name, "v1/object")
+		f.requireExit(0, "project", "create", project)
+		f.requireExit(0, "project", "add", project, name+":n", "--links", "content")
+		if change.target == "" {
+			require.NoError(f, os.Remove(filepath.Join(directory, change.path)))
+		} else {
+			f.setLink(directory, change.path, change.target)
+		}
+		expectedCode := 5 // The pinned version of the link has no copy.
+		if change.isAliasSaved {
+			expectedCode = 0
+		}
+		f.requireExit(expectedCode, "protect", project+":")
+		f.requireStoredInRegion("north", name, "v1/object", []byte(name+":v1/object"))
+	}
+}
