@@ -31,8 +31,9 @@ const (
 	inputBufferSize = 64 << 10
 	// maxLayerCount admits a compressed tar file inside another one.
 	maxLayerCount = 4
-	// A decoder that yields nothing has still allocated its window or decoded a block, which counts as these sizes.
-	flateDecoderBytes, blockDecoderBytes = 4 << 10, 256 << 10
+	// decoderBytes is counted for each compressed stream and ZIP member, since one that yields nothing costs time too.
+	// It does not exceed a tar header, so that small members cannot use up the limit long before their output does.
+	decoderBytes = 512
 	// maxZstdWindowBytes is the largest window of the zstd command without --long or --ultra.
 	maxZstdWindowBytes = 8 << 20
 
@@ -49,6 +50,8 @@ const (
 type archiveInspector struct {
 	remainingBytes, bzip2Bytes int64
 	layerCount                 int
+	// zstdDecoders keeps the window of each layer for its next stream. They have no goroutines, and need no Close.
+	zstdDecoders [maxLayerCount]*zstd.Decoder
 	// reportProgress is as in InspectingReader.
 	reportProgress func(readByteCount int) error
 	// err is the first failure to read the file or to report progress. It ends the search.
@@ -136,25 +139,30 @@ func (a *archiveInspector) inspectHead(head []byte, rest io.Reader) bool {
 		bytes.HasPrefix(head, []byte("PK00"+zipSignature)):
 		return a.inspectZip(openInput())
 	case bytes.HasPrefix(head, []byte("\x1f\x8b\x08")):
-		a.remainingBytes -= flateDecoderBytes
+		a.remainingBytes -= decoderBytes
 		decoder, err := gzip.NewReader(openInput())
 		return err == nil && a.inspectMember(decoder)
 	case bytes.HasPrefix(head, []byte("BZh")):
-		a.remainingBytes -= blockDecoderBytes
+		a.remainingBytes -= decoderBytes
+		a.bzip2Bytes += decoderBytes
 		return a.inspectMember(bzip2Reader{a, bzip2.NewReader(openInput())})
 	// The output of pzstd begins with a skippable frame.
 	case bytes.HasPrefix(head, []byte("\x28\xb5\x2f\xfd")),
 		len(head) > 0 && head[0]>>4 == 5 && bytes.HasPrefix(head[1:], []byte("\x2a\x4d\x18")):
-		a.remainingBytes -= blockDecoderBytes
-		decoder, err := zstd.NewReader(openInput(),
-			zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
-		if err != nil {
-			return false
-		}
-		defer decoder.Close()
-		return a.inspectMember(decoder)
+		a.remainingBytes -= decoderBytes
+		decoder, err := a.openZstd(openInput())
+		return err == nil && a.inspectMember(decoder)
 	}
 	return false
+}
+
+func (a *archiveInspector) openZstd(input io.Reader) (_ *zstd.Decoder, err error) {
+	if decoder := a.zstdDecoders[a.layerCount]; decoder != nil {
+		return decoder, decoder.Reset(input)
+	}
+	a.zstdDecoders[a.layerCount], err = zstd.NewReader(input,
+		zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
+	return a.zstdDecoders[a.layerCount], err
 }
 
 func (a *archiveInspector) inspectMember(member io.Reader) bool {
@@ -230,7 +238,7 @@ func (a *archiveInspector) inspectZip(input *bufio.Reader) bool {
 		}
 		order, fields := binary.LittleEndian, header[len(zipSignature):]
 		flags, method, size := order.Uint16(fields[2:]), order.Uint16(fields[4:]), order.Uint32(fields[14:])
-		a.remainingBytes -= flateDecoderBytes
+		a.remainingBytes -= decoderBytes
 		// Compressed data has the signature by chance.
 		if method > maxZipMethod {
 			_, _ = input.Discard(len(zipSignature))

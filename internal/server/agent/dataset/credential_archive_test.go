@@ -193,3 +193,16 @@ func TestCredentialIsFoundInVariantsOfEachFormat(t *testing.T) {
 		assert.ErrorIs(t, err, ErrCredential, name)
 	}
 }
+
+func TestCredentialIsFoundAfterManySmallCompressedMembers(t *testing.T) {
+	const emptyBzip2 = "BZh9\x17\x72\x45\x38\x50\x90\x00\x00\x00\x00"
+	for _, format := range []string{"bzip2", "zstd", "gzip", "zip"} {
+		member := []byte(emptyBzip2)
+		if format != "bzip2" {
+			member = packMembers(t, format)
+		}
+		members := append(slices.Repeat([][]byte{member}, 2500), packMembers(t, "zstd", []byte("FSST\x01\x00key")))
+		_, err := inspectFile(packMembers(t, "zstd", members...))
+		assert.ErrorIs(t, err, ErrCredential, format)
+	}
+}
