@@ -51,11 +51,11 @@ func HasCredential(head []byte) bool {
 	return newArchiveInspector(uint64(len(head))).inspectHead(head, bytes.NewReader(nil))
 }
 
-// ErrCredential is the result of reading the first block of a credential through an InspectingReader.
+// ErrCredential is the result of reading a credential through an InspectingReader.
 var ErrCredential = errors.New("the file holds a credential")
 
 // InspectingReader reads the blocks of File. With the first one it searches for a credential, in an archive up to
-// Size bytes.
+// Size bytes. With each one it searches the ZIP members that begin there.
 type InspectingReader struct {
 	File io.ReaderAt
 	Size uint64
@@ -66,19 +66,32 @@ type InspectingReader struct {
 // ReadAt implements io.ReaderAt.
 func (r InspectingReader) ReadAt(data []byte, offset int64) (int, error) {
 	size, err := r.File.ReadAt(data, offset)
-	if offset != 0 {
-		return size, err
+	if offset == 0 {
+		searchErr := r.searchFile(r.Size, func(inspector *archiveInspector, file *io.SectionReader) bool {
+			_, _ = file.Seek(int64(size), io.SeekStart) // fails only for a negative offset
+			return inspector.inspectHead(data[:size], file)
+		})
+		if searchErr != nil {
+			return 0, searchErr
+		}
 	}
-	inspector := newArchiveInspector(r.Size)
-	inspector.reportProgress = r.ReportProgress
-	rest := io.NewSectionReader(observedFile{inspector, r.File}, 0, int64(r.Size))
-	_, _ = rest.Seek(int64(size), io.SeekStart) // fails only for a negative offset
-	if inspector.inspectHead(data[:size], rest) {
-		return 0, ErrCredential
-	} else if inspector.err != nil {
-		return 0, inspector.err
+	searchErr := r.searchFile(uint64(size), func(inspector *archiveInspector, file *io.SectionReader) bool {
+		return inspector.inspectZipMembersInBlock(file, data[:size], offset)
+	})
+	if searchErr != nil {
+		return 0, searchErr
 	}
 	return size, err
+}
+
+// searchFile runs hasCredential within the limits for inputSize bytes. It returns ErrCredential or a read error.
+func (r InspectingReader) searchFile(inputSize uint64, hasCredential func(*archiveInspector, *io.SectionReader) bool) error {
+	inspector := newArchiveInspector(inputSize)
+	inspector.reportProgress = r.ReportProgress
+	if hasCredential(inspector, io.NewSectionReader(observedFile{inspector, r.File}, 0, int64(r.Size))) {
+		return ErrCredential
+	}
+	return inspector.err
 }
 
 func hasPlainCredential(head []byte) bool {

@@ -232,35 +232,70 @@ func skipTarPadding(input *bufio.Reader) bool {
 func (a *archiveInspector) inspectZip(input *bufio.Reader) bool {
 	for a.remainingBytes > 0 {
 		_, skipErr := io.Copy(io.Discard, zipDataReader{input})
-		header, err := input.Peek(len(zipSignature) + zipHeaderSize)
-		if skipErr != nil || err != nil {
+		if _, err := input.Peek(len(zipSignature) + zipHeaderSize); skipErr != nil || err != nil {
 			return false
 		}
-		order, fields := binary.LittleEndian, header[len(zipSignature):]
-		flags, method, size := order.Uint16(fields[2:]), order.Uint16(fields[4:]), order.Uint32(fields[14:])
-		a.remainingBytes -= decoderBytes
-		// Compressed data has the signature by chance.
-		if method > maxZipMethod {
-			_, _ = input.Discard(len(zipSignature))
-			continue
-		}
-		nameSize, extra := int(order.Uint16(fields[22:])), make([]byte, order.Uint16(fields[24:]))
-		_, _ = input.Discard(len(header) + nameSize)
-		_, _ = io.ReadFull(input, extra) // The next Peek fails too.
-		var member io.Reader = input
-		if flags&zipDescriptorFlag == 0 {
-			member = io.LimitReader(input, getZipMemberSize(size, extra))
-		} else if method != zip.Deflate {
-			member = &describedMemberReader{input: input}
-		}
-		if method == zip.Deflate {
-			member = flate.NewReader(member)
-		}
-		if a.inspectMember(member) {
+		if a.inspectZipMember(input) {
 			return true
 		}
 	}
 	return false
+}
+
+// inspectZipMembersInBlock searches the ZIP members that begin in block, which is at offset in file. A later segment
+// of a split ZIP file and a self-extracting one have no signature at their start.
+func (a *archiveInspector) inspectZipMembersInBlock(file *io.SectionReader, block []byte, offset int64) bool {
+	for end := offset + int64(len(block)); a.remainingBytes > 0; block = block[1:] {
+		block = skipToZipSignature(block)
+		if len(block) == 0 {
+			return false
+		}
+		if a.inspectZipMember(bufio.NewReader(io.NewSectionReader(file, end-int64(len(block)), file.Size()))) {
+			return true
+		}
+	}
+	return false
+}
+
+// skipToZipSignature returns the rest of block from its first zipSignature, which its end may truncate.
+func skipToZipSignature(block []byte) []byte {
+	if index := bytes.Index(block, []byte(zipSignature)); index >= 0 {
+		return block[index:]
+	}
+	block = block[max(0, len(block)-len(zipSignature)):]
+	for !bytes.HasPrefix([]byte(zipSignature), block) {
+		block = block[1:]
+	}
+	return block
+}
+
+// inspectZipMember searches the member at the start of input. It consumes nothing if input has no header there.
+func (a *archiveInspector) inspectZipMember(input *bufio.Reader) bool {
+	header, err := input.Peek(len(zipSignature) + zipHeaderSize)
+	if err != nil || !bytes.HasPrefix(header, []byte(zipSignature)) {
+		return false
+	}
+	order, fields := binary.LittleEndian, header[len(zipSignature):]
+	flags, method, size := order.Uint16(fields[2:]), order.Uint16(fields[4:]), order.Uint32(fields[14:])
+	a.remainingBytes -= decoderBytes
+	// Compressed data has the signature by chance.
+	if method > maxZipMethod {
+		_, _ = input.Discard(len(zipSignature))
+		return false
+	}
+	nameSize, extra := int(order.Uint16(fields[22:])), make([]byte, order.Uint16(fields[24:]))
+	_, _ = input.Discard(len(header) + nameSize)
+	_, _ = io.ReadFull(input, extra) // The next Peek fails too.
+	var member io.Reader = input
+	if flags&zipDescriptorFlag == 0 {
+		member = io.LimitReader(input, getZipMemberSize(size, extra))
+	} else if method != zip.Deflate {
+		member = &describedMemberReader{input: input}
+	}
+	if method == zip.Deflate {
+		member = flate.NewReader(member)
+	}
+	return a.inspectMember(member)
 }
 
 // getZipMemberSize takes the compressed size and the extra field of a local header.

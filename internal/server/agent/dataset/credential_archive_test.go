@@ -206,3 +206,22 @@ func TestCredentialIsFoundAfterManySmallCompressedMembers(t *testing.T) {
 		assert.ErrorIs(t, err, ErrCredential, format)
 	}
 }
+
+func TestCredentialIsFoundInAZipMemberAtAnyOffset(t *testing.T) {
+	key, noise := []byte("FSST\x01\x00key"), generateNoise(2*content.BlockSize)
+	hashFile := func(parts ...[]byte) error {
+		file := slices.Concat(parts...)
+		size := uint64(len(file))
+		_, err := content.HashFile(t.Context(), InspectingReader{File: bytes.NewReader(file), Size: size}, size, content.HashOptions{})
+		return err
+	}
+	for _, format := range []string{"zip", "stored zip", "sized zip"} {
+		for _, offset := range []int{1, content.BlockSize - 20, content.BlockSize - 3, content.BlockSize - 1, len(noise)} {
+			require.NoError(t, hashFile(noise[:offset], packMembers(t, format, noise[:100]), []byte(zipSignature)))
+			assert.ErrorIs(t, hashFile(noise[:offset], packMembers(t, format, key), noise), ErrCredential,
+				"%s at offset %d", format, offset)
+		}
+	}
+	truncatedZip := packMembers(t, "sized zip", noise)[:100]
+	assert.ErrorIs(t, hashFile(packMembers(t, "sized zip", slices.Concat(noise, truncatedZip), key)), ErrCredential)
+}

@@ -56,7 +56,7 @@ type stableFile struct {
 	reportInspection func(readByteCount int) error
 }
 
-// ReadAt returns errCredential instead of the first block of a credential.
+// ReadAt returns errCredential instead of a block in which it finds a credential.
 func (f *stableFile) ReadAt(data []byte, offset int64) (int, error) {
 	reader := dataset.InspectingReader{File: f.File, Size: f.stat.Size, ReportProgress: f.reportInspection}
 	return reader.ReadAt(data, offset)
