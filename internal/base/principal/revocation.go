@@ -2,10 +2,10 @@ package principal
 
 import (
 	"math"
-	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 )
 
 var revocationHints = map[Role]string{
@@ -30,16 +30,10 @@ func VerifyNotRevoked(site *pb.Site, principal Principal) error {
 	return nil
 }
 
-// maxIndexLead bounds the number of access entries that follow a directory's version in its own history.
-const maxIndexLead = 1 << 30
-
 // ClearUndoneGeneration gives principal generation 0, which every revocation covers, if its credentials were issued
 // in a history that directory does not continue: after a restore that was undone. math.MaxUint64 is no log index.
 func ClearUndoneGeneration(principal Principal, directory *pb.Directory) Principal {
-	isSkipped := slices.ContainsFunc(directory.GetSkippedIndexes(), func(skipped *pb.SkippedIndexes) bool {
-		return principal.Generation > skipped.KnownIndex+maxIndexLead && principal.Generation < skipped.RestoreIndex
-	})
-	if isSkipped || principal.Generation != math.MaxUint64 && principal.Generation > directory.GetVersion()+maxIndexLead {
+	if principal.Generation != math.MaxUint64 && raftgroup.IsUndoneIndex(principal.Generation, directory) {
 		principal.Generation = 0
 	}
 	return principal

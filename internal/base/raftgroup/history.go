@@ -1,5 +1,11 @@
 package raftgroup
 
+import (
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
 // minHistoryGap is half of the distance by which `core restore` advances every log index, and with them the
 // directory's version and each publishing epoch. Nothing else advances them that far.
 const minHistoryGap = 1 << 39
@@ -10,4 +16,16 @@ func IsLaterHistory(index, earlierIndex uint64) bool { return index > earlierInd
 // IsSameHistory reports whether no `core restore` separates two log indexes.
 func IsSameHistory(index, otherIndex uint64) bool {
 	return !IsLaterHistory(index, otherIndex) && !IsLaterHistory(otherIndex, index)
+}
+
+// maxIndexLead bounds the number of access entries that follow a directory's version in its own history.
+const maxIndexLead = 1 << 30
+
+// IsUndoneIndex reports whether accessIndex is of a history that directory does not continue, as after a restore
+// that was undone.
+func IsUndoneIndex(accessIndex uint64, directory *pb.Directory) bool {
+	return accessIndex > directory.GetVersion()+maxIndexLead ||
+		slices.ContainsFunc(directory.GetSkippedIndexes(), func(skipped *pb.SkippedIndexes) bool {
+			return accessIndex > skipped.KnownIndex+maxIndexLead && accessIndex < skipped.RestoreIndex
+		})
 }

@@ -228,6 +228,10 @@ func (r *restoration) listLaterStates(group raftgroup.ID) (states []kv.Reader) {
 }
 
 func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
+	isUnknownHistory, err := r.checkHistory(r.core.Trust.GetDirectory())
+	if err != nil {
+		return err
+	}
 	var directories []*pb.Directory
 	for _, w := range r.witnesses {
 		directories = append(directories, w.directory)
@@ -267,7 +271,7 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 	}
 	backupIndex := r.backupIndexes[raftgroup.Access]
 	r.hasUnknownRestrictions, err = membership.RecordUnknownEntries(
-		tx, entry, backupIndex, laterStates, hasCurrentReplica(r.witnesses))
+		tx, entry, backupIndex, laterStates, !isUnknownHistory && hasCurrentReplica(r.witnesses))
 	if err != nil {
 		return err
 	}

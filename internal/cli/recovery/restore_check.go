@@ -35,6 +35,27 @@ func requireNoMajority(witnesses []*witness) error {
 	return nil
 }
 
+// checkHistory refuses a backup whose history newest, the newest directory, does not continue, and otherwise reports
+// whether it has such a history. Its log indexes can exceed those of every witness, which then seems to know nothing later.
+func (r *restoration) checkHistory(newest *pb.Directory) (isUnknown bool, _ error) {
+	backupIndex := r.backupIndexes[raftgroup.Access]
+	if !raftgroup.IsUndoneIndex(backupIndex, newest) {
+		return false, nil
+	}
+	for _, w := range r.witnesses {
+		if raftgroup.IsSameHistory(w.abandonedIndex, backupIndex) {
+			return true, errcode.New(errcode.Conflict, "the backup was not restored: it follows a restore that was undone, "+
+				"as site %q reports; restore a backup of the history that the federation has continued", w.site)
+		}
+	}
+	if !r.options.allowsDataLoss || !r.options.allowsUnknownRestrictions {
+		return true, errcode.New(errcode.Conflict, "the backup was not restored: it follows a restore that no surviving "+
+			"node follows: restore a backup of their history, or discard its copies and revocations with "+
+			"--allow-data-loss --allow-unknown-restrictions")
+	}
+	return true, nil
+}
+
 // expectsAnswer is false for a site that is nil, lost or ignored.
 func (o restoreOptions) expectsAnswer(site *pb.Site) bool {
 	return site != nil && site.State != pb.SiteState_SITE_STATE_LOST && !slices.Contains(o.ignoredSites, site.Name)

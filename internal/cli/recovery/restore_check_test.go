@@ -90,3 +90,28 @@ func TestOfflineCommandsRefuseOnlyAHungDisk(t *testing.T) {
 	require.ErrorIs(t, hungDisk.RunCall(func() error { <-t.Context().Done(); return nil }), diskguard.ErrHung)
 	require.ErrorIs(t, requireResponsiveDisks(directories), diskguard.ErrHung)
 }
+
+func TestBackupOfAnUndoneRestoreIsRefused(t *testing.T) {
+	const undoneIndex, restoreIndex = 1 << 40, 1 << 42
+	afterRestore := &pb.Directory{
+		Version: restoreIndex, SkippedIndexes: []*pb.SkippedIndexes{{KnownIndex: 50, RestoreIndex: restoreIndex}},
+	}
+	for _, directory := range []*pb.Directory{{Version: 50}, afterRestore} {
+		r := &restoration{witnesses: []*witness{{site: "a"}}, backupIndexes: backup.Indexes{60}}
+		isUnknown, err := r.checkHistory(directory)
+		require.NoError(t, err)
+		require.False(t, isUnknown)
+
+		r.backupIndexes, r.options.allowsDataLoss = backup.Indexes{undoneIndex + 5}, true
+		_, err = r.checkHistory(directory)
+		require.ErrorContains(t, err, "no surviving node follows")
+		r.options.allowsUnknownRestrictions = true
+		isUnknown, err = r.checkHistory(directory)
+		require.NoError(t, err)
+		require.True(t, isUnknown)
+
+		r.witnesses[0].abandonedIndex = undoneIndex
+		_, err = r.checkHistory(directory)
+		require.ErrorContains(t, err, "was undone")
+	}
+}

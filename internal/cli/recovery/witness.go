@@ -78,7 +78,7 @@ func (s stoppedCore) collectWitnesses(ctx context.Context) []*witness {
 		local = append(local, own)
 		// A newer directory may have other sites, addresses and authorities.
 		if s.Trust.GetDirectory() == directory {
-			own.newestBackup = backup.FindNewestBackup(s.Config.StateDirectories)
+			own.newestBackup = backup.FindNewestBackup(s.Config.StateDirectories, directory)
 			return slices.Concat(local, s.readResetReplicas(ctx), answers)
 		}
 	}
@@ -88,7 +88,7 @@ func (s stoppedCore) collectWitnesses(ctx context.Context) []*witness {
 func (s stoppedCore) readResetReplicas(ctx context.Context) (witnesses []*witness) {
 	for _, root := range consensus.ListResetReplicas(s.replica) {
 		w, err := s.readResetReplica(ctx, root)
-		if err == nil && !raftgroup.IsLaterHistory(w.directoryVersion, s.Trust.GetDirectory().GetVersion()) {
+		if err == nil && !raftgroup.IsUndoneIndex(w.directoryVersion, s.Trust.GetDirectory()) {
 			witnesses = append(witnesses, w)
 		}
 	}

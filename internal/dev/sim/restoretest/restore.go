@@ -52,7 +52,7 @@ func RestoreBackup(t testing.TB, federation *simtest.Federation, request Request
 	causes := slices.Clone(request.DataLossCauses)
 	indexes, err := backup.ReadIndexes(request.BackupPath)
 	require.NoError(t, err)
-	newest := backup.FindNewestBackup(configuration.StateDirectories)
+	newest := backup.FindNewestBackup(configuration.StateDirectories, loadTrust(t, configuration).GetDirectory())
 	if newest.AccessIndex > indexes[raftgroup.Access] || newest.DurabilityIndex > indexes[raftgroup.Durability] {
 		causes = append(causes, fmt.Sprintf("later metadata is in the backup %q", newest.Path))
 	}

@@ -58,7 +58,7 @@ func NewSchedule(runtime *node.Runtime, replica *consensus.Node) *Schedule {
 	}
 	pb.RegisterBackupsServer(runtime.Server, s)
 	pb.RegisterReplicaWitnessServer(runtime.Server,
-		witness{replica: replica, stateDirectories: runtime.Config.StateDirectories})
+		witness{replica: replica, stateDirectories: runtime.Config.StateDirectories, trust: runtime.Trust})
 	runtime.AddWarnings(s.listWarnings)
 	runtime.AddCollector(func(_ context.Context, samples node.Samples) error {
 		if newest := s.GetNewestTime(); !newest.IsZero() {

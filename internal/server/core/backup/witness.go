@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -18,6 +19,7 @@ type witness struct {
 	pb.UnimplementedReplicaWitnessServer
 	replica          *consensus.Node
 	stateDirectories []string
+	trust            *identity.Trust
 }
 
 func (w witness) GetReplicaExtract(
@@ -38,13 +40,15 @@ func (w witness) GetNewestBackup(ctx context.Context, _ *pb.Empty) (*pb.Archived
 	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
 		return nil, err
 	}
-	return FindNewestBackup(w.stateDirectories), nil
+	return FindNewestBackup(w.stateDirectories, w.trust.GetDirectory()), nil
 }
 
-// FindNewestBackup returns the newest intact one of a core's own backups. The result is empty if there is none.
-func FindNewestBackup(stateDirectories []string) *pb.ArchivedBackup {
+// FindNewestBackup returns the newest intact one of a core's own backups whose history directory continues. The
+// result is empty if there is none.
+func FindNewestBackup(stateDirectories []string, directory *pb.Directory) *pb.ArchivedBackup {
 	for _, file := range slices.Backward(archive{stateDirectories: stateDirectories}.listFiles()) {
-		if indexes, err := ReadIndexes(file.path); err == nil {
+		indexes, err := ReadIndexes(file.path)
+		if err == nil && !raftgroup.IsUndoneIndex(indexes[raftgroup.Access], directory) {
 			return &pb.ArchivedBackup{
 				Path: []byte(file.path), AccessIndex: indexes[raftgroup.Access], DurabilityIndex: indexes[raftgroup.Durability],
 			}

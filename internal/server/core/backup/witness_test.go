@@ -1,0 +1,28 @@
+package backup
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+func TestNewestBackupIsNotOfAnUndoneRestore(t *testing.T) {
+	const restoreIndex = 1 << 40
+	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
+	a := archive{[]string{t.TempDir()}, func(string) (vfs.DiskUsage, error) { return usage, nil }}
+	indexes := []uint64{50, restoreIndex}
+	for _, index := range indexes {
+		chunk := &pb.RaftSnapshotChunk{Header: &pb.RaftSnapshotHeader{State: &pb.RaftAppliedState{Index: index}}}
+		_, err := a.addFile(NewHeader(nil, "north"), func(send func(*pb.RaftSnapshotChunk) error) error {
+			return errors.Join(send(chunk), send(chunk))
+		})
+		require.NoError(t, err)
+	}
+	for _, index := range indexes {
+		require.Equal(t, index, FindNewestBackup(a.stateDirectories, &pb.Directory{Version: index}).AccessIndex)
+	}
+}
