@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,22 +11,33 @@ import (
 )
 
 // CarryOverStores gives the backup in tx the removals of disks, their cancellations, and the declared losses of stores
-// of the newest of laterStates, which are ahead of it and ordered oldest first. It describes the changes.
+// of the newest of laterStates, which are ahead of it and ordered oldest first. It describes the changes,
+// and follows PrepareRestore.
 func CarryOverStores(tx kv.Writer, entry kv.LogEntry, laterStates []kv.Reader) (changes []string, _ error) {
 	t, err := beginTransaction(tx, entry)
 	if err != nil {
 		return nil, err
 	}
-	laterTable, err := loadNewestSiteTable(laterStates)
-	if laterTable == nil {
+	newest, err := findNewestStateWithSites(laterStates)
+	if newest == nil {
 		return nil, err
 	}
+	laterTable, err := LoadSiteTable(newest)
+	laterHeader, headerError := GetHeader(newest)
+	if err := errors.Join(err, headerError); err != nil {
+		return nil, err
+	}
+	// A history that stems from an earlier backup may lack a removal that nobody has cancelled.
+	backupIndex := GetLastRestore(t.header.Restores).GetBackupLogIndex()
+	continuesBackup := !slices.ContainsFunc(laterHeader.Restores, func(restore *pb.MetadataRestore) bool {
+		return restore.BackupLogIndex < backupIndex && backupIndex < restore.LogIndex
+	})
 	for _, laterSite := range laterTable.Sites {
 		if t.table.GetSite(laterSite.Name) == nil {
 			continue
 		}
 		for _, later := range laterSite.Stores {
-			storeChanges, err := t.carryOverStore(t.editSite(laterSite.Name), later)
+			storeChanges, err := t.carryOverStore(t.editSite(laterSite.Name), later, continuesBackup)
 			if err != nil {
 				return nil, err
 			}
@@ -35,19 +47,21 @@ func CarryOverStores(tx kv.Writer, entry kv.LogEntry, laterStates []kv.Reader) (
 	return changes, t.flushTable()
 }
 
-// loadNewestSiteTable skips the states without sites, which cores of earlier releases send. It may return nil.
-func loadNewestSiteTable(states []kv.Reader) (*SiteTable, error) {
+// findNewestStateWithSites skips the states without sites, which cores of earlier releases send. It may return nil.
+func findNewestStateWithSites(states []kv.Reader) (kv.Reader, error) {
 	for _, state := range slices.Backward(states) {
 		if hasSites, err := hasPrefix(state, encodeKey(prefixSite)); err != nil {
 			return nil, err
 		} else if hasSites {
-			return LoadSiteTable(state)
+			return state, nil
 		}
 	}
 	return nil, nil
 }
 
-func (t *transaction) carryOverStore(site *pb.StorageSite, later *pb.StorageStore) (changes []string, _ error) {
+func (t *transaction) carryOverStore(
+	site *pb.StorageSite, later *pb.StorageStore, continuesBackup bool,
+) (changes []string, _ error) {
 	store, isLost := t.table.GetStore(site.Name, later.Name), placement.IsStoreLost(later)
 	hasRemovals := len(later.RemovedDisks) > 0 || slices.ContainsFunc(later.Disks, (*pb.StorageDisk).GetEvacuating)
 	if store == nil && !hasRemovals {
@@ -66,7 +80,11 @@ func (t *transaction) carryOverStore(site *pb.StorageSite, later *pb.StorageStor
 		t.setStoreDown(site, store, !isLost) // Until it reports.
 	}
 	for _, laterDisk := range slices.Concat(later.Disks, later.RemovedDisks) {
-		if state := carryOverDisk(store, laterDisk, placement.IsDiskRemoved(later, laterDisk.Id)); state != "" {
+		isRemoved := placement.IsDiskRemoved(later, laterDisk.Id)
+		if !isRemoved && !laterDisk.Evacuating && !continuesBackup {
+			continue
+		}
+		if state := carryOverDisk(store, laterDisk, isRemoved); state != "" {
 			changes = append(changes, fmt.Sprintf("disk %d of %s@%s %s", laterDisk.Id, store.Name, site.Name, state))
 		}
 	}

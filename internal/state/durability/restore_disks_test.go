@@ -55,3 +55,23 @@ func TestRestoreKeepsLaterRemovalsOfDisksAndLossesOfStores(t *testing.T) {
 	require.True(t, evacuating.Evacuating && !evacuating.Failed)
 	require.True(t, placement.IsStoreLost(table.GetStore(otherSite, durabilitytest.StoreName)))
 }
+
+func TestOnlyAHistoryThatHadARemovalOfADiskCancelsIt(t *testing.T) {
+	f := newFixture(t, 5, 4)
+	site := f.loadTable().Sites[0]
+	withoutRemoval := f.state.Clone()
+	change := &pb.ChangeDiskCommand{Site: site.Name, DiskId: site.Stores[0].Disks[0].Id, Action: pb.DiskAction_DISK_ACTION_EVACUATE}
+	f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{ChangeDisk: change}})
+	const backupIndex = 100
+	for firstBackupIndex, expected := range map[uint64]bool{backupIndex - 1: true, backupIndex: false} {
+		later, backup, entry := withoutRemoval.Clone(), f.state.Clone(), kv.LogEntry{Index: 1 << 40, Version: version.Fenced}
+		require.NoError(t, durability.PrepareRestore(later, entry, firstBackupIndex))
+		entry.Index = 1 << 42
+		require.NoError(t, durability.PrepareRestore(backup, entry, backupIndex))
+		_, err := durability.CarryOverStores(backup, entry, []kv.Reader{later})
+		require.NoError(t, err)
+		table, err := durability.LoadSiteTable(backup)
+		require.NoError(t, err)
+		require.Equal(t, expected, table.Sites[0].Stores[0].Disks[0].Evacuating)
+	}
+}
