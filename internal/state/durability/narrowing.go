@@ -41,7 +41,8 @@ func (r *RegionRules) PlanNarrowing(
 		}
 	}
 	if request.Step == pb.NarrowingStep_NARROWING_STEP_CANCEL {
-		return newNarrowingCommands(finish), nil, nil
+		commands, err := r.planCancellation(finish, collectionRegion, isExpelled)
+		return commands, nil, err
 	}
 	if err := r.checkRequestedRegion(request, collectionRegion); err != nil {
 		return nil, nil, err

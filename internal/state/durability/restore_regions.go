@@ -2,6 +2,8 @@ package durability
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -85,4 +87,37 @@ func CarryOverRegions(tx kv.Writer, entry kv.LogEntry, later kv.Reader) (ruleCou
 		return errors.Join(t.setMessage(key, rule), t.saveRegions(rules, confirmed.Region))
 	})
 	return ruleCount, err
+}
+
+// planCancellation returns the commands for cancel. A confirmed rule that a restored backup violates is left pending
+// instead, because only then does it bind repairs.
+func (r *RegionRules) planCancellation(
+	cancel *pb.NarrowRegionCommand, collectionRegion string, isExpelled func(site string) bool,
+) (commands []*pb.DurabilityCommand, _ error) {
+	header, err := GetHeader(r.reader)
+	if len(header.GetRestores()) == 0 {
+		return newNarrowingCommands(cancel), err
+	}
+	pathsByRegion := map[string][][]byte{}
+	for _, path := range cancel.Paths {
+		rule, err := r.getRule(path)
+		if err != nil {
+			return nil, err
+		}
+		pathsByRegion[rule.Region] = append(pathsByRegion[rule.Region], path)
+	}
+	cancel.Paths = pathsByRegion[""]
+	for _, region := range slices.Sorted(maps.Keys(pathsByRegion)) {
+		if region == "" || region == cancel.Region {
+			continue
+		}
+		begin := &pb.NarrowRegionCommand{CollectionId: r.collectionID, Region: region, Paths: pathsByRegion[region]}
+		if violation, err := r.FindViolation(begin.Paths, collectionRegion, region, isExpelled); err != nil {
+			return nil, err
+		} else if violation == nil {
+			cancel.Paths, begin.Paths = append(cancel.Paths, begin.Paths...), nil
+		}
+		commands = append(commands, newNarrowingCommands(begin)...)
+	}
+	return append(commands, newNarrowingCommands(cancel)...), nil
 }

@@ -83,8 +83,8 @@ func (r *RestoredRegions) loadRules(collectionID uint64) (*restoredRules, error)
 	prefix := encodeRuleKey(collectionID, nil)
 	err := kv.ScanPrefix(r.reader, prefix, func(key, value []byte) error {
 		rule := &pb.RegionRule{}
-		// A rule that a restore has carried over is pending again.
-		if err := proto.Unmarshal(value, rule); err != nil || rule.Region == "" || rule.Region != rule.PendingRegion {
+		// A rule that a restore has carried over is pending again, or has a further narrowing pending.
+		if err := proto.Unmarshal(value, rule); err != nil || rule.Region == "" || rule.PendingRegion == "" {
 			return err
 		}
 		rules.regionByPath[string(key[len(prefix):])] = rule.Region

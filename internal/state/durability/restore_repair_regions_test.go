@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
@@ -29,5 +30,36 @@ func TestRestoredRuleBindsTheStripeOfADuplicate(t *testing.T) {
 		actual, err := restored.ListRegions(f.getStripe(stripeID))
 		require.NoError(t, err)
 		require.ElementsMatch(t, expected, actual)
+	}
+}
+
+func TestRestoredRuleOutlastsACancelledNarrowing(t *testing.T) {
+	const otherRegion = "summit"
+	for _, region := range []string{narrowRegion, otherRegion} {
+		later := blobFixture{newRegionFixture(t, version.Fenced)}
+		require.Empty(t, later.requireStep("patients", confirmStep))
+		f := blobFixture{newRegionFixture(t, version.Fenced)}
+		for _, site := range f.Directory.Sites[:4] {
+			site.Regions = append(site.Regions, otherRegion)
+		}
+		require.NoError(t, f.SyncSites())
+		stripeID := f.saveBlobs(wideRegion, newFile("patients/a", 10))
+		f.restoreState()
+		_, err := durability.CarryOverRegions(f.state, f.entry, later.state)
+		require.NoError(t, err)
+
+		for _, step := range []pb.NarrowingStep{pb.NarrowingStep_NARROWING_STEP_BEGIN, pb.NarrowingStep_NARROWING_STEP_CANCEL} {
+			request := &pb.NarrowRegionRequest{Step: step, Paths: [][]byte{[]byte("patients")}, Region: region}
+			commands, _, err := f.loadRules().PlanNarrowing(request, wideRegion, func(string) bool { return false })
+			require.NoError(t, err)
+			for _, command := range commands {
+				f.requireApplied(command)
+			}
+			header, err := durability.GetHeader(f.state)
+			require.NoError(t, err)
+			actual, err := durability.NewRestoredRegions(f.state, f.loadTable(), header).ListRegions(f.getStripe(stripeID))
+			require.NoError(t, err)
+			require.Equal(t, []string{narrowRegion}, actual, "after %s of region %q", step, region)
+		}
 	}
 }
