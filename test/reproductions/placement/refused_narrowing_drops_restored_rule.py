@@ -4,7 +4,6 @@ Release cbb6760 narrows `patients` after the backup, which deletes the wide stri
 Trigger: after the restore, `protect --region` is repeated and refused for lack of room. With --control, it is not repeated.
 """
 import os
-import time
 from pathlib import Path
 
 from harness import IS_CONTROL, check_promise, run_reproduction, start_federation, wait_until
