@@ -147,7 +147,8 @@ func (a *agent) registerCollection(ctx context.Context, request *pb.PublishReque
 		collection, err := a.previewRegistration(ctx, request, root)
 		return collection, collection.GetId() == 0, err
 	}
-	u, known := a.getUpdater(request.Name), a.findCollection(request.Name)
+	u, lost := a.getUpdater(request.Name), a.findLostCollection(request.Name)
+	known := cmp.Or(lost, a.findCollection(request.Name))
 	var current *pb.Collection
 	if len(request.InheritedExcludes) > 0 {
 		var err error
@@ -157,7 +158,7 @@ func (a *agent) registerCollection(ctx context.Context, request *pb.PublishReque
 	}
 	excludes := names.MergeExclusions(known.GetExcludes(), listAddedExclusions(request, current), request.RemovedExcludes)
 	region := request.Region
-	if region == "" && u.registrationError.Load() != nil {
+	if region == "" && (lost != nil || u.registrationError.Load() != nil) {
 		region = known.GetRegion() // The restored one may be wider.
 	}
 	response, err := a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,7 +86,8 @@ func (a *agent) previewRegistration(
 	}
 	collection.Root = []byte(root)
 	added := listAddedExclusions(request, current)
-	collection.Excludes = names.MergeExclusions(current.GetExcludes(), added, request.RemovedExcludes)
+	kept := cmp.Or(current, a.findLostCollection(request.Name)).GetExcludes()
+	collection.Excludes = names.MergeExclusions(kept, added, request.RemovedExcludes)
 	return collection, err
 }
 

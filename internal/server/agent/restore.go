@@ -115,6 +115,7 @@ func (a *agent) repeatRegistrations(ctx context.Context, response *pb.BeginEpoch
 	current := map[string]*pb.Collection{}
 	for _, collection := range response.Collections {
 		current[collection.Name] = collection
+		a.getUpdater(collection.Name).lostCollection.Store(nil)
 	}
 	for name, known := range record.Registrations {
 		if raftgroup.IsSameHistory(known.LogIndex, logIndex) {
@@ -129,6 +130,9 @@ func (a *agent) repeatRegistrations(ctx context.Context, response *pb.BeginEpoch
 		merged := mergeRegistrations(current[name], known.Collection, a.isRegionInside)
 		orderErr := dropRemovedExclusions(merged, current[name], response.RegistrationIndexes[name], known)
 		isOwn := merged.Owner == response.GetPublisher().GetOwner()
+		if current[name] == nil {
+			a.getUpdater(name).lostCollection.Store(known.Collection)
+		}
 		if current[name] == nil && (merged.Unpublished || !isOwn) {
 			if a.findCollection(name) != nil { // An agent that has kept running must stop scanning it.
 				merged.Unpublished, refused = true, append(refused, merged)
@@ -169,6 +173,16 @@ func (a *agent) repeatRegistrations(ctx context.Context, response *pb.BeginEpoch
 	a.recordRegistrations(logIndex, confirmed...)
 	response.Collections = slices.Concat(confirmed, refused)
 	return isRestored, nil
+}
+
+// findLostCollection returns the record of the collection with name if a restore has lost it, and nothing has
+// registered it since. Otherwise it returns nil.
+func (a *agent) findLostCollection(name string) *pb.Collection {
+	lost := a.getUpdater(name).lostCollection.Load()
+	if known := a.findCollection(name); known != nil && known.Id != lost.GetId() {
+		return nil
+	}
+	return lost
 }
 
 // applyNameChanges records in known the transfer and the unpublication that the directory lists for its ID. The restore

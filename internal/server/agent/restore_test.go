@@ -122,3 +122,34 @@ func TestLostCollectionIsRegisteredAgainUnlessTheDirectoryListsALaterChange(t *t
 		}
 	}
 }
+
+// refusingPublishingClient records a registration and refuses it.
+type refusingPublishingClient struct {
+	pb.PublishingClient
+	request *pb.RegisterCollectionRequest
+}
+
+func (c *refusingPublishingClient) RegisterCollection(
+	_ context.Context, request *pb.RegisterCollectionRequest, _ ...grpc.CallOption,
+) (*pb.RegisterCollectionResponse, error) {
+	c.request = request
+	return nil, context.Canceled
+}
+
+func TestPublishKeepsTheOptionsOfALostUnpublishedCollection(t *testing.T) {
+	lost := &pb.Collection{Id: 7, Name: collectionName, Unpublished: true, Region: "north", Excludes: []string{"secret"}}
+	for _, inMemory := range []map[uint64]*pb.Collection{nil, {lost.Id: lost}} {
+		runtime, core := transporttest.NewFederation(t, site).NewServer(agentPrincipal).Runtime, &refusingPublishingClient{}
+		a := &agent{runtime: runtime, publishing: core, updaters: map[string]*updater{}, collections: inMemory}
+		a.recordRegistrations(9, lost)
+		directory := proto.CloneOf(runtime.Trust.GetDirectory())
+		directory.Version = 1 << 40
+		runtime.Trust.Update(directory)
+		_, err := a.repeatRegistrations(t.Context(), &pb.BeginEpochResponse{AccessIndex: 1 << 40})
+		require.NoError(t, err)
+		_, _, err = a.registerCollection(t.Context(), &pb.PublishRequest{Name: collectionName}, "/data", nil)
+		require.ErrorIs(t, err, context.Canceled)
+		require.Equal(t, lost.Excludes, core.request.Excludes)
+		require.Equal(t, lost.Region, core.request.Region)
+	}
+}

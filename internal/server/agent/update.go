@@ -46,6 +46,8 @@ type updater struct {
 	mountProbes scan.MountProbes
 	// registrationError is set from a refused registration after a restore until the next that succeeds.
 	registrationError atomic.Pointer[error]
+	// lostCollection is the agent's record of the collection if the last restored state lacked it.
+	lostCollection atomic.Pointer[pb.Collection]
 	// isRegistrationUnconfirmed is set if the last registration failed, since it may still have committed.
 	// lock guards it.
 	isRegistrationUnconfirmed bool
