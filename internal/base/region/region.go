@@ -19,6 +19,11 @@ func IsInside[Site interface{ GetRegions() []string }](sites []Site, inner, oute
 	})
 }
 
+// IsNarrower reports whether region inner is inside region outer, and lacks one of its sites.
+func IsNarrower[Site interface{ GetRegions() []string }](sites []Site, inner, outer string) bool {
+	return IsInside(sites, inner, outer) && !IsInside(sites, outer, inner)
+}
+
 // ExtendRange extends paths, which is empty at first, to include path.
 func ExtendRange(paths *pb.PathRange, path []byte) {
 	if paths.FirstPath == nil || bytes.Compare(path, paths.FirstPath) < 0 {

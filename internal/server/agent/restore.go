@@ -103,6 +103,10 @@ func (a *agent) isRegionInside(inner, outer string) bool {
 	return region.IsInside(a.runtime.Trust.GetDirectory().GetSites(), inner, outer)
 }
 
+func (a *agent) isRegionNarrower(inner, outer string) bool {
+	return region.IsNarrower(a.runtime.Trust.GetDirectory().GetSites(), inner, outer)
+}
+
 // repeatRegistrations registers again the collections and options that a restore has lost, and updates the
 // collections of response. It reports whether there was a restore.
 func (a *agent) repeatRegistrations(ctx context.Context, response *pb.BeginEpochResponse) (isRestored bool, _ error) {
@@ -128,6 +132,11 @@ func (a *agent) repeatRegistrations(ctx context.Context, response *pb.BeginEpoch
 			}
 		}
 		merged := mergeRegistrations(current[name], known.Collection, a.isRegionInside)
+		// Regions that are equal in the backup may differ in a later site.
+		if merged.Incarnation <= known.Collection.Incarnation && response.RegistrationIndexes[name] <= known.LogIndex &&
+			a.isRegionInside(known.Collection.Region, merged.Region) {
+			merged.Region = known.Collection.Region
+		}
 		orderErr := dropRemovedExclusions(merged, current[name], response.RegistrationIndexes[name], known)
 		isOwn := merged.Owner == response.GetPublisher().GetOwner()
 		if current[name] == nil {

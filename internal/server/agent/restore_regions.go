@@ -48,7 +48,7 @@ func (p *regionPolicy) repeatNarrowings(ctx context.Context) error {
 	}
 	for _, narrowing := range record.Narrowings {
 		if p.getRules().SupportsRules && raftgroup.IsSameHistory(narrowing.LogIndex, p.getRules().LogIndex) ||
-			p.agent.isRegionInside(p.collection.Region, narrowing.Region) {
+			p.collection.Region == narrowing.Region || p.agent.isRegionNarrower(p.collection.Region, narrowing.Region) {
 			continue
 		}
 		for paths := range slices.Chunk(narrowing.Paths, region.MaxBatchSize) {
@@ -88,9 +88,7 @@ func (a *agent) checkRestoredStripeRegion(collection *pb.Collection, stripe *pb.
 	if err := a.readRecord(getNarrowingsFileName(collection), record); err != nil {
 		return err
 	}
-	isNarrower := func(other string) bool {
-		return a.isRegionInside(other, stripe.Region) && !a.isRegionInside(stripe.Region, other)
-	}
+	isNarrower := func(other string) bool { return a.isRegionNarrower(other, stripe.Region) }
 	if isNarrower(collection.Region) || slices.ContainsFunc(record.Narrowings, func(narrowing *pb.AgentNarrowings_Narrowing) bool {
 		return !raftgroup.IsSameHistory(narrowing.LogIndex, repairLogIndex) && isNarrower(narrowing.Region)
 	}) {

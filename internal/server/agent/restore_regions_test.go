@@ -90,3 +90,46 @@ func TestNoRegenerationOfARestoredStripeThatWasNarrowed(t *testing.T) {
 		require.Equal(t, test.expected, errcode.Get(err), name)
 	}
 }
+
+func TestRestoreKeepsTheLaterOfTwoRegionsWithEqualSites(t *testing.T) {
+	const laterRegion, recordIndex = "north", 9
+	federation := transporttest.NewFederation(t, site)
+	federation.UpdateSite(site, func(member *pb.Site) { member.Regions = append(member.Regions, laterRegion) })
+	a := &agent{runtime: federation.NewServer(agentPrincipal).Runtime, updaters: map[string]*updater{}}
+	restored := &pb.Collection{Name: collectionName, Region: transporttest.Region}
+	for restoredIndex, expected := range map[uint64]string{recordIndex - 1: laterRegion, recordIndex + 1: restored.Region} {
+		core := &restoredPublishingClient{collection: restored}
+		a.publishing = core
+		a.recordRegistrations(recordIndex, &pb.Collection{Name: collectionName, Region: laterRegion})
+		_, err := a.repeatRegistrations(t.Context(), &pb.BeginEpochResponse{
+			Collections: []*pb.Collection{restored}, AccessIndex: 1 << 40,
+			RegistrationIndexes: map[string]uint64{collectionName: restoredIndex},
+		})
+		require.NoError(t, err)
+		require.Equal(t, expected, core.collection.Region)
+	}
+
+	record := &pb.AgentNarrowings{}
+	require.NoError(t, a.updateRecord(getNarrowingsFileName(restored), record, func() {
+		record.Narrowings = []*pb.AgentNarrowings_Narrowing{{Region: laterRegion, Paths: [][]byte{[]byte("a")}}}
+	}))
+	core := &recordingRegionsClient{}
+	policy := &regionPolicy{agent: a, core: core, collection: restored}
+	_, err := policy.requestRegions(t.Context(), nil, 0)
+	require.NoError(t, err)
+	require.NoError(t, policy.repeatNarrowings(t.Context()))
+	require.Equal(t, []string{laterRegion}, core.regions)
+}
+
+// recordingRegionsClient accepts each narrowing.
+type recordingRegionsClient struct {
+	restoredRegionsClient
+	regions []string
+}
+
+func (c *recordingRegionsClient) NarrowRegion(
+	_ context.Context, request *pb.NarrowRegionRequest, _ ...grpc.CallOption,
+) (*pb.NarrowRegionResponse, error) {
+	c.regions = append(c.regions, request.Region)
+	return &pb.NarrowRegionResponse{}, nil
+}

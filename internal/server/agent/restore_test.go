@@ -68,6 +68,7 @@ func (c *restoredPublishingClient) RegisterCollection(
 	_ context.Context, request *pb.RegisterCollectionRequest, _ ...grpc.CallOption,
 ) (*pb.RegisterCollectionResponse, error) {
 	c.collection, c.registrationIndex = &pb.Collection{Name: request.Name, Excludes: request.Excludes}, c.accessIndex
+	c.collection.Region = request.Region
 	return &pb.RegisterCollectionResponse{Collection: c.collection}, nil
 }
 

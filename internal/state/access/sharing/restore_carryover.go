@@ -114,7 +114,8 @@ func (c *carryOver) restrictCollection(later *pb.Collection) error {
 		// Another history may stem from an earlier backup, and so lack exclusions that nobody has removed.
 		collection.Excludes = names.MergeExclusions(collection.Excludes, later.Excludes, nil)
 	}
-	if !region.IsInside(c.sites, collection.Region, later.Region) {
+	// Regions that are equal in the backup may differ in a later site.
+	if !region.IsNarrower(c.sites, collection.Region, later.Region) {
 		collection.Region = later.Region
 	}
 	// The backup's index is of an earlier incarnation. If the owner has published again, the agent repeats that.

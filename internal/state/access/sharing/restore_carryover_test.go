@@ -129,3 +129,13 @@ func TestRestoreRemovesAnExclusionOnlyWithinOneHistory(t *testing.T) {
 		require.Equal(t, expected, collection.Excludes)
 	}
 }
+
+func TestRestoreKeepsTheLaterOfTwoRegionsWithEqualSites(t *testing.T) {
+	f := newFixture(t)
+	f.members.AddSite(&pb.Site{Name: "site03", Regions: []string{"coast", "east"}}, "site01", "site02")
+	f.requireCode(errcode.OK, owner, "data", newRegistration("owner-agent", "/data", "coast"))
+	f.restoreAfter(func() { f.requireCode(errcode.OK, owner, "data", newRegistration("owner-agent", "/data", "east")) })
+	collection, err := GetCollection(f.state, f.collection.Id)
+	require.NoError(t, err)
+	require.Equal(t, "east", collection.Region)
+}
