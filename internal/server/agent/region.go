@@ -193,8 +193,11 @@ func (p *regionPolicy) confirmRegions(ctx context.Context) error {
 			p.reportPosition(&pb.Position{Group: raftgroup.Durability, Index: p.getRules().LogIndex})
 		}
 	}
-	if err != nil || p.requestedRegion == "" || p.isForPublish {
+	if err != nil || p.requestedRegion == "" {
 		return err
+	}
+	if p.isForPublish {
+		return p.deleteReplacedNarrowing(ctx)
 	}
 	return p.recordNarrowing(ctx)
 }

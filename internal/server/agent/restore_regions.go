@@ -38,6 +38,32 @@ func (p *regionPolicy) recordNarrowing(ctx context.Context) error {
 	})
 }
 
+// deleteReplacedNarrowing removes the recorded rule of the root if a publish has replaced that with another region.
+func (p *regionPolicy) deleteReplacedNarrowing(ctx context.Context) error {
+	if p.agent.isRegionInside(p.requestedRegion, p.collection.Region) {
+		return nil
+	}
+	// The core keeps a narrower rule if the sites that make the difference are excluded for this collection.
+	request := &pb.ListRegionRulesRequest{CollectionId: p.collection.Id, MinLogIndex: p.getRules().LogIndex}
+	page, err := protect.CallCore(ctx, p.core.ListRegionRules, request)
+	if err != nil && !errcode.IsUnimplemented(err) {
+		return errcode.FromRPC(err)
+	}
+	rootRegion := p.requestedRegion
+	if rules := page.GetRules(); len(rules) > 0 && len(rules[0].Path) == 0 {
+		rootRegion = rules[0].Rule.GetRegion()
+	}
+	record := &pb.AgentNarrowings{}
+	return p.agent.updateRecord(p.getNarrowingsFileName(), record, func() {
+		record.Narrowings = slices.DeleteFunc(record.Narrowings, func(earlier *pb.AgentNarrowings_Narrowing) bool {
+			if earlier.Region != rootRegion {
+				earlier.Paths = slices.DeleteFunc(earlier.Paths, func(path []byte) bool { return len(path) == 0 })
+			}
+			return len(earlier.Paths) == 0
+		})
+	})
+}
+
 // repeatNarrowings begins again the narrowings that were confirmed in another history than that of p.rules. Every
 // protect does so until the owner confirms them again, because a rule that has only begun can be cancelled.
 // The paths of a refused one are added to p.refusals.

@@ -133,3 +133,37 @@ func (c *recordingRegionsClient) NarrowRegion(
 	c.regions = append(c.regions, request.Region)
 	return &pb.NarrowRegionResponse{}, nil
 }
+
+func (c *recordingRegionsClient) ListRegionRules(
+	context.Context, *pb.ListRegionRulesRequest, ...grpc.CallOption,
+) (*pb.ListRegionRulesResponse, error) {
+	root := &pb.ListRegionRulesResponse_PathRule{Rule: &pb.RegionRule{Region: c.regions[0]}}
+	return &pb.ListRegionRulesResponse{Rules: []*pb.ListRegionRulesResponse_PathRule{root}}, nil
+}
+
+func TestPublishDeletesOnlyTheRecordOfTheRuleThatItReplaces(t *testing.T) {
+	federation := transporttest.NewFederation(t, site, "outside")
+	federation.UpdateSite(site, func(member *pb.Site) { member.Regions = append(member.Regions, "north") })
+	a := &agent{runtime: federation.NewServer(agentPrincipal).Runtime, updaters: map[string]*updater{}}
+	for name, test := range map[string]struct {
+		collectionRegion, rootRegion string
+		expected                     [][]byte
+	}{
+		"replaced":        {"north", transporttest.Region, [][]byte{[]byte("a")}},
+		"kept":            {"north", "north", [][]byte{{}, []byte("a")}},
+		"lost-in-restore": {transporttest.Region, transporttest.Region, [][]byte{{}, []byte("a")}},
+	} {
+		policy := &regionPolicy{
+			agent: a, core: &recordingRegionsClient{regions: []string{test.rootRegion}}, name: name,
+			collection: &pb.Collection{Name: name, Region: test.collectionRegion}, rules: &pb.ResolveRegionsResponse{},
+			requestedRegion: transporttest.Region, isForPublish: true, loadRules: func() error { return nil },
+		}
+		record := &pb.AgentNarrowings{}
+		require.NoError(t, a.updateRecord(policy.getNarrowingsFileName(), record, func() {
+			record.Narrowings = []*pb.AgentNarrowings_Narrowing{{Region: "north", Paths: [][]byte{nil, []byte("a")}}}
+		}))
+		require.NoError(t, policy.confirmRegions(t.Context()), name)
+		require.NoError(t, a.readRecord(policy.getNarrowingsFileName(), record))
+		require.Equal(t, test.expected, record.Narrowings[0].Paths, name)
+	}
+}
