@@ -57,11 +57,12 @@ def summarize_store(location: str) -> None:
 
 def write_partition(location: str, year: int, revision: int) -> None:
     """Replaces the partition's files. As in Spark and Dask, each write has new file names."""
+    # The columns are lists: an Arrow thread that frees a NumPy buffer while the interpreter exits aborts the process.
     table = pyarrow.table(
         {
             "year": [year] * PARTITION_ROW_COUNT,
-            "row_id": numpy.arange(PARTITION_ROW_COUNT),
-            "value": numpy.random.default_rng([year, revision]).normal(size=PARTITION_ROW_COUNT),
+            "row_id": list(range(PARTITION_ROW_COUNT)),
+            "value": numpy.random.default_rng([year, revision]).normal(size=PARTITION_ROW_COUNT).tolist(),
         }
     )
     pyarrow.dataset.write_dataset(
