@@ -6,11 +6,14 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 )
 
 // Call is what a core knows of a call besides its request.
 type Call struct {
 	CallerSite, CallerName string
+	// AgentCollection is the collection that an agent's call changes, or nil.
+	AgentCollection *pb.Collection
 	// CollectionID is that of the collection which the request names in its field "collection".
 	CollectionID uint64
 	// HasProposed states that this attempt of the call has had a proposal accepted.
@@ -44,6 +47,20 @@ func getUserRestrictionKeys(call Call, request namedRequest) Keys {
 // listAuthorityKeys returns the keys that durability has marked once the caller may no longer change collection.
 func listAuthorityKeys(call Call, collection string) []uint64 {
 	return slices.Concat(hashObject("owner", collection), hashObject("user", call.CallerSite, call.CallerName))
+}
+
+// listAgentAuthorityKeys is listAuthorityKeys for the owner on whose behalf an agent calls.
+func listAgentAuthorityKeys(call Call) []uint64 {
+	name, site, _ := principal.ParseAddress(call.AgentCollection.GetOwner())
+	return listAuthorityKeys(Call{CallerSite: site, CallerName: name}, call.AgentCollection.GetName())
+}
+
+// addRetentionFence is addTransferFence for a call that sets a retention, which a new owner cannot undo.
+func addRetentionFence(keys Keys, call Call, retainUntilNanos int64) Keys {
+	if retainUntilNanos == 0 {
+		return keys
+	}
+	return addTransferFence(keys, call.AgentCollection.GetName())
 }
 
 // addTransferFence orders the call with keys against the transfers of collection.
@@ -183,23 +200,25 @@ func getItemProtectKeys(selected subtrees) Keys {
 	return Keys{Marked: selected.listMarkedKeys("protect"), Opposed: selected.listCoveringKeys("release")}
 }
 
-func getStageKeys(_ Call, request *pb.OpenStageRequest) Keys {
+func getStageKeys(call Call, request *pb.OpenStageRequest) Keys {
 	if request.FirstStageId != 0 {
 		return Keys{} // The stage omits what was released after the first one.
 	}
-	return getProtectKeys(subtrees{request.CollectionId, [][]byte{request.Path}})
+	keys := getProtectKeys(subtrees{request.CollectionId, [][]byte{request.Path}})
+	return addRetentionFence(keys, call, request.RetainUntilNs)
 }
 
-func getRetentionKeys(_ Call, request *pb.ExtendRetentionRequest) Keys {
+func getRetentionKeys(call Call, request *pb.ExtendRetentionRequest) Keys {
 	if request.VerifiesCopies && request.RetainUntilNs == 0 {
 		return Keys{} // It neither cancels nor prevents a release.
 	}
 	selected := getFileSubtrees(request.Files)
 	keys := getItemProtectKeys(selected)
+	keys.Checked = listAgentAuthorityKeys(call)
 	if request.PinsCopies {
 		keys.Fences = listPinFences(selected)
 	}
-	return keys
+	return addRetentionFence(keys, call, request.RetainUntilNs)
 }
 
 // listPinFences returns the key that each project's protect marks for a collection, even if it pins nothing.
@@ -243,8 +262,8 @@ func getProtectedPathKeys(_ Call, request *pb.MarkProtectedPathsRequest) Keys {
 	return Keys{Marked: selected.listMarkedKeys("protect")}
 }
 
-func getSnapshotKeys(_ Call, request *pb.CommitSnapshotRequest) Keys {
-	return Keys{Marked: hashObject("snapshots", request.CollectionId)}
+func getSnapshotKeys(call Call, request *pb.CommitSnapshotRequest) Keys {
+	return Keys{Marked: hashObject("snapshots", request.CollectionId), Checked: listAgentAuthorityKeys(call)}
 }
 
 func getPruneKeys(call Call, request *pb.PruneSnapshotsRequest) Keys {

@@ -251,9 +251,23 @@ func (a *attempt) getKeys(ctx context.Context) (commandorder.Keys, error) {
 		CallerSite: caller.Site, CallerName: caller.Name, HasProposed: a.hasProposed.Load(),
 		LinkedCollections: a.command.ListLinkedCollections(), UpdatedPaths: a.command.GetUpdatedPaths(),
 	}, a.getRequest()
-	if named, hasName := request.(interface{ GetCollection() string }); hasName {
-		// The handler has authorized the call, so the local replica has the collection.
-		call.CollectionID, err = sharing.GetCollectionID(a.replica.GetReader(raftgroup.Access), named.GetCollection())
+	// The handler has authorized the call, so the local replica has the collection.
+	access := a.replica.GetReader(raftgroup.Access)
+	var agentCollectionID uint64
+	switch request := request.(type) {
+	case interface{ GetCollection() string }:
+		call.CollectionID, err = sharing.GetCollectionID(access, request.GetCollection())
+	case *pb.OpenStageRequest:
+		agentCollectionID = request.CollectionId
+	case *pb.CommitSnapshotRequest:
+		agentCollectionID = request.CollectionId
+	case *pb.ExtendRetentionRequest:
+		if len(request.Files) > 0 {
+			agentCollectionID = request.Files[0].CollectionId
+		}
+	}
+	if agentCollectionID != 0 {
+		call.AgentCollection, err = sharing.GetCollection(access, agentCollectionID)
 	}
 	return a.rule.GetKeys(call, request), err
 }

@@ -3,6 +3,7 @@ package ordering
 import (
 	"context"
 	"errors"
+	"math"
 	"path"
 	"slices"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
@@ -56,6 +58,7 @@ var (
 	unprotect = makeCopyUpdate(pb.CopyAction_COPY_ACTION_RELEASE, "run1")
 	undo      = makeCopyUpdate(pb.CopyAction_COPY_ACTION_RESTORE, "run1/a")
 	protect   = call{"OpenStage", &pb.OpenStageRequest{}}
+	retain    = call{"ExtendRetention", &pb.ExtendRetentionRequest{Files: []*pb.FileVersion{{}}, RetainUntilNs: 1}}
 	prune     = call{"PruneSnapshots", &pb.PruneSnapshotsRequest{}}
 	tag       = call{"HoldProject", &pb.HoldProjectRequest{Project: "study", Tag: "v1"}}
 	deleteTag = call{"DeleteTag", &pb.TagRequest{Project: "study", Tag: "v1"}}
@@ -264,7 +267,7 @@ func TestRetryAfterALostReplyDoesNotUndoTheOppositeCommand(t *testing.T) {
 func TestReleaseAndTransferFenceEachOtherInAccess(t *testing.T) {
 	f := newFixture(t)
 	transfer := call{"TransferName", &pb.ChangeNameRequest{}}
-	for _, release := range []call{unprotect, prune} {
+	for _, release := range []call{unprotect, prune, retain, {"OpenStage", &pb.OpenStageRequest{RetainUntilNs: 1}}} {
 		ctx := f.beginCommand()
 		require.NoError(t, f.runCommand(release))
 		require.True(t, commandorder.IsStale(f.sendCall(ctx, f.direct, transfer)), release.name)
@@ -279,6 +282,18 @@ func TestReleaseAndTransferFenceEachOtherInAccess(t *testing.T) {
 		expectedCount := f.getCommandCount()
 		require.True(t, commandorder.IsStale(f.sendCall(ctx, f.direct, release)), release.name)
 		require.Equal(t, expectedCount, f.getCommandCount())
+	}
+}
+
+func TestTransferFencesTheRetentionsAndSnapshotsOfEarlierProtects(t *testing.T) {
+	f := newFixture(t)
+	for _, late := range []call{retain, {"CommitSnapshot", &pb.CommitSnapshotRequest{}}} {
+		header := commandorder.GetCommand(f.beginCommand()).GetHeader()
+		require.NoError(t, f.runCommand(call{"TransferName", &pb.ChangeNameRequest{}}))
+		// Only the proposal to durability is late.
+		header.ReadIndexes[raftgroup.Access] = math.MaxUint64
+		ctx := commandorder.ReceiveCommand(t.Context(), header)
+		require.True(t, commandorder.IsStale(f.sendCall(ctx, f.direct, late)), late.name)
 	}
 }
 
