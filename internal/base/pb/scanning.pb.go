@@ -90,9 +90,11 @@ type ScanRequest struct {
 	// For ScanPaths: also scans what the symbolic links within paths lead to.
 	FollowsLinks bool `protobuf:"varint,3,opt,name=follows_links,json=followsLinks,proto3" json:"follows_links,omitempty"`
 	// As in PublishRequest.
-	CallerRoot    *DirectoryIdentity `protobuf:"bytes,4,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallerRoot *DirectoryIdentity `protobuf:"bytes,4,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
+	// For ResolveLinks: follows the indexed version of each link and directory instead of the present one.
+	UsesIndexedLinks bool `protobuf:"varint,5,opt,name=uses_indexed_links,json=usesIndexedLinks,proto3" json:"uses_indexed_links,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -151,6 +153,13 @@ func (x *ScanRequest) GetCallerRoot() *DirectoryIdentity {
 		return x.CallerRoot
 	}
 	return nil
+}
+
+func (x *ScanRequest) GetUsesIndexedLinks() bool {
+	if x != nil {
+		return x.UsesIndexedLinks
+	}
+	return false
 }
 
 // ResolvedLink is what a symbolic link needs from its collection.
@@ -323,13 +332,14 @@ const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\x11DirectoryIdentity\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\x04R\x06device\x12\x14\n" +
-	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\xae\x01\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\xdc\x01\n" +
 	"\vScanRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12#\n" +
 	"\rfollows_links\x18\x03 \x01(\bR\ffollowsLinks\x12?\n" +
 	"\vcaller_root\x18\x04 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
-	"callerRoot\"\xf8\x01\n" +
+	"callerRoot\x12,\n" +
+	"\x12uses_indexed_links\x18\x05 \x01(\bR\x10usesIndexedLinks\"\xf8\x01\n" +
 	"\fResolvedLink\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +

@@ -96,6 +96,26 @@ func TestLinksResolveWithinTheCollection(t *testing.T) {
 	}
 }
 
+func TestUnscannedChainResolvesAsIndexed(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("v1/table", nil)
+	f.writeFile("v2/table", nil)
+	f.createLink("current", "v1")
+	f.createLink("table", "current/table")
+	f.requirePublish()
+	request := &pb.ScanRequest{
+		CollectionId: f.listFiles()["table"].CollectionId, Paths: [][]byte{[]byte("table")}, UsesIndexedLinks: true,
+	}
+	scanning := f.connectScanning(principal.RoleCore, "core")
+	require.NoError(t, os.Remove(filepath.Join(f.root, "current")))
+	f.createLink("current", "v2")
+
+	links, err := receiveLinks(scanning.ResolveLinks(t.Context(), request))
+
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{[]byte("current"), []byte("v1/table")}, links[0].Targets)
+}
+
 func TestScanFollowsLinksThroughDirectories(t *testing.T) {
 	f := newFixture(t)
 	f.writeFile("first", nil)

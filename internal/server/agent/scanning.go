@@ -121,7 +121,13 @@ func (s scanningServer) ResolveLinks(request *pb.ScanRequest, stream scanStream)
 			return err
 		}
 		defer release()
-		links, err = u.resolveLinks(ctx, job, update.collection, paths, nil)
+		var replaceEntry entryReplacer
+		if request.UsesIndexedLinks {
+			replaceEntry = func(path string, presentText []byte, _ bool) ([]byte, bool) {
+				return newIndexReplacer(job)(path, presentText, true)
+			}
+		}
+		links, err = u.resolveLinks(ctx, job, update.collection, paths, replaceEntry)
 		// A project pins only the hash of a link, and its protect needs the text to find the pinned target.
 		for i := 0; i < len(links) && err == nil; i++ {
 			err = job.Cache.StoreLinkText(links[i].text)

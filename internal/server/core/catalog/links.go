@@ -183,7 +183,9 @@ func (l *linkChecker) rechecksLink(link *pb.FileVersion) bool {
 
 // resolveLinks returns one result for each of links, or none if the policy allows that.
 func (l *linkChecker) resolveLinks(ctx context.Context, links []*pb.FileVersion) ([]*pb.ScanProgress, error) {
-	message := &pb.ScanRequest{CollectionId: l.collection.Id}
+	message := &pb.ScanRequest{
+		CollectionId: l.collection.Id, UsesIndexedLinks: l.recordsLinks && l.message.Mirroring.GetSkipsScan(),
+	}
 	for _, link := range links {
 		message.Paths = append(message.Paths, link.Path)
 	}
