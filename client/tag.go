@@ -218,9 +218,7 @@ func (c *Client) ListServingProjects(
 	if err := target.validateFields(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
-	defer cancel()
-	list, err := pb.NewTagsClient(c.profile.Core).ListServingProjects(ctx, &pb.ListServingProjectsRequest{
+	list, err := c.requestServingProjects(ctx, &pb.ListServingProjectsRequest{
 		Collection: target.Name, Path: []byte(target.Path), OnlyUnindexed: options.OnlyUnpublished,
 	})
 	if errcode.Get(err) == errcode.Other && !errors.Is(err, context.Canceled) {
@@ -235,6 +233,25 @@ func (c *Client) ListServingProjects(
 		})
 	}
 	return projects, err
+}
+
+func (c *Client) requestServingProjects(
+	ctx context.Context, request *pb.ListServingProjectsRequest,
+) (list *pb.ServingProjectList, _ error) {
+	tags := pb.NewTagsClient(c.profile.Core)
+	open := func(ctx context.Context) (pb.Tags_StreamServingProjectsClient, error) {
+		return tags.StreamServingProjects(ctx, request)
+	}
+	err := watchdog.ReadStream(ctx, c.options.Timeout, open, func(progress *pb.ServingProjectProgress) error {
+		list = progress.GetList()
+		return nil
+	})
+	if !errcode.IsUnimplemented(err) {
+		return list, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	return tags.ListServingProjects(ctx, request)
 }
 
 // explainFrozenRefusal returns err, the failure of a removal from project, or KindUnavailable if a

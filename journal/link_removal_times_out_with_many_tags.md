@@ -10,8 +10,7 @@ twice, without progress and beyond the timeout of its attempt to end holds.
 **Fix.** It loads them only to count what it has withdrawn, reports each as progress, and leaves the holds to the
 background after that timeout.
 
-**Limit, from reading.** `project list` also loads every tag, in one call without progress. Its repetition finds those
-that the cache has kept.
+**Same mistake elsewhere.** [`project list`](project_list_times_out_with_many_tags.md).
 
 **Tests.** `TestLoadingOfTagsReportsProgressAndEndsWithItsContext`, and
 `test/reproductions/hang/link_removal_times_out_with_many_tags.py`.

@@ -22,7 +22,7 @@ var unorderedMethods = map[string]string{
 		GetSiteRelease ListAdmissions ListUsers GetUser ListProbeResults GetReachReport CheckAddress ExchangeAddresses
 		ResolveRegions ListRepairs ListStoreGroups AcquireBandwidth CheckStore CheckStripes GetReplicaStatus TrustDisk
 		BackUp ListSnapshots ListTags ListServingProjects IssueS3Credentials IssueConsoleLink GetNodeReport
-		GetSnapshotProgress ListRegionRules WatchLog RaiseLogSizes GetLogSizes
+		GetSnapshotProgress ListRegionRules WatchLog RaiseLogSizes GetLogSizes StreamServingProjects
 		GetCachedDirectory GetReplicaExtract GetNewestBackup ListStoredStripes CheckHistory CheckKeptGroup
 		SaveManifestCopy GetManifestCopy GetRepairManifest`,
 	"it only calls other methods, and passes its command on": `Publish Protect Compact ScanPaths ResolveLinks EnrollUser

@@ -442,6 +442,51 @@ func (x *ServingProjectList) GetProjects() []*ServingProject {
 	return nil
 }
 
+type ServingProjectProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set only in the last message.
+	List          *ServingProjectList `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServingProjectProgress) Reset() {
+	*x = ServingProjectProgress{}
+	mi := &file_fedstore_v1_tags_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServingProjectProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServingProjectProgress) ProtoMessage() {}
+
+func (x *ServingProjectProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_tags_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServingProjectProgress.ProtoReflect.Descriptor instead.
+func (*ServingProjectProgress) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ServingProjectProgress) GetList() *ServingProjectList {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
 var File_fedstore_v1_tags_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_tags_proto_rawDesc = "" +
@@ -479,12 +524,15 @@ const file_fedstore_v1_tags_proto_rawDesc = "" +
 	"\n" +
 	"first_path\x18\x06 \x01(\fR\tfirstPath\"M\n" +
 	"\x12ServingProjectList\x127\n" +
-	"\bprojects\x18\x01 \x03(\v2\x1b.fedstore.v1.ServingProjectR\bprojects2\xb3\x02\n" +
+	"\bprojects\x18\x01 \x03(\v2\x1b.fedstore.v1.ServingProjectR\bprojects\"M\n" +
+	"\x16ServingProjectProgress\x123\n" +
+	"\x04list\x18\x01 \x01(\v2\x1f.fedstore.v1.ServingProjectListR\x04list2\x9c\x03\n" +
 	"\x04Tags\x12R\n" +
 	"\vHoldProject\x12\x1f.fedstore.v1.HoldProjectRequest\x1a .fedstore.v1.HoldProjectProgress0\x01\x12;\n" +
 	"\tDeleteTag\x12\x17.fedstore.v1.TagRequest\x1a\x15.fedstore.v1.Position\x129\n" +
 	"\bListTags\x12\x17.fedstore.v1.TagRequest\x1a\x14.fedstore.v1.TagList\x12_\n" +
-	"\x13ListServingProjects\x12'.fedstore.v1.ListServingProjectsRequest\x1a\x1f.fedstore.v1.ServingProjectListB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x13ListServingProjects\x12'.fedstore.v1.ListServingProjectsRequest\x1a\x1f.fedstore.v1.ServingProjectList\x12g\n" +
+	"\x15StreamServingProjects\x12'.fedstore.v1.ListServingProjectsRequest\x1a#.fedstore.v1.ServingProjectProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_tags_proto_rawDescOnce sync.Once
@@ -498,7 +546,7 @@ func file_fedstore_v1_tags_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_tags_proto_rawDescData
 }
 
-var file_fedstore_v1_tags_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fedstore_v1_tags_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fedstore_v1_tags_proto_goTypes = []any{
 	(*HoldProjectRequest)(nil),         // 0: fedstore.v1.HoldProjectRequest
 	(*HoldProjectProgress)(nil),        // 1: fedstore.v1.HoldProjectProgress
@@ -507,29 +555,33 @@ var file_fedstore_v1_tags_proto_goTypes = []any{
 	(*ListServingProjectsRequest)(nil), // 4: fedstore.v1.ListServingProjectsRequest
 	(*ServingProject)(nil),             // 5: fedstore.v1.ServingProject
 	(*ServingProjectList)(nil),         // 6: fedstore.v1.ServingProjectList
-	(*FileFailure)(nil),                // 7: fedstore.v1.FileFailure
-	(*Tag)(nil),                        // 8: fedstore.v1.Tag
-	(*Position)(nil),                   // 9: fedstore.v1.Position
+	(*ServingProjectProgress)(nil),     // 7: fedstore.v1.ServingProjectProgress
+	(*FileFailure)(nil),                // 8: fedstore.v1.FileFailure
+	(*Tag)(nil),                        // 9: fedstore.v1.Tag
+	(*Position)(nil),                   // 10: fedstore.v1.Position
 }
 var file_fedstore_v1_tags_proto_depIdxs = []int32{
-	7, // 0: fedstore.v1.HoldProjectProgress.failures:type_name -> fedstore.v1.FileFailure
-	8, // 1: fedstore.v1.HoldProjectProgress.tag:type_name -> fedstore.v1.Tag
-	9, // 2: fedstore.v1.HoldProjectProgress.position:type_name -> fedstore.v1.Position
-	8, // 3: fedstore.v1.TagList.tags:type_name -> fedstore.v1.Tag
-	5, // 4: fedstore.v1.ServingProjectList.projects:type_name -> fedstore.v1.ServingProject
-	0, // 5: fedstore.v1.Tags.HoldProject:input_type -> fedstore.v1.HoldProjectRequest
-	2, // 6: fedstore.v1.Tags.DeleteTag:input_type -> fedstore.v1.TagRequest
-	2, // 7: fedstore.v1.Tags.ListTags:input_type -> fedstore.v1.TagRequest
-	4, // 8: fedstore.v1.Tags.ListServingProjects:input_type -> fedstore.v1.ListServingProjectsRequest
-	1, // 9: fedstore.v1.Tags.HoldProject:output_type -> fedstore.v1.HoldProjectProgress
-	9, // 10: fedstore.v1.Tags.DeleteTag:output_type -> fedstore.v1.Position
-	3, // 11: fedstore.v1.Tags.ListTags:output_type -> fedstore.v1.TagList
-	6, // 12: fedstore.v1.Tags.ListServingProjects:output_type -> fedstore.v1.ServingProjectList
-	9, // [9:13] is the sub-list for method output_type
-	5, // [5:9] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8,  // 0: fedstore.v1.HoldProjectProgress.failures:type_name -> fedstore.v1.FileFailure
+	9,  // 1: fedstore.v1.HoldProjectProgress.tag:type_name -> fedstore.v1.Tag
+	10, // 2: fedstore.v1.HoldProjectProgress.position:type_name -> fedstore.v1.Position
+	9,  // 3: fedstore.v1.TagList.tags:type_name -> fedstore.v1.Tag
+	5,  // 4: fedstore.v1.ServingProjectList.projects:type_name -> fedstore.v1.ServingProject
+	6,  // 5: fedstore.v1.ServingProjectProgress.list:type_name -> fedstore.v1.ServingProjectList
+	0,  // 6: fedstore.v1.Tags.HoldProject:input_type -> fedstore.v1.HoldProjectRequest
+	2,  // 7: fedstore.v1.Tags.DeleteTag:input_type -> fedstore.v1.TagRequest
+	2,  // 8: fedstore.v1.Tags.ListTags:input_type -> fedstore.v1.TagRequest
+	4,  // 9: fedstore.v1.Tags.ListServingProjects:input_type -> fedstore.v1.ListServingProjectsRequest
+	4,  // 10: fedstore.v1.Tags.StreamServingProjects:input_type -> fedstore.v1.ListServingProjectsRequest
+	1,  // 11: fedstore.v1.Tags.HoldProject:output_type -> fedstore.v1.HoldProjectProgress
+	10, // 12: fedstore.v1.Tags.DeleteTag:output_type -> fedstore.v1.Position
+	3,  // 13: fedstore.v1.Tags.ListTags:output_type -> fedstore.v1.TagList
+	6,  // 14: fedstore.v1.Tags.ListServingProjects:output_type -> fedstore.v1.ServingProjectList
+	7,  // 15: fedstore.v1.Tags.StreamServingProjects:output_type -> fedstore.v1.ServingProjectProgress
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_tags_proto_init() }
@@ -545,7 +597,7 @@ func file_fedstore_v1_tags_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_tags_proto_rawDesc), len(file_fedstore_v1_tags_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

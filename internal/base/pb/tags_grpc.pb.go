@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Tags_HoldProject_FullMethodName         = "/fedstore.v1.Tags/HoldProject"
-	Tags_DeleteTag_FullMethodName           = "/fedstore.v1.Tags/DeleteTag"
-	Tags_ListTags_FullMethodName            = "/fedstore.v1.Tags/ListTags"
-	Tags_ListServingProjects_FullMethodName = "/fedstore.v1.Tags/ListServingProjects"
+	Tags_HoldProject_FullMethodName           = "/fedstore.v1.Tags/HoldProject"
+	Tags_DeleteTag_FullMethodName             = "/fedstore.v1.Tags/DeleteTag"
+	Tags_ListTags_FullMethodName              = "/fedstore.v1.Tags/ListTags"
+	Tags_ListServingProjects_FullMethodName   = "/fedstore.v1.Tags/ListServingProjects"
+	Tags_StreamServingProjects_FullMethodName = "/fedstore.v1.Tags/StreamServingProjects"
 )
 
 // TagsClient is the client API for Tags service.
@@ -39,6 +40,8 @@ type TagsClient interface {
 	ListTags(ctx context.Context, in *TagRequest, opts ...grpc.CallOption) (*TagList, error)
 	// ListServingProjects is linearizable, and answers the collection's owner.
 	ListServingProjects(ctx context.Context, in *ListServingProjectsRequest, opts ...grpc.CallOption) (*ServingProjectList, error)
+	// StreamServingProjects is ListServingProjects with progress.
+	StreamServingProjects(ctx context.Context, in *ListServingProjectsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ServingProjectProgress], error)
 }
 
 type tagsClient struct {
@@ -98,6 +101,25 @@ func (c *tagsClient) ListServingProjects(ctx context.Context, in *ListServingPro
 	return out, nil
 }
 
+func (c *tagsClient) StreamServingProjects(ctx context.Context, in *ListServingProjectsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ServingProjectProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Tags_ServiceDesc.Streams[1], Tags_StreamServingProjects_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ListServingProjectsRequest, ServingProjectProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tags_StreamServingProjectsClient = grpc.ServerStreamingClient[ServingProjectProgress]
+
 // TagsServer is the server API for Tags service.
 // All implementations must embed UnimplementedTagsServer
 // for forward compatibility.
@@ -112,6 +134,8 @@ type TagsServer interface {
 	ListTags(context.Context, *TagRequest) (*TagList, error)
 	// ListServingProjects is linearizable, and answers the collection's owner.
 	ListServingProjects(context.Context, *ListServingProjectsRequest) (*ServingProjectList, error)
+	// StreamServingProjects is ListServingProjects with progress.
+	StreamServingProjects(*ListServingProjectsRequest, grpc.ServerStreamingServer[ServingProjectProgress]) error
 	mustEmbedUnimplementedTagsServer()
 }
 
@@ -133,6 +157,9 @@ func (UnimplementedTagsServer) ListTags(context.Context, *TagRequest) (*TagList,
 }
 func (UnimplementedTagsServer) ListServingProjects(context.Context, *ListServingProjectsRequest) (*ServingProjectList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListServingProjects not implemented")
+}
+func (UnimplementedTagsServer) StreamServingProjects(*ListServingProjectsRequest, grpc.ServerStreamingServer[ServingProjectProgress]) error {
+	return status.Error(codes.Unimplemented, "method StreamServingProjects not implemented")
 }
 func (UnimplementedTagsServer) mustEmbedUnimplementedTagsServer() {}
 func (UnimplementedTagsServer) testEmbeddedByValue()              {}
@@ -220,6 +247,17 @@ func _Tags_ListServingProjects_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tags_StreamServingProjects_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ListServingProjectsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(TagsServer).StreamServingProjects(m, &grpc.GenericServerStream[ListServingProjectsRequest, ServingProjectProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tags_StreamServingProjectsServer = grpc.ServerStreamingServer[ServingProjectProgress]
+
 // Tags_ServiceDesc is the grpc.ServiceDesc for Tags service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -244,6 +282,11 @@ var Tags_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "HoldProject",
 			Handler:       _Tags_HoldProject_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "StreamServingProjects",
+			Handler:       _Tags_StreamServingProjects_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/grpc"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -152,6 +154,25 @@ func (r *request) tryEndHolds(ctx context.Context, project *pb.Project, selector
 func (s *server) ListServingProjects(
 	ctx context.Context, message *pb.ListServingProjectsRequest,
 ) (*pb.ServingProjectList, error) {
+	return s.findServingProjects(ctx, message, ctx.Err)
+}
+
+func (s *server) StreamServingProjects(
+	message *pb.ListServingProjectsRequest, stream grpc.ServerStreamingServer[pb.ServingProjectProgress],
+) error {
+	list, err := s.findServingProjects(stream.Context(), message, func() error {
+		return stream.Send(&pb.ServingProjectProgress{})
+	})
+	if err != nil {
+		return err
+	}
+	return stream.Send(&pb.ServingProjectProgress{List: list})
+}
+
+// findServingProjects calls reportProgress as it searches versions and tags, since each may replay a project's links.
+func (s *server) findServingProjects(
+	ctx context.Context, message *pb.ListServingProjectsRequest, reportProgress func() error,
+) (*pb.ServingProjectList, error) {
 	r, err := s.beginDirectRequest(ctx, principal.RoleUser)
 	if err := cmp.Or(err, names.ValidateName(message.Collection)); err != nil {
 		return nil, err
@@ -171,10 +192,16 @@ func (s *server) ListServingProjects(
 	if err != nil {
 		return nil, err
 	}
+	// A wait that fails after a report would make the client's repetitions count as progress.
+	for _, project := range projects {
+		if err := r.waitForItems(ctx, project, appendShardGroups(nil, source.collections)); err != nil {
+			return nil, err
+		}
+	}
 	list := &pb.ServingProjectList{}
 	for _, project := range projects {
 		tags, err := sharing.ListTags(access, project.Id)
-		if err := cmp.Or(err, r.waitForItems(ctx, project, appendShardGroups(nil, source.collections))); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		serving := &pb.ServingProject{Name: project.Name, Owner: project.Owner, IsFrozen: project.Frozen}
@@ -190,6 +217,9 @@ func (s *server) ListServingProjects(
 				serving.IsCurrent, serving.FirstPath = true, path
 			case path != nil:
 				serving.Tags, serving.FirstPath = append(serving.Tags, tag.Name), path
+			}
+			if err := reportProgress(); err != nil {
+				return nil, err
 			}
 		}
 		if serving.FirstPath != nil {

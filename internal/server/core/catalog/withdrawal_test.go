@@ -64,3 +64,20 @@ func TestLoadingOfTagsReportsProgressAndEndsWithItsContext(t *testing.T) {
 	_, _, err = f.server.resolutions.resolveHeldViews(cancelled, shown.Project.Id, nil)
 	require.ErrorIs(t, err, context.Canceled)
 }
+
+func TestListingOfServingProjectsReportsProgressForEachTag(t *testing.T) {
+	f := newHoldFixture(t, newMachines())
+	f.pinFiles(newFile(f.collectionID, "a", 1))
+	f.createTag("v1")
+	f.createTag("v2")
+	request := &pb.ListServingProjectsRequest{Collection: "data"}
+	stream, err := f.tags.StreamServingProjects(f.ctx, request)
+	require.NoError(t, err)
+	var messages []*pb.ServingProjectProgress
+	require.NoError(t, receivePages(stream, func(progress *pb.ServingProjectProgress) error {
+		messages = append(messages, progress)
+		return nil
+	}))
+	require.Len(t, messages, 4)
+	require.Equal(t, []string{"v1", "v2"}, messages[3].List.Projects[0].Tags)
+}
