@@ -260,3 +260,31 @@ func testNamedFileOutlivesDirectoryTarget(c *collection) {
 	c.runProjectCommand(0, "update")
 	c.requireProjectPaths("release/table")
 }
+
+func testUnscannedUpdateRecordsRedirectedChain(c *collection) {
+	c.publishFiles("data/notes", "v1/table", "v2/table")
+	c.writeLinks(map[string]string{"current": "v1", "data/table": "../current/table", "data/preview": "../v2"})
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":data", "--links", "content")
+	c.writeLinks(map[string]string{"current": "v2"})
+	c.publishFiles()
+	c.runProjectCommand(0, "update", "--no-scan")
+	c.removeItem("data/preview")
+	c.requireProjectPaths("data/notes", "data/table", "current", "v2/table")
+}
+
+func testDanglingChainContinuesThroughNewLink(c *collection) {
+	c.publishFiles("release/table", "release/figure")
+	c.writeLinks(map[string]string{"table": "current/table", "figure": "alias"})
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":table", ":figure")
+	c.writeLinks(map[string]string{
+		"current": "release", "alias": "release/figure", "second": "current/table", "third": "alias",
+	})
+	c.runProjectCommand(0, "add", ":second", ":third", "--links", "content")
+	c.removeItem("second")
+	c.removeItem("third")
+	c.requireProjectPaths("table", "figure", "current", "alias", "release/table", "release/figure")
+	c.removeItem("table")
+	c.requireProjectPaths("figure", "alias", "release/figure")
+}

@@ -141,6 +141,8 @@ func TestSnapshots(t *testing.T) {
 		"unlinked-alias": testChainLinkKeepsNoDirectory, "relinked-named": testNamedChainLinkKeepsItsTarget,
 		"unlinked-nested": testNestedTargetStaysMirrored, "rechecked": testUpdateRecordsUnchangedLink,
 		"relinked-fixed": testChainEndsAtSnapshotLink, "unlinked-named": testNamedFileOutlivesDirectoryTarget,
+		"relinked-index": testUnscannedUpdateRecordsRedirectedChain,
+		"relinked-later": testDanglingChainContinuesThroughNewLink,
 		"unlinked-audit": testAuditListsRemovedTargets,
 		"types":          testVersionsIncludeEachSavedType,
 	} {

@@ -41,6 +41,30 @@ func (s *itemSource) forgetLink(old *pb.FileVersion) {
 	}
 }
 
+// endChainsAt ends the recorded chains that lead beneath file, which the change pins and which is not a directory.
+func (s *itemSource) endChainsAt(file *pb.FileVersion) {
+	for _, link := range s.linkGraph.ListLinksBeneath(file.Path) {
+		chain := s.linkGraph.GetTargets(link)
+		index := slices.IndexFunc(chain, func(path []byte) bool { return names.IsWithin(path, file.Path) })
+		if index < 0 {
+			continue
+		}
+		chain = slices.Clip(chain[:index])
+		if file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
+			chain = append(chain, bytes.Clone(file.Path))
+		}
+		s.setLinkTargets(link, chain)
+	}
+}
+
+// endsChain reports whether path is the last element of a recorded chain.
+func (s *itemSource) endsChain(path []byte) bool {
+	return slices.ContainsFunc(s.linkGraph.ListLinksThrough(path), func(link []byte) bool {
+		chain := s.linkGraph.GetTargets(link)
+		return bytes.Equal(chain[len(chain)-1], path)
+	})
+}
+
 // recordLinks follows pinTargets. A directory target within a wider one gets its own rule, since it can outlive that.
 func (l *linkChecker) recordLinks(ctx context.Context, links []*pb.FileVersion, results []*pb.ScanProgress) error {
 	nestedDirectories := subtrees{}

@@ -88,6 +88,8 @@ type linkChecker struct {
 	chainLinks map[string]bool
 	// retargetedLinks are the links of chains whose pinned text the request replaces.
 	retargetedLinks map[string]bool
+	// extendsChains is set if the request pins a link at which the recorded chain of another ends.
+	extendsChains bool
 	// checksDependents is set during reportDependentLinks.
 	checksDependents bool
 }
@@ -152,7 +154,9 @@ func (l *linkChecker) listLinks(ctx context.Context, root []byte) (err error) {
 			items.GetVersion() != stagedVersion && !l.checksDependents && !l.rechecksLink(item) {
 			continue
 		}
-		if items.GetVersion() != stagedVersion && l.acceptsUnchangedLinks() {
+		if items.GetVersion() == stagedVersion {
+			l.extendsChains = l.extendsChains || l.endsChain(path)
+		} else if l.acceptsUnchangedLinks() {
 			l.acceptedLinks[item] = true
 		}
 		l.batch, l.batchBytes = append(l.batch, item), l.batchBytes+len(path)

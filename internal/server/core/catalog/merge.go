@@ -258,6 +258,9 @@ func (m *itemMerge) pinVersion(ctx context.Context, file *pb.FileVersion, old le
 	if old.file != nil && (old.file.Type != file.Type || !bytes.Equal(old.file.Hash, file.Hash)) {
 		m.forgetLink(old.file)
 	}
+	if isNew && !file.Type.IsDirectory() {
+		m.endChainsAt(file)
+	}
 	return isNew, nil
 }
 

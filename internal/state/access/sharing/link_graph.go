@@ -124,6 +124,19 @@ func (g *LinkGraph) ListLinksThrough(path []byte) (links [][]byte) {
 	return links
 }
 
+// ListLinksBeneath returns the links whose recorded chains have a proper descendant of path.
+func (g *LinkGraph) ListLinksBeneath(path []byte) (links [][]byte) {
+	if g.elements.Len() == 0 {
+		return nil
+	}
+	for _, entry := range g.elements.listSubtree(string(path)) {
+		if len(entry.path) > len(path) {
+			links = append(links, []byte(entry.link))
+		}
+	}
+	return links
+}
+
 // IsChainLink reports whether the project has the symbolic link at path only as part of another link's chain. One from a
 // snapshot has the rule FIXED, and one that has outlived its directory has none, so their graph tells.
 func (p *ProjectRules) IsChainLink(collectionID uint64, path []byte) bool {
