@@ -288,3 +288,21 @@ func testDanglingChainContinuesThroughNewLink(c *collection) {
 	c.removeItem("table")
 	c.requireProjectPaths("figure", "alias", "release/figure")
 }
+
+func testTargetAboveFormerNamedPathLeaves(c *collection) {
+	c.publishFiles("table/schema", "notes")
+	c.writeLinks(map[string]string{"latest": "table"})
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":table/schema", ":notes")
+	require.NoError(c.t, os.RemoveAll(c.getPath("table")))
+	c.writeFiles("", "table")
+	c.runProjectCommand(0, "add", ":latest", "--links", "content")
+	c.removeItem("latest")
+	c.requireProjectPaths("notes")
+
+	require.NoError(c.t, os.Remove(c.getPath("table")))
+	c.writeFiles("", "table/schema", "table/rows")
+	c.runProjectCommand(0, "add", ":latest", ":table/schema", "--links", "content")
+	c.removeItem("latest")
+	c.requireProjectPaths("notes", "table/schema")
+}

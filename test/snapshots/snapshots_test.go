@@ -143,6 +143,7 @@ func TestSnapshots(t *testing.T) {
 		"relinked-fixed": testChainEndsAtSnapshotLink, "unlinked-named": testNamedFileOutlivesDirectoryTarget,
 		"relinked-index": testUnscannedUpdateRecordsRedirectedChain,
 		"relinked-later": testDanglingChainContinuesThroughNewLink,
+		"unlinked-above": testTargetAboveFormerNamedPathLeaves,
 		"unlinked-audit": testAuditListsRemovedTargets,
 		"types":          testVersionsIncludeEachSavedType,
 	} {

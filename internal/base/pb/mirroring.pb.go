@@ -95,6 +95,10 @@ const (
 	LinkEventKind_LINK_EVENT_KIND_TARGET LinkEventKind = 1
 	// A request has named the subtree at path.
 	LinkEventKind_LINK_EVENT_KIND_NAMED LinkEventKind = 2
+	// A file or link has replaced the directory at path, so the NAMED paths beneath it keep nothing.
+	LinkEventKind_LINK_EVENT_KIND_FILE LinkEventKind = 3
+	// Undoes FILE.
+	LinkEventKind_LINK_EVENT_KIND_DIRECTORY LinkEventKind = 4
 )
 
 // Enum value maps for LinkEventKind.
@@ -103,11 +107,15 @@ var (
 		0: "LINK_EVENT_KIND_LINK",
 		1: "LINK_EVENT_KIND_TARGET",
 		2: "LINK_EVENT_KIND_NAMED",
+		3: "LINK_EVENT_KIND_FILE",
+		4: "LINK_EVENT_KIND_DIRECTORY",
 	}
 	LinkEventKind_value = map[string]int32{
-		"LINK_EVENT_KIND_LINK":   0,
-		"LINK_EVENT_KIND_TARGET": 1,
-		"LINK_EVENT_KIND_NAMED":  2,
+		"LINK_EVENT_KIND_LINK":      0,
+		"LINK_EVENT_KIND_TARGET":    1,
+		"LINK_EVENT_KIND_NAMED":     2,
+		"LINK_EVENT_KIND_FILE":      3,
+		"LINK_EVENT_KIND_DIRECTORY": 4,
 	}
 )
 
@@ -645,11 +653,13 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\x14PATH_RULE_KIND_FIXED\x10\x02\x12\x19\n" +
 	"\x15PATH_RULE_KIND_LEGACY\x10\x03\x12\x1a\n" +
 	"\x16PATH_RULE_KIND_REMOVED\x10\x04\x12\x1d\n" +
-	"\x19PATH_RULE_KIND_CHAIN_LINK\x10\x05*`\n" +
+	"\x19PATH_RULE_KIND_CHAIN_LINK\x10\x05*\x99\x01\n" +
 	"\rLinkEventKind\x12\x18\n" +
 	"\x14LINK_EVENT_KIND_LINK\x10\x00\x12\x1a\n" +
 	"\x16LINK_EVENT_KIND_TARGET\x10\x01\x12\x19\n" +
-	"\x15LINK_EVENT_KIND_NAMED\x10\x02*[\n" +
+	"\x15LINK_EVENT_KIND_NAMED\x10\x02\x12\x18\n" +
+	"\x14LINK_EVENT_KIND_FILE\x10\x03\x12\x1d\n" +
+	"\x19LINK_EVENT_KIND_DIRECTORY\x10\x04*[\n" +
 	"\n" +
 	"LinkPolicy\x12\x16\n" +
 	"\x12LINK_POLICY_REFUSE\x10\x00\x12\x1b\n" +

@@ -254,6 +254,7 @@ func (m *itemMerge) pinVersion(ctx context.Context, file *pb.FileVersion, old le
 	}
 	if isNew {
 		m.countChange(m.selected, old, file)
+		m.recordType(file)
 	}
 	if old.file != nil && (old.file.Type != file.Type || !bytes.Equal(old.file.Hash, file.Hash)) {
 		m.forgetLink(old.file)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
@@ -17,6 +18,8 @@ const linkIndexDegree = 32
 type LinkGraph struct {
 	// targetRoots were pinned for links. namedRoots override them, whether above or beneath.
 	targetRoots, namedRoots pathSet
+	// isFile has the ancestors of namedRoots that are no longer directories.
+	isFile map[string]bool
 	// targetsByLink holds each link's chain in order, up to its last element that is not named. An element is needed only while
 	// the project has those before it, with the texts that it had.
 	targetsByLink map[string][][]byte
@@ -60,7 +63,7 @@ func (i linkIndex) listSubtree(root string) (entries []linkIndexEntry) {
 func newLinkGraph() *LinkGraph {
 	return &LinkGraph{
 		targetRoots: pathSet{}, namedRoots: pathSet{}, targetsByLink: map[string][][]byte{},
-		links: newLinkIndex(), elements: newLinkIndex(),
+		links: newLinkIndex(), elements: newLinkIndex(), isFile: map[string]bool{},
 	}
 }
 
@@ -74,6 +77,10 @@ func (g *LinkGraph) ApplyEvent(event *pb.LinkEvent) {
 		g.formerTargets = append(g.formerTargets, event.Path)
 	case pb.LinkEventKind_LINK_EVENT_KIND_NAMED:
 		g.namedRoots.addPath(event.Path)
+	case pb.LinkEventKind_LINK_EVENT_KIND_FILE:
+		g.isFile[string(event.Path)] = true
+	case pb.LinkEventKind_LINK_EVENT_KIND_DIRECTORY:
+		delete(g.isFile, string(event.Path))
 	}
 }
 
@@ -101,6 +108,25 @@ func (g *LinkGraph) IsImplicit(path []byte) bool {
 
 // IsNamed reports whether an event of the kind NAMED covers path.
 func (g *LinkGraph) IsNamed(path []byte) bool { return g.namedRoots.coversPath(path) }
+
+// IsAboveNamed reports whether path is not named, but one of its descendants is.
+func (g *LinkGraph) IsAboveNamed(path []byte) bool {
+	_, isAncestor := g.namedRoots[string(path)]
+	return isAncestor && !g.IsNamed(path)
+}
+
+// ListFiles returns those of path and its ancestors for which an event of the kind FILE is in force.
+func (g *LinkGraph) ListFiles(path []byte) (files [][]byte) {
+	if len(g.isFile) == 0 {
+		return nil
+	}
+	for ancestor := range names.WalkAncestors(path) {
+		if g.isFile[string(ancestor)] {
+			files = append(files, ancestor)
+		}
+	}
+	return files
+}
 
 // OverlapsTarget reports whether path is at, above or beneath one that has been pinned for a link.
 func (g *LinkGraph) OverlapsTarget(path []byte) bool { return g.targetRoots.hasOverlap(path) }

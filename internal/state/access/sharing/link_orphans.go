@@ -66,7 +66,7 @@ func (g *LinkGraph) removePaths(paths [][]byte) (orphans []Orphan) {
 		}
 		if g.namedRoots.hasOverlap(target) {
 			for path, isMember := range g.namedRoots {
-				if isMember && names.IsWithin([]byte(path), target) {
+				if isMember && names.IsWithin([]byte(path), target) && len(g.ListFiles([]byte(path))) == 0 {
 					kept.addPath([]byte(path))
 				}
 			}
