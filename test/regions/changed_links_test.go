@@ -38,3 +38,16 @@ func testChangedCachedLinks(f fixture) {
 		f.requireStoredInRegion("north", name, "v1/object", []byte(name+":v1/object"))
 	}
 }
+
+func testPinnedLinkAtParent(f fixture) {
+	directory := f.publishFiles("repinned", "data/n/a")
+	f.requireExit(0, "protect", "repinned:data/n", "--region", "north")
+	require.NoError(f, os.RemoveAll(filepath.Join(directory, "data")))
+	f.federation.WriteFiles(f.T, "repinned", map[string][]byte{"run1/n/new": {1}, "run2/public": {2}})
+	f.setLink(directory, "data", "run1")
+	f.requireExit(0, "project", "create", "repinning")
+	f.requireExit(0, "project", "add", "repinning", "repinned:data", "--links", "content")
+	f.setLink(directory, "data", "run2")
+	f.requireExit(0, "protect", "repinning:repinned/run1")
+	f.requireRegion("north", "repinned:run1/n/new")
+}

@@ -54,6 +54,11 @@ func (l *linkRegions) findIncomingLinks(
 		err := closure.followAncestorLinks(func(paths []string) ([]resolvedLink, error) {
 			return u.resolveLinks(ctx, job, p.collection, paths, newIndexReplacer(job))
 		})
+		if err == nil && len(l.hashByPinnedLink) > 0 {
+			err = closure.followAncestorLinks(func(paths []string) ([]resolvedLink, error) {
+				return u.resolveLinks(ctx, job, p.collection, paths, l.newPinReplacer(job))
+			})
+		}
 		if err != nil {
 			return nil, err
 		}
