@@ -51,3 +51,11 @@ func testPinnedLinkAtParent(f fixture) {
 	f.requireExit(0, "protect", "repinning:repinned/run1")
 	f.requireRegion("north", "repinned:run1/n/new")
 }
+
+func testNarrowingBeneathLink(f fixture) {
+	directory := f.publishFiles("mistyped", "run1/n/a")
+	f.setLink(directory, "current", "run1")
+	f.requireExit(3, "protect", "mistyped:current/n", "--region", "north")
+	f.requireExit(0, "protect", "mistyped:")
+	f.requireRegion("valley", "mistyped:run1/n/a")
+}

@@ -114,6 +114,7 @@ func TestRegions(t *testing.T) {
 		{"a requested region follows a link to another directory", testRedirectedLink},
 		{"a target that is saved alone follows the rule of its link", testTargetSavedAlone},
 		{"a rule follows a link that has replaced its parent", testReplacedParent},
+		{"a narrowing beneath a link leaves no rule", testNarrowingBeneathLink},
 		{"a rule follows a pinned link at its parent", testPinnedLinkAtParent},
 		{"the absent target of a link gets its rule", testAbsentTarget},
 		{"a narrowing moves the former targets of links", testFormerTargets},

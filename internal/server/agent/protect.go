@@ -97,6 +97,9 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 		if err := j.requirePublished(ctx, target.collection.Name); err != nil {
 			return err
 		}
+		if err := j.checkNarrowedPath(ctx, target); err != nil {
+			return err
+		}
 	}
 	regions, err := j.beginRegionPolicy(ctx, j.request, target)
 	if err != nil {
