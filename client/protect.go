@@ -208,7 +208,22 @@ func (r *protectRun) checkForeignCollection(ctx context.Context, collection *pb.
 	if collection.GetName() == r.target.Name {
 		return refusal
 	}
-	selected := Target{Name: r.target.Name, Path: cmp.Or(r.target.Path, collection.GetName())}
+	path, hasLinks := cmp.Or(r.target.Path, collection.GetName()), false
+	err := r.scanForeignFiles(ctx, path, refusal, func(entry Entry, failure error) {
+		hasLinks = hasLinks || entry.Type == TypeSymlink && failure == nil
+		if failure != nil {
+			r.failures.addFailure([]byte(entry.Path), failure)
+		}
+	})
+	if err != nil || !hasLinks || path == collection.GetName() {
+		return err
+	}
+	return r.checkForeignTargets(ctx, collection.GetName(), refusal)
+}
+
+// scanForeignFiles passes each entry within path to visit, with the result of checkForeignCopy.
+func (r *protectRun) scanForeignFiles(ctx context.Context, path string, refusal error, visit func(Entry, error)) error {
+	selected := Target{Name: r.target.Name, Path: path}
 	check := &pb.RegionCheck{}
 	options := ListOptions{Recursive: true, Linearizable: true, requiredRegion: r.options.Region, regionCheck: check}
 	for entry, err := range r.client.List(ctx, selected, options) {
@@ -217,9 +232,7 @@ func (r *protectRun) checkForeignCollection(ctx context.Context, collection *pb.
 		} else if err != nil {
 			return err
 		}
-		if err := r.checkForeignCopy(entry, check.InnerRegions, refusal); err != nil {
-			r.failures.addFailure([]byte(entry.Path), err)
-		}
+		visit(entry, r.checkForeignCopy(entry, check.InnerRegions, refusal))
 	}
 	if check.Failure != nil {
 		violation := errcode.FromFailure(check.Failure)

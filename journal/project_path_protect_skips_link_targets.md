@@ -11,7 +11,7 @@ command exited 0 without a message, and had saved only the links.
 copies. Every later step also covers the items that they lead to. It names a link whose target the project lacks, and
 fails one whose text is unknown.
 
-**Cost.** With links in PATH, each listing covers the project's whole collection, whose links stay in memory. The links
-of another owner, and any under federation version 1, are still not followed.
+**Cost.** With links in PATH, each listing covers the project's whole collection, whose links stay in memory. Under
+federation version 1 no link is followed. Those of another owner needed [another fix](foreign_path_protect_skips_link_targets.md).
 
 **Tests.** `TestSnapshots/alias`, `test/reproductions/loss/project_path_protect_skips_link_targets.py`.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
@@ -15,6 +16,20 @@ func (e *Engine) ReadLinkText(ctx context.Context, name string, link *pb.FileVer
 	}
 	var text bytes.Buffer
 	_, err = e.ReadRange(ctx, version, SourceDurable, 0, link.GetSize(), &text)
+	return text.Bytes(), err
+}
+
+// ReadCurrentLinkText reads the symbolic link that the collection or project name has at path.
+func (e *Engine) ReadCurrentLinkText(ctx context.Context, name string, path []byte) ([]byte, error) {
+	version, err := e.resolveEntry(ctx, &pb.ResolveFetchRequest{Name: name, Path: path})
+	if err != nil {
+		return nil, err
+	}
+	if version.Entry.GetFile().GetType() != pb.EntryType_ENTRY_TYPE_SYMLINK {
+		return nil, errcode.New(errcode.Conflict, "%q in %q is no longer a symbolic link", path, name)
+	}
+	var text bytes.Buffer
+	_, err = e.ReadRange(ctx, version, SourceAuto, 0, version.Entry.GetFile().GetSize(), &text)
 	return text.Bytes(), err
 }
 

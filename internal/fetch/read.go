@@ -44,6 +44,16 @@ type resolvedCopy struct {
 
 // Resolve returns the version of the one regular file that query names.
 func (e *Engine) Resolve(ctx context.Context, query *pb.ResolveFetchRequest) (*Version, error) {
+	version, err := e.resolveEntry(ctx, query)
+	if err == nil && version.Entry.GetFile().GetType() == pb.EntryType_ENTRY_TYPE_SYMLINK {
+		return nil, errcode.New(errcode.Invalid, "%q in %q is a symbolic link, not a file; fetch restores it as a link",
+			query.GetPath(), query.GetName())
+	}
+	return version, err
+}
+
+// resolveEntry is Resolve for a file or a symbolic link.
+func (e *Engine) resolveEntry(ctx context.Context, query *pb.ResolveFetchRequest) (*Version, error) {
 	version := &Version{query: query}
 	lookup := &transfer{Engine: e, query: query}
 	err := lookup.listPages(ctx, e.timeout, &pb.ResolveFetchRequest{}, func(page *pb.FetchPage) error {
@@ -67,9 +77,6 @@ func (e *Engine) Resolve(ctx context.Context, query *pb.ResolveFetchRequest) (*V
 		return nil, errcode.New(errcode.Invalid, "%q in %q is a directory, not a file", query.GetPath(), query.GetName())
 	case version.Entry.GetFailure() != nil:
 		return nil, fmt.Errorf("%q: %w", query.GetPath(), errcode.FromFailure(version.Entry.GetFailure()))
-	case version.Entry.GetFile().GetType() == pb.EntryType_ENTRY_TYPE_SYMLINK:
-		return nil, errcode.New(errcode.Invalid, "%q in %q is a symbolic link, not a file; fetch restores it as a link",
-			query.GetPath(), query.GetName())
 	}
 	return version, nil
 }

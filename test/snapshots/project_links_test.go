@@ -91,3 +91,17 @@ func testTraversedDirectoryIsNoTarget(c *collection) {
 	c.runProjectCommand(0, "add", ":first", "--links", "content")
 	c.runProjectCommand(1, "add", ":second", "--snapshot", "1")
 }
+
+func testForeignProtectChecksLinkTargets(c *collection) {
+	c.publishFiles("results/notes", "objects/table", "unrelated")
+	c.writeLinks(map[string]string{"results/table": "../objects/table"})
+	c.protectPath(0, "")
+	c.writeFiles("changed", "objects/table", "unrelated")
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":")
+	c.runCommand(0, "grant", c.getProject(), "researcher@site02", "--role", "manager")
+	manager, target := c.GetUserProfile("site02"), c.getProject()+":"+c.name+"/results"
+	require.Contains(c.t, string(c.RequireExit(c.t, 3, manager, "protect", target).Stderr), "objects/table")
+	c.runCommand(0, "protect", target)
+	c.RequireExit(c.t, 0, manager, "protect", target)
+}

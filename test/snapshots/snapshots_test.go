@@ -144,6 +144,7 @@ func TestSnapshots(t *testing.T) {
 		"relinked-index": testUnscannedUpdateRecordsRedirectedChain,
 		"relinked-later": testDanglingChainContinuesThroughNewLink,
 		"unlinked-above": testTargetAboveFormerNamedPathLeaves,
+		"foreign-target": testForeignProtectChecksLinkTargets,
 		"unlinked-audit": testAuditListsRemovedTargets,
 		"types":          testVersionsIncludeEachSavedType,
 	} {
