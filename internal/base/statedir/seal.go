@@ -97,8 +97,8 @@ func (s *Store) readShares(id string) map[string][]byte {
 // spare holds a share: any two of them yield the files, and one does not. Later writes are sealed too. It returns
 // the number of shares, or 0 while the files are in the clear for lack of working disks.
 //
-// It replaces the key if renewsKey is set, a working directory has no share, or a share has disappeared, so that
-// disks discarded at different times do not combine. Only one process may call it at a time.
+// It replaces the key if renewsKey is set, a working directory has no share, or a share is absent or read-only, so
+// that disks discarded at different times do not combine. Only one process may call it at a time.
 func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -236,6 +236,7 @@ func (s *Store) updateKey(renewsKey bool) (createdID string, shareCount int) {
 			renewsKey = true
 		} else {
 			usedDevices = append(usedDevices, devices...)
+			renewsKey = renewsKey || !s.canEraseShare(directory)
 		}
 	}
 	writtenCount := 0
@@ -258,6 +259,18 @@ func (s *Store) updateKey(renewsKey bool) (createdID string, shareCount int) {
 	}
 	s.key = key
 	return key.id, writtenCount
+}
+
+// canEraseShare reports whether the share of s.key in directory is writable. It requires s.mutex.
+func (s *Store) canEraseShare(directory string) bool {
+	path := filepath.Join(directory, sharePrefix+s.key.getID())
+	return s.getDisk(directory).RunCall(func() error {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return file.Close()
+	}) == nil
 }
 
 // listDirectoryDevices returns the devices that a write to one of s.directories reaches, or nil if they are unknown.

@@ -1,0 +1,38 @@
+package statedir
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestDisksThatBecomeReadOnlyInTurnYieldNothing(t *testing.T) {
+	// File modes apply to root only in a process without CAP_DAC_OVERRIDE.
+	if canOverride, _ := unix.PrctlRetInt(unix.PR_CAPBSET_READ, unix.CAP_DAC_OVERRIDE, 0, 0, 0); os.Geteuid() == 0 && canOverride == 1 {
+		runtime.LockOSThread() // The thread ends with the test.
+		require.NoError(t, unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_DAC_OVERRIDE, 0, 0, 0))
+		output, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput()
+		require.NoError(t, err, string(output))
+		return
+	}
+	store, directories := createSealedDisks(t, 5)
+	requireShareCount(t, store, 5)
+	for _, directory := range directories[1:4] {
+		stateDirectory := filepath.Join(directory, subdirectory)
+		require.NoError(t, os.Chmod(filepath.Join(stateDirectory, sharePrefix+store.key.id), 0o400))
+		require.NoError(t, os.Chmod(stateDirectory, 0o500))
+		defer func() { require.NoError(t, os.Chmod(stateDirectory, 0o700)) }()
+		_, err := store.Seal(false)
+		require.NoError(t, err)
+		actual, err := NewWithSpares(directories[:2], directories[2:]).Read("authority")
+		require.NoError(t, err)
+		require.Equal(t, secret, actual)
+	}
+	_, err := readFromCopies(t, "authority", directories[1:4]...)
+	require.ErrorIs(t, err, ErrSealed)
+}

@@ -1,0 +1,49 @@
+"""P104: disks of a gateway that fail and are discarded at different times do not combine.
+
+Two disks fail 15 s apart, and are later removed with `disk remove --config`. Trigger: each fails by becoming read-only.
+With --control, it becomes unreadable. The script runs itself again in a private mount namespace.
+"""
+import os
+import re
+import shutil
+import subprocess
+import sys
+import time
+
+from harness import IS_CONTROL, check_promise, run_reproduction, start_federation
+
+# Three of the gateway's checks of its sealing key.
+SEALING_DELAY_SECONDS = 15
+
+
+def run_scenario() -> None:
+    with start_federation(site_count=1) as federation:
+        work, config_directory = federation.work_directory, federation.get_site_directory("site01") / "config"
+        disks, discarded_directories = federation.sites["site01"]["disks"][:2], []
+        time.sleep(SEALING_DELAY_SECONDS)
+        try:
+            for disk in disks:
+                source = federation.create_output_directory() if IS_CONTROL else disk["path"]
+                subprocess.run(["mount", "--bind", "-o", "ro", source, disk["path"]], check=True)
+                time.sleep(SEALING_DELAY_SECONDS)
+            for disk in disks:
+                federation.run_command("disk", "remove", disk["id"], "--config", config_directory / "store.toml", site="site01", role="admin")
+            time.sleep(SEALING_DELAY_SECONDS)
+            federation.inject_fault("pause", "site01")
+        finally:
+            for disk in disks:
+                subprocess.run(["umount", "--lazy", disk["path"]])
+        for disk in disks:
+            discarded_directories.append(str(shutil.copytree(f"{disk['path']}/gateway", work / f"discarded-{disk['id']}" / "gateway")))
+        federation.inject_fault("resume", "site01")
+
+        config = re.sub(r"(state|spare)_directories = \[[^]]*\]", "", (config_directory / "gateway.toml").read_text())
+        (work / "discarded.toml").write_text(f"{config}\nstate_directories = {discarded_directories}\n")
+        federation.run_command("--profile", work / "profile", "site", "create-admin", "--config", work / "discarded.toml", check=False)
+        result = federation.run_command("--profile", work / "profile", "user", "add", "researcher", "--existing", check=False)
+        check_promise(result.returncode != 0, "two disks that failed 15 s apart gave an administrator's profile, which issued a token")
+
+
+if "--in-namespace" not in sys.argv:
+    os.execvp("unshare", ["unshare", "--mount", *["--map-root-user"] * (os.geteuid() != 0), sys.executable, *sys.argv, "--in-namespace"])
+run_reproduction(run_scenario)
