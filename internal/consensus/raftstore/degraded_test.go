@@ -66,3 +66,15 @@ func TestMoveAsideKeepsACopyWhoseLogIsUnreadable(t *testing.T) {
 		require.NotEmpty(t, readFile(t, fs, findTable(t, fs, root+"/index")))
 	}
 }
+
+func TestCopyThatMissedMoveAsideIsNotOpened(t *testing.T) {
+	t.Parallel()
+	fs := newFilledDisks(t)
+	require.NoError(t, fs.Rename("/disk1", "/unmounted"))
+	moved, err := MoveAside(makeOptions(fs), ".moved")
+	require.NoError(t, errors.Join(err, fs.Rename("/unmounted", "/disk1")))
+	require.Equal(t, []string{"/disk0/raft.moved"}, moved)
+	stored, err := openStore(t, fs).LoadGroup(3)
+	require.NoError(t, err)
+	require.Zero(t, stored.Log.GetLastIndex())
+}

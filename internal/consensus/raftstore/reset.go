@@ -11,11 +11,30 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 )
 
 // replayBatchBytes bounds the log entries that ReadMovedGroup decodes at a time.
 const replayBatchBytes = 16 << 20
+
+// labelEmptyMirror supersedes the copy on a disk that is absent or hung, from which Open would otherwise start.
+func labelEmptyMirror(options Options) error {
+	mirror, err := openMirror(options)
+	if err != nil {
+		return nil //nolint:nilerr // Every metadata disk has failed, which Open reports.
+	}
+	err = mirror.Close()
+	for _, root := range addSubdirectory(options.Directories) {
+		names, _ := options.FS.List(root) // An absent disk has no label.
+		for _, name := range append(names, "") {
+			if ownerErr := statedir.CopyOwner(filepath.Join(root, name), filepath.Dir(root)); !errors.Is(ownerErr, os.ErrNotExist) {
+				err = errors.Join(err, ownerErr)
+			}
+		}
+	}
+	return err
+}
 
 // ListMovedCopies returns the readable results of MoveAside whose suffix begins with suffixPrefix.
 func ListMovedCopies(options Options, suffixPrefix string) (roots []string) {

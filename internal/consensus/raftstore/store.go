@@ -142,6 +142,9 @@ func MoveAside(options Options, suffix string) (moved []string, err error) {
 			moved = append(moved, root+suffix)
 		}
 	}
+	if err == nil {
+		err = labelEmptyMirror(options)
+	}
 	return moved, err
 }
 
