@@ -68,6 +68,9 @@ type Config struct {
 	CacheBytes int64
 	// RetainedLogBytes is how much of each group's applied log stays for replicas that lag.
 	RetainedLogBytes uint64
+
+	// startsProvisional is set by Open, whose empty replica gets its state from other sites.
+	startsProvisional bool
 }
 
 // openStore fills in the defaults of config and opens its directories.
@@ -85,7 +88,7 @@ func openStore(config *Config) (*raftstore.Store, error) {
 func (c *Config) getStoreOptions() raftstore.Options {
 	return raftstore.Options{
 		FS: vfs.Default, Directories: c.Directories, SpareDirectories: c.SpareDirectories,
-		ListSpareDirectories: c.ListSpareDirectories, CanWriteSpare: c.CanWriteSpare,
+		ListSpareDirectories: c.ListSpareDirectories, CanWriteSpare: c.CanWriteSpare, StartsProvisional: c.startsProvisional,
 		SiteID: c.SiteID, CacheBytes: c.CacheBytes, Logger: cmp.Or(c.Logger, slog.Default()), Abort: exitProcess,
 	}
 }

@@ -68,6 +68,7 @@ type Node struct {
 // Open opens the replica in config.Directories. If they are empty, the node joins every group as
 // a learner under a new Raft ID. The caller then calls Register, SetDirectory, Run and Close.
 func Open(config Config) (*Node, error) {
+	config.startsProvisional = true
 	store, err := openStore(&config)
 	if err != nil {
 		return nil, err

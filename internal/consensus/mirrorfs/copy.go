@@ -35,6 +35,9 @@ func (f *FS) syncDirectory(path string) error {
 }
 
 func (f *FS) removeLabel(root string) error {
+	if err := f.checkSuperseded(root); err != nil {
+		return err
+	}
 	if err := f.base.Remove(f.base.PathJoin(root, labelName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -66,6 +66,9 @@ type FS struct {
 	isStale       bool
 	logger        *slog.Logger
 	guarded       *guardedFS
+	isProvisional atomic.Bool
+	// generationOnSpares is the latest generation that a spare had recorded at Open.
+	generationOnSpares int64
 	// failures holds, by root, the last error that kept it out of the mirror.
 	failures sync.Map
 	// unfinishedTables holds, by name, a channel for each table that is being written. Closing the table closes it.
@@ -109,7 +112,12 @@ func (f *FS) readLabelFile(root, name string) (label, error) {
 	return result, nil
 }
 
-func (f *FS) writeLabel(root string) error { return f.writeLabelFile(root, labelName, f.label) }
+func (f *FS) writeLabel(root string) error {
+	if err := f.checkSuperseded(root); err != nil {
+		return err
+	}
+	return f.writeLabelFile(root, labelName, f.label)
+}
 
 func (f *FS) writeLabelFile(root, name string, value label) error {
 	value.Checksum = value.computeChecksum()
@@ -132,7 +140,7 @@ func (f *FS) writeLabelFile(root, name string, value label) error {
 // setMembers labels members with a new generation and installs those that took the label. It
 // requires labelMutex unless f is not yet shared.
 func (f *FS) setMembers(members []*member) error {
-	f.label.FormatVersion, f.label.Stamp = formatVersion, max(f.label.Stamp+1, time.Now().UnixNano())
+	f.label.FormatVersion, f.label.Stamp = formatVersion, f.getNextStamp()
 	f.label.Generation = f.label.Stamp
 	for i, m := range members {
 		if err := f.writeLabel(m.root); err != nil && len(members) == 1 {
@@ -159,7 +167,9 @@ func (f *FS) setMembersExcept(members []*member, failedIndex int, cause error) e
 func (f *FS) releaseMember(m *member, cause error) {
 	f.logger.Error("a metadata disk failed; continuing on the others", "directory", m.root, "error", cause)
 	f.failures.Store(m.root, cause)
-	_ = f.base.Remove(f.base.PathJoin(m.root, labelName)) // the newer labels supersede it anyway
+	if f.checkSuperseded(m.root) == nil {
+		_ = f.base.Remove(f.base.PathJoin(m.root, labelName)) // the newer labels supersede it anyway
+	}
 	_ = m.lock.Close()
 }
 
@@ -193,6 +203,9 @@ func (f *FS) GetMemberCount() int { return len(f.getMembers()) }
 // files do not reveal. It fails if no member is left.
 func (f *FS) CheckMembers() error {
 	for _, m := range f.getMembers() {
+		if err := f.checkSuperseded(m.root); err != nil {
+			return err
+		}
 		if err := f.checkMember(m); err != nil {
 			if err = f.dropMember(m, err); err != nil {
 				return fmt.Errorf("the last metadata disk failed: %w", err)
@@ -228,7 +241,7 @@ func (f *FS) renewStamp(maxAge time.Duration) error {
 	f.labelMutex.Lock()
 	defer f.labelMutex.Unlock()
 	members, now := f.getMembers(), time.Now().UnixNano()
-	if len(members) == 1 || time.Duration(now-f.label.Stamp).Abs() < maxAge {
+	if len(members) == 1 || f.isProvisional.Load() || time.Duration(now-f.label.Stamp).Abs() < maxAge {
 		return nil
 	}
 	f.label.Stamp = max(f.label.Stamp+1, now)

@@ -32,6 +32,8 @@ type Options struct {
 	// IsSpareUsable reports whether the disk of a spare is mounted.
 	IsSpareUsable func(spare string) bool
 	Logger        *slog.Logger
+	// StartsProvisional makes a mirror without an earlier one provisional, until Confirm.
+	StartsProvisional bool
 }
 
 // Open starts from the directory with the newest label, together with those that were members with
@@ -40,8 +42,12 @@ func Open(options Options) (*FS, error) {
 	f := &FS{base: options.Base, roots: options.Roots, spares: options.Spares, isSpareUsable: options.IsSpareUsable, logger: options.Logger}
 	f.listSpares = options.ListSpares
 	f.guardDisks()
-	f.label.Stamp = f.readWitnesses()
-	witnessedGeneration := f.label.Stamp
+	f.generationOnSpares = f.readWitnesses()
+	f.isProvisional.Store(options.StartsProvisional)
+	// A label on an unusable disk would otherwise end every run.
+	if f.checkSuperseded(slices.Concat(f.roots, f.spares)...) != nil {
+		f.isProvisional.Store(false)
+	}
 	candidates, err := f.lockCandidates()
 	failures := map[*member]error{}
 	for remaining := candidates; err == nil; remaining = remaining[1:] {
@@ -52,7 +58,7 @@ func Open(options Options) (*FS, error) {
 					f.releaseMember(failed, cause)
 				}
 			}
-			f.isStale = source.label.Stamp != 0 && source.label.Generation < witnessedGeneration
+			f.isStale = source.label.Stamp != 0 && source.label.Generation < f.generationOnSpares
 			return f, nil
 		}
 		if len(remaining) > 1 && f.canReplaceSource(source, remaining[1], err) {

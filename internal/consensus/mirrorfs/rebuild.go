@@ -56,6 +56,9 @@ func (f *FS) isMember(root string) bool {
 // Check calls CheckMembers, rebuilds what is missing and records changes on the spares. Calls must
 // not overlap.
 func (f *FS) Check() error {
+	if err := f.checkSuperseded(slices.Concat(f.roots, f.spares)...); err != nil {
+		return err
+	}
 	if err := f.CheckMembers(); err != nil {
 		return err
 	}
@@ -161,7 +164,7 @@ func (f *FS) writeWitnesses() {
 	f.labelMutex.Lock()
 	current := f.label
 	f.labelMutex.Unlock()
-	if current.Generation == f.witnessedGeneration {
+	if current.Generation == f.witnessedGeneration || current.Stamp < minConfirmedStamp {
 		return
 	}
 	for _, spare := range f.spares {

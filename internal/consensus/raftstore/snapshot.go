@@ -154,6 +154,9 @@ func (in *IncomingSnapshot) Finish() error {
 
 // Install durably replaces the group's state. It follows Finish.
 func (in *IncomingSnapshot) Install() error {
+	if err := in.store.Mirror.Confirm(); err != nil {
+		return err
+	}
 	if err := in.store.RaiseFormatVersion(protocol.GetVersion(in.State)); err != nil {
 		return err
 	}

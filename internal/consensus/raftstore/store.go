@@ -78,6 +78,8 @@ type Options struct {
 	Logger               *slog.Logger
 	// Abort ends the process, because a write may or may not be durable. It must not return.
 	Abort func(cause error)
+	// StartsProvisional makes a new store yield to one on a disk that is mounted later, until it installs a snapshot.
+	StartsProvisional bool
 }
 
 // Store is safe for concurrent use, except that the writes to one group's state, and those to the
@@ -111,6 +113,7 @@ func addSubdirectory(directories []string) (roots []string) {
 func openMirror(options Options) (*mirrorfs.FS, error) {
 	return mirrorfs.Open(mirrorfs.Options{
 		Base: options.FS, Roots: addSubdirectory(options.Directories), Spares: addSubdirectory(options.SpareDirectories), Logger: options.Logger,
+		StartsProvisional: options.StartsProvisional,
 		ListSpares: func() []string {
 			if options.ListSpareDirectories == nil {
 				return nil
