@@ -23,3 +23,16 @@ func TestFileIsAbsentIfAllDirectoriesButOneLackIt(t *testing.T) {
 	require.ErrorIs(t, failRead(0), fs.ErrNotExist)
 	require.NotErrorIs(t, failRead(2), fs.ErrNotExist)
 }
+
+func TestEmptyMountPointOfASpareHidesNoFile(t *testing.T) {
+	directories := []string{t.TempDir(), t.TempDir()}
+	store := NewWithSpares(directories, []string{filepath.Join(t.TempDir(), "gateway")})
+	require.NoError(t, store.Write("other", []byte("content")))
+	require.NoError(t, os.Mkdir(filepath.Join(directories[0], subdirectory, "key"), 0o700))
+	_, err := store.Read("key")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	require.NoError(t, os.RemoveAll(directories[1]))
+	_, err = store.Read("key")
+	require.Error(t, err)
+	require.NotErrorIs(t, err, fs.ErrNotExist)
+}

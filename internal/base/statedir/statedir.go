@@ -153,21 +153,23 @@ func (s *Store) Read(name string) ([]byte, error) {
 	return s.openRecord(name, newest)
 }
 
-// isAbsentDespiteFailure reports whether name is unreadable in one directory, and absent from all the others, which
-// are mounted. WriteMirrored has then never written it. It requires s.mutex.
+// isAbsentDespiteFailure reports whether name is unreadable in one directory, and absent from all the others. It
+// ignores spares without state, since a removed disk may stay configured. It requires s.mutex.
 func (s *Store) isAbsentDespiteFailure(name string) bool {
-	failureCount := 0
+	failureCount, presentCount := 0, 0
 	for i, directory := range s.directories {
 		switch _, err := s.readCopy(directory, name); {
 		case err == nil || errors.Is(err, errNewerVersion) || errcode.Get(err) == errcode.Corrupt:
 			return false
 		case !errors.Is(err, fs.ErrNotExist):
 			failureCount++
-		case !s.isPresent(directory) && (i < s.primaryCount || !IsUsableSpare(filepath.Dir(directory))):
+		case s.isPresent(directory):
+			presentCount++
+		case i < s.primaryCount:
 			return false
 		}
 	}
-	return failureCount == 1 && len(s.directories) == max(2, s.primaryCount+len(s.spares))
+	return failureCount == 1 && presentCount > 0
 }
 
 // Write replaces name in every working directory and syncs it. It fails only if no directory
