@@ -200,8 +200,10 @@ type ReportStoreResponse struct {
 	UnconfirmedLogIndexes map[uint64]uint64 `protobuf:"bytes,120,rep,name=unconfirmed_log_indexes,json=unconfirmedLogIndexes,proto3" json:"unconfirmed_log_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The restore at restore_log_index is released.
 	IsRestoreReleased bool `protobuf:"varint,121,opt,name=is_restore_released,json=isRestoreReleased,proto3" json:"is_restore_released,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those of the reported disks that have been removed.
+	RemovedDiskIds []uint64 `protobuf:"varint,200,rep,packed,name=removed_disk_ids,json=removedDiskIds,proto3" json:"removed_disk_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportStoreResponse) Reset() {
@@ -274,6 +276,13 @@ func (x *ReportStoreResponse) GetIsRestoreReleased() bool {
 		return x.IsRestoreReleased
 	}
 	return false
+}
+
+func (x *ReportStoreResponse) GetRemovedDiskIds() []uint64 {
+	if x != nil {
+		return x.RemovedDiskIds
+	}
+	return nil
 }
 
 // FragmentDeletion names a fragment that is neither reserved nor referenced.
@@ -2197,7 +2206,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12-\n" +
-	"\x05disks\x18\x03 \x03(\v2\x17.fedstore.v1.DiskReportR\x05disks\"\xa6\x03\n" +
+	"\x05disks\x18\x03 \x03(\v2\x17.fedstore.v1.DiskReportR\x05disks\"\xd1\x03\n" +
 	"\x13ReportStoreResponse\x12#\n" +
 	"\rhas_deletions\x18\x01 \x01(\bR\fhasDeletions\x12*\n" +
 	"\x11restore_log_index\x18\n" +
@@ -2205,7 +2214,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x10damage_log_index\x18\v \x01(\x04R\x0edamageLogIndex\x12%\n" +
 	"\x0einstance_epoch\x18( \x01(\x04R\rinstanceEpoch\x12s\n" +
 	"\x17unconfirmed_log_indexes\x18x \x03(\v2;.fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntryR\x15unconfirmedLogIndexes\x12.\n" +
-	"\x13is_restore_released\x18y \x01(\bR\x11isRestoreReleased\x1aH\n" +
+	"\x13is_restore_released\x18y \x01(\bR\x11isRestoreReleased\x12)\n" +
+	"\x10removed_disk_ids\x18\xc8\x01 \x03(\x04R\x0eremovedDiskIds\x1aH\n" +
 	"\x1aUnconfirmedLogIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x01\n" +

@@ -74,7 +74,16 @@ func (s *Store) findKey(id string) *sealingKey {
 	if id == s.key.getID() {
 		return s.key
 	}
-	return combineShares(id, slices.Collect(maps.Values(s.readShares(id))))
+	shares := slices.Collect(maps.Values(s.readShares(id)))
+	// A spare may have been taken out of use while the node was stopped.
+	for _, spare := range s.spares {
+		if directory := filepath.Join(spare, subdirectory); len(shares) == 1 && !slices.Contains(s.directories, directory) {
+			if share, err := s.readCopy(directory, sharePrefix+id); err == nil {
+				shares = append(shares, share.data)
+			}
+		}
+	}
+	return combineShares(id, shares)
 }
 
 // canOpen requires s.mutex.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -19,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/server/store"
@@ -29,6 +31,8 @@ import (
 const (
 	configFlagUsage = "the store's configuration file, on this machine"
 	erasedFlagUsage = "attest that the old disk is erased or destroyed, so that no narrowing of a region waits for it"
+	// resealingDelay covers a store's report and disk check, 2 s each, and a node's check of its sealing key, 5 s.
+	resealingDelay = 12 * time.Second
 )
 
 type diskJSON struct {
@@ -395,6 +399,9 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	if err == nil && isErased {
 		err = s.attestErasure(ctx, diskID)
 	}
+	if err == nil {
+		err = s.waitForResealing(ctx, diskID)
+	}
 	if err != nil || configPath == "" {
 		return err
 	}
@@ -428,6 +435,18 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 			current.Disks = slices.DeleteFunc(current.Disks, func(path string) bool { return path == removedPath })
 		}
 	})
+}
+
+// waitForResealing gives the nodes beside a running store time to stop relying on the key shares on its disks, if
+// diskID was the last one.
+func (s session) waitForResealing(ctx context.Context, diskID uint64) error {
+	sites, err := s.getSites(ctx, s.Principal.Site)
+	if err != nil || !slices.ContainsFunc(sites[0].Stores, func(store *pb.StorageStore) bool {
+		return len(store.Disks) == 0 && placement.IsDiskRemoved(store, diskID) && placement.IsStoreOnline(sites[0], store)
+	}) {
+		return err
+	}
+	return timing.Sleep(ctx, resealingDelay)
 }
 
 // eraseForeignShares does nothing unless the disk at path has a readable label with diskID.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
@@ -59,7 +60,8 @@ func TestRunningNodeStopsWritingToTheSpareOnARemovedDisk(t *testing.T) {
 	require.True(t, store.CanWriteSpare("federation", store.SpareDirectories[0]))
 }
 
-func TestDisksRemovedFromAStoppedGatewayKeepNoShare(t *testing.T) {
+// createSealedGateway returns a stopped gateway with two state directories and three spares.
+func createSealedGateway(t *testing.T) *config.Node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
@@ -80,12 +82,33 @@ func TestDisksRemovedFromAStoppedGatewayKeepNoShare(t *testing.T) {
 	shareCount, err := state.Seal(false)
 	require.NoError(t, err)
 	require.Equal(t, 5, shareCount)
+	return gateway
+}
 
+func TestSecretsDoNotDependOnDisksThatAreMarkedAsRemoved(t *testing.T) {
+	gateway := createSealedGateway(t)
+	for _, spare := range gateway.SpareDirectories {
+		require.NoError(t, disklabel.SetRemoved(filepath.Dir(spare), true))
+	}
+	require.NoError(t, os.RemoveAll(gateway.StateDirectories[0]))
+	_, err := gateway.OpenState().Seal(false)
+	require.NoError(t, err)
+	for _, directory := range gateway.StateDirectories {
+		actual, err := statedir.New(directory).Read("authority")
+		require.NoError(t, err)
+		require.Equal(t, "secret", string(actual))
+	}
+	_, err = statedir.New(gateway.SpareDirectories...).Read("authority")
+	require.ErrorIs(t, err, statedir.ErrSealed)
+}
+
+func TestDisksRemovedFromAStoppedGatewayKeepNoShare(t *testing.T) {
+	gateway := createSealedGateway(t)
 	removed, kept := gateway.SpareDirectories[:2], gateway.SpareDirectories[2:]
 	for _, spare := range removed {
 		require.NoError(t, gateway.RemoveSpareDirectories(filepath.Dir(spare)))
 	}
-	_, err = statedir.New(removed...).Read("authority")
+	_, err := statedir.New(removed...).Read("authority")
 	require.ErrorIs(t, err, statedir.ErrSealed)
 	actual, err := statedir.New(slices.Concat(gateway.StateDirectories[1:], kept)...).Read("authority")
 	require.NoError(t, err)

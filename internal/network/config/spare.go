@@ -23,6 +23,8 @@ type spareOwner struct {
 	isExcluded bool
 	// isUnverified is set for a disk with fragments that no store has bound yet.
 	isUnverified bool
+	// isRemoved is set for a disk that may be erased at any time.
+	isRemoved bool
 }
 
 func readFederationID(directory string) string {
@@ -38,6 +40,7 @@ func (n *Node) readSpareOwner(spare string) spareOwner {
 		diskPath := filepath.Dir(spare)
 		label, err := disklabel.Read(diskPath)
 		owner := spareOwner{federation: readFederationID(spare), isExcluded: err == nil && label.Site != n.Site}
+		owner.isRemoved = disklabel.IsRemoved(diskPath)
 		switch {
 		case label.IsBound():
 			owner.isExcluded = owner.isExcluded || owner.federation != "" && owner.federation != label.Federation
@@ -111,6 +114,6 @@ func (n *Node) selectWritableSpares(federation string, spares []string) []string
 			return true
 		}
 		owner := n.readSpareOwner(spare)
-		return owner.isForeign(federation) || owner.isUnverified
+		return owner.isForeign(federation) || owner.isUnverified || owner.isRemoved
 	})
 }

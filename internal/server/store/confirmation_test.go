@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
@@ -58,5 +59,16 @@ func TestImageThatIsMountedBetweenTwoChecksGetsANewAttachment(t *testing.T) {
 	}
 	for i, after := range disks.getReports() {
 		require.Equal(t, i != 0, before[i].AttachmentId == after.AttachmentId, "disk %d", i)
+	}
+}
+
+func TestDiskIsMarkedWhileItIsRemoved(t *testing.T) {
+	f := newFixture(t)
+	for _, removedIDs := range [][]uint64{{f.server.disks.getReports()[0].Id}, nil} {
+		f.waitUntil(func(state *storetest.State) bool {
+			state.RemovedDiskIDs = removedIDs
+			return disklabel.IsRemoved(f.diskPaths[0]) == (removedIDs != nil)
+		})
+		require.False(t, disklabel.IsRemoved(f.diskPaths[1]))
 	}
 }

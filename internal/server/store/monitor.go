@@ -85,6 +85,10 @@ func (s *server) monitorDisk(ctx context.Context, target *disk) {
 		id, isAccepted := target.id, target.checkFailure == nil
 		isSuspect := target.probeFailure != nil || target.latency.isSlow || target.latency.contraryCount > 0
 		s.disks.mutex.Unlock()
+		if removedIDs := s.removedDiskIDs.Load(); isAccepted && removedIDs != nil {
+			// The probe reports a disk that takes no write.
+			s.disks.runTimed(target, func() { _ = disklabel.SetRemoved(target.path, slices.Contains(*removedIDs, id)) })
+		}
 		if !isAccepted {
 			nextProbe = time.Time{}
 		} else if isSuspect || time.Now().After(nextProbe) {

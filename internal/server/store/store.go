@@ -66,6 +66,8 @@ type server struct {
 	markReady   func()
 	// instanceEpoch is that of the last report.
 	instanceEpoch atomic.Uint64
+	// removedDiskIDs is from the response to the last report, and nil before the first.
+	removedDiskIDs atomic.Pointer[[]uint64]
 	// reportRefusal is set while a core refuses the heartbeats.
 	reportRefusal atomic.Pointer[pb.Warning]
 	// deletionsPending receives a value when the core may have fragments to delete.
@@ -206,6 +208,7 @@ func (s *server) sendReport(ctx context.Context) error {
 	}
 	if err == nil {
 		s.disks.updateConfirmationRequests(response.GetUnconfirmedLogIndexes())
+		s.removedDiskIDs.Store(&response.RemovedDiskIds)
 	}
 	if err == nil && (response.GetHasDeletions() || !s.isReady()) {
 		notifyChannel(s.deletionsPending)

@@ -89,6 +89,11 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 			response.UnconfirmedLogIndexes[disk.Id] = disk.UnconfirmedLogIndex
 		}
 	}
+	for _, disk := range request.Disks {
+		if placement.IsDiskRemoved(known, disk.Id) {
+			response.RemovedDiskIds = append(response.RemovedDiskIds, disk.Id)
+		}
+	}
 	return response, nil
 }
 

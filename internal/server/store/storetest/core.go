@@ -44,6 +44,7 @@ type State struct {
 	Restores  []*pb.MetadataRestore
 	// UnconfirmedLogIndexes is in the response to every report.
 	UnconfirmedLogIndexes map[uint64]uint64
+	RemovedDiskIDs        []uint64
 	// ListsStoreGroups enables ListStoreGroups. Without it, stores run no reconciliation and no scrub.
 	ListsStoreGroups bool
 	// StaleGroupIndexes is the answer to the next commit.
@@ -138,6 +139,7 @@ func (c *Core) ReportStore(ctx context.Context, request *pb.ReportStoreRequest) 
 		state.Reports[caller.GetSite()] = request
 		return &pb.ReportStoreResponse{
 			HasDeletions: len(state.Deletions[caller.GetSite()]) > 0, UnconfirmedLogIndexes: state.UnconfirmedLogIndexes,
+			RemovedDiskIds: state.RemovedDiskIDs,
 		}, nil
 	})
 }
