@@ -1,6 +1,6 @@
 # Disks that fail read-only keep matching shares of a sealing key
 
-**Found by** a review of the code (a model), and then shown with read-only mounts.
+**Found by** a review of the code, and by an independent test of disks (both models).
 
 **How it showed.** Two disks became read-only 15 s apart, and `disk remove --config` later removed each with exit code 0.
 Together they gave an administrator's profile.
