@@ -64,43 +64,43 @@ func (f *FS) removeOthers(directory string, names []string) error {
 	return err
 }
 
-// copyAtOpen makes target, of the same generation, equal to source; after a crash they differ in what was not synced. The
-// copy is staged, so that target stays usable if source fails meanwhile.
-func (f *FS) copyAtOpen(source, target string) error {
-	staging := f.base.PathJoin(target, stagingName)
-	err := f.base.RemoveAll(staging)
-	if err == nil {
-		err = f.linkTables(target, staging)
-	}
-	if err == nil {
-		err = f.copyTree(source, staging, copyEverything)
-	}
-	if err == nil {
-		err = f.clearRoot(target)
-	}
+// copyAtOpen makes target, of the same generation, equal to source; after a crash they differ in what was not synced.
+// Each file is replaced through the path staging, so target keeps its label and all that was synced at every step.
+func (f *FS) copyAtOpen(source, target, staging string) error {
+	names, err := f.base.List(source)
 	if err != nil {
+		return markSourceError(err)
+	}
+	if err := errors.Join(f.base.RemoveAll(staging), f.base.MkdirAll(target, 0o700)); err != nil {
 		return err
 	}
-	names, err := f.base.List(staging)
+	names = slices.DeleteFunc(names, isMirrorFile)
 	for _, name := range names {
-		err = errors.Join(err, f.base.Rename(f.base.PathJoin(staging, name), f.base.PathJoin(target, name)))
-	}
-	return errors.Join(err, f.base.Remove(staging), f.syncDirectory(target))
-}
-
-// linkTables gives target a hard link to every table beneath source.
-func (f *FS) linkTables(source, target string) error {
-	names, err := f.base.List(source)
-	err = errors.Join(err, f.base.MkdirAll(target, 0o700))
-	for _, name := range slices.DeleteFunc(names, isMirrorFile) {
 		sourcePath, targetPath := f.base.PathJoin(source, name), f.base.PathJoin(target, name)
-		if isTable(name) {
-			err = errors.Join(err, f.base.Link(sourcePath, targetPath))
-		} else if info, statErr := f.base.Stat(sourcePath); statErr == nil && info.IsDir() {
-			err = errors.Join(err, f.linkTables(sourcePath, targetPath))
+		info, err := f.base.Stat(sourcePath)
+		switch {
+		case err != nil:
+			err = markSourceError(err)
+		case info.IsDir():
+			err = f.copyAtOpen(sourcePath, targetPath, staging)
+		case !f.isTableOfSize(targetPath, info.Size()):
+			if err = f.copyEntry(sourcePath, staging, copyEverything); err == nil {
+				err = f.base.Rename(staging, targetPath)
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return errors.Join(f.removeOthers(target, names), f.syncDirectory(target))
+}
+
+func (f *FS) isTableOfSize(path string, size int64) bool {
+	if !isTable(path) {
+		return false
+	}
+	info, err := f.base.Stat(path)
+	return err == nil && info.Size() == size
 }
 
 // rebuildMember adds root to the mirror. It erases root only once the source needs nothing from it.
@@ -176,11 +176,7 @@ func (f *FS) copyEntry(source, target string, mode copyMode) error {
 	if info.IsDir() {
 		return f.copyTree(source, target, mode)
 	}
-	if isTable(source) {
-		if existing, err := f.base.Stat(target); err == nil && existing.Size() == info.Size() {
-			return nil
-		}
-	} else if mode == copyOnlyTables {
+	if f.isTableOfSize(target, info.Size()) || !isTable(source) && mode == copyOnlyTables {
 		return nil
 	}
 	input, err := f.base.Open(source)

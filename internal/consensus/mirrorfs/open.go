@@ -136,7 +136,7 @@ func (f *FS) adoptSource(source candidate, targets []candidate, failures map[*me
 			err = f.repairTree(source.root, target.root, new(int64(maxOpenCompareBytes)))
 		}
 		if err == nil {
-			err = f.copyAtOpen(source.root, target.root)
+			err = f.copyAtOpen(source.root, target.root, f.base.PathJoin(target.root, stagingName))
 		}
 		if errors.Is(err, errSource) {
 			return err

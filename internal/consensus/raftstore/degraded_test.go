@@ -3,6 +3,7 @@ package raftstore
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"strings"
 	"syscall"
 	"testing"
@@ -77,4 +78,24 @@ func TestCopyThatMissedMoveAsideIsNotOpened(t *testing.T) {
 	stored, err := openStore(t, fs).LoadGroup(3)
 	require.NoError(t, err)
 	require.Zero(t, stored.Log.GetLastIndex())
+}
+
+func TestSecondDiskSufficesAfterAKillDuringOpen(t *testing.T) {
+	t.Parallel()
+	fs := newFilledDisks(t)
+	var images []*vfs.MemFS
+	mirror, err := openMirror(makeOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename {
+			images = append(images, fs.CrashClone(vfs.CrashCloneCfg{}),
+				fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 0))}))
+		}
+		return nil
+	}))))
+	require.NoError(t, err)
+	require.NoError(t, mirror.Close())
+	require.NotEmpty(t, images)
+	for _, image := range images {
+		require.NoError(t, image.RemoveAll(disks[0]))
+		requireFilled(t, openStore(t, image))
+	}
 }
