@@ -36,6 +36,7 @@ var testWriter = principal.Principal{Site: testSite, Role: principal.RoleAgent, 
 // fixture is one store with five disks, an in-memory core and a layout of 2+2 groups of 3+1 fragments.
 type fixture struct {
 	*testing.T
+	listener   *transport.Server
 	federation *transporttest.Federation
 	core       *storetest.Core
 	server     *server
@@ -65,6 +66,7 @@ func startFixture(t *testing.T, prepare func(*server) func(context.Context) erro
 	f.server, err = newServer(node.Runtime, f.files)
 	require.NoError(t, err)
 	node.Start(prepare(f.server))
+	f.listener = node.Runtime.Server
 	f.dialer = f.federation.NewDialer(testWriter)
 	f.waitUntil(func(*storetest.State) bool { return f.server.isReady() })
 	return f

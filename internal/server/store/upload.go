@@ -69,7 +69,12 @@ func (s *server) handleUpload(writer http.ResponseWriter, httpRequest *http.Requ
 	if peer.Role == principal.RoleStore {
 		pacer = bandwidth.NewPacer(s.limiter.WaitToReceive, groupSize)
 	}
-	stopInterrupting := interruptReadsWhenDone(ctx, http.NewResponseController(writer))
+	controller := http.NewResponseController(writer)
+	if peer.Role == principal.RoleAgent && view.stripe.IsCompacted {
+		// A compaction waits for repair budgets without a bound. If its session ends, the deletion cancels ctx.
+		_ = controller.SetReadDeadline(time.Time{})
+	}
+	stopInterrupting := interruptReadsWhenDone(ctx, controller)
 	err = receiveRows(ctx, httpRequest.Body, group, lock, pacer)
 	stopInterrupting()
 	if err != nil {
