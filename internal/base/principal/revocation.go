@@ -12,7 +12,7 @@ var revocationHints = map[Role]string{
 	RoleUser:    "ask the site's administrator for a token, and run 'fedstore login --replace'",
 	RoleAgent:   "run 'fedstore agent enroll' again with the same options, and restart the agent",
 	RoleAdmin:   "create a profile with 'fedstore site create-admin'",
-	RoleGateway: "add a gateway of another name with 'fedstore site add-node'",
+	RoleGateway: "add a gateway of another name with 'fedstore site add-node', or if none is left, run 'fedstore site replace-authority'",
 	RoleStore:   "add a store of another name with 'fedstore site add-node'",
 }
 
