@@ -1,7 +1,6 @@
 package sharing
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -96,7 +95,7 @@ func (c *carryOver) restrictCollection(later *pb.Collection) error {
 		return c.addUnpublishedCollection(later)
 	}
 	collection := access.Collection
-	if collection.GetAgentSite() != later.AgentSite || collection.GetAgentName() != later.AgentName {
+	if !haveSameAgent(collection, later) {
 		return nil
 	}
 	hasAction, err := c.copyHistory(collection.Id, later.Id, "publish", "unpublish", "transfer")
@@ -131,6 +130,11 @@ func (c *carryOver) restrictCollection(later *pb.Collection) error {
 	return errors.Join(err, kv.SetMessage(c.tx, makeKey(tableCollection, collection.Id), collection))
 }
 
+// haveSameAgent accepts a nil restored collection.
+func haveSameAgent(restored, later *pb.Collection) bool {
+	return restored.GetAgentSite() == later.AgentSite && restored.GetAgentName() == later.AgentName
+}
+
 func describeCollection(collection *pb.Collection) string {
 	if collection.Unpublished {
 		return fmt.Sprintf("collection %s is unpublished", collection.Name)
@@ -162,24 +166,44 @@ func (c *carryOver) addUnpublishedCollection(collection *pb.Collection) error {
 		kv.SetMessage(c.tx, makeKey(tableCollection, collection.Id), collection))
 }
 
+// findRestoredProject returns the project of c.tx that later continues, or nil. After an earlier restore that lacked
+// the project, its owner may have created it again under another ID.
+func (c *carryOver) findRestoredProject(later *pb.Project) (*pb.Project, error) {
+	access, err := findAccess(c.tx, "", later.Name)
+	if access == nil || access.Project == nil || err != nil {
+		return nil, err
+	}
+	if access.Project.Id != later.Id {
+		creation := &pb.AuditRecord{}
+		_, err := kv.GetMessage(c.later, makeKey(tableHistory, later.Id, later.Id), creation)
+		if err != nil || creation.User != access.Project.Owner {
+			return nil, err
+		}
+	}
+	return access.Project, nil
+}
+
 func (c *carryOver) restrictProject(later *pb.Project) error {
-	project, err := FindProject(c.tx, later.Id)
-	if project.GetName() != later.Name {
+	project, err := c.findRestoredProject(later)
+	if project == nil {
 		return err
 	}
-	actions := []string{"remove", "transfer", "delete-tag"}
+	var actions []string
+	if project.Id == later.Id {
+		actions = []string{"transfer", "delete-tag"}
+	}
 	// What an earlier restore could not know is missing from later too.
 	if isUnconfirmed, err := NeedsConfirmation(c.later, later); err != nil {
 		return err
 	} else if isUnconfirmed {
 		actions = append(actions, "restore")
 	}
-	hasAction, err := c.copyHistory(project.Id, project.Id, actions...)
+	hasAction, err := c.copyHistory(project.Id, later.Id, actions...)
 	if err == nil && hasAction["delete-tag"] {
 		err = c.deleteTags(project)
 	}
-	if err == nil && hasAction["remove"] {
-		err = c.copyRemovals(project)
+	if err == nil {
+		err = c.copyRemovals(project, later.Id)
 	}
 	if err == nil && hasAction["transfer"] && project.Owner != later.Owner {
 		err = errors.Join((&mutation{tx: c.tx}).deleteGrant(project, later.Owner),
@@ -204,44 +228,5 @@ func (c *carryOver) deleteTags(project *pb.Project) error {
 		project.Version = max(project.Version, record.ProjectVersion)
 		project.HoldVersion = max(project.HoldVersion, record.ProjectVersion)
 		return c.tx.Delete(key)
-	})
-}
-
-// copyRemovals stores removals and withdrawals under their original versions.
-func (c *carryOver) copyRemovals(project *pb.Project) error {
-	addRecord := func(table byte, projectVersion uint64, latestVersion *uint64, record proto.Message) error {
-		key := makeKey(table, project.Id, projectVersion)
-		if _, found, err := c.tx.Get(key); found || err != nil {
-			return err
-		}
-		c.Descriptions = append(c.Descriptions, fmt.Sprintf("paths are removed from project %s", project.Name))
-		project.Version, *latestVersion = max(project.Version, projectVersion), max(*latestVersion, projectVersion)
-		return kv.SetMessage(c.tx, key, record)
-	}
-	addRemovals := func(projectVersion uint64, change *pb.ProjectItemChange) error {
-		if !project.Frozen {
-			return addRecord(tableItemChange, projectVersion, &project.ItemVersion, change)
-		}
-		if projectVersion <= project.ItemVersion {
-			return nil
-		}
-		withdrawal := &pb.ProjectWithdrawal{Removals: change.Removals}
-		return addRecord(tableWithdrawal, projectVersion, &project.HoldVersion, withdrawal)
-	}
-	if err := scanRemovals(c.later, project.Id, 0, addRemovals); err != nil {
-		return err
-	}
-	prefix := makeKey(tableWithdrawal, project.Id)
-	return kv.ScanPrefix(c.later, prefix, func(key, value []byte) error {
-		projectVersion, withdrawal := binary.BigEndian.Uint64(key[len(prefix):]), &pb.ProjectWithdrawal{}
-		if err := decodeValue(key, value, withdrawal); err != nil {
-			return err
-		}
-		err := addRecord(tableWithdrawal, projectVersion, &project.HoldVersion, withdrawal)
-		if err != nil || withdrawal.TagId != 0 {
-			return err
-		}
-		// A project that was frozen after the backup has recorded no removal with it.
-		return addRemovals(projectVersion, &pb.ProjectItemChange{Removals: withdrawal.Removals})
 	})
 }

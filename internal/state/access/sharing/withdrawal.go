@@ -6,6 +6,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // withdrawnPath is a file or subtree of a collection.
@@ -31,11 +32,14 @@ func (m *mutation) withdrawItems(project *pb.Project, tagName string, paths []*p
 		}
 		withdrawal.TagId = tag.Id
 	}
-	if !NeedsHolds(project) || len(paths) == 0 {
+	// Without holds, the record serves the restore of a backup from another history, which may have tags.
+	if len(paths) == 0 || !NeedsHolds(project) && m.entry.Version < version.Fenced {
 		return nil
 	}
-	project.HoldVersion = project.Version + 1
-	return kv.SetMessage(m.tx, makeKey(tableWithdrawal, project.Id, project.HoldVersion), withdrawal)
+	if NeedsHolds(project) {
+		project.HoldVersion = project.Version + 1
+	}
+	return kv.SetMessage(m.tx, makeKey(tableWithdrawal, project.Id, project.Version+1), withdrawal)
 }
 
 // View identifies an immutable set of items: one version of a project, less what had been withdrawn
