@@ -111,7 +111,9 @@ func (s *Store) readShares(id string) map[string][]byte {
 func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.updateSpares()
+	if err := s.updateSpares(); err != nil {
+		return 0, err
+	}
 	entryNames := s.listEntryNames()
 	if len(entryNames) == 0 {
 		return 0, s.wrapReadError("*", fs.ErrNotExist) // s.key may be needed for the first disk that returns.

@@ -56,6 +56,8 @@ type Store struct {
 	spares []string
 	// formerDirectories were configured earlier. They lose their superseded shares, even if they no longer are.
 	formerDirectories []string
+	// CheckDirectories, if set before the first use, precedes each operation, which fails with its error.
+	CheckDirectories func() error
 	// SelectSpares, if set before the first use, returns those of spares that may be read and written now.
 	SelectSpares func(spares []string) []string
 	// SecretName, if set before the first use, is the only file of the caller that Seal encrypts. Seal then
@@ -99,7 +101,12 @@ func NewWithSpares(directories, spares []string) *Store {
 }
 
 // updateSpares begins each operation. It requires s.mutex.
-func (s *Store) updateSpares() {
+func (s *Store) updateSpares() error {
+	if s.CheckDirectories != nil {
+		if err := s.CheckDirectories(); err != nil {
+			return err
+		}
+	}
 	spares := s.spares
 	if s.SelectSpares != nil {
 		spares = s.SelectSpares(spares)
@@ -108,6 +115,7 @@ func (s *Store) updateSpares() {
 	for _, spare := range spares {
 		s.directories = append(s.directories, filepath.Join(spare, subdirectory))
 	}
+	return nil
 }
 
 // getDisk returns the guard of one of s.directories. It requires s.mutex.
@@ -138,7 +146,9 @@ func IsUsableSpare(directory string) bool {
 func (s *Store) Read(name string) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.updateSpares()
+	if err := s.updateSpares(); err != nil {
+		return nil, err
+	}
 	newest, generations, err := s.findNewest(name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && s.isAbsentDespiteFailure(name) {
 		err = s.wrapReadError(name, fs.ErrNotExist)
@@ -194,7 +204,9 @@ func (s *Store) Remove(name string) error { return s.replaceFile(name, record{re
 func (s *Store) Repair() (copyCount int, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.updateSpares()
+	if err := s.updateSpares(); err != nil {
+		return 0, err
+	}
 	names := slices.DeleteFunc(s.listEntryNames(), func(name string) bool { return validateName(name) != nil })
 	if len(names) == 0 {
 		return 0, s.wrapReadError("*", fs.ErrNotExist)
@@ -238,7 +250,9 @@ func (s *Store) replaceFile(name string, next record, minCopyCount int) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.updateSpares()
+	if err := s.updateSpares(); err != nil {
+		return err
+	}
 	if newest, _, err := s.findNewest(name); err == nil {
 		_, _ = s.openRecord(name, newest) // This loads its key, so that a sealed file stays sealed.
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/disklabel"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/network/identity"
 )
@@ -54,14 +55,32 @@ func (n *Node) readSpareOwner(spare string) spareOwner {
 	return owner
 }
 
+// readStateFederationID returns the federation that one of the state directories names. A hung one names none.
+func (n *Node) readStateFederationID(directory string) string {
+	disk := diskguard.Directory{Path: directory, Alternatives: slices.Concat(n.StateDirectories, n.SpareDirectories)}
+	federation, _ := diskguard.CallIn(disk, func() (string, error) { return readFederationID(directory), nil })
+	return federation
+}
+
+// checkSameFederation refuses state directories of two federations, since the newer files would replace the others.
+func (n *Node) checkSameFederation() error {
+	var firstDirectory, firstFederation string
+	for _, directory := range n.StateDirectories {
+		federation := n.readStateFederationID(directory)
+		if firstFederation == "" {
+			firstDirectory, firstFederation = directory, federation
+		} else if federation != "" && federation != firstFederation {
+			return errcode.New(errcode.Conflict, "state directory %q belongs to federation %s, but %q to federation %s: "+
+				"unmount or erase the disk that is not this node's", firstDirectory, firstFederation, directory, federation)
+		}
+	}
+	return nil
+}
+
 // findFederationID returns the federation that the state directories name, or else most spares.
 func (n *Node) findFederationID() (federation string) {
-	alternatives := slices.Concat(n.StateDirectories, n.SpareDirectories)
 	for _, directory := range n.StateDirectories {
-		// A hung directory names no federation.
-		federation, _ = diskguard.CallIn(diskguard.Directory{Path: directory, Alternatives: alternatives},
-			func() (string, error) { return readFederationID(directory), nil })
-		if federation != "" {
+		if federation = n.readStateFederationID(directory); federation != "" {
 			return federation
 		}
 	}
