@@ -93,10 +93,11 @@ func ListNextAuthorities(state *statedir.Store, site string) (authorities []*Aut
 	}
 }
 
-// RemoveNextAuthorities undoes count calls of SaveAsNext.
+// RemoveNextAuthorities undoes count calls of SaveAsNext. It starts at the newest, since a candidate after a gap would
+// count as newer than the one that fills the gap.
 func RemoveNextAuthorities(state *statedir.Store, count int) (err error) {
-	for index := range count {
-		err = errors.Join(err, state.Remove(getNextAuthorityFile(index)))
+	for index := count - 1; index >= 0 && err == nil; index-- {
+		err = state.Remove(getNextAuthorityFile(index))
 	}
 	return err
 }

@@ -139,3 +139,26 @@ func TestWrongClockIssuesNothingAndVerifiesByTheVotersTime(t *testing.T) {
 	trust.Clock.SetVoterTime(time.Now().Add(10 * time.Minute).UnixNano())
 	require.NoError(t, trust.Verify(t.Context(), issueCredentials(t, north, alice).GetCertificate()))
 }
+
+func TestCandidateAfterAnInterruptedRemovalIsTheNewest(t *testing.T) {
+	directory := t.TempDir()
+	state, interrupted := statedir.New(directory), statedir.New(directory)
+	saveCandidate := func() *Authority {
+		authority, _ := newSite(t, "north")
+		require.NoError(t, authority.SaveAsNext(state))
+		return authority
+	}
+	saveCandidate()
+	saveCandidate()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	interrupted.CheckDirectories = func() error { // Only the first operation succeeds.
+		defer cancel()
+		return ctx.Err()
+	}
+	require.ErrorIs(t, RemoveNextAuthorities(interrupted, 2), context.Canceled)
+	expected := saveCandidate()
+	candidates, err := ListNextAuthorities(state, "north")
+	require.NoError(t, err)
+	require.Equal(t, expected.GetSeed(), candidates[len(candidates)-1].GetSeed())
+}
