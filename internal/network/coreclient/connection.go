@@ -153,7 +153,11 @@ func (f *failover) getFinalError(ctx context.Context) error {
 	if f.cause == nil {
 		return errcode.New(errcode.Unavailable, "no core answered: %w", ctx.Err())
 	}
-	return errcode.New(errcode.Unavailable, "no core could serve the request (%w): %s", ctx.Err(), f.cause.Error())
+	message := f.cause.Error()
+	if !f.isCauseAnswered {
+		message += "; if the cores have moved, set " + transport.RedirectVariable + "=SITE=HOST:PORT"
+	}
+	return errcode.New(errcode.Unavailable, "no core could serve the request (%w): %s", ctx.Err(), message)
 }
 
 // recordFailure converts the error of an attempt, and reports whether to try another core.

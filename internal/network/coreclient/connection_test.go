@@ -96,6 +96,17 @@ func TestRefusalIsNotRetried(t *testing.T) {
 	require.Equal(t, errcode.Denied, errcode.Get(err))
 }
 
+func TestErrorNamesTheRedirectVariableIfNoCoreAnswers(t *testing.T) {
+	f := newFixture(t)
+	for _, core := range f.cores {
+		core.server.Stop()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := f.client.GetUser(ctx, &pb.GetUserRequest{})
+	require.ErrorContains(t, err, "FEDSTORE_CORE_ADDRESSES")
+}
+
 func TestNodeOfLostSiteFailsWithoutRetrying(t *testing.T) {
 	f := newFixture(t)
 	store := f.NewProfile(principal.Principal{Site: "site03", Role: principal.RoleStore, Name: "store"})
