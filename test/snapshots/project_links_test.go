@@ -105,3 +105,40 @@ func testForeignProtectChecksLinkTargets(c *collection) {
 	c.runCommand(0, "protect", target)
 	c.RequireExit(c.t, 0, manager, "protect", target)
 }
+
+func testUnchangedTargetDirectoryIsFollowed(c *collection) {
+	c.publishFiles("objects/table", "run/notes")
+	require.NoError(c.t, errors.Join(os.Symlink("run", c.getPath("latest")), os.Symlink("../run", c.getPath("run/self")),
+		os.Symlink("../objects/table", c.getPath("run/table")), os.Symlink("absent", c.getPath("run/dangling"))))
+	c.runProjectCommand(0, "create")
+	for _, suffix := range []string{" first", " second"} {
+		c.writeFiles(suffix, "objects/table")
+		c.runProjectCommand(0, "add", ":latest", "--links", "content")
+		c.requireItem("objects/table", suffix)
+	}
+	var counts struct {
+		UnresolvedLinkCount int `json:"unresolved_link_count"`
+	}
+	result := c.runCommand(0, "project", "add", c.getProject(), c.name+":run", "--links", "content", "--json")
+	require.NoError(c.t, result.DecodeJSON(&counts))
+	require.Equal(c.t, 1, counts.UnresolvedLinkCount)
+}
+
+func testDirectoryOfChainLinksIsFollowed(c *collection) {
+	c.publishFiles("release/table", "release/figure", "notes")
+	require.NoError(c.t, errors.Join(os.Mkdir(c.getPath("views"), 0o755), os.Symlink("views", c.getPath("all")),
+		os.Symlink("../release", c.getPath("views/current")), os.Symlink("views/current/table", c.getPath("table"))))
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":table", ":notes", "--links", "content")
+	c.runProjectCommand(0, "add", ":all", "--links", "content")
+	c.requireItem("release/figure", "")
+	c.runCommand(0, "project", "remove", c.getProject(), c.name+"/all")
+	c.runProjectCommand(0, "update", "--links", "content")
+	require.Equal(c.t, []string{c.name + "/release/table"}, c.listPaths(c.getProject()+":"+c.name+"/release"))
+	c.runProjectCommand(0, "add", ":all", "--links", "content")
+	c.runCommand(0, "project", "remove", c.getProject(), c.name+"/table")
+	c.requireItem("release/table", "")
+	c.requireItem("release/figure", "")
+	c.runCommand(0, "project", "remove", c.getProject(), c.name+"/all")
+	require.Equal(c.t, []string{c.name + "/notes"}, c.listPaths(c.getProject()+":"))
+}

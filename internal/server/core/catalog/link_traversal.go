@@ -74,7 +74,8 @@ func (l *linkChecker) recordChainLink(path []byte, isNewItem bool) {
 }
 
 func (l *linkChecker) isChainLink(path []byte) bool {
-	return l.chainLinks[string(path)] || l.rules.IsChainLink(l.collection.Id, path)
+	_, isFollowed := l.followedDirectories.findRoot(path)
+	return !isFollowed && (l.chainLinks[string(path)] || l.rules.IsChainLink(l.collection.Id, path))
 }
 
 // newChainLinkMarker returns a function that sets IsChainLink in the pages of one project version.

@@ -50,6 +50,7 @@ func (c *itemChange) checkLinks(ctx context.Context) error {
 			checker := linkChecker{
 				itemSource: c.sources[name], completeDirectories: subtrees{}, acceptedLinks: map[*pb.FileVersion]bool{},
 				traversedDirectories: map[string]bool{}, chainLinks: map[string]bool{}, retargetedLinks: map[string]bool{},
+				followedDirectories: subtrees{}, listedLinks: map[string]bool{},
 			}
 			if err := checker.checkCollection(ctx); err != nil {
 				return err
@@ -82,6 +83,10 @@ type linkChecker struct {
 	acceptedLinks map[*pb.FileVersion]bool
 	// completeDirectories holds the targets whose entries the project has.
 	completeDirectories subtrees
+	// followedDirectories are the targets whose links the request pins with their content.
+	followedDirectories subtrees
+	// listedLinks need no second check as part of followedDirectories.
+	listedLinks map[string]bool
 	// traversedDirectories are those of batch, for pinTraversedDirectories.
 	traversedDirectories map[string]bool
 	// chainLinks are the links that pinTargets has pinned by their own paths.
@@ -150,7 +155,7 @@ func (l *linkChecker) listLinks(ctx context.Context, root []byte) (err error) {
 		if err != nil {
 			return err
 		}
-		if item.Type != pb.EntryType_ENTRY_TYPE_SYMLINK ||
+		if item.Type != pb.EntryType_ENTRY_TYPE_SYMLINK || l.listedLinks[string(path)] && !l.checksDependents ||
 			items.GetVersion() != stagedVersion && !l.checksDependents && !l.rechecksLink(item) {
 			continue
 		}
@@ -158,6 +163,9 @@ func (l *linkChecker) listLinks(ctx context.Context, root []byte) (err error) {
 			l.extendsChains = l.extendsChains || l.endsChain(path)
 		} else if l.acceptsUnchangedLinks() {
 			l.acceptedLinks[item] = true
+		}
+		if l.message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && !l.isChainLink(path) {
+			l.listedLinks[string(path)] = true
 		}
 		l.batch, l.batchBytes = append(l.batch, item), l.batchBytes+len(path)
 		if len(l.batch) == maxLinkBatchCount || l.batchBytes >= maxScanPathBytes {
@@ -322,6 +330,9 @@ func (l *linkChecker) checkLink(
 				"the project has that link as of a snapshot, with another text", l.getProjectPath(target))
 			return nil
 		case state == targetComplete:
+			if policy == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && l.completeDirectories[string(target)] {
+				l.followDirectory(target)
+			}
 		case state == targetFixed:
 			return l.refuseLink(link,
 				"this symbolic link leads to %q, which the project has as of a "+
@@ -349,6 +360,14 @@ func (l *linkChecker) checkLink(
 	return nil
 }
 
+// followDirectory schedules the links within a target, whose own targets may have changed even if it has not.
+func (l *linkChecker) followDirectory(target []byte) {
+	if !l.followedDirectories[string(target)] {
+		l.followedDirectories[string(target)] = true
+		l.pendingRoots = append(l.pendingRoots, target)
+	}
+}
+
 // pinTargets adds the targets as if the request had named them, but keeps what was pinned from a snapshot within
 // them. The audit log has their paths.
 func (l *linkChecker) pinTargets(ctx context.Context, linksByTarget map[string][]byte) error {
@@ -374,7 +393,9 @@ func (l *linkChecker) pinTargets(ctx context.Context, linksByTarget map[string][
 		if selected.hasLinks && !selected.isDirectory {
 			l.recordChainLink(selected.path, l.mirroring.Counts.AddedCount > addedCount)
 		}
-		if selected.hasLinks && selected.hasChanges {
+		if selected.hasLinks && selected.isDirectory {
+			l.followDirectory(selected.path)
+		} else if selected.hasLinks && selected.hasChanges {
 			l.pendingRoots = append(l.pendingRoots, selected.path)
 		}
 		l.stage.staged.FileCount += selected.fileCount

@@ -167,10 +167,10 @@ func (g *LinkGraph) ListLinksBeneath(path []byte) (links [][]byte) {
 // snapshot has the rule FIXED, and one that has outlived its directory has none, so their graph tells.
 func (p *ProjectRules) IsChainLink(collectionID uint64, path []byte) bool {
 	kind, _, hasRule := p.GetPathRules(collectionID).GetRule(path)
-	if hasRule && kind != pb.PathRuleKind_PATH_RULE_KIND_FIXED {
-		return kind == pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK
-	}
 	graph := p.GetLinkGraph(collectionID)
+	if hasRule && kind != pb.PathRuleKind_PATH_RULE_KIND_FIXED {
+		return kind == pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK && !newTargetSearch(graph).isNeeded(getParent(path))
+	}
 	if !graph.IsImplicit(path) {
 		return false
 	}
