@@ -112,20 +112,31 @@ func Restore(config Config, knownIndex uint64, receive func() (*pb.RaftSnapshotC
 			return err
 		}
 		return store.UpdateState(group, func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
-			entry := kv.LogEntry{Index: snapshot.State.GetIndex(), TimeNanos: state.GetTimeNs(), Version: protocol.GetVersion(state)}
 			// A remembered result could claim a change that adapt has undone.
 			if err := spaces.Requests.DeleteRange(nil, nil); err != nil {
 				return nil, err
 			}
-			err := adapt(group, spaces.Machine, entry, header.GetState().GetIndex())
+			activateVersion := func(state *pb.RaftAppliedState, command []byte) (*pb.RaftAppliedState, error) {
+				if restoredVersion <= protocol.GetVersion(state) {
+					return state, nil
+				}
+				return protocol.ActivateRestoredState(config.Machines[group], spaces.Machine, state, restoredVersion, command)
+			}
+			// The adapted access group sets restoredVersion. The other groups are adapted under its rules.
+			state, err := activateVersion(snapshot.State, nil)
+			if err != nil {
+				return nil, err
+			}
+			entry := kv.LogEntry{Index: state.GetIndex(), TimeNanos: state.GetTimeNs(), Version: protocol.GetVersion(state)}
+			err = adapt(group, spaces.Machine, entry, header.GetState().GetIndex())
+			if err != nil || group != raftgroup.Access || config.PlanRestoredVersion == nil {
+				return state, err
+			}
 			var command []byte
-			if err == nil && group == raftgroup.Access && config.PlanRestoredVersion != nil {
-				restoredVersion, command, err = config.PlanRestoredVersion(spaces.Machine)
+			if restoredVersion, command, err = config.PlanRestoredVersion(spaces.Machine); err != nil {
+				return nil, err
 			}
-			if err != nil || restoredVersion <= entry.Version {
-				return snapshot.State, err
-			}
-			return protocol.ActivateRestoredState(config.Machines[group], spaces.Machine, snapshot.State, restoredVersion, command)
+			return activateVersion(state, command)
 		})
 	})
 	if err == nil || !wereEmpty {
