@@ -7,6 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // GetItemKeyPrefix returns the prefix of the keys of a project's items.
@@ -44,6 +45,17 @@ func HideSupersededItems(
 			stage.Files = append(stage.Files, file)
 		}
 	}
+	hiddenCount = len(stage.RemovedPaths) + len(stage.Files)
+	// Version 1 has no tombstones, and no tags that could need the items.
+	if entry.Version < version.Hashed {
+		for _, path := range stage.RemovedPaths {
+			key := append(makeKey(prefixItem, projectID, stage.CollectionId), path...)
+			if err := tx.DeleteRange(key, names.AppendSuccessor(nil, key)); err != nil {
+				return 0, nil, err
+			}
+		}
+		stage.RemovedPaths = nil
+	}
 	_, err = stageItems(tx, entry, stage)
-	return len(stage.RemovedPaths) + len(stage.Files), changedLinks, err
+	return hiddenCount, changedLinks, err
 }
