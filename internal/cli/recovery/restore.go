@@ -120,6 +120,8 @@ type restoration struct {
 	options       restoreOptions
 	witnesses     []*witness
 	backupIndexes backup.Indexes
+	// stores has the address of each store that was asked for its stripes.
+	stores []*pb.Group
 	// The access group leaves these for the later groups.
 	untaggedProjectIDs []uint64
 	collections        []*pb.Collection
@@ -318,10 +320,11 @@ func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry k
 	if err != nil {
 		return err
 	}
+	r.stores = stores
 	if err := r.core.recoverTargets(ctx, tx, entry, stores, inventories); err != nil {
 		return err
 	}
-	if err := cmp.Or(ctx.Err(), r.checkBackup(tx, inventories, betterPath)); err != nil {
+	if err := cmp.Or(ctx.Err(), r.checkBackup(ctx, tx, inventories, betterPath)); err != nil {
 		return err
 	}
 	// This comes last, because a store that was declared lost has no address at which to ask it.

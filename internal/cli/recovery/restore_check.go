@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -211,9 +212,7 @@ func (s stoppedCore) askStore(ctx context.Context, target transport.Target) (*pb
 	if err != nil {
 		return nil, err
 	}
-	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	if _, err := pb.NewNodeReporterClient(connection).GetNodeReport(probeContext, &pb.Empty{}); err != nil {
+	if _, err := probeNode(ctx, connection); err != nil {
 		return nil, err
 	}
 	inventory := &pb.StoredStripes{}
@@ -224,6 +223,21 @@ func (s stoppedCore) askStore(ctx context.Context, target transport.Target) (*pb
 		return nil
 	})
 	return inventory, err
+}
+
+// selectEarlierReleases returns the sorted keys of the stores that run, and whose release cannot list stripes.
+func (s stoppedCore) selectEarlierReleases(ctx context.Context, stores map[string]*pb.Group) []string {
+	addresses := slices.Sorted(maps.Keys(stores))
+	var calls sync.WaitGroup
+	for i, address := range addresses {
+		calls.Go(func() {
+			if _, err := s.askStore(ctx, transport.GetStoreTarget(stores[address])); !errcode.IsUnimplemented(err) {
+				addresses[i] = ""
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(addresses, func(address string) bool { return address == "" })
 }
 
 func hasStripe(inventory *pb.StoredStripes, stripeID uint64) bool {
@@ -278,8 +292,10 @@ func (inventories storeInventories) listLackingStores(stripe *pb.Stripe) (stores
 }
 
 // checkStripes returns the reasons to refuse state for its referenced stripes that are deleted, or may be.
-func (r *restoration) checkStripes(state kv.Reader, inventories storeInventories) (reasons []string, err error) {
-	deletedCount, hasDeleted, isSilent := 0, map[string]bool{}, map[string]bool{}
+func (r *restoration) checkStripes(
+	ctx context.Context, state kv.Reader, inventories storeInventories,
+) (reasons []string, err error) {
+	deletedCount, hasDeleted, unlistedStores := 0, map[string]bool{}, map[string]*pb.Group{}
 	err = durability.ScanStripes(state, 0, func(stripe *pb.Stripe) error {
 		if stripe.ReferenceCount == 0 {
 			return nil
@@ -293,7 +309,7 @@ func (r *restoration) checkStripes(state kv.Reader, inventories storeInventories
 		}
 		for _, group := range inventories.listSilentGroups(stripe) {
 			if r.options.expectsAnswer(r.core.Trust.GetSite(group.Site)) {
-				isSilent[getStoreAddress(group)] = true
+				unlistedStores[getStoreAddress(group)] = cmp.Or(findStore(r.stores, getStoreAddress(group)), group)
 			}
 		}
 		return nil
@@ -302,12 +318,24 @@ func (r *restoration) checkStripes(state kv.Reader, inventories storeInventories
 		reasons = append(reasons, fmt.Sprintf("%d of its stripes have been deleted from %s: restore a later backup, or lose "+
 			"their files with --allow-data-loss", deletedCount, strings.Join(slices.Sorted(maps.Keys(hasDeleted)), ", ")))
 	}
-	if len(isSilent) > 0 {
+	earlierStores := r.core.selectEarlierReleases(ctx, unlistedStores)
+	return append(reasons, r.checkUnlistedStores(slices.Sorted(maps.Keys(unlistedStores)), earlierStores)...), err
+}
+
+// checkUnlistedStores returns the reasons to refuse the backup for stores that have not listed their stripes, which
+// include earlierStores. Only a log entry after the backup can have deleted one of its stripes.
+func (r *restoration) checkUnlistedStores(stores, earlierStores []string) (reasons []string) {
+	stores = slices.DeleteFunc(stores, func(store string) bool { return slices.Contains(earlierStores, store) })
+	if len(stores) > 0 {
 		reasons = append(reasons, fmt.Sprintf("stores that may have deleted its stripes do not answer: start %s, "+
 			"pass --store-address NAME@SITE=HOST:PORT for each that has moved or been added since the backup, "+
-			"or pass --allow-data-loss", strings.Join(slices.Sorted(maps.Keys(isSilent)), ", ")))
+			"or pass --allow-data-loss", strings.Join(stores, ", ")))
 	}
-	return reasons, err
+	if len(earlierStores) > 0 && (!hasCurrentReplica(r.witnesses) || len(r.listLaterReplicas(raftgroup.Durability)) > 0) {
+		reasons = append(reasons, fmt.Sprintf("stores that may have deleted its stripes run a release that cannot "+
+			"list them: upgrade %s, or pass --allow-data-loss", strings.Join(earlierStores, ", ")))
+	}
+	return reasons
 }
 
 // findBetterResetReplica returns the path of the newest reset replica that has saved more than state, or "".
@@ -331,7 +359,9 @@ func (r *restoration) findBetterResetReplica(state kv.Reader) (string, error) {
 
 // checkBackup names every reason for a refusal at once. state is the adapted durability group, and betterPath the
 // result of findBetterResetReplica.
-func (r *restoration) checkBackup(state kv.Reader, inventories storeInventories, betterPath string) error {
+func (r *restoration) checkBackup(
+	ctx context.Context, state kv.Reader, inventories storeInventories, betterPath string,
+) error {
 	var reasons []string
 	if !r.options.allowsDataLoss {
 		if sources := listBetterSources(r.witnesses, r.backupIndexes); len(sources) > 0 {
@@ -342,7 +372,7 @@ func (r *restoration) checkBackup(state kv.Reader, inventories storeInventories,
 			reasons = append(reasons, fmt.Sprintf("the reset replica of the core of %s has later copies: restore %q "+
 				"instead, or discard them with --allow-data-loss", r.core.Config.Site, betterPath))
 		}
-		stripeReasons, err := r.checkStripes(state, inventories)
+		stripeReasons, err := r.checkStripes(ctx, state, inventories)
 		if err != nil {
 			return err
 		}
@@ -350,7 +380,7 @@ func (r *restoration) checkBackup(state kv.Reader, inventories storeInventories,
 	}
 	if sites := listSilentSites(r.core.Trust.GetDirectory(), r.witnesses, r.options); len(sites) > 0 {
 		reasons = append(reasons, fmt.Sprintf("sites that may have later metadata do not answer: start their nodes, "+
-			"or pass --without-site %s if they are gone for good", strings.Join(sites, ",")))
+			"upgrade their gateways of 35c7da3, or pass --without-site %s if they are gone for good", strings.Join(sites, ",")))
 	}
 	if !r.options.allowsUnknownRestrictions && !hasCurrentReplica(r.witnesses) {
 		reasons = append(reasons, "no replica that was current at the failure is readable, so later "+

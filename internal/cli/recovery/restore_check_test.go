@@ -115,3 +115,14 @@ func TestBackupOfAnUndoneRestoreIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "was undone")
 	}
 }
+
+func TestStoreOfAnEarlierReleaseBlocksOnlyABackupThatIsNotCurrent(t *testing.T) {
+	r := &restoration{witnesses: []*witness{newReplicaWitness("up")}, backupIndexes: backup.Indexes{7, 9}}
+	earlierStores := []string{"s@a"}
+	require.Empty(t, r.checkUnlistedStores([]string{"s@a"}, earlierStores))
+	require.Contains(t, r.checkUnlistedStores([]string{"s@a", "s@b"}, earlierStores)[0], "start s@b,")
+	r.backupIndexes = backup.Indexes{7, 8}
+	require.Contains(t, r.checkUnlistedStores([]string{"s@a"}, earlierStores)[0], "upgrade s@a,")
+	r.witnesses = nil
+	require.Contains(t, r.checkUnlistedStores([]string{"s@a"}, earlierStores)[0], "upgrade s@a,")
+}

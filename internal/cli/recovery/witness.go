@@ -136,16 +136,26 @@ func (s stoppedCore) askNodes(ctx context.Context, directory *pb.Directory) []*w
 	return slices.Concat(answers...)
 }
 
+// probeNode fails unless the node runs. The report is nil for release 35c7da3, which gives none to a core.
+func probeNode(ctx context.Context, connection grpc.ClientConnInterface) (*pb.NodeReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	report, err := pb.NewNodeReporterClient(connection).GetNodeReport(ctx, &pb.Empty{})
+	if errcode.IsUnimplemented(err) || errcode.Get(errcode.FromRPC(err)) == errcode.Denied {
+		return nil, nil
+	}
+	return report, err
+}
+
 // askNode returns the node and its replica, as far as they answer.
 func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*witness {
 	connection, err := s.Dialer.GetConnection(target, "")
 	if err != nil {
 		return nil
 	}
-	probeContext, cancelProbe := context.WithTimeout(ctx, probeTimeout)
-	defer cancelProbe()
-	report, err := pb.NewNodeReporterClient(connection).GetNodeReport(probeContext, &pb.Empty{})
-	if err != nil {
+	report, err := probeNode(ctx, connection)
+	// A gateway without a report tells nothing.
+	if err != nil || report == nil && target.Peer.Role != principal.RoleCore {
 		return nil
 	}
 	callContext, cancelCalls := context.WithTimeout(ctx, diskReadTimeout)

@@ -1,0 +1,15 @@
+# During an upgrade, a restore says that running nodes do not answer
+
+**Found by** an independent test of the operator's tools (a model).
+
+**How it showed.** One of five sites was upgraded. The restore of a current backup asked to start stores that ran, so that
+only `--allow-data-loss` helped. It also named a site with a running core of 35c7da3 as silent.
+
+**Cause.** Every error counted as silence. Earlier stores cannot list their stripes, and 35c7da3 gives no core its report.
+
+**Fix.** Such a store blocks only a backup that is behind a replica, or that no current replica confirms, and the refusal
+asks for its upgrade. A core of 35c7da3 is asked for its status. Its gateway knows nothing that a restore needs, so it
+still cannot answer for a stopped core, which the refusal now says.
+
+**Tests.** `TestStoreOfAnEarlierReleaseBlocksOnlyABackupThatIsNotCurrent`, and
+`test/reproductions/other/restore_takes_earlier_release_for_silent.py`, also with `--version-1`.
