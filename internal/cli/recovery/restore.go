@@ -123,6 +123,7 @@ type restoration struct {
 	// stores has the address of each store that was asked for its stripes.
 	stores []*pb.Group
 	// The access group leaves these for the later groups.
+	directory          *pb.Directory
 	untaggedProjectIDs []uint64
 	collections        []*pb.Collection
 	projects           []*pb.Project
@@ -286,7 +287,11 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 	if err == nil && r.hasUnknownRestrictions {
 		err = errors.Join(sharing.RequireConfirmations(tx, entry), membership.DropSignInPermissions(tx))
 	}
-	return errors.Join(err, membership.PrepareRestore(tx, entry, r.core.Config.Site), keyepoch.PrepareRestore(tx, entry))
+	err = errors.Join(err, membership.PrepareRestore(tx, entry, r.core.Config.Site), keyepoch.PrepareRestore(tx, entry))
+	if err == nil {
+		r.directory, err = membership.GetDirectory(tx)
+	}
+	return err
 }
 
 func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry kv.LogEntry) error {
@@ -321,7 +326,7 @@ func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry k
 		return err
 	}
 	r.stores = stores
-	if err := r.core.recoverTargets(ctx, tx, entry, stores, inventories); err != nil {
+	if err := r.core.recoverTargets(ctx, tx, entry, stores, inventories, r.directory); err != nil {
 		return err
 	}
 	if err := cmp.Or(ctx.Err(), r.checkBackup(ctx, tx, inventories, betterPath)); err != nil {

@@ -71,6 +71,10 @@ func TestRestoreTakesATargetAtLaterSitesOnlyForUndecodableSources(t *testing.T) 
 	holder.StoreAddress = server.Target.Address
 	server.Start()
 	core := federation.NewServer(principal.Principal{Site: "site01", Role: principal.RoleCore, Name: "core"})
+	directory := &pb.Directory{}
+	for _, group := range sources[0].Groups {
+		directory.Sites = append(directory.Sites, &pb.Site{Name: group.Site})
+	}
 
 	for sourceHolderCount, isTargetExpected := range map[int]bool{1: true, 3: false} {
 		inventories := storeInventories{}
@@ -88,7 +92,7 @@ func TestRestoreTakesATargetAtLaterSitesOnlyForUndecodableSources(t *testing.T) 
 		state, entry := backup.Clone(), kv.LogEntry{Version: version.Fenced, Index: 1 << 40}
 		require.NoError(t, durability.PrepareRestore(state, entry, target.Id-1))
 		require.NoError(t, stoppedCore{Runtime: core.Runtime}.
-			recoverTargets(t.Context(), state, entry, slices.Concat(sources[0].Groups, target.Groups), inventories))
+			recoverTargets(t.Context(), state, entry, slices.Concat(sources[0].Groups, target.Groups), inventories, directory))
 		recovered, err := durability.GetStripe(state, target.Id)
 		require.NoError(t, err)
 		require.Equal(t, isTargetExpected, recovered != nil, "%d stores have the sources", sourceHolderCount)

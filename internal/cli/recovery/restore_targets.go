@@ -9,12 +9,14 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
 // recoverTargets finds the files that compactions have moved out of the backup's stripes.
 func (s stoppedCore) recoverTargets(
 	ctx context.Context, tx kv.Writer, entry kv.LogEntry, stores []*pb.Group, inventories storeInventories,
+	restoredDirectory *pb.Directory,
 ) error {
 	// sourceHolderCounts has the stripes that may be deleted, with 0 for those that have too few holders to decode.
 	sourceHolderCounts := map[uint64]uint32{}
@@ -36,10 +38,6 @@ func (s stoppedCore) recoverTargets(
 	if err != nil || len(sourceHolderCounts) == 0 || len(holdersByTarget) == 0 {
 		return err
 	}
-	members, err := durability.LoadSiteTable(tx)
-	if err != nil {
-		return err
-	}
 	recovery, err := durability.NewTargetRecovery(tx, entry, slices.Sorted(maps.Keys(sourceHolderCounts)))
 	if err != nil {
 		return err
@@ -59,7 +57,7 @@ func (s stoppedCore) recoverTargets(
 		if len(inventories.listDeletingStores(manifest.Stripe)) > 0 {
 			continue
 		}
-		readable := inventories.selectMembers(members)
+		readable := inventories.selectMembers(restoredDirectory)
 		replacesSource := func(sourceID uint64) bool {
 			return readable.isTargetBetter(manifest.Stripe, sourceHolderCounts[sourceID])
 		}
@@ -70,12 +68,13 @@ func (s stoppedCore) recoverTargets(
 	return recovery.ReplaceBlobs()
 }
 
-// selectMembers omits the stores of the sites that table lacks, which the restored federation does not read.
-func (inventories storeInventories) selectMembers(table *durability.SiteTable) storeInventories {
+// selectMembers omits the stores of the sites that directory lacks or has lost, which are not read.
+func (inventories storeInventories) selectMembers(directory *pb.Directory) storeInventories {
 	members := maps.Clone(inventories)
 	maps.DeleteFunc(members, func(address string, _ *pb.StoredStripes) bool {
 		_, site, _ := strings.Cut(address, "@")
-		return table.GetSite(site) == nil
+		member := membership.FindSite(directory, site)
+		return member == nil || member.State == pb.SiteState_SITE_STATE_LOST
 	})
 	return members
 }
