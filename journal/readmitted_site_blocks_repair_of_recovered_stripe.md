@@ -14,7 +14,7 @@ offers that site for the rebuild.
 
 A group without which the stripe cannot be decoded is not marked, since that would lose the stripe. It stays until a
 compaction or a `protect` replaces the stripe, and `fsck` reports it. Refusing the admission would have needed the
-durability state in the access group.
+durability state in the access group. [A move has since replaced the mark](needed_group_stays_outside_region.md).
 
 **Tests.** `TestGroupAtASiteThatIsReadmittedOutsideItsRegionIsRebuiltElsewhere`, and
 `test/reproductions/placement/readmitted_site_blocks_repair_of_recovered_stripe.py`.

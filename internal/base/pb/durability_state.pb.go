@@ -855,8 +855,10 @@ type StorageSite struct {
 	ReturnLogIndex uint64 `protobuf:"varint,171,opt,name=return_log_index,json=returnLogIndex,proto3" json:"return_log_index,omitempty"`
 	// Its recent periods as unreachable that have ended, for the delay of a stripe without margin.
 	UrgentOutages []*Outage `protobuf:"bytes,172,rep,name=urgent_outages,json=urgentOutages,proto3" json:"urgent_outages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// It was admitted again after a restore, with regions that exclude a stripe of which it may still have a group.
+	HasGroupsOutsideRegion bool `protobuf:"varint,173,opt,name=has_groups_outside_region,json=hasGroupsOutsideRegion,proto3" json:"has_groups_outside_region,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StorageSite) Reset() {
@@ -992,6 +994,13 @@ func (x *StorageSite) GetUrgentOutages() []*Outage {
 		return x.UrgentOutages
 	}
 	return nil
+}
+
+func (x *StorageSite) GetHasGroupsOutsideRegion() bool {
+	if x != nil {
+		return x.HasGroupsOutsideRegion
+	}
+	return false
 }
 
 // RegionExclusion keeps a site out of one of its regions for one collection, which relies on that region being
@@ -3155,7 +3164,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"RepairLoad\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x99\x05\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xdb\x05\n" +
 	"\vStorageSite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3173,7 +3182,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x15link_bytes_per_second\x18\f \x01(\x04R\x12linkBytesPerSecond\x12P\n" +
 	"\x11region_exclusions\x18\xaa\x01 \x03(\v2\x1c.fedstore.v1.RegionExclusionB\x04\x88\xb5\x18\x03R\x10regionExclusions\x12/\n" +
 	"\x10return_log_index\x18\xab\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x0ereturnLogIndex\x12A\n" +
-	"\x0eurgent_outages\x18\xac\x01 \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x03R\rurgentOutages\"N\n" +
+	"\x0eurgent_outages\x18\xac\x01 \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x03R\rurgentOutages\x12@\n" +
+	"\x19has_groups_outside_region\x18\xad\x01 \x01(\bB\x04\x88\xb5\x18\x03R\x16hasGroupsOutsideRegion\"N\n" +
 	"\x0fRegionExclusion\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\"V\n" +

@@ -3,37 +3,26 @@ package durability
 import (
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// abandonGroupsOutsideRegion marks as damaged, so that repair rebuilds them elsewhere, the groups that a recovered site
-// may not hold with the regions of its admission. It leaves a group without which its stripe cannot be decoded.
-func (t *transaction) abandonGroupsOutsideRegion(site *pb.StorageSite) error {
+// detectGroupsOutsideRegion sets site.HasGroupsOutsideRegion, so that repair moves those groups.
+func (t *transaction) detectGroupsOutsideRegion(site *pb.StorageSite) error {
 	if !t.table.IsFenced {
 		return nil
 	}
-	var stripeIDs []uint64
+	site.HasGroupsOutsideRegion = false
 	isAtSite := func(other *pb.StorageSite, _ *pb.StorageStore) bool { return other == site }
-	err := ScanGroups(t.tx, t.table, isAtSite, 0, func(stripeID uint64, _ []IndexedGroup) error {
-		stripeIDs = append(stripeIDs, stripeID)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	for _, stripeID := range stripeIDs {
+	return ScanGroups(t.tx, t.table, isAtSite, 0, func(stripeID uint64, _ []IndexedGroup) error {
 		stripe, err := GetStripeWithoutHashes(t.tx, stripeID)
-		if err != nil {
-			return err
+		site.HasGroupsOutsideRegion = slices.ContainsFunc(stripe.GetGroups(), func(group *pb.Group) bool {
+			return group.Site == site.Name && placement.IsOutsideRegion(t.table, stripe, group)
+		})
+		if site.HasGroupsOutsideRegion {
+			return kv.ErrStopScan
 		}
-		groupIndex := slices.IndexFunc(stripe.Groups, func(group *pb.Group) bool { return group.Site == site.Name })
-		group := stripe.Groups[groupIndex]
-		if !group.Damaged && placement.IsOutsideRegion(t.table, stripe, group) && getSiteMargin(t.table, stripe) >= 0 {
-			if err := t.markDamaged(stripe, groupIndex); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+		return err
+	})
 }

@@ -38,7 +38,7 @@ func TestGroupAtASiteThatIsReadmittedOutsideItsRegionIsRebuiltElsewhere(t *testi
 
 	stripe, table := f.getStripe(f.listStripeIDs(file)[0]), f.loadTable()
 	groupIndex := slices.IndexFunc(stripe.Groups, func(group *pb.Group) bool { return group.Site == laterSite })
-	require.True(t, stripe.Groups[groupIndex].Damaged)
+	require.True(t, table.GetSite(laterSite).HasGroupsOutsideRegion)
 	fragmentBytes, err := placement.GetFragmentBytes(stripe)
 	require.NoError(t, err)
 	planner := placement.Planner{Table: table, Random: rand.New(rand.NewPCG(1, 1))}

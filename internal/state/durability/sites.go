@@ -55,11 +55,13 @@ func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
 			t.table = t.table.WithSites(append(t.table.Sites, site))
 			t.header.SiteIds = append(t.header.SiteIds, site.Id)
 		}
+		if site.HasGroupsOutsideRegion || !slices.Equal(site.Regions, update.Regions) {
+			readmittedSites = append(readmittedSites, site)
+		}
 		if isRecoveredSite(site) && !slices.Equal(site.Regions, update.Regions) {
 			if err := t.setSiteRegions(site, update.Regions); err != nil {
 				return err
 			}
-			readmittedSites = append(readmittedSites, site)
 		}
 		if placement.IsOnline(update.State) && !wasOnline[site.Name] {
 			t.recordReturn(site)
@@ -70,7 +72,7 @@ func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
 		t.changedSites[site.Name] = true
 	}
 	for _, site := range readmittedSites {
-		if err := t.abandonGroupsOutsideRegion(site); err != nil {
+		if err := t.detectGroupsOutsideRegion(site); err != nil {
 			return err
 		}
 	}

@@ -103,7 +103,16 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durabili
 	}
 	var groupIndexes []int
 	for _, group := range groups {
-		if p.isServedBy(level, group, margin) {
+		isServed := p.isServedBy(level, group, margin)
+		if !isServed && level == priorityMove && group.Site.HasGroupsOutsideRegion && group.IsReadable() {
+			p.cost += manifestCost
+			stripe, err := durability.GetStripeWithoutHashes(p.input.Reader, stripeID)
+			if err != nil {
+				return false, err
+			}
+			isServed = placement.IsOutsideRegion(p.table, stripe, stripe.Groups[group.GetGroupIndex()])
+		}
+		if isServed {
 			groupIndexes = append(groupIndexes, group.GetGroupIndex())
 		}
 	}
@@ -263,7 +272,8 @@ func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool, _ er
 	for _, groupIndex := range groupIndexes {
 		source := p.table.GetSite(job.stripe.Groups[groupIndex].Site)
 		p.selectGroup(job, groupIndex)
-		mayStay := source.State != pb.SiteState_SITE_STATE_DRAINING && !isOverPledge(source)
+		mayStay := source.State != pb.SiteState_SITE_STATE_DRAINING && !isOverPledge(source) &&
+			!placement.IsOutsideRegion(p.table, job.stripe, job.stripe.Groups[groupIndex])
 		if mayStay && !p.hasFailedLocally(job, groupIndex) &&
 			p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes) != nil {
 			continue // a spare disk takes the fragment, at no cost to the links

@@ -127,7 +127,8 @@ func (p policy) mayNeedRebuild(site *pb.StorageSite, store *pb.StorageStore, mar
 // mayNeedMove reports whether a readable group of store may have to leave its site.
 func (p policy) mayNeedMove(site *pb.StorageSite, store *pb.StorageStore) bool {
 	return placement.IsStoreOnline(site, store) &&
-		(site.State == pb.SiteState_SITE_STATE_DRAINING || isOverPledge(site) || countUsedDisks(store, p.mustVacate) > 0)
+		(site.State == pb.SiteState_SITE_STATE_DRAINING || isOverPledge(site) || site.HasGroupsOutsideRegion ||
+			countUsedDisks(store, p.mustVacate) > 0)
 }
 
 func mayNeedLocalMove(site *pb.StorageSite, store *pb.StorageStore) bool {

@@ -49,3 +49,28 @@ func TestRepairKeepsToARegionThatARestoreHasCarriedOver(t *testing.T) {
 		require.Equal(t, isCarriedOver, f.getGroup(0).Site == lostSite)
 	}
 }
+
+func TestGroupOutsideItsRegionMovesOnceATargetHasRoom(t *testing.T) {
+	f := newTimedFixture(t, version.Fenced, slices.Repeat([]int{4}, 9)...)
+	require.Equal(t, 1, f.saveStripes(durabilitytest.Region, 1))
+	holder, pledgeBytes := f.getGroup(0).Site, f.Directory.Sites[0].PledgeBytes
+	for _, site := range f.Directory.Sites {
+		site.PledgeBytes = f.loadTable().GetSite(site.Name).UsedBytes
+		if site.Name == holder {
+			site.Regions = []string{"coast"}
+		}
+	}
+	require.NoError(t, f.SyncSites())
+	f.runRepairs(3)
+	require.Equal(t, holder, f.getGroup(0).Site)
+	require.False(t, f.getGroup(0).Damaged)
+
+	for _, site := range f.Directory.Sites {
+		site.PledgeBytes = pledgeBytes
+	}
+	require.NoError(t, f.SyncSites())
+	f.runRepairs(3)
+	require.NotEqual(t, holder, f.getGroup(0).Site)
+	require.NoError(t, f.SyncSites())
+	require.False(t, f.loadTable().GetSite(holder).HasGroupsOutsideRegion)
+}
