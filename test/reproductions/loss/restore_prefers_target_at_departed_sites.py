@@ -49,10 +49,10 @@ def run_scenario() -> None:
         federation.inject_fault("start", "site05-store")
         assert wait_until(lambda: not list(federation.get_site_directory("site05").glob("*/fragments/*/*")), 60)
         set_pledges("10GB")
-        federation.run_command("site", "set", "site05", "--pledge", 0, site="site05", role="admin")  # No repair moves it back.
         assert wait_until(lambda: federation.run_json("status", site="site01", role="admin")["durable_writes_ready"], 60)
         compact = federation.run_command("compact", "survey", "--timeout", "10s", site="site01", check=False)
         print(f"compact exited with code {compact.returncode}: {compact.stderr[-200:]!r}; stripes: {list_holders()}")
+        federation.run_command("site", "set", "site05", "--pledge", 0, site="site05", role="admin")  # No repair moves a group back.
         shutil.rmtree(root)
         federation.inject_fault("partition", ",".join(LOST_SITES))
         for site in LOST_SITES:
