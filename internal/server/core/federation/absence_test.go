@@ -1,11 +1,16 @@
 package federation
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/consensus"
 )
 
 func TestUnrepairedSitesShareAStripeWithTheBookingSite(t *testing.T) {
@@ -24,4 +29,16 @@ func TestUnrepairedSitesShareAStripeWithTheBookingSite(t *testing.T) {
 	require.Equal(t, []string{"down"}, listUnrepairedSites(sites, sites[1]))
 	require.Empty(t, listUnrepairedSites(sites, sites[2]))
 	require.Empty(t, listUnrepairedSites(sites, nil))
+}
+
+func TestSiteTableOfABookingNeedsTheLeaderOfDurability(t *testing.T) {
+	replica, err := consensus.Open(consensus.Config{
+		Site: "site02", SiteID: 2, Directories: []string{t.TempDir()}, Machines: make([]kv.ApplyFunc, 2),
+	})
+	require.NoError(t, err)
+	defer replica.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err = (&service{replica: replica}).getCurrentSiteTable(ctx)
+	require.Equal(t, errcode.Unavailable, errcode.Get(err))
 }

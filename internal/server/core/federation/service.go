@@ -71,12 +71,24 @@ func convertTimeout(ctx context.Context, err error) error {
 
 // getCurrentState returns the access state once it holds every command committed before the call.
 func (s *service) getCurrentState(ctx context.Context) (kv.Reader, error) {
+	return s.getCurrentReader(ctx, raftgroup.Access)
+}
+
+func (s *service) getCurrentReader(ctx context.Context, group raftgroup.ID) (kv.Reader, error) {
 	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
 	defer cancel()
-	if err := s.replica.WaitLinearizable(ctx, raftgroup.Access); err != nil {
+	if err := s.replica.WaitLinearizable(ctx, group); err != nil {
 		return nil, convertTimeout(ctx, err)
 	}
-	return s.replica.GetReader(raftgroup.Access), nil
+	return s.replica.GetReader(group), nil
+}
+
+func (s *service) getCurrentSiteTable(ctx context.Context) (*durability.SiteTable, error) {
+	state, err := s.getCurrentReader(ctx, raftgroup.Durability)
+	if err != nil {
+		return nil, err
+	}
+	return durability.LoadSiteTable(state)
 }
 
 func (s *service) getCurrentDirectory(ctx context.Context) (*pb.Directory, error) {
@@ -291,7 +303,7 @@ func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest)
 func (s *service) BookAbsence(ctx context.Context, request *pb.BookAbsenceRequest) (*pb.Directory, error) {
 	command := &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{BookAbsence: request}}
 	if s.replica.GetVersion(raftgroup.Access) >= version.Fenced {
-		table, err := durability.LoadSiteTable(s.replica.GetReader(raftgroup.Durability))
+		table, err := s.getCurrentSiteTable(ctx)
 		if err != nil {
 			return nil, err
 		}
