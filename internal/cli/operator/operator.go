@@ -120,7 +120,8 @@ type blocker struct {
 func newFragmentBlocker(holder string, usedBytes uint64, site string, state pb.SiteState) blocker {
 	description := fmt.Sprintf("%s holds %s of fragments", holder, humanize.IBytes(usedBytes))
 	if state == pb.SiteState_SITE_STATE_AWAY {
-		description += fmt.Sprintf(", which move only after the site's absence; 'fedstore site resume %s' ends it", site)
+		description += fmt.Sprintf(", which move only after the site's absence; "+
+			"'fedstore site resume %s' ends it, and cancels any leave", site)
 	}
 	return blocker{description, usedBytes}
 }

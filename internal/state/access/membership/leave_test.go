@@ -34,6 +34,17 @@ func TestResumeCancelsALeaveAndKeepsALaterWindow(t *testing.T) {
 	require.Zero(t, f.getSite("g").AwayStartNs)
 }
 
+func TestResumeCancelsALeaveDuringAWindow(t *testing.T) {
+	f := newApprovalFixture(t)
+	f.entry.Version = version.Fenced
+	require.Zero(t, f.applyCommand("g", &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{
+		BookAbsence: &pb.BookAbsenceRequest{Site: "g", DurationNs: hourNanos},
+	}}))
+	f.requestLeave("g")
+	require.Zero(t, f.resumeSite("g"))
+	require.Equal(t, up, f.getSite("g").State)
+}
+
 func TestLostSiteThatLeavesCanReturnUntilItsLeaveIsComplete(t *testing.T) {
 	f := newApprovalFixture(t)
 	f.entry.Version = version.Fenced

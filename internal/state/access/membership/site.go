@@ -189,10 +189,11 @@ func (t *transaction) resumeSite(name string) (*pb.Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Ending an absence does not also cancel a request to leave. A site whose expulsion waits for its
+	// Before version 3, ending an absence does not also cancel a request to leave. A site whose expulsion waits for its
 	// fragments returns only to drain.
 	isWindowLater := t.entry.Version >= version.Fenced && site.AwayStartNs > t.entry.TimeNanos
-	cancelsLeave := site.Leaving && site.ExpulsionIndex == 0 && (site.AwayEndNs <= t.entry.TimeNanos || isWindowLater)
+	cancelsLeave := site.Leaving && site.ExpulsionIndex == 0 &&
+		(site.AwayEndNs <= t.entry.TimeNanos || t.entry.Version >= version.Fenced)
 	if !cancelsLeave || !isWindowLater {
 		site.AwayStartNs, site.AwayEndNs = 0, 0
 	}
