@@ -16,6 +16,8 @@ import (
 const (
 	// maxLinkHopCount is the number of links after which Linux reports a loop.
 	maxLinkHopCount = 40
+	// maxLinkBranchCount bounds the candidates for one link. Beyond it, the link may lead anywhere in its collection.
+	maxLinkBranchCount = 1024
 	// maxLinkReadCount is the number of chains that are read at once.
 	maxLinkReadCount = 32
 )
@@ -95,14 +97,14 @@ func (t pinnedTree) findNeededPaths(root string) (subtreeSet, error) {
 				return false
 			}
 			reads.Go(func() error {
-				links, end, err := t.resolveChain(link)
+				links, targets, err := t.resolveChain(link)
 				mutex.Lock()
 				defer mutex.Unlock()
 				for _, traversed := range links {
 					needed[traversed] = true
 				}
-				if end != "" {
-					ends[end] = true
+				for _, target := range targets {
+					ends[target] = true
 				}
 				return err
 			})
@@ -115,40 +117,61 @@ func (t pinnedTree) findNeededPaths(root string) (subtreeSet, error) {
 	return needed, nil
 }
 
-// resolveChain returns link and the links that it passes through. end is empty unless the chain ends in the collection.
-func (t pinnedTree) resolveChain(link string) (links []string, end string, _ error) {
-	current, components := path.Dir(link), []string{path.Base(link)}
-	for len(components) > 0 {
-		if components[0] == "/" || components[0] == ".." && current == t.collection {
-			current, components = t.collection, t.trimExternalComponents(components)
-			if len(components) == 0 {
-				return links, "", nil
-			}
-		}
-		next := path.Join(current, components[0])
-		components = components[1:]
-		readText := t.textReaders[next]
-		if readText == nil {
-			current = next
-			continue
-		}
-		links = append(links, next)
-		text, err := readText()
-		if text == "" || err != nil || len(links) > maxLinkHopCount {
-			return links, "", err
-		}
-		components = append(strings.Split(text, "/"), components...)
-		if path.IsAbs(text) {
-			components[0] = "/"
-		}
-	}
-	return links, current, nil
+// linkBranch is one way to resolve a link: components remain to be resolved from the directory current.
+type linkBranch struct {
+	current    string
+	components []string
+	hopCount   int
 }
 
-// trimExternalComponents returns the longest suffix of components that leads from the collection's root to an item.
-// Only the owner knows where that root is, so any such suffix may be within it.
-func (t pinnedTree) trimExternalComponents(components []string) []string {
+// resolveChain returns link, the links that it may pass through, and the paths of the collection where it may end.
+func (t pinnedTree) resolveChain(link string) (links, ends []string, _ error) {
+	branches := []linkBranch{{current: path.Dir(link), components: []string{path.Base(link)}}}
+nextBranch:
+	for index := 0; index < len(branches); index++ {
+		if index == maxLinkBranchCount {
+			return links, []string{t.collection}, nil
+		}
+		current, components, hopCount := branches[index].current, branches[index].components, branches[index].hopCount
+		for len(components) > 0 {
+			if components[0] == "/" || components[0] == ".." && current == t.collection {
+				for _, suffix := range t.listInternalSuffixes(components) {
+					branches = append(branches, linkBranch{t.collection, suffix, hopCount})
+				}
+				continue nextBranch
+			}
+			next := path.Join(current, components[0])
+			components = components[1:]
+			readText := t.textReaders[next]
+			if readText == nil {
+				current = next
+				continue
+			}
+			links, hopCount = append(links, next), hopCount+1
+			text, err := readText()
+			if err != nil {
+				return nil, nil, err
+			}
+			if text == "" || hopCount > maxLinkHopCount {
+				continue nextBranch
+			}
+			components = append(strings.Split(text, "/"), components...)
+			if path.IsAbs(text) {
+				components[0] = "/"
+			}
+		}
+		ends = append(ends, current)
+	}
+	return links, ends, nil
+}
+
+// listInternalSuffixes returns each suffix of components that leads from the collection's root to an item, and the empty
+// one after the collection's name. Only the owner knows where that root is, so any of them may be within it.
+func (t pinnedTree) listInternalSuffixes(components []string) (suffixes [][]string) {
 	components = strings.Split(path.Join("/", path.Join(components...)), "/")[1:]
+	if components[len(components)-1] == t.collection {
+		return [][]string{nil}
+	}
 	for ; len(components) > 0 && components[0] != ""; components = components[1:] {
 		current := t.collection
 		for index, name := range components {
@@ -157,9 +180,10 @@ func (t pinnedTree) trimExternalComponents(components []string) []string {
 				break
 			}
 			if t.textReaders[current] != nil || index == len(components)-1 {
-				return components
+				suffixes = append(suffixes, components)
+				break
 			}
 		}
 	}
-	return nil
+	return suffixes
 }

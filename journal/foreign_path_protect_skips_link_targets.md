@@ -9,7 +9,7 @@ the target was lost with its original.
 
 **Fix.** If PATH has links, it checks the project's whole collection. If a file fails, it reads the pinned links, and reports the
 file only if they lead to it. Only the owner knows the root, so an absolute link, or one that leads above the root, counts as leading
-to the longest suffix of its text that is an item.
+to each suffix of its text that is an item.
 
 **Not chosen.** Reporting every unsaved file of the collection would fail a path that its owner has saved completely.
 
