@@ -78,7 +78,9 @@ func CarryOverRegions(tx kv.Writer, entry kv.LogEntry, later kv.Reader) (ruleCou
 		if err != nil {
 			return err
 		}
-		if isKnown, err := rules.isConfirmed(key[pathOffset:], confirmed.Region); err != nil || isKnown {
+		// A region that equals a confirmed one is recorded too, since a later site may join only one of them.
+		isKnown, err := rules.isConfirmed(key[pathOffset:], confirmed.Region)
+		if err != nil || isKnown && slices.Contains(rules.Regions, confirmed.Region) {
 			return err
 		}
 		ruleCount++

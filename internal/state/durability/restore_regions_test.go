@@ -1,6 +1,7 @@
 package durability_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,6 +36,29 @@ func TestRestoreTakesRegionRulesFromALaterReplica(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
+}
+
+func TestRestoreTakesTheRuleOfARegionWithEqualSites(t *testing.T) {
+	later := blobFixture{newRegionFixture(t, version.Fenced)}
+	require.Empty(t, later.requireStep("patients", confirmStep))
+	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	for _, site := range f.Directory.Sites {
+		if slices.Contains(site.Regions, narrowRegion) {
+			site.Regions = append(site.Regions, "summit")
+		}
+	}
+	require.NoError(t, f.SyncSites())
+	for _, step := range []pb.NarrowingStep{pb.NarrowingStep_NARROWING_STEP_BEGIN, confirmStep} {
+		request := &pb.NarrowRegionRequest{Step: step, Paths: [][]byte{nil}, Region: "summit"}
+		commands, _, err := f.loadRules().PlanNarrowing(request, wideRegion, func(string) bool { return false })
+		require.NoError(t, err)
+		for _, command := range commands {
+			f.requireApplied(command)
+		}
+	}
+	_, err := durability.CarryOverRegions(f.state, f.entry, later.state)
+	require.NoError(t, err)
+	require.Contains(t, f.loadRules().Regions, narrowRegion)
 }
 
 func TestRegionThatMayHaveBeenWiderWaitsForPreservedFragments(t *testing.T) {
