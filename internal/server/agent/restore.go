@@ -130,6 +130,10 @@ func (a *agent) repeatRegistrations(ctx context.Context, response *pb.BeginEpoch
 			if err := a.applyNameChanges(ctx, known, logIndex); err != nil {
 				return false, err
 			}
+		} else if restored, index := current[name], response.RegistrationIndexes[name]; restored.GetUnpublished() &&
+			restored.Incarnation > known.Collection.Incarnation && index != 0 && index <= known.LogIndex {
+			// The agent has missed only the unpublication, so its options are still the later ones.
+			known.Collection.Unpublished, known.Collection.Incarnation = true, restored.Incarnation
 		}
 		merged := mergeRegistrations(current[name], known.Collection, a.isRegionInside)
 		// Regions that are equal in the backup may differ in a later site.

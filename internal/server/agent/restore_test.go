@@ -154,3 +154,17 @@ func TestPublishKeepsTheOptionsOfALostUnpublishedCollection(t *testing.T) {
 		require.Equal(t, lost.Region, core.request.Region)
 	}
 }
+
+func TestOptionsOutliveAnUnpublicationThatTheAgentMissed(t *testing.T) {
+	runtime := transporttest.NewFederation(t, site).NewServer(agentPrincipal).Runtime
+	a := &agent{runtime: runtime, updaters: map[string]*updater{}}
+	a.recordRegistrations(9, &pb.Collection{Id: 7, Name: collectionName, Excludes: []string{"secret"}})
+	response := &pb.BeginEpochResponse{
+		Collections: []*pb.Collection{{Id: 7, Name: collectionName, Unpublished: true, Incarnation: 1}},
+		AccessIndex: 1 << 40, RegistrationIndexes: map[string]uint64{collectionName: 5},
+	}
+	_, err := a.repeatRegistrations(t.Context(), response)
+	require.NoError(t, err)
+	require.Equal(t, []string{"secret"}, response.Collections[0].Excludes)
+	require.True(t, response.Collections[0].Unpublished)
+}
