@@ -170,7 +170,9 @@ func (f *FS) writeWitnesses() {
 	for _, spare := range f.spares {
 		err := f.createSpare(spare)
 		if err == nil && !f.isMember(spare) && !f.lacksLabel(spare) {
-			err = f.clearRoot(spare)
+			if err = errors.Join(f.moveCopyAside(spare), f.createSpare(spare)); err == nil {
+				err = f.clearRoot(spare)
+			}
 		}
 		if err == nil {
 			err = f.writeLabelFile(spare, witnessName, current)

@@ -99,3 +99,15 @@ func TestSecondDiskSufficesAfterAKillDuringOpen(t *testing.T) {
 		requireFilled(t, openStore(t, image))
 	}
 }
+
+func TestCopyThatMissedMoveAsideIsMovedWhenItReturns(t *testing.T) {
+	t.Parallel()
+	fs := newFilledDisks(t)
+	require.NoError(t, fs.Rename("/disk1", "/unmounted"))
+	_, err := MoveAside(makeOptions(fs), ".moved")
+	require.NoError(t, errors.Join(err, fs.Rename("/unmounted", "/disk1")))
+	mirror := openStore(t, fs).Mirror
+	require.NoError(t, mirror.Check())
+	require.Equal(t, 2, mirror.GetMemberCount())
+	require.NotEmpty(t, readFile(t, fs, findTable(t, fs, "/disk1/raft.moved/index")))
+}

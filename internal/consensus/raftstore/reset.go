@@ -19,12 +19,13 @@ import (
 const replayBatchBytes = 16 << 20
 
 // labelEmptyMirror supersedes the copy on a disk that is absent or hung, from which Open would otherwise start.
-func labelEmptyMirror(options Options) error {
+// That copy gets suffix when it returns.
+func labelEmptyMirror(options Options, suffix string) error {
 	mirror, err := openMirror(options)
 	if err != nil {
 		return nil //nolint:nilerr // Every metadata disk has failed, which Open reports.
 	}
-	err = mirror.Close()
+	err = errors.Join(mirror.RecordReset(suffix), mirror.Close())
 	for _, root := range addSubdirectory(options.Directories) {
 		names, _ := options.FS.List(root) // An absent disk has no label.
 		for _, name := range append(names, "") {

@@ -146,7 +146,7 @@ func MoveAside(options Options, suffix string) (moved []string, err error) {
 		}
 	}
 	if err == nil {
-		err = labelEmptyMirror(options)
+		err = labelEmptyMirror(options, suffix)
 	}
 	return moved, err
 }
