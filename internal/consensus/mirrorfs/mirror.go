@@ -67,6 +67,10 @@ type FS struct {
 	logger        *slog.Logger
 	guarded       *guardedFS
 	isProvisional atomic.Bool
+	// isConfirmed spares later calls of Confirm the wait for labelMutex.
+	isConfirmed atomic.Bool
+	// supersedingStamp is the lowest stamp to which f yields while it is provisional.
+	supersedingStamp int64
 	// generationOnSpares is the latest generation that a spare had recorded at Open.
 	generationOnSpares int64
 	// failures holds, by root, the last error that kept it out of the mirror.

@@ -32,7 +32,7 @@ type Options struct {
 	// IsSpareUsable reports whether the disk of a spare is mounted.
 	IsSpareUsable func(spare string) bool
 	Logger        *slog.Logger
-	// StartsProvisional makes a mirror without an earlier one provisional, until Confirm.
+	// StartsProvisional makes an empty or stale mirror provisional, until Confirm.
 	StartsProvisional bool
 }
 
@@ -43,12 +43,17 @@ func Open(options Options) (*FS, error) {
 	f.listSpares = options.ListSpares
 	f.guardDisks()
 	f.generationOnSpares = f.readWitnesses()
+	candidates, err := f.lockCandidates()
+	f.supersedingStamp = minConfirmedStamp
+	if err == nil && candidates[0].label.Stamp >= minConfirmedStamp &&
+		f.generationOnSpares-candidates[0].label.Stamp > maxProvisionalLabelCount {
+		f.supersedingStamp = f.generationOnSpares
+	}
 	f.isProvisional.Store(options.StartsProvisional)
 	// A label on an unusable disk would otherwise end every run.
 	if f.checkSuperseded(slices.Concat(f.roots, f.spares)...) != nil {
 		f.isProvisional.Store(false)
 	}
-	candidates, err := f.lockCandidates()
 	failures := map[*member]error{}
 	for remaining := candidates; err == nil; remaining = remaining[1:] {
 		source := remaining[0]

@@ -7,11 +7,14 @@ import (
 	"time"
 )
 
-// Empty roots may be the mount points of disks that are not mounted yet. A provisional mirror therefore yields to
-// every other: its labels are older, and it neither records itself on the spares nor changes another's label.
+// Empty or stale roots may be the mount points of disks that are not mounted yet. A provisional mirror therefore yields
+// to a current one: its labels are older, and it neither records itself on the spares nor changes another's label.
 
 // minConfirmedStamp exceeds the stamps of a provisional mirror, which count milliseconds instead of nanoseconds.
 const minConfirmedStamp = 1 << 50
+
+// maxProvisionalLabelCount exceeds the labels that a stale provisional mirror writes, each of which adds 1 to its stamp.
+const maxProvisionalLabelCount = 1 << 16
 
 // ErrSuperseded means that a provisional mirror must be opened again.
 var ErrSuperseded = errors.New("its metadata appeared after the core had started without any; start the core again")
@@ -24,14 +27,14 @@ func (f *FS) getNextStamp() int64 {
 	return max(f.label.Stamp+1, f.generationOnSpares+1, time.Now().UnixNano(), minConfirmedStamp)
 }
 
-// checkSuperseded returns ErrSuperseded if f is provisional, and the label in one of roots is not.
+// checkSuperseded returns ErrSuperseded if f is provisional, and the label in one of roots supersedes it.
 func (f *FS) checkSuperseded(roots ...string) error {
 	if !f.isProvisional.Load() {
 		return nil
 	}
 	index := slices.IndexFunc(roots, func(root string) bool {
 		found, _ := f.readLabel(root) // A root may be empty.
-		return found.Stamp >= minConfirmedStamp
+		return found.Stamp >= f.supersedingStamp
 	})
 	if index < 0 || !f.isProvisional.Load() { // Confirm may have written that label.
 		return nil
@@ -41,6 +44,9 @@ func (f *FS) checkSuperseded(roots ...string) error {
 
 // Confirm makes a provisional mirror supersede all earlier ones. It must precede the first write that has to last.
 func (f *FS) Confirm() error {
+	if f.isConfirmed.Load() {
+		return nil
+	}
 	if f.isProvisional.Load() {
 		if err := f.CheckMembers(); err != nil {
 			return err
@@ -49,6 +55,7 @@ func (f *FS) Confirm() error {
 	f.labelMutex.Lock()
 	defer f.labelMutex.Unlock()
 	if !f.isProvisional.Swap(false) {
+		f.isConfirmed.Store(true)
 		return nil
 	}
 	err := f.setMembers(f.getMembers())

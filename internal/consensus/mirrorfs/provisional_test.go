@@ -52,3 +52,39 @@ func TestEmptyMirrorYieldsToALateMountUntilItIsConfirmed(t *testing.T) {
 		})
 	}
 }
+
+func TestStaleMirrorYieldsToALateMountUntilItIsConfirmed(t *testing.T) {
+	for _, expected := range []string{"current", "hidden"} {
+		roots, spares := makeRoots(t), makeRoots(t)
+		moveRoots := func(oldSuffix, newSuffix string) {
+			for _, root := range roots {
+				require.NoError(t, os.Rename(root+oldSuffix, root+newSuffix))
+			}
+		}
+		for _, name := range []string{"hidden", "current"} {
+			mirror := openMirror(t, roots, spares...)
+			writeFile(t, mirror, "file", name)
+			require.NoError(t, errors.Join(mirror.Check(), mirror.Close()))
+			moveRoots("", name)
+		}
+		moveRoots("hidden", "")
+		options := makeOptions(roots, spares)
+		options.StartsProvisional = true
+		stale, err := mirrorfs.Open(options)
+		require.NoError(t, err)
+		require.True(t, stale.IsStale())
+		if expected == "hidden" {
+			require.NoError(t, stale.Confirm())
+		}
+		require.NoError(t, stale.Check())
+		require.NoError(t, errors.Join(os.Rename(roots[0], roots[0]+"hidden"), os.Rename(roots[0]+"current", roots[0])))
+		require.Equal(t, expected == "current", errors.Is(stale.Check(), mirrorfs.ErrSuperseded))
+		require.NoError(t, stale.Close())
+
+		reopened, err := mirrorfs.Open(options)
+		require.NoError(t, err)
+		require.False(t, reopened.IsStale())
+		require.NoError(t, errors.Join(reopened.Check(), reopened.Close()))
+		requireCopies(t, roots, "file", expected)
+	}
+}

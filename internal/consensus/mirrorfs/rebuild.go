@@ -164,7 +164,7 @@ func (f *FS) writeWitnesses() {
 	f.labelMutex.Lock()
 	current := f.label
 	f.labelMutex.Unlock()
-	if current.Generation == f.witnessedGeneration || current.Stamp < minConfirmedStamp {
+	if current.Generation == f.witnessedGeneration || current.Stamp < f.supersedingStamp {
 		return
 	}
 	for _, spare := range f.spares {

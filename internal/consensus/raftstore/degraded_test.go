@@ -111,3 +111,16 @@ func TestCopyThatMissedMoveAsideIsMovedWhenItReturns(t *testing.T) {
 	require.Equal(t, 2, mirror.GetMemberCount())
 	require.NotEmpty(t, readFile(t, fs, findTable(t, fs, "/disk1/raft.moved/index")))
 }
+
+func TestLogEntryConfirmsAProvisionalStore(t *testing.T) {
+	t.Parallel()
+	fs := newFilledDisks(t)
+	require.NoError(t, errors.Join(fs.Rename("/disk1", "/unmounted"), fs.RemoveAll("/disk0/raft")))
+	options := makeOptions(fs)
+	options.StartsProvisional = true
+	store, err := Open(options)
+	require.NoError(t, err)
+	appendEntry(t, store, 1)
+	require.NoError(t, errors.Join(store.Close(), fs.Rename("/unmounted", "/disk1")))
+	requireEntries(t, openStore(t, fs), 1)
+}

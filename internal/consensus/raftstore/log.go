@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,6 +29,11 @@ func setMessage(batch *pebble.Batch, key []byte, message proto.Message) error {
 // WriteLog makes writes durable, atomically and with at most one fsync. Entries beyond a group's last
 // index are left in place: they are overwritten before they can be read.
 func (s *Store) WriteLog(writes []protocol.LogWrite) error {
+	if slices.ContainsFunc(writes, func(write protocol.LogWrite) bool { return len(write.Entries) > 0 }) {
+		if err := s.Mirror.Confirm(); err != nil {
+			return err
+		}
+	}
 	batch := s.log.NewBatch()
 	defer batch.Close()
 	var err error

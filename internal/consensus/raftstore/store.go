@@ -78,7 +78,8 @@ type Options struct {
 	Logger               *slog.Logger
 	// Abort ends the process, because a write may or may not be durable. It must not return.
 	Abort func(cause error)
-	// StartsProvisional makes a new store yield to one on a disk that is mounted later, until it installs a snapshot.
+	// StartsProvisional makes a new or stale store yield to one on a disk that is mounted later, until it receives a
+	// snapshot or a log entry.
 	StartsProvisional bool
 }
 
