@@ -53,8 +53,13 @@ func (p *regionPolicy) deleteReplacedNarrowing(ctx context.Context) error {
 	if rules := page.GetRules(); len(rules) > 0 && len(rules[0].Path) == 0 {
 		rootRegion = rules[0].Rule.GetRegion()
 	}
+	return p.agent.deleteRootNarrowings(p.collection, rootRegion)
+}
+
+// deleteRootNarrowings removes the recorded rules of the root of collection, except one with rootRegion.
+func (a *agent) deleteRootNarrowings(collection *pb.Collection, rootRegion string) error {
 	record := &pb.AgentNarrowings{}
-	return p.agent.updateRecord(p.getNarrowingsFileName(), record, func() {
+	return a.updateRecord(getNarrowingsFileName(collection), record, func() {
 		record.Narrowings = slices.DeleteFunc(record.Narrowings, func(earlier *pb.AgentNarrowings_Narrowing) bool {
 			if earlier.Region != rootRegion {
 				earlier.Paths = slices.DeleteFunc(earlier.Paths, func(path []byte) bool { return len(path) == 0 })

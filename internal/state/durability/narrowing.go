@@ -29,6 +29,11 @@ func (r *RegionRules) PlanNarrowing(
 		if err != nil {
 			return nil, nil, err
 		}
+		// A restore can bring back a rule that the publish of collectionRegion had replaced.
+		if request.IsForPublish && rule.Region != "" && r.areUnrelated(rule.Region, collectionRegion) &&
+			r.areUnrelated(rule.Region, required) {
+			begin.ReplacesRule = true
+		}
 		isConfirmed, err := r.isConfirmed(path, required)
 		switch {
 		case err != nil:
