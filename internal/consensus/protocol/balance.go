@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,32 @@ const (
 	roundTripMargin = 15 * time.Millisecond
 	// lowBandwidthPenalty makes a voter with a low-bandwidth link count as poorly connected.
 	lowBandwidthPenalty = time.Second
+	// maxLeaderlessTicks exceeds the time of an election.
+	maxLeaderlessTicks = 10 * pingTicks
 )
+
+// lacksAccessLeader reports whether this replica has long been without the access group, which the controllers of
+// the other groups read.
+func (r *Replica) lacksAccessLeader() bool {
+	return r.groups[0].leaderID == raft.None && r.groups[0].election.silentTicks >= maxLeaderlessTicks
+}
+
+// transferAllGroups hands each group that this replica leads to the best-connected voter that can lead it, if any.
+func (r *Replica) transferAllGroups() {
+	for _, g := range r.groups {
+		if !g.isLeader() || g.leadership.stableHeartbeats < minStableHeartbeats {
+			continue
+		}
+		candidateIDs := slices.DeleteFunc(slices.Clone(g.getVoterSet().GetVoters()), func(id uint64) bool {
+			return r.getMember(id) == nil || r.getMember(id).quorumRoundTrip == 0 || !g.isCaughtUp(id)
+		})
+		if len(candidateIDs) > 0 {
+			g.transferLeadership(slices.MinFunc(candidateIDs, func(a, b uint64) int {
+				return cmp.Compare(r.getMember(a).quorumRoundTrip, r.getMember(b).quorumRoundTrip)
+			}))
+		}
+	}
+}
 
 // measureQuorumRoundTrip returns the round trip within which this replica reaches a majority of
 // the access group's voters, or 0 if it should not lead.
@@ -24,7 +50,7 @@ func (r *Replica) measureQuorumRoundTrip() time.Duration {
 	if !slices.Contains(r.targetVoters, r.siteID) || slices.ContainsFunc(r.groups, func(g *group) bool { return g.recovery.isActive }) {
 		return 0
 	}
-	if r.isStalled() {
+	if r.isStalled() || r.lacksAccessLeader() {
 		return 0
 	}
 	voters := r.groups[0].getVoterSet().GetVoters()
@@ -50,6 +76,10 @@ func (r *Replica) measureQuorumRoundTrip() time.Duration {
 // groups fewer, or any if this replica is poorly connected. The gap between the two thresholds on
 // the round trip keeps groups from moving back.
 func (r *Replica) balanceLeaders() {
+	if r.lacksAccessLeader() {
+		r.transferAllGroups()
+		return
+	}
 	ledCounts, best := map[uint64]int{}, r.quorumRoundTrip
 	for _, g := range r.groups {
 		if g.leaderID == raft.None || g.raft.BasicStatus().LeadTransferee != raft.None {

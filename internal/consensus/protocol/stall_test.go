@@ -62,3 +62,22 @@ func TestHungDisksAmongOtherFaultsBreakNoInvariant(t *testing.T) {
 		w.Finish()
 	}
 }
+
+func TestLeaderWithoutALinkToTheAccessLeaderHandsOverItsGroup(t *testing.T) {
+	t.Parallel()
+	w := simulation.NewWorld(t, makeOptions(5, 3, 20*time.Millisecond))
+	w.RunFor(30 * time.Second)
+	accessLeader, leader := protocol.GetSiteID(w.GetStatus(1, 0).LeaderID), protocol.GetSiteID(w.GetStatus(1, 1).LeaderID)
+	require.NotEqual(t, accessLeader, leader)
+	w.CutLink(accessLeader, leader)
+	w.CutLink(leader, accessLeader)
+	w.RunFor(30 * time.Second)
+	expectedTerm := w.GetStatus(accessLeader, 1).Term
+	for range 50 {
+		w.RunFor(time.Second)
+		require.False(t, w.GetStatus(leader, 1).IsLeader)
+		require.NotZero(t, w.GetStatus(accessLeader, 1).LeaderID)
+		require.Equal(t, expectedTerm, w.GetStatus(accessLeader, 1).Term)
+	}
+	w.Finish()
+}
