@@ -1,11 +1,15 @@
 package consensus_test
 
 import (
+	"context"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -139,9 +143,9 @@ func TestCoreThatDoesNotApplyIsNamed(t *testing.T) {
 	waitUntil(t, "the learner has caught up", func() bool { return len(node.ListLaggingSites()) == 0 })
 }
 
-func TestFullAgreementDoesNotWaitForACoreWithoutALinkToTheLeader(t *testing.T) {
-	t.Parallel()
-	c, ctx, group := startCluster(t, 4, 3), makeContext(t), raftgroup.Durability
+// startClusterWithCutLink returns three voters, and a learner without a link to the leader of group.
+func startClusterWithCutLink(t *testing.T, group raftgroup.ID) *cluster {
+	c := startCluster(t, 4, 3)
 	node := c.sites[0].node
 	waitUntil(t, "the leaders are balanced", func() bool {
 		leaders := map[string]bool{}
@@ -150,9 +154,34 @@ func TestFullAgreementDoesNotWaitForACoreWithoutALinkToTheLeader(t *testing.T) {
 		}
 		return len(leaders) == 3 && !leaders[""]
 	})
+	require.NoError(t, c.sites[3].node.WaitLinearizable(makeContext(t), group))
 	c.stopSite(3)
 	c.sites[3].refusedSite = node.GetStatus(group).Leader
 	c.startSite(3)
+	return c
+}
+
+// handlerStream makes a context that of a gRPC handler.
+type handlerStream struct{ grpc.ServerTransportStream }
+
+func (handlerStream) Method() string { return "/test/Propose" }
+
+func TestCoreWithoutALinkToTheLeaderOfAnIdleGroupRefusesProposals(t *testing.T) {
+	t.Parallel()
+	node := startClusterWithCutLink(t, raftgroup.Durability).sites[3].node
+	waitUntil(t, "a refusal before the timeout", func() bool {
+		ctx, cancel := context.WithTimeout(grpc.NewContextWithServerTransportStream(t.Context(), handlerStream{}), time.Second)
+		defer cancel()
+		_, err := node.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Command: []byte("refused")})
+		return err != nil && strings.Contains(err.Error(), "has not heard a leader")
+	})
+}
+
+func TestFullAgreementDoesNotWaitForACoreWithoutALinkToTheLeader(t *testing.T) {
+	t.Parallel()
+	group := raftgroup.Durability
+	c, ctx := startClusterWithCutLink(t, group), makeContext(t)
+	node := c.sites[0].node
 	if c.sites[3].refusedSite == c.sites[0].config.Site {
 		node = c.sites[1].node
 	}

@@ -28,6 +28,8 @@ type groupState struct {
 	appliedIndex atomic.Uint64
 	// appliedAt is when appliedIndex last advanced, as a time.Duration since the start of the node.
 	appliedAt atomic.Int64
+	// leaderLostAt is when the node last ceased to know a leader, in the same unit.
+	leaderLostAt atomic.Int64
 	// publishedState is stored before appliedIndex. It is nil while the group has no state.
 	publishedState atomic.Pointer[pb.RaftAppliedState]
 	hashes         hashHistory
@@ -79,6 +81,9 @@ func (g *groupState) getStatus() protocol.Status {
 func (g *groupState) publishStatus(status protocol.Status) {
 	g.mutex.Lock()
 	previousConflict := g.status.Conflict
+	if g.status.LeaderID != 0 && status.LeaderID == 0 {
+		g.leaderLostAt.Store(int64(time.Since(g.node.startedAt)))
+	}
 	g.status = status
 	g.mutex.Unlock()
 	if status.Conflict != previousConflict {

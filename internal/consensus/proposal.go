@@ -96,7 +96,7 @@ func (n *Node) ProposeAsync(ctx context.Context, proposal Proposal) *Future {
 func (n *Node) prepareProposal(ctx context.Context, proposal *Proposal) error {
 	g, err := n.getGroup(proposal.Group)
 	if err == nil && isServingCall(ctx) {
-		err = g.checkLeaderLink()
+		err = g.checkCanPropose()
 	}
 	if err == nil && proposal.Message != nil {
 		proposal.Command, err = n.encodeCommand(proposal)

@@ -18,6 +18,8 @@ const (
 	stallTimeout = 6 * time.Second
 	// stallCheckInterval is also how long a call waits for a group that was already stalled.
 	stallCheckInterval = 500 * time.Millisecond
+	// leaderlessTimeout is the time without a leader after which calls propose elsewhere. It exceeds an election.
+	leaderlessTimeout = 3 * time.Second
 )
 
 func isServingCall(ctx context.Context) bool {
@@ -42,6 +44,19 @@ func (g *groupState) checkLeaderLink() error {
 		return nil
 	}
 	return g.checkNotStalled()
+}
+
+// checkCanPropose is checkLeaderLink, but also fails for an idle group, whose reads a majority still confirms.
+func (g *groupState) checkCanPropose() error {
+	if g.getStatus().LeaderID != 0 {
+		return nil
+	}
+	leaderlessTime := time.Since(g.node.startedAt) - time.Duration(g.leaderLostAt.Load())
+	if leaderlessTime < leaderlessTimeout || g.node.GetStaleness(g.id) >= stallTimeout {
+		return g.checkLeaderLink()
+	}
+	return errcode.New(errcode.Unavailable, "the core of site %s has not heard a leader of metadata group %s for %s",
+		g.node.config.Site, raftgroup.Format(g.id), leaderlessTimeout)
 }
 
 // WaitApplied returns once the local state of group includes the entry at index. In a gRPC handler, it fails with
