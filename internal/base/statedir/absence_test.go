@@ -36,3 +36,13 @@ func TestEmptyMountPointOfASpareHidesNoFile(t *testing.T) {
 	require.Error(t, err)
 	require.NotErrorIs(t, err, fs.ErrNotExist)
 }
+
+func TestFailedSpareHidesNoFileThatTwoDirectoriesLack(t *testing.T) {
+	store, directories := createSealedDisks(t, 4)
+	requireShareCount(t, store, 4)
+	for _, directory := range directories[1:3] {
+		require.NoError(t, os.Mkdir(filepath.Join(directory, subdirectory, "key"), 0o700))
+	}
+	_, err := store.Read("key")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}

@@ -163,14 +163,17 @@ func (s *Store) Read(name string) ([]byte, error) {
 	return s.openRecord(name, newest)
 }
 
-// isAbsentDespiteFailure reports whether name is unreadable in one directory, and absent from all the others. It
-// ignores spares without state, since a removed disk may stay configured. It requires s.mutex.
+// isAbsentDespiteFailure reports whether name is unreadable in one directory, and absent from all the others. A
+// removed disk may stay configured, so it ignores spares without state, and failed ones if two directories work. It
+// requires s.mutex.
 func (s *Store) isAbsentDespiteFailure(name string) bool {
-	failureCount, presentCount := 0, 0
+	failureCount, presentCount, minPresentCount := 0, 0, 1
 	for i, directory := range s.directories {
 		switch _, err := s.readCopy(directory, name); {
 		case err == nil || errors.Is(err, errNewerVersion) || errcode.Get(err) == errcode.Corrupt:
 			return false
+		case !errors.Is(err, fs.ErrNotExist) && i >= s.primaryCount:
+			minPresentCount = 2
 		case !errors.Is(err, fs.ErrNotExist):
 			failureCount++
 		case s.isPresent(directory):
@@ -179,7 +182,7 @@ func (s *Store) isAbsentDespiteFailure(name string) bool {
 			return false
 		}
 	}
-	return failureCount == 1 && presentCount > 0
+	return failureCount == 1 && presentCount >= minPresentCount
 }
 
 // Write replaces name in every working directory and syncs it. It fails only if no directory
