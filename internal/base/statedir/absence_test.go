@@ -46,3 +46,17 @@ func TestFailedSpareHidesNoFileThatTwoDirectoriesLack(t *testing.T) {
 	_, err := store.Read("key")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
+
+func TestSpareThatLeavesUseLosesOnlyItsNodesClearSecret(t *testing.T) {
+	store, directories := createSealedDisks(t, 3)
+	store.SecretName = "authority"
+	foreign := t.TempDir()
+	require.NoError(t, New(foreign).Write("authority", []byte("of another federation")))
+	store.SetSpares([]string{directories[2], foreign})
+	store.SelectSpares = func([]string) []string { return nil }
+	requireShareCount(t, store, 0)
+	require.NoFileExists(t, filepath.Join(directories[2], subdirectory, "authority"))
+	for _, directory := range []string{directories[0], directories[1], foreign} {
+		require.FileExists(t, filepath.Join(directory, subdirectory, "authority"))
+	}
+}

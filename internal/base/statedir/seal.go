@@ -1,6 +1,7 @@
 package statedir
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -76,8 +77,8 @@ func (s *Store) findKey(id string) *sealingKey {
 	}
 	shares := slices.Collect(maps.Values(s.readShares(id)))
 	// A spare may have been taken out of use while the node was stopped.
-	for _, spare := range s.spares {
-		if directory := filepath.Join(spare, subdirectory); len(shares) == 1 && !slices.Contains(s.directories, directory) {
+	for _, directory := range s.listUnusedSpares() {
+		if len(shares) == 1 {
 			if share, err := s.readCopy(directory, sharePrefix+id); err == nil {
 				shares = append(shares, share.data)
 			}
@@ -161,6 +162,9 @@ func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
 			err = s.replaceRecord(name, next, s.getMirrorCount())
 		} else if s.isSecret(name) && slices.ContainsFunc(entryNames, s.isSupersededShare) {
 			err = s.requireMirrored(name) // A crash may have interrupted its replacement.
+		}
+		if err == nil && name == s.SecretName {
+			s.eraseUnusedCopies(name, contents[name])
 		}
 		failure = cmp.Or(failure, err)
 	}
@@ -305,6 +309,27 @@ func (s *Store) eraseShares(name string) {
 	for _, directory := range s.listKnownDirectories() {
 		_ = s.getDisk(directory).RunCall(func() error { return eraseFile(filepath.Join(directory, name)) })
 	}
+}
+
+// eraseUnusedCopies erases the clear copies of a mirrored file in the spares that are out of use. Only those with
+// content are this node's. The next Seal repeats a failure. It requires s.mutex.
+func (s *Store) eraseUnusedCopies(name string, content []byte) {
+	for _, directory := range s.listUnusedSpares() {
+		found, err := s.readCopy(directory, name)
+		if err == nil && !found.isSealed && !found.removed && bytes.Equal(found.data, content) && s.requireMirrored(name) == nil {
+			_ = s.getDisk(directory).RunCall(func() error { return eraseFile(filepath.Join(directory, name)) })
+		}
+	}
+}
+
+// listUnusedSpares returns the directories of the configured spares that are not in s.directories.
+func (s *Store) listUnusedSpares() (directories []string) {
+	for _, spare := range s.spares {
+		if directory := filepath.Join(spare, subdirectory); !slices.Contains(s.directories, directory) {
+			directories = append(directories, directory)
+		}
+	}
+	return directories
 }
 
 // EraseAllShares overwrites and removes every share in directory, a state or spare directory that its node no longer
