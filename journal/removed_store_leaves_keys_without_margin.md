@@ -15,3 +15,10 @@ still reads one share there if it lacks a second. The store cannot edit the conf
 
 **Tests.** `TestDiskIsMarkedWhileItIsRemoved`, `TestSecretsDoNotDependOnDisksThatAreMarkedAsRemoved`, and
 `test/reproductions/loss/removed_store_leaves_keys_without_margin.py`.
+
+An independent test of that fix (a model) found two more:
+
+| Script | Cause | Fix and test |
+|---|---|---|
+| `access/removed_disk_gets_clear_credentials.py`, a regression | A core unsealed its credentials onto the last spare before that was removed too | It erases its own clear credentials in a configured spare that is out of use. `TestSpareThatLeavesUseLosesOnlyItsNodesClearSecret` |
+| `loss/removed_disk_with_damaged_label_keeps_share.py` | A store cannot identify, and so does not mark, such a disk | It is no spare. `TestDiskWithADamagedLabelHasNoShare` |

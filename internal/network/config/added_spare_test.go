@@ -102,6 +102,15 @@ func TestSecretsDoNotDependOnDisksThatAreMarkedAsRemoved(t *testing.T) {
 	require.ErrorIs(t, err, statedir.ErrSealed)
 }
 
+func TestDiskWithADamagedLabelHasNoShare(t *testing.T) {
+	gateway := createSealedGateway(t)
+	labelPath := filepath.Join(filepath.Dir(gateway.SpareDirectories[0]), disklabel.FileName)
+	require.NoError(t, os.WriteFile(labelPath, make([]byte, 100), 0o600))
+	shareCount, err := gateway.OpenState().Seal(false)
+	require.NoError(t, err)
+	require.Equal(t, 4, shareCount)
+}
+
 func TestDisksRemovedFromAStoppedGatewayKeepNoShare(t *testing.T) {
 	gateway := createSealedGateway(t)
 	removed, kept := gateway.SpareDirectories[:2], gateway.SpareDirectories[2:]

@@ -24,7 +24,7 @@ type spareOwner struct {
 	isExcluded bool
 	// isUnverified is set for a disk with fragments that no store has bound yet.
 	isUnverified bool
-	// isRemoved is set for a disk that may be erased at any time.
+	// isRemoved is set for a disk that may be erased at any time. No store marks one with a damaged label.
 	isRemoved bool
 }
 
@@ -41,7 +41,7 @@ func (n *Node) readSpareOwner(spare string) spareOwner {
 		diskPath := filepath.Dir(spare)
 		label, err := disklabel.Read(diskPath)
 		owner := spareOwner{federation: readFederationID(spare), isExcluded: err == nil && label.Site != n.Site}
-		owner.isRemoved = disklabel.IsRemoved(diskPath)
+		owner.isRemoved = disklabel.IsRemoved(diskPath) || errcode.Get(err) == errcode.Corrupt
 		switch {
 		case label.IsBound():
 			owner.isExcluded = owner.isExcluded || owner.federation != "" && owner.federation != label.Federation
