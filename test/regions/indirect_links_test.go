@@ -66,6 +66,26 @@ func testAbsentTarget(f fixture) {
 	f.requireRegion("valley", "dangling:objects/public")
 }
 
+func testAbsentTargetOfNamedLink(f fixture) {
+	directory := f.publishFiles("unborn", "n/a", "v1/public")
+	textByLink := map[string]string{"named": "o/named", "pinned": "o/pinned", "n/chained": "../current/chained", "current": "v1"}
+	for link, text := range textByLink {
+		f.setLink(directory, link, text)
+	}
+	f.requireExit(0, "project", "create", "expecting")
+	f.requireExit(0, "project", "add", "expecting", "unborn:pinned")
+	for _, target := range []string{"expecting:", "unborn:named", "unborn:n"} {
+		f.requireExit(0, "protect", target, "--region", "north")
+	}
+	for link := range textByLink {
+		require.NoError(f, os.Remove(filepath.Join(directory, link)))
+	}
+	f.publishFiles("unborn", "o/named", "o/pinned", "o/public", "v1/chained")
+	f.requireExit(0, "protect", "unborn:")
+	f.requireRegion("north", "unborn:o/named", "unborn:o/pinned", "unborn:v1/chained")
+	f.requireRegion("valley", "unborn:o/public", "unborn:v1/public")
+}
+
 func testFormerTargets(f fixture) {
 	directory := f.publishFiles("former", "n/a", "o/first", "o/second", "o/deleted", "v1/a", "v1/public", "v2/a")
 	f.setLink(directory, "current", "v1")
@@ -108,9 +128,9 @@ func testPinnedLinkFailsAlone(f fixture) {
 }
 
 func testTraversalRule(f fixture) {
-	// A chain that dangles gives "current" the rule that release cbb6760 gave it for n/codebook.
+	// A chain that leaves the collection gives "current" the rule that release cbb6760 gave it for n/codebook.
 	directory := f.publishFiles("traversal", "n/a", "v1/codebook", "v2/codebook", "v2/public")
-	f.setLink(directory, "current", "absent")
+	f.setLink(directory, "current", "../outside")
 	f.setLink(directory, "n/codebook", "../current")
 	f.requireExit(0, "protect", "traversal:n", "--region", "north")
 	f.requireExit(0, "protect", "traversal:v1/codebook", "--region", "north")
@@ -129,7 +149,7 @@ func testTraversalRule(f fixture) {
 func testUntraversedLinkRule(f fixture) {
 	// As in testTraversalRule, these are the rules of a project that release cbb6760 narrowed.
 	directory := f.publishFiles("untraversed", "n/a", "v1/a")
-	f.setLink(directory, "current", "absent")
+	f.setLink(directory, "current", "../outside")
 	f.setLink(directory, "n/link", "../current")
 	f.requireExit(0, "protect", "untraversed:n", "--region", "north")
 	f.requireExit(0, "protect", "untraversed:v1/a", "--region", "north")

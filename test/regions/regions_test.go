@@ -117,6 +117,7 @@ func TestRegions(t *testing.T) {
 		{"a narrowing beneath a link leaves no rule", testNarrowingBeneathLink},
 		{"a rule follows a pinned link at its parent", testPinnedLinkAtParent},
 		{"the absent target of a link gets its rule", testAbsentTarget},
+		{"the absent target of a named, pinned or chained link gets its rule", testAbsentTargetOfNamedLink},
 		{"a narrowing moves the former targets of links", testFormerTargets},
 		{"a changed pinned link fails alone", testPinnedLinkFailsAlone},
 		{"a changed link that was pinned unchecked fails alone", testUncheckedLinkFailsAlone},

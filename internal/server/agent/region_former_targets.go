@@ -32,7 +32,7 @@ func (l *linkRegions) bindFormerTargets(ctx context.Context, update indexUpdate)
 			return err
 		}
 	}
-	return l.beginFormerRules(ctx, job, map[string]scan.Scope{string(p.path): scan.ScopeSubtree})
+	return l.beginFormerRules(ctx, job, map[string]scan.Scope{string(p.path): scan.ScopeSubtree}, nil)
 }
 
 // narrowFormerProjectTargets is bindFormerTargets with its confirmation, for the narrowing of a project.
@@ -41,12 +41,15 @@ func (p *regionPolicy) narrowFormerProjectTargets(ctx context.Context) error {
 		return nil
 	}
 	requested, hasLink := map[string]scan.Scope{}, false
-	u := p.agent.getUpdater(p.collection.Name)
+	u, pinnedLinks := p.agent.getUpdater(p.collection.Name), map[string][]*pb.FileVersion{}
 	for entry, err := range p.listTarget(ctx) {
 		if err != nil {
 			return err
 		}
 		u.workCount.Add(1)
+		if entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK && hasCopy(entry) {
+			pinnedLinks[string(entry.File.Path)] = []*pb.FileVersion{entry.File}
+		}
 		if p.getsRule(entry) {
 			requested[string(entry.File.Path)] = scan.ScopeSubtree
 			hasLink = hasLink || entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK
@@ -66,7 +69,7 @@ func (p *regionPolicy) narrowFormerProjectTargets(ctx context.Context) error {
 	}
 	defer release()
 	l := &linkRegions{policy: p, regionByTarget: map[string]string{}}
-	return l.finishRules(ctx, l.beginFormerRules(ctx, job, requested))
+	return l.finishRules(ctx, l.beginFormerRules(ctx, job, requested, pinnedLinks))
 }
 
 // hasSavedLink reports whether a version of a link within subtrees, which must not be empty, has a copy.
@@ -84,23 +87,34 @@ func (p *regionPolicy) hasSavedLink(ctx context.Context, subtrees map[string]sca
 	return hasLink, err
 }
 
-func (l *linkRegions) beginFormerRules(ctx context.Context, job scan.Job, requested map[string]scan.Scope) error {
+// beginFormerRules lists the whole collection, because a chain may pass through any of its links. The targets of
+// pinnedLinks get a rule even if they have no copy.
+func (l *linkRegions) beginFormerRules(
+	ctx context.Context, job scan.Job, requested map[string]scan.Scope, pinnedLinks map[string][]*pb.FileVersion,
+) error {
 	p := l.policy
-	linkByTarget, err := p.findFormerTargets(ctx, job, requested)
+	history, err := p.loadLinkHistory(ctx, job, "")
+	if err != nil {
+		return err
+	}
+	linkByTarget, err := history.findFormerTargets(ctx, requested)
 	maps.DeleteFunc(linkByTarget, func(target, _ string) bool { return l.regionByTarget[target] != "" })
 	if err != nil || len(linkByTarget) == 0 {
 		return err
 	}
-	isSaved := map[string]bool{}
+	needsRule, err := history.findPinnedTargets(ctx, requested, pinnedLinks)
+	if err != nil {
+		return err
+	}
 	err = p.scanCopies(ctx, "", func(entry *pb.Entry) {
 		for ancestor := range names.WalkAncestors(entry.File.Path) {
 			if _, isTarget := linkByTarget[string(ancestor)]; isTarget {
-				isSaved[string(ancestor)] = true
+				needsRule[string(ancestor)] = true
 			}
 		}
 	})
 	if err == nil {
-		_, err = l.beginRules(ctx, p.requestedRegion, slices.Sorted(maps.Keys(isSaved)))
+		_, err = l.beginRules(ctx, p.requestedRegion, slices.Sorted(maps.Keys(needsRule)))
 	}
 	if errcode.Get(err) == errcode.Placement {
 		return errcode.New(errcode.Placement, "a saved target of a symbolic link in %q cannot take region %q: %w",
@@ -109,27 +123,43 @@ func (l *linkRegions) beginFormerRules(ctx context.Context, job scan.Job, reques
 	return err
 }
 
-// findFormerTargets lists the whole collection, because a chain may pass through any of its links.
-func (p *regionPolicy) findFormerTargets(
-	ctx context.Context, job scan.Job, requested map[string]scan.Scope,
-) (linkByTarget map[string]string, _ error) {
-	history, err := p.loadLinkHistory(ctx, job, "")
-	if err != nil {
-		return nil, err
+// findPinnedTargets returns the targets of those of pinnedLinks that are within requested. h then has no other
+// version of pinnedLinks.
+func (h *linkHistory) findPinnedTargets(
+	ctx context.Context, requested map[string]scan.Scope, pinnedLinks map[string][]*pb.FileVersion,
+) (map[string]bool, error) {
+	maps.Copy(h.versionsByPath, pinnedLinks)
+	closure, isTarget := newLinkClosure(requested), map[string]bool{}
+	err := scanKeyBatches(pinnedLinks, requested, func(paths []string) error {
+		links, err := h.resolveVersions(ctx, paths)
+		// What precedes ".." may be an unsaved link, which h takes for a directory.
+		closure.addLinks(slices.DeleteFunc(links, func(link resolvedLink) bool { return len(link.traversedDirectories) > 0 }))
+		return err
+	})
+	for target := range closure.linkByTarget {
+		if names.ValidatePath([]byte(target)) == nil {
+			isTarget[target] = true
+		}
 	}
+	return isTarget, err
+}
+
+func (h *linkHistory) findFormerTargets(
+	ctx context.Context, requested map[string]scan.Scope,
+) (linkByTarget map[string]string, err error) {
 	closure := newLinkClosure(requested)
 	addLinks := func(linkPaths []string) error {
-		links, err := history.resolveVersions(ctx, linkPaths)
+		links, err := h.resolveVersions(ctx, linkPaths)
 		closure.addLinks(links)
 		return err
 	}
 	addUnsavedLinks := func(linkPaths []string) error {
-		return addLinks(slices.DeleteFunc(linkPaths, func(path string) bool { return history.versionsByPath[path] != nil }))
+		return addLinks(slices.DeleteFunc(linkPaths, func(path string) bool { return h.versionsByPath[path] != nil }))
 	}
 	for len(closure.pending) > 0 && err == nil {
 		subtrees := closure.takePending()
-		if err = scanKeyBatches(history.versionsByPath, subtrees, addLinks); err == nil {
-			err = scanLinkBatches(job, subtrees, addUnsavedLinks)
+		if err = scanKeyBatches(h.versionsByPath, subtrees, addLinks); err == nil {
+			err = scanLinkBatches(h.job, subtrees, addUnsavedLinks)
 		}
 	}
 	return closure.linkByTarget, err

@@ -214,21 +214,29 @@ func (l *linkRegions) bindBatch(ctx context.Context, job scan.Job, linkPaths []s
 }
 
 // addAbsentTargets makes a target of the path at which a link dangles, which may appear after the link has been deleted.
-// It skips chains and links outside restricted directories: with such a rule, hasTraversalRule would take the rule of a
-// traversed link for a requested one.
+// It skips a link that may have its rule from a traversal: with a restricted target, hasTraversalRule would take that
+// for a requested one.
 func (l *linkRegions) addAbsentTargets(ctx context.Context, links []resolvedLink) error {
 	var danglingLinks []*resolvedLink
 	var parents []string
 	for i, link := range links {
-		if len(link.targets) == 0 && names.ValidatePath([]byte(link.absentTarget)) == nil {
+		if names.ValidatePath([]byte(link.absentTarget)) == nil {
 			parent, _ := dataset.SplitPath(link.path)
 			danglingLinks, parents = append(danglingLinks, &links[i]), append(parents, parent)
 		}
 	}
+	if len(danglingLinks) == 0 {
+		return nil
+	}
+	isRecorded, err := l.policy.loadNarrowedPaths()
+	if err != nil {
+		return err
+	}
 	regions, err := l.resolvePaths(ctx, "", parents)
 	for i, parentRegion := range regions {
-		if parentRegion != l.policy.collection.Region {
-			danglingLinks[i].targets = []string{danglingLinks[i].absentTarget}
+		link := danglingLinks[i]
+		if parentRegion != l.policy.collection.Region || l.isRequested(link.path) || isRecorded[link.path] {
+			link.targets = append(link.targets, link.absentTarget)
 		}
 	}
 	return err

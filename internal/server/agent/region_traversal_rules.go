@@ -53,7 +53,7 @@ func (l *linkRegions) hasTraversalRule(
 	if regions, err := l.resolvePaths(ctx, "", []string{parent}); err != nil || regions[0] != p.collection.Region {
 		return false, err
 	}
-	if isRecorded, err := p.isNarrowingRecorded(link.path); err != nil || isRecorded {
+	if isRecorded, err := p.loadNarrowedPaths(); err != nil || isRecorded[link.path] {
 		return false, err
 	}
 	history, err := p.loadLinkHistory(ctx, job, link.path)
@@ -105,11 +105,14 @@ func (l *linkRegions) isTraversed(
 	return isFound, err
 }
 
-// isNarrowingRecorded reports whether recordNarrowing has been called for exactly path.
-func (p *regionPolicy) isNarrowingRecorded(path string) (bool, error) {
-	record := &pb.AgentNarrowings{}
+// loadNarrowedPaths returns the paths for which recordNarrowing has been called.
+func (p *regionPolicy) loadNarrowedPaths() (map[string]bool, error) {
+	record, isRecorded := &pb.AgentNarrowings{}, map[string]bool{}
 	err := p.agent.readRecord(p.getNarrowingsFileName(), record)
-	return slices.ContainsFunc(record.Narrowings, func(narrowing *pb.AgentNarrowings_Narrowing) bool {
-		return slices.ContainsFunc(narrowing.Paths, func(recorded []byte) bool { return string(recorded) == path })
-	}), err
+	for _, narrowing := range record.Narrowings {
+		for _, path := range narrowing.Paths {
+			isRecorded[string(path)] = true
+		}
+	}
+	return isRecorded, err
 }
