@@ -18,7 +18,7 @@ copy as superseded.
 
 **Cost.** A hash in memory for each file that a running project's protect uploads, and two for each that a later one lists.
 
-**Not covered** (from reading the code). A link or pin whose call is between the agent and its core during the whole later protect.
+A link or pin whose call stalls during the whole later protect needed [another fix](stalled_pin_overrides_later_protect.md).
 
 **Tests.** `TestSlowProjectProtectDoesNotSupersedeARevert`, `TestOnlyALaterListingMakesAPinSuperseded`, and the scripts
 `slow_project_protect_overrides_revert.py` and `slow_project_protect_links_reverted_duplicate.py` in `test/reproductions/wrong`.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +37,28 @@ func TestOnlyALaterListingMakesAPinSuperseded(t *testing.T) {
 	require.Equal(t, map[string]pb.PinKind{
 		"changed": pb.PinKind_PIN_KIND_SUPERSEDED, "equal": pb.PinKind_PIN_KIND_CURRENT, "other": pb.PinKind_PIN_KIND_CURRENT,
 	}, kindByPath)
+}
+
+func TestLaterListingWaitsForAnEarlierPinAndRenewsItsOwn(t *testing.T) {
+	edited, reverted := &pb.FileVersion{Path: []byte("a"), Hash: []byte{1}}, &pb.FileVersion{Path: []byte("a"), Hash: []byte{2}}
+	uploads := &projectUploads{}
+	earlier, endEarlier := uploads.beginListing()
+	later, _ := uploads.beginListing()
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	batches := make([]*fileBatch, len(pb.PinKind_name))
+	for kind := range batches {
+		batches[kind] = &fileBatch{send: func([]*pb.FileVersion) error {
+			require.NoError(t, later.waitForEarlierPins(cancelled, edited))
+			require.ErrorIs(t, later.waitForEarlierPins(cancelled, reverted), context.Canceled)
+			return nil
+		}}
+	}
+	earlier.redirectOvertakenPins(batches)
+
+	require.NoError(t, batches[pb.PinKind_PIN_KIND_CURRENT].send([]*pb.FileVersion{edited}))
+	endEarlier()
+
+	require.NoError(t, later.waitForEarlierPins(cancelled, reverted))
+	require.True(t, later.hasEarlierUpload(reverted.Path))
 }

@@ -36,6 +36,8 @@ type protectTarget struct {
 	unverified *fileQueue
 	// isOvertaken is protect.Job.IsOvertaken.
 	isOvertaken func(*pb.FileVersion) bool
+	// beginLinks is protect.Job.BeginLinks.
+	beginLinks func([]*pb.FileVersion) (end func())
 }
 
 // Protect implements pb.AgentServer.
@@ -132,7 +134,7 @@ func (j *protectJob) saveFiles(
 	return regions.saveFiles(ctx, protect.Job{
 		Runtime: j.runtime, Source: j.source, Collection: target.collection, Purpose: purpose,
 		RetainUntilNanos: j.getImmediateRetention(target), Files: files, Report: j.reporter.beginUploads(),
-		IsOvertaken: target.isOvertaken,
+		IsOvertaken: target.isOvertaken, BeginLinks: target.beginLinks,
 	})
 }
 

@@ -189,7 +189,7 @@ func (j *protectJob) saveListedFiles(
 	unverified := &fileBatch{send: target.unverified.addFiles}
 	listing, endListing := j.getUpdater(target.collection.Name).projectUploads.beginListing()
 	defer endListing()
-	target.isOvertaken = listing.isOvertaken
+	target.isOvertaken, target.beginLinks = listing.isOvertaken, listing.beginPinCall
 	listing.redirectOvertakenPins(batchesByKind)
 	var offlineErr error
 	listUnsavedFiles := func(yield func(*pb.FileVersion, error) bool) {
@@ -202,12 +202,13 @@ func (j *protectJob) saveListedFiles(
 			if entry.GetIsCopyOffline() && offlineErr == nil {
 				offlineErr = newOfflineError(entry.Path)
 			}
+			if err == nil && pinsCopies && !entry.Superseded {
+				listing.addCurrentVersion(entry.File)
+				err = listing.waitForEarlierPins(ctx, entry.File)
+			}
 			if err != nil {
 				yield(nil, err)
 				return
-			}
-			if pinsCopies && !entry.Superseded {
-				listing.addCurrentVersion(entry.File)
 			}
 			// The origin cannot supply a superseded version, so its copy is pinned even if it is released.
 			usesCopy := entry.Durable || pinsCopies && entry.PinKind != pb.PinKind_PIN_KIND_CURRENT

@@ -39,6 +39,13 @@ func (p *jobPipeline) linkBatches(ctx context.Context, batches <-chan linkBatch)
 }
 
 func (p *jobPipeline) linkFiles(ctx context.Context, files []*sourceFile) error {
+	if p.job.BeginLinks != nil {
+		versions := make([]*pb.FileVersion, len(files))
+		for index, file := range files {
+			versions[index] = file.version
+		}
+		defer p.job.BeginLinks(versions)()
+	}
 	files = slices.DeleteFunc(slices.Clone(files), func(file *sourceFile) bool {
 		isOvertaken := p.job.IsOvertaken != nil && p.job.IsOvertaken(file.version)
 		if isOvertaken {

@@ -57,6 +57,8 @@ type Job struct {
 	// IsOvertaken, if set, reports whether a later job has another version of a path. A link reads no original that
 	// would tell, so such a file fails instead.
 	IsOvertaken func(*pb.FileVersion) bool
+	// BeginLinks, if set, precedes IsOvertaken for files. end follows the call that links them.
+	BeginLinks func(files []*pb.FileVersion) (end func())
 	// Report receives the job's cumulative counts when they change. Calls do not overlap, and the
 	// last one precedes the return of Run.
 	Report func(*pb.ProtectProgress)
