@@ -58,4 +58,11 @@ func testNarrowingBeneathLink(f fixture) {
 	f.requireExit(3, "protect", "mistyped:current/n", "--region", "north")
 	f.requireExit(0, "protect", "mistyped:")
 	f.requireRegion("valley", "mistyped:run1/n/a")
+
+	// A path with a copy gets its rule.
+	require.NoError(f, os.Rename(filepath.Join(directory, "run1"), filepath.Join(directory, "run2")))
+	f.setLink(directory, "run1", "run2")
+	f.requireExit(3, "protect", "mistyped:run1/n", "--region", "north")
+	f.requireExit(0, "protect", "mistyped:")
+	f.requireRegion("north", "mistyped:run2/n/a")
 }
