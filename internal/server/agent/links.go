@@ -187,11 +187,17 @@ type entryReplacer func(path string, presentText []byte, isUnreadable bool) (tex
 func (u *updater) resolveLinks(
 	ctx context.Context, job scan.Job, collection *pb.Collection, paths []string, replaceEntry entryReplacer,
 ) ([]resolvedLink, error) {
+	return u.runLinkResolvers(ctx, job, paths, func() *linkResolver { return u.newLinkResolver(job, collection, replaceEntry) })
+}
+
+func (u *updater) runLinkResolvers(
+	ctx context.Context, job scan.Job, paths []string, newResolver func() *linkResolver,
+) ([]resolvedLink, error) {
 	links := make([]resolvedLink, len(paths))
 	tasks, ctx := errgroup.WithContext(ctx)
 	for start := 0; start < len(paths); start += linkChunkCount {
 		tasks.Go(func() error {
-			resolver := u.newLinkResolver(job, collection, replaceEntry)
+			resolver := newResolver()
 			for i := start; i < min(start+linkChunkCount, len(paths)) && ctx.Err() == nil; i++ {
 				u.workCount.Add(1)
 				links[i].path = paths[i]
@@ -213,6 +219,8 @@ type linkResolver struct {
 	directories  map[string]bool
 	replaceEntry entryReplacer
 	mountProbes  *scan.MountProbes
+	// prefersIndex takes each indexed entry from the cache instead of the file system.
+	prefersIndex bool
 	// remainingComponents follow the path for which replaceEntry is being called.
 	remainingComponents []string
 }
@@ -243,6 +251,15 @@ func (r *linkResolver) selectEntry(path string, remainingComponents []string) (p
 func (r *linkResolver) readEntry(path string) (entryType pb.EntryType, text []byte, err error) {
 	if path == "" || r.directories[path] || r.job.Root == nil {
 		return pb.EntryType_ENTRY_TYPE_DIRECTORY, nil, nil
+	}
+	if r.prefersIndex {
+		record, err := r.job.Cache.GetRecord(path)
+		if record != nil && record.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
+			text, err = r.job.Cache.GetLinkText(record.Hash[:])
+		}
+		if err == nil && record != nil && (record.Type != pb.EntryType_ENTRY_TYPE_SYMLINK || text != nil) {
+			return record.Type, text, nil
+		}
 	}
 	parentPath, name := dataset.SplitPath(path)
 	parent, err := r.job.Root.OpenDirectory(parentPath)

@@ -98,6 +98,7 @@ func TestLinksResolveWithinTheCollection(t *testing.T) {
 
 func TestUnscannedChainResolvesAsIndexed(t *testing.T) {
 	f := newFixture(t)
+	f.activateVersion()
 	f.writeFile("v1/table", nil)
 	f.writeFile("v2/table", nil)
 	f.createLink("current", "v1")
@@ -109,6 +110,7 @@ func TestUnscannedChainResolvesAsIndexed(t *testing.T) {
 	scanning := f.connectScanning(principal.RoleCore, "core")
 	require.NoError(t, os.Remove(filepath.Join(f.root, "current")))
 	f.createLink("current", "v2")
+	require.NoError(t, os.RemoveAll(filepath.Join(f.root, "v1")))
 
 	links, err := receiveLinks(scanning.ResolveLinks(t.Context(), request))
 

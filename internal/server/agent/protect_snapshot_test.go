@@ -170,14 +170,7 @@ func TestProtectDoesNotWaitForTheUploadOfARepeatedStage(t *testing.T) {
 		pb.RegisterSnapshotsServer(server, core)
 		pb.RegisterRegionsServer(server, core)
 	})
-	stored, err := membership.GetDirectory(f.replica.GetReader(raftgroup.Access))
-	require.NoError(t, err)
-	require.NoError(t, f.replica.Activate(t.Context(), &pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{
-		ActivateVersion: &pb.ActivateVersionCommand{ExpectedDirectoryVersion: stored.Version},
-	}}))
-	directory := proto.CloneOf(f.federation.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, version.Supported
-	f.federation.Trust.Update(directory)
+	f.activateVersion()
 	f.requirePublish()
 	connection, err := f.alice.Dialer.GetConnection(f.agent.Target, "")
 	require.NoError(t, err)
@@ -187,4 +180,16 @@ func TestProtectDoesNotWaitForTheUploadOfARepeatedStage(t *testing.T) {
 		require.Eventually(t, func() bool { return core.lastStageID.Load() >= expectedStageID },
 			30*time.Second, 10*time.Millisecond, "stage %d", expectedStageID)
 	}
+}
+
+func (f *fixture) activateVersion() {
+	t := f.t
+	stored, err := membership.GetDirectory(f.replica.GetReader(raftgroup.Access))
+	require.NoError(t, err)
+	require.NoError(t, f.replica.Activate(t.Context(), &pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{
+		ActivateVersion: &pb.ActivateVersionCommand{ExpectedDirectoryVersion: stored.Version},
+	}}))
+	directory := proto.CloneOf(f.federation.Trust.GetDirectory())
+	directory.Version, directory.FederationVersion = directory.Version+1, version.Supported
+	f.federation.Trust.Update(directory)
 }

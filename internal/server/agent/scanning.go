@@ -121,13 +121,11 @@ func (s scanningServer) ResolveLinks(request *pb.ScanRequest, stream scanStream)
 			return err
 		}
 		defer release()
-		var replaceEntry entryReplacer
-		if request.UsesIndexedLinks {
-			replaceEntry = func(path string, presentText []byte, _ bool) ([]byte, bool) {
-				return newIndexReplacer(job)(path, presentText, true)
-			}
-		}
-		links, err = u.resolveLinks(ctx, job, update.collection, paths, replaceEntry)
+		links, err = u.runLinkResolvers(ctx, job, paths, func() *linkResolver {
+			resolver := u.newLinkResolver(job, update.collection, nil)
+			resolver.prefersIndex = request.UsesIndexedLinks
+			return resolver
+		})
 		// A project pins only the hash of a link, and its protect needs the text to find the pinned target.
 		for i := 0; i < len(links) && err == nil; i++ {
 			err = job.Cache.StoreLinkText(links[i].text)
