@@ -15,12 +15,17 @@ the [text in its stat cache](unresolved_pinned_link_fails_other_files.md).
 **Status: open for a link whose text the agent has never stored.** No fix keeps both P26 and B30. Take two unreadable
 directories, restricted to disjoint regions, and a new unrestricted file. The agent sees the same whether the first, the
 second or neither has a link to it. Without a link P26 requires that it is saved, and any placement is illegal in one of
-the other two cases. So neither of these was built:
+the other two cases. So neither of these was chosen:
 
 | Option | Why not |
 |---|---|
 | Refuse all unrestricted files | One missing mount or `lost+found` in a narrowed path would stop their saves, also in a collection without links |
 | Save them in the unreadable directory's region | A copy never widens, so a passing fault would confine them for good. It fails for two regions |
+
+**Failed attempt.** A build refused only while an indexed directory in a restricted path was unreadable, which spares `lost+found`.
+This bug's script held, but `unreadable_indexed_link_target_leaves_region.py` failed: one such directory stopped the save of
+another path with exit code 6, although it had no unknown link. Its mtime cannot narrow the refusal, because a link in a
+subdirectory does not change that.
 
 The first `protect` that reads the link moves its target.
 

@@ -17,6 +17,10 @@ then exists nowhere but as a hash, so any file may be the target. Saving one in 
 refusing it breaks P157. Saving all of them in the link's region was dismissed by reading: that never widens again, and
 two such links in unrelated regions leave no legal placement. Nothing is lost or misreported, and `project update` ends it.
 
+**Failed attempt.** A build guessed the text, by hashing the relative path from each link to each item and its ancestors. The script
+held with `../first`, and stayed broken with `./../first` and with a link out of the collection. It was dropped, since it takes time
+for each pair of a link and an item, and the refusal has to stay for every text that it misses.
+
 **Tests.** `TestRegions/a_changed_link_that_was_pinned_unchecked_fails_alone` and
 `test/reproductions/other/unresolved_pinned_link_fails_other_files.py`. The two tests of the refusal now delete the cache, as
 does `test/reproductions/other/forgotten_pinned_link_fails_other_files.py`, an expected failure.
