@@ -19,5 +19,5 @@ from the newest directory, because the installed certificates must work.
 set that aside. The restoring core is always reset, so a sole survivor lost its later copies silently.
 
 **Limits.** The witnesses are trusted, as voters are. A replica counts as current if it has the newest directory and
-[the entries that gateways remember](restore_takes_away_site_for_current.md), so one that was cut off seconds before the
-failure counts too once they have restarted. Reset replicas at other sites are not read.
+[the entries that gateways remember](restore_takes_away_site_for_current.md), and
+[enough voters confirm that](restore_takes_replica_behind_cut_link_for_current.md). Reset replicas at other sites are not read.

@@ -96,7 +96,7 @@ func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 	}
 
 	federation.RequireExit(t, 3, federation.GetUserProfile(reader), "fetch", "study:", t.TempDir())
-	federation.RunAsUser(t, origin, "grant", "study", sim.GetUser(reader))
+	federation.RunAsUser(t, origin, "grant", "study", sim.GetUser(reader), "--confirm-restored-files")
 	requireRestorable(t, federation, reader, source)
 
 	// The site that was not reset still has the history after the backup.

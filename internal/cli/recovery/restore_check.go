@@ -17,7 +17,6 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/backup"
-	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -98,32 +97,48 @@ func getUsedIndex(witnesses []*witness) uint64 {
 	return index
 }
 
-// hasCurrentReplica reports whether a replica has the newest directory and the last entries that any node has seen.
-// Gateways forget the entries when they restart. The directory changes when a core becomes unreachable, but only if
-// its site was up, so the replica of any other site needs the entries of a gateway whose site was up.
+// hasCurrentReplica reports whether a replica is known to have every committed entry.
 func hasCurrentReplica(witnesses []*witness) bool {
+	newest := findNewestReplica(witnesses)
+	return newest != nil && !mayMissMajority(witnesses, newest.directory.GetVoters())
+}
+
+// findNewestReplica returns the witness of a replica with the newest directory and the last entries that any witness
+// has seen, or nil.
+func findNewestReplica(witnesses []*witness) *witness {
 	knownIndex := getKnownIndex(witnesses)
-	return slices.ContainsFunc(witnesses, func(candidate *witness) bool {
-		if candidate.replica == nil || candidate.directoryVersion != knownIndex {
-			return false
-		}
-		wasUp := func(site string) bool {
-			return membership.FindSite(candidate.directory, site).GetState() == pb.SiteState_SITE_STATE_UP
-		}
-		isWitnessed := wasUp(candidate.site)
-		for _, w := range witnesses {
-			for group, index := range w.committedIndexes {
-				if index == 0 || !raftgroup.IsSameHistory(index, knownIndex) {
-					continue
-				}
-				if index > candidate.replica.extracts[group].Index {
-					return false
-				}
-				isWitnessed = isWitnessed || wasUp(w.site)
+	var lastIndexes backup.Indexes
+	for _, w := range witnesses {
+		for group, index := range w.committedIndexes {
+			if raftgroup.IsSameHistory(index, knownIndex) {
+				lastIndexes[group] = max(lastIndexes[group], index)
 			}
 		}
-		return isWitnessed
+	}
+	for _, w := range witnesses {
+		isNewest := w.replica != nil && w.directoryVersion == knownIndex
+		for group, index := range lastIndexes {
+			isNewest = isNewest && w.replica.extracts[group].Index >= index
+		}
+		if isNewest {
+			return w
+		}
+	}
+	return nil
+}
+
+// mayMissMajority reports whether a majority of voters may have committed entries of which no witness knows. A voter's
+// entries are known from its replica, or from a gateway that has watched its core and has not restarted since.
+func mayMissMajority(witnesses []*witness, voters []string) bool {
+	knownIndex := getKnownIndex(witnesses)
+	isUnknown := func(index uint64) bool { return index == 0 || !raftgroup.IsSameHistory(index, knownIndex) }
+	unknownVoters := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool {
+		return slices.ContainsFunc(witnesses, func(w *witness) bool {
+			return w.site == voter &&
+				(w.replica != nil && w.directoryVersion == knownIndex || !slices.ContainsFunc(w.committedIndexes[:], isUnknown))
+		})
 	})
+	return 2*len(unknownVoters) > len(voters)
 }
 
 // listBetterSources describes the running cores, and the cores' own backups, that are ahead of indexes.
@@ -331,7 +346,7 @@ func (r *restoration) checkUnlistedStores(stores, earlierStores []string) (reaso
 			"pass --store-address NAME@SITE=HOST:PORT for each that has moved or been added since the backup, "+
 			"or pass --allow-data-loss", strings.Join(stores, ", ")))
 	}
-	if len(earlierStores) > 0 && (!hasCurrentReplica(r.witnesses) || len(r.listLaterReplicas(raftgroup.Durability)) > 0) {
+	if len(earlierStores) > 0 && (findNewestReplica(r.witnesses) == nil || len(r.listLaterReplicas(raftgroup.Durability)) > 0) {
 		reasons = append(reasons, fmt.Sprintf("stores that may have deleted its stripes run a release that cannot "+
 			"list them: upgrade %s, or pass --allow-data-loss", strings.Join(earlierStores, ", ")))
 	}
@@ -380,10 +395,11 @@ func (r *restoration) checkBackup(
 	}
 	if sites := listSilentSites(r.core.Trust.GetDirectory(), r.witnesses, r.options); len(sites) > 0 {
 		reasons = append(reasons, fmt.Sprintf("sites that may have later metadata do not answer: start their nodes, "+
-			"upgrade their gateways of 35c7da3, or pass --without-site %s if they are gone for good", strings.Join(sites, ",")))
+			"or pass --without-site %s if they are gone for good", strings.Join(sites, ",")))
 	}
 	if !r.options.allowsUnknownRestrictions && !hasCurrentReplica(r.witnesses) {
-		reasons = append(reasons, "no replica that was current at the failure is readable, so later "+
+		reasons = append(reasons, "no replica that was current at the failure is readable, or too few voters can "+
+			"confirm one, so later "+
 			unknownRestrictions+" may be undone, and a stopped core may have later copies: "+
 			"start every surviving core, or pass --allow-unknown-restrictions")
 	} else if !r.options.allowsUnknownRestrictions && r.hasUnknownRestrictions {

@@ -41,7 +41,7 @@ func TestDeletedStripeDiffersFromAMovedOne(t *testing.T) {
 func newReplicaWitness(site string) *witness {
 	directory := &pb.Directory{Sites: []*pb.Site{
 		{Name: "up", State: pb.SiteState_SITE_STATE_UP}, {Name: "away", State: pb.SiteState_SITE_STATE_AWAY},
-	}}
+	}, Voters: []string{"up"}}
 	state := &replica{extracts: [2]*backup.Extract{{Index: 7}, {Index: 9}}}
 	return &witness{site: site, directory: directory, directoryVersion: 5, replica: state}
 }
@@ -78,7 +78,7 @@ func TestStoppedCoreIsSilentUnlessAnotherReplicaIsCurrent(t *testing.T) {
 	core := &witness{site: "a", status: &pb.ReplicaStatus{}}
 	witnesses := []*witness{core, {site: "b"}}
 	require.Equal(t, []string{"b", "c"}, listSilentSites(directory, witnesses, restoreOptions{}))
-	core.replica = &replica{}
+	core.replica = newReplicaWitness("a").replica
 	require.Equal(t, []string{"c"}, listSilentSites(directory, witnesses, restoreOptions{}))
 }
 
@@ -125,4 +125,18 @@ func TestStoreOfAnEarlierReleaseBlocksOnlyABackupThatIsNotCurrent(t *testing.T) 
 	require.Contains(t, r.checkUnlistedStores([]string{"s@a"}, earlierStores)[0], "upgrade s@a,")
 	r.witnesses = nil
 	require.Contains(t, r.checkUnlistedStores([]string{"s@a"}, earlierStores)[0], "upgrade s@a,")
+}
+
+func TestReplicaIsCurrentOnlyIfEveryMajorityHasAWitness(t *testing.T) {
+	survivor := newReplicaWitness("a")
+	survivor.directory.Voters = []string{"a", "b", "c", "d", "e"}
+	survivor.directory.Sites = []*pb.Site{{Name: "a", State: pb.SiteState_SITE_STATE_UP}}
+	witnesses := []*witness{survivor, {site: "b", committedIndexes: backup.Indexes{7, 9}}}
+	require.False(t, hasCurrentReplica(witnesses))
+	for site, expected := range map[string]bool{"a": false, "learner": false, "c": true} {
+		require.Equal(t, expected, hasCurrentReplica(append(witnesses, &witness{site: site, committedIndexes: backup.Indexes{7, 9}})))
+	}
+	restartedGateway := &witness{site: "c", directoryVersion: 5}
+	require.False(t, hasCurrentReplica(append(witnesses, restartedGateway)))
+	require.True(t, hasCurrentReplica(append(witnesses, newReplicaWitness("c"))))
 }

@@ -26,13 +26,13 @@ const (
 // witnessLog remembers the last committed entries, and repeats them to the cores until ctx ends.
 func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterface) {
 	known := &pb.CommittedEntries{}
-	watchCore := func(core grpc.ClientConnInterface, timeout time.Duration) error {
+	watchCore := func(core grpc.ClientConnInterface, timeout time.Duration, isOwnCore bool) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		reply, err := pb.NewLogWitnessClient(core).WatchLog(ctx, known)
 		if err == nil {
 			known = reply
-			r.raiseCommandIndexes(reply.CommandIndexes)
+			r.raiseCommandIndexes(reply.CommandIndexes, isOwnCore)
 		}
 		return err
 	}
@@ -40,20 +40,25 @@ func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterfa
 		start := time.Now()
 		ownCore, err := r.Dialer.GetConnection(transport.GetCoreTarget(r.Trust.GetSite(r.Principal.Site)), "")
 		if err == nil {
-			err = watchCore(ownCore, ownCoreWatchTimeout)
+			err = watchCore(ownCore, ownCoreWatchTimeout, true)
 		}
 		if errcode.IsUnimplemented(err) {
 			_ = timing.Sleep(ctx, ownCoreWatchTimeout)
-		} else if err != nil && watchCore(anyCore, otherCoreWatchTimeout) != nil {
+		} else if err != nil && watchCore(anyCore, otherCoreWatchTimeout, false) != nil {
 			_ = timing.Sleep(ctx, witnessRetryDelay-time.Since(start))
 		}
 	}
 }
 
 // raiseCommandIndexes also lowers an index of an undone restore. A restarted core reports lower indexes too.
-func (r *Runtime) raiseCommandIndexes(indexes []uint64) {
+// An index stays 0 until the site's own core reports one, because a restore takes it for all that this core had.
+func (r *Runtime) raiseCommandIndexes(indexes []uint64, isOwnCore bool) {
 	for group, index := range indexes[:min(len(indexes), len(r.commandIndexes))] {
-		if known := r.commandIndexes[group].Load(); index > known || index != 0 && raftgroup.IsLaterHistory(known, index) {
+		known := r.commandIndexes[group].Load()
+		if known == 0 && !isOwnCore {
+			continue
+		}
+		if index > known || index != 0 && raftgroup.IsLaterHistory(known, index) {
 			r.commandIndexes[group].Store(index)
 		}
 	}

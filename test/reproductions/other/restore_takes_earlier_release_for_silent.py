@@ -26,8 +26,8 @@ def run_scenario() -> None:
         federation.run_command("core", "backup", backup_path, "--allow-stale", site="site01", role="admin")
         federation.inject_fault("kill", "site01-core")
         federation.run_command("core", "reset", "--config", config_path)
-        # A gateway of 35c7da3 cannot answer for its stopped core.
-        flags = ["--without-site", "site03,site04,site05"] if "--version-1" in sys.argv else []
+        # A gateway of an earlier release cannot answer for its stopped core.
+        flags = ["--without-site", "site03,site04,site05", "--allow-unknown-restrictions"]
         result = federation.run_command("core", "restore", backup_path, "--config", config_path, *flags, check=False)
         check_promise(result.returncode == 0, f"every store runs, and core restore exits {result.returncode}: {result.stderr!r}")
 

@@ -75,8 +75,13 @@ func RestoreBackup(t testing.TB, federation *simtest.Federation, request Request
 	}
 	if strings.Contains(refusal, "--allow-unknown-restrictions") {
 		// The refused restore has cached the newest directory of the surviving nodes.
-		isStale := loadTrust(t, configuration).GetDirectory().GetVersion() > readResetDirectoryVersion(t, configuration)
-		require.True(t, isStale || isOtherReplicaAhead(t, federation, configuration),
+		directory := loadTrust(t, configuration).GetDirectory()
+		survivingVoters := slices.DeleteFunc(slices.Clone(directory.Voters), func(voter string) bool {
+			return slices.Contains(request.GoneSites, voter)
+		})
+		isMajorityGone := 2*len(survivingVoters) < len(directory.Voters)
+		isStale := directory.Version > readResetDirectoryVersion(t, configuration)
+		require.True(t, isMajorityGone || isStale || isOtherReplicaAhead(t, federation, configuration),
 			"refused although the reset replica is current: %s", refusal)
 		// Without a current replica, a gateway answers for its stopped core only under --allow-data-loss.
 		flags = []string{"--allow-data-loss", "--allow-unknown-restrictions"}
