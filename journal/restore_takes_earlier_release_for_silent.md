@@ -7,9 +7,9 @@ only `--allow-data-loss` helped. It also named a site with a running core of 35c
 
 **Cause.** Every error counted as silence. Earlier stores cannot list their stripes, and 35c7da3 gives no core its report.
 
-**Fix.** Such a store blocks only a backup that is behind a replica, or that no current replica confirms, and the refusal
-asks for its upgrade. A core of 35c7da3 is asked for its status. Its gateway knows nothing that a restore needs, so it
+**Fix.** The refusal asks for the upgrade of such a store; [waiving it](restore_during_upgrade_misses_deleted_stripes.md)
+was unsafe. A core of 35c7da3 is asked for its status. Its gateway knows nothing that a restore needs, so it
 still cannot answer for a stopped core.
 
-**Tests.** `TestStoreOfAnEarlierReleaseBlocksOnlyABackupThatIsNotCurrent`, and
+**Tests.** `TestRefusalAsksToUpgradeARunningStoreOfAnEarlierRelease`, and
 `test/reproductions/other/restore_takes_earlier_release_for_silent.py`, also with `--version-1`.

@@ -334,19 +334,19 @@ func (r *restoration) checkStripes(
 			"their files with --allow-data-loss", deletedCount, strings.Join(slices.Sorted(maps.Keys(hasDeleted)), ", ")))
 	}
 	earlierStores := r.core.selectEarlierReleases(ctx, unlistedStores)
-	return append(reasons, r.checkUnlistedStores(slices.Sorted(maps.Keys(unlistedStores)), earlierStores)...), err
+	return append(reasons, checkUnlistedStores(slices.Sorted(maps.Keys(unlistedStores)), earlierStores)...), err
 }
 
 // checkUnlistedStores returns the reasons to refuse the backup for stores that have not listed their stripes, which
-// include earlierStores. Only a log entry after the backup can have deleted one of its stripes.
-func (r *restoration) checkUnlistedStores(stores, earlierStores []string) (reasons []string) {
+// include earlierStores.
+func checkUnlistedStores(stores, earlierStores []string) (reasons []string) {
 	stores = slices.DeleteFunc(stores, func(store string) bool { return slices.Contains(earlierStores, store) })
 	if len(stores) > 0 {
 		reasons = append(reasons, fmt.Sprintf("stores that may have deleted its stripes do not answer: start %s, "+
 			"pass --store-address NAME@SITE=HOST:PORT for each that has moved or been added since the backup, "+
 			"or pass --allow-data-loss", strings.Join(stores, ", ")))
 	}
-	if len(earlierStores) > 0 && (findNewestReplica(r.witnesses) == nil || len(r.listLaterReplicas(raftgroup.Durability)) > 0) {
+	if len(earlierStores) > 0 {
 		reasons = append(reasons, fmt.Sprintf("stores that may have deleted its stripes run a release that cannot "+
 			"list them: upgrade %s, or pass --allow-data-loss", strings.Join(earlierStores, ", ")))
 	}

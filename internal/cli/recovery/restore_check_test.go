@@ -116,15 +116,11 @@ func TestBackupOfAnUndoneRestoreIsRefused(t *testing.T) {
 	}
 }
 
-func TestStoreOfAnEarlierReleaseBlocksOnlyABackupThatIsNotCurrent(t *testing.T) {
-	r := &restoration{witnesses: []*witness{newReplicaWitness("up")}, backupIndexes: backup.Indexes{7, 9}}
-	earlierStores := []string{"s@a"}
-	require.Empty(t, r.checkUnlistedStores([]string{"s@a"}, earlierStores))
-	require.Contains(t, r.checkUnlistedStores([]string{"s@a", "s@b"}, earlierStores)[0], "start s@b,")
-	r.backupIndexes = backup.Indexes{7, 8}
-	require.Contains(t, r.checkUnlistedStores([]string{"s@a"}, earlierStores)[0], "upgrade s@a,")
-	r.witnesses = nil
-	require.Contains(t, r.checkUnlistedStores([]string{"s@a"}, earlierStores)[0], "upgrade s@a,")
+func TestRefusalAsksToUpgradeARunningStoreOfAnEarlierRelease(t *testing.T) {
+	reasons := checkUnlistedStores([]string{"s@a", "s@b"}, []string{"s@a"})
+	require.Len(t, reasons, 2)
+	require.Contains(t, reasons[0], "start s@b,")
+	require.Contains(t, reasons[1], "upgrade s@a,")
 }
 
 func TestReplicaIsCurrentOnlyIfEveryMajorityHasAWitness(t *testing.T) {

@@ -1,8 +1,9 @@
-"""P137, P151: during an upgrade, the runbook's restore of a current backup succeeds while every store and gateway runs.
+"""P137, P151: during an upgrade, the runbook's restore of a current backup needs no --allow-data-loss.
 
 Trigger: only site01 has been upgraded from cbb6760, or with --version-1 from 35c7da3. With --control, all sites but one are.
 """
 import os
+import re
 import sys
 import time
 from pathlib import Path
@@ -29,6 +30,11 @@ def run_scenario() -> None:
         # A gateway of an earlier release cannot answer for its stopped core.
         flags = ["--without-site", "site03,site04,site05", "--allow-unknown-restrictions"]
         result = federation.run_command("core", "restore", backup_path, "--config", config_path, *flags, check=False)
+        if named := re.search(r"upgrade (store@.*?), or pass", result.stderr.decode()):
+            for site in re.findall(r"@(\w+)", named[1]):
+                federation.inject_fault("kill", f"{site}-store")
+                federation.run_command("sim", "fault", "--dir", federation.sim_directory, "start", f"{site}-store", "--timeout", "5s", check=False)
+            result = federation.run_command("core", "restore", backup_path, "--config", config_path, *flags, check=False)
         check_promise(result.returncode == 0, f"every store runs, and core restore exits {result.returncode}: {result.stderr!r}")
 
 
