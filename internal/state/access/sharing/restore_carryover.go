@@ -107,14 +107,16 @@ func (c *carryOver) restrictCollection(later *pb.Collection) error {
 	if err != nil {
 		return err
 	}
+	keepsRegion := region.IsInside(c.sites, collection.Region, later.Region)
 	if raftgroup.IsSameHistory(registrationIndex, c.backupIndex) {
 		collection.Excludes = later.Excludes
+		// Regions that are equal in the backup may differ in a later site.
+		keepsRegion = region.IsNarrower(c.sites, collection.Region, later.Region)
 	} else {
 		// Another history may stem from an earlier backup, and so lack exclusions that nobody has removed.
 		collection.Excludes = names.MergeExclusions(collection.Excludes, later.Excludes, nil)
 	}
-	// Regions that are equal in the backup may differ in a later site.
-	if !region.IsNarrower(c.sites, collection.Region, later.Region) {
+	if !keepsRegion {
 		collection.Region = later.Region
 	}
 	// The backup's index is of an earlier incarnation. If the owner has published again, the agent repeats that.

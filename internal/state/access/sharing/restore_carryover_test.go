@@ -139,3 +139,16 @@ func TestRestoreKeepsTheLaterOfTwoRegionsWithEqualSites(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "east", collection.Region)
 }
+
+func TestRestoreIgnoresAnEqualRegionOfAnotherHistory(t *testing.T) {
+	f := newFixture(t)
+	f.members.AddSite(&pb.Site{Name: "site03", Regions: []string{"coast", "east"}}, "site01", "site02")
+	f.requireCode(errcode.OK, owner, "data", newRegistration("owner-agent", "/data", "coast"))
+	f.restoreAfter(func() {
+		f.entry.Index += 1 << 40
+		f.requireCode(errcode.OK, owner, "data", newRegistration("owner-agent", "/data", "east"))
+	})
+	collection, err := GetCollection(f.state, f.collection.Id)
+	require.NoError(t, err)
+	require.Equal(t, "coast", collection.Region)
+}
