@@ -142,3 +142,31 @@ func testDirectoryOfChainLinksIsFollowed(c *collection) {
 	c.runCommand(0, "project", "remove", c.getProject(), c.name+"/all")
 	require.Equal(c.t, []string{c.name + "/notes"}, c.listPaths(c.getProject()+":"))
 }
+
+func testCompleteTargetDirectoryIsMirrored(c *collection) {
+	c.publishFiles("run/table")
+	c.writeLinks(map[string]string{"latest": "run"})
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":run/table")
+	c.runProjectCommand(0, "add", ":latest", "--links", "content")
+	c.writeFiles("", "run/new")
+	c.runProjectCommand(0, "update")
+	c.requireItem("run/new", "")
+	c.runCommand(0, "project", "remove", c.getProject(), c.name+"/latest")
+	c.runProjectCommand(0, "update")
+	require.Equal(c.t, []string{c.name + "/run/table"}, c.listPaths(c.getProject()+":"))
+}
+
+func testSnapshotLinkInATargetDirectoryIsFollowed(c *collection) {
+	c.publishFiles("release/table", "release/notes")
+	require.NoError(c.t, os.Mkdir(c.getPath("views"), 0o755))
+	c.writeLinks(map[string]string{"all": "views", "views/current": "../release", "table": "views/current/table"})
+	c.protectPath(0, "")
+	c.writeFiles(" changed", "release/table")
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":table", "--links", "content", "--snapshot", "1")
+	c.runProjectCommand(0, "add", ":all", "--links", "content")
+	c.runCommand(0, "project", "remove", c.getProject(), c.name+"/table")
+	c.requireItem("release/table", "")
+	c.requireItem("release/notes", "")
+}

@@ -187,9 +187,13 @@ func (l *linkChecker) rechecksLink(link *pb.FileVersion) bool {
 	if l.acceptsUnchangedLinks() && !l.needsScan(l.collection, l.message.Mirroring) {
 		return false
 	}
-	kind, _, _ := l.pathRules.GetRule(link.Path)
+	kind, root, _ := l.pathRules.GetRule(link.Path)
 	currentHash, _ := l.entries.FindHash(link.Path) // Close reports a failed read.
 	isSelected := kind != pb.PathRuleKind_PATH_RULE_KIND_FIXED || selectsDurableVersions(l.message)
+	// A snapshot's chain link has brought only part of its target, whereas the directory that holds it needs all.
+	if _, isFollowed := l.followedDirectories.findRoot(link.Path); isFollowed && bytes.Equal(root, link.Path) {
+		isSelected = isSelected || l.linkGraph.IsImplicit(link.Path)
+	}
 	return isSelected && bytes.Equal(currentHash, link.Hash)
 }
 
@@ -316,7 +320,11 @@ func (l *linkChecker) checkLink(
 			return err
 		}
 		state, err := l.compareTarget(ctx, target)
-		kind, _, _ := l.pathRules.GetRule(target)
+		kind, _, hasRule := l.pathRules.GetRule(target)
+		if l.completeDirectories[string(target)] && !hasRule && policy == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT &&
+			!selectsDurableVersions(l.message) {
+			state = targetIncomplete // An update mirrors it only once it has been pinned as a directory.
+		}
 		followsChain := true
 		if err == nil && state == targetComplete && kind == pb.PathRuleKind_PATH_RULE_KIND_FIXED &&
 			i < len(resolved.Targets)-1 && policy == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && !selectsDurableVersions(l.message) {
@@ -393,7 +401,7 @@ func (l *linkChecker) pinTargets(ctx context.Context, linksByTarget map[string][
 		if selected.hasLinks && !selected.isDirectory {
 			l.recordChainLink(selected.path, l.mirroring.Counts.AddedCount > addedCount)
 		}
-		if selected.hasLinks && selected.isDirectory {
+		if selected.isDirectory { // hasLinks omits the links that were kept from a snapshot.
 			l.followDirectory(selected.path)
 		} else if selected.hasLinks && selected.hasChanges {
 			l.pendingRoots = append(l.pendingRoots, selected.path)
