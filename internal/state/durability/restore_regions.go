@@ -83,8 +83,11 @@ func CarryOverRegions(tx kv.Writer, entry kv.LogEntry, later kv.Reader) (ruleCou
 		if err != nil || isKnown && slices.Contains(rules.Regions, confirmed.Region) {
 			return err
 		}
-		ruleCount++
 		rules.Version++
+		if _, hasRule, err := tx.Get(key); err != nil || isKnown && hasRule { // The backup's rule may be narrower.
+			return errors.Join(err, t.saveRegions(rules, confirmed.Region))
+		}
+		ruleCount++
 		rule := &pb.RegionRule{Region: confirmed.Region, PendingRegion: confirmed.Region, LastStripeId: entry.Index}
 		return errors.Join(t.setMessage(key, rule), t.saveRegions(rules, confirmed.Region))
 	})
