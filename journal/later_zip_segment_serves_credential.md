@@ -12,7 +12,8 @@ limit for each block. The file's name or its end record would have missed rename
 the members that the sequential search skips after a truncated ZIP file within a member.
 
 **Cost.** Hashing 1 GiB of random bytes in memory takes 0.35, 0.36 and 0.36 s of CPU time, against 0.23, 0.22 and 0.23 s
-without any inspection. The members of an ordinary ZIP file are examined twice.
+without any inspection. The members of an ordinary ZIP file are examined twice. The first version also read the file
+again for each header, which was slow for many small members; the search now starts from the block in memory.
 
 **Limits.** A member that two segments share is examined up to the end of the first. Within compressed data, and in an
 unchanged file that an earlier release hashed, ZIP is still recognized only at the start.

@@ -245,12 +245,14 @@ func (a *archiveInspector) inspectZip(input *bufio.Reader) bool {
 // inspectZipMembersInBlock searches the ZIP members that begin in block, which is at offset in file. A later segment
 // of a split ZIP file and a self-extracting one have no signature at their start.
 func (a *archiveInspector) inspectZipMembersInBlock(file *io.SectionReader, block []byte, offset int64) bool {
+	var input bufio.Reader
 	for end := offset + int64(len(block)); a.remainingBytes > 0; block = block[1:] {
 		block = skipToZipSignature(block)
 		if len(block) == 0 {
 			return false
 		}
-		if a.inspectZipMember(bufio.NewReader(io.NewSectionReader(file, end-int64(len(block)), file.Size()))) {
+		input.Reset(io.MultiReader(bytes.NewReader(block), io.NewSectionReader(file, end, file.Size())))
+		if a.inspectZipMember(&input) {
 			return true
 		}
 	}

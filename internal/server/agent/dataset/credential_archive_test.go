@@ -225,3 +225,10 @@ func TestCredentialIsFoundInAZipMemberAtAnyOffset(t *testing.T) {
 	truncatedZip := packMembers(t, "sized zip", noise)[:100]
 	assert.ErrorIs(t, hashFile(packMembers(t, "sized zip", slices.Concat(noise, truncatedZip), key)), ErrCredential)
 }
+
+func TestZipMembersWithinABlockAreNotReadAgain(t *testing.T) {
+	file := append([]byte("stub"), packMembers(t, "sized zip", make([][]byte, 1000)...)...)
+	readByteCount, err := inspectFile(file)
+	require.NoError(t, err)
+	require.Zero(t, readByteCount)
+}
