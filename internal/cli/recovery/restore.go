@@ -313,6 +313,9 @@ func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry k
 			r.CarriedOver = append(r.CarriedOver, fmt.Sprintf("narrowed paths: %d", ruleCount))
 		}
 	}
+	if err := durability.RecordCollectionRegions(tx, r.collections); err != nil {
+		return err
+	}
 	// The backup predates the record of its own export.
 	export, err := durability.NewExportCommand(tx, entry.Index, r.core.Trust.GetDirectory().GetRetentionPeriodNs())
 	if err == nil && entry.Version >= version.Fenced {
