@@ -4,9 +4,13 @@
 
 **How it showed.** One client downloaded eight objects in parallel, and again after an update. Seven got 412.
 
-**Cause.** That fix kept a download unfinished while its connection was idle, as most of a pool's are.
+**Cause.** That fix keeps a download unfinished while its connection is idle, as most of a pool's are. An idle
+connection cannot be told from a proxy that holds the reply.
 
-**Fix.** It now applies only to the AWS CLI, one run of which downloads an object once. For other programs an idle
-connection cannot be told from a proxy that holds the reply, so the earlier bug stays open for them.
+**Failed attempt.** d305f7f applied the rule only to the AWS CLI. boto3 behind a proxy could then mix two versions again
+without an error. A second reader (a model) objected that this is worse than a refusal, and the commit was undone.
 
-**Test.** The case `pooled` of `TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy`, which fails without the fix.
+**Status: kept as that fix's cost,** in the changelog. The refusals end within 150 s.
+
+**Test.** The case `pooled` of `TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy` requires the refusal, and fails
+with d305f7f.

@@ -22,10 +22,10 @@ or until the connection closes. If the key was shown another version before the 
 that has exited before the next one lists is not affected.
 
 **Its cost.** The last download on each idle connection counts as unfinished, for up to the idle timeout of 60 s, and as
-broken after a crash. That [refused ordinary boto3 programs](idle_connection_refuses_s3_download.md), so it now applies only
-to the AWS CLI.
+broken after a crash. A program with a pool of connections that fetches a changed object again in that time can get 412
+for up to 150 s.
 
-**Still open.** With boto3, any proxy. With the AWS CLI, a proxy that closes its connection to the gateway before the listing, and breaks the client's after it.
+**Still open.** A proxy that closes its connection to the gateway before the listing, and breaks the client's after it.
 The gateway then sees a complete GET, a close, a listing and a GET on a new connection, which is exactly what two correct
 syncs send: s3transfer repeats with a new invocation ID and no validator. So any refusal would also stop the documented
 repeated sync. A listing also hides the change if the first job is suspended until 90 s after the second one's GET, if

@@ -122,7 +122,7 @@ func TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy(t *testing.T) {
 	require.Equal(t, http.StatusOK, reader.sendRequest(t, http.MethodGet, "/study").status)
 	proxy.http.CloseIdleConnections()
 	for name, expected := range map[string]int{
-		"held": http.StatusPreconditionFailed, "pooled": http.StatusOK, "reused": http.StatusOK,
+		"held": http.StatusPreconditionFailed, "pooled": http.StatusPreconditionFailed, "reused": http.StatusOK,
 	} {
 		assert.Equal(t, expected, reader.sendRequest(t, http.MethodGet, "/study/data/"+name, userAgent...).status, name)
 	}

@@ -17,8 +17,6 @@ import (
 // deliveryTimeout is the time after which a reply that is still in the socket's buffer counts as broken.
 const deliveryTimeout = 2 * time.Minute
 
-const awsCLIAgentPrefix = "aws-cli/"
-
 func (c *call) newNoSuchKeyError() error {
 	return newError(http.StatusNotFound, "NoSuchKey", "%q is not a regular file in %q", c.target.Path, c.target.Name)
 }
@@ -63,10 +61,11 @@ func (c *call) getObject() error {
 func (c *call) mayOverlayReplies() bool {
 	agent := c.request.UserAgent()
 	return c.request.Method == http.MethodGet &&
-		(strings.Contains(strings.ToLower(agent), "botocore") || strings.HasPrefix(agent, awsCLIAgentPrefix))
+		(strings.Contains(strings.ToLower(agent), "botocore") || strings.HasPrefix(agent, "aws-cli/"))
 }
 
-// sendRepeatableReply sends a whole file, which is in the downloadTable until the client has all of it.
+// sendRepeatableReply sends a whole file, which is in the downloadTable until the client, and not only a
+// proxy, has all of it.
 func (c *call) sendRepeatableReply(file *client.File, reply web.Reply) error {
 	downloads := &c.versions.downloads
 	begun, err := downloads.beginDownload(c.key, newVersionRecord(c.key, c.target.Name, file.Entry))
@@ -86,13 +85,8 @@ func (c *call) sendRepeatableReply(file *client.File, reply web.Reply) error {
 	}
 	ctx, cancel := context.WithTimeout(c.request.Context(), deliveryTimeout)
 	defer cancel()
-	isDelivered = transport.WaitForDelivery(ctx, c.response) == nil
-	// One run of the AWS CLI downloads an object once. Another program may do so again while its pool has the idle
-	// connection, which looks like that of a proxy that holds the reply.
-	if isDelivered && strings.HasPrefix(c.request.UserAgent(), awsCLIAgentPrefix) {
+	if isDelivered = transport.WaitForDelivery(ctx, c.response) == nil; isDelivered {
 		transport.AfterReply(ctx, func(isReused bool) { downloads.endDeliveredDownload(begun, isReused) })
-	} else if isDelivered {
-		downloads.endDownload(begun, true)
 	}
 	return nil
 }
