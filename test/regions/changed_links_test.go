@@ -55,7 +55,9 @@ func testPinnedLinkAtParent(f fixture) {
 func testNarrowingBeneathLink(f fixture) {
 	directory := f.publishFiles("mistyped", "run1/n/a")
 	f.setLink(directory, "current", "run1")
+	f.setLink(directory, "dangling", "absent")
 	f.requireExit(3, "protect", "mistyped:current/n", "--region", "north")
+	f.requireExit(3, "protect", "mistyped:dangling/d/n", "--region", "north")
 	f.requireExit(0, "protect", "mistyped:")
 	f.requireRegion("valley", "mistyped:run1/n/a")
 
@@ -65,4 +67,17 @@ func testNarrowingBeneathLink(f fixture) {
 	f.requireExit(3, "protect", "mistyped:run1/n", "--region", "north")
 	f.requireExit(0, "protect", "mistyped:")
 	f.requireRegion("north", "mistyped:run2/n/a")
+
+	// It gets none if a rule at, above or beneath the path to which it leads excludes the region.
+	directory = f.publishFiles("conflicting", "data/above/a", "data/beneath/e/a")
+	f.requireExit(0, "protect", "conflicting:")
+	require.NoError(f, os.RemoveAll(filepath.Join(directory, "data")))
+	f.setLink(directory, "data", "run")
+	for path, restrictedPath := range map[string]string{"data/above": "run/above", "data/beneath": "run/beneath/e"} {
+		f.federation.WriteFiles(f.T, "conflicting", map[string][]byte{restrictedPath + "/a": []byte(path)})
+		f.requireExit(0, "protect", "conflicting:"+restrictedPath, "--region", "east")
+		require.Contains(f, f.requireExit(6, "protect", "conflicting:"+path, "--region", "north"), `link "data"`)
+		f.federation.WriteFiles(f.T, "conflicting", map[string][]byte{restrictedPath + "/b": []byte(restrictedPath)})
+	}
+	f.requireExit(0, "protect", "conflicting:")
 }

@@ -218,7 +218,8 @@ type linkResolver struct {
 	// directories holds the paths that are known to be directories of the collection.
 	directories  map[string]bool
 	replaceEntry entryReplacer
-	mountProbes  *scan.MountProbes
+	// mountProbes is nil if job has no cache.
+	mountProbes *scan.MountProbes
 	// prefersIndex takes each indexed entry from the cache instead of the file system.
 	prefersIndex bool
 	// remainingComponents follow the path for which replaceEntry is being called.
@@ -359,7 +360,8 @@ func (r *linkResolver) resolveLink(link *resolvedLink) {
 
 // isAbsent reports whether err, from readEntry, proves that path does not exist.
 func (r *linkResolver) isAbsent(path string, err error) bool {
-	return isAbsenceError(err) && !scan.IsOnMissingMount(r.job.Root, r.job.Cache, r.mountProbes, path)
+	return isAbsenceError(err) &&
+		(r.mountProbes == nil || !scan.IsOnMissingMount(r.job.Root, r.job.Cache, r.mountProbes, path))
 }
 
 func isAbsenceError(err error) bool {

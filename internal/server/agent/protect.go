@@ -99,7 +99,7 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 		if err := j.requirePublished(ctx, target.collection.Name); err != nil {
 			return err
 		}
-		if err := j.checkNarrowedPath(ctx, target); err != nil {
+		if err := j.checkNarrowedPath(ctx, j.request, target); err != nil {
 			return err
 		}
 	}

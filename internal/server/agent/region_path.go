@@ -2,53 +2,105 @@ package agent
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
 // pathCheckTimeout keeps a hung mount from delaying the rule of a narrowing, which needs no original.
 const pathCheckTimeout = 5 * time.Second
 
-// checkNarrowedPath refuses a target without copies beneath a symbolic link. Its scan would fail, and leave a pending
-// rule that restricts every directory to which the link ever leads.
-func (a *agent) checkNarrowedPath(ctx context.Context, target *protectTarget) error {
-	ancestors := listAncestors([]string{string(target.path)})
-	if len(ancestors) == 0 {
-		return nil
-	}
-	linkPaths := make(chan string, 1)
-	go func() { linkPaths <- a.findLink(target.collection.Id, ancestors) }()
-	var linkPath string
-	select {
-	case linkPath = <-linkPaths:
-	case <-time.After(pathCheckTimeout):
-	}
-	if linkPath == "" {
-		return nil
-	}
-	policy, isSaved := &regionPolicy{agent: a, collection: target.collection}, false
-	if err := policy.scanCopies(ctx, string(target.path), func(*pb.Entry) { isSaved = true }); err != nil || isSaved {
-		return err
-	}
-	return errcode.New(errcode.NotFound, "%q is beneath the symbolic link %q, so nothing was narrowed: "+
-		"name the path to which it leads", target.collection.Name+":"+string(target.path), linkPath)
+// ancestorLink is the outermost symbolic link above a path.
+type ancestorLink struct {
+	path string
+	// targets are the subtrees to which later protects would pass on a rule of that path.
+	targets map[string]scan.Scope
 }
 
-// findLink returns the first of paths that can be read as a symbolic link, or "".
-func (a *agent) findLink(collectionID uint64, paths []string) string {
-	root, err := a.openRoot(collectionID)
-	if err != nil {
-		return ""
+// checkNarrowedPath refuses a target beneath a symbolic link, unless it has copies and the path to which it leads can
+// take the region. Its scan would fail, and leave a pending rule that restricts every directory to which the link ever
+// leads.
+func (a *agent) checkNarrowedPath(ctx context.Context, request *pb.ProtectRequest, target *protectTarget) error {
+	links := make(chan *ancestorLink, 1)
+	go func() { links <- a.findAncestorLink(target.collection, string(target.path)) }()
+	var link *ancestorLink
+	select {
+	case link = <-links:
+	case <-time.After(pathCheckTimeout):
 	}
-	defer root.Close()
-	resolver := linkResolver{job: scan.Job{Root: root}, directories: map[string]bool{}}
-	for _, path := range paths {
-		if _, text, _ := resolver.readEntry(path); text != nil {
-			return path
+	if link == nil {
+		return nil
+	}
+	policy, isSaved := a.newRegionPolicy(request, target), false
+	if err := policy.scanCopies(ctx, string(target.path), func(*pb.Entry) { isSaved = true }); err != nil {
+		return err
+	}
+	name := target.collection.Name + ":" + string(target.path)
+	if !isSaved {
+		return errcode.New(errcode.NotFound, "%q is beneath the symbolic link %q, so nothing was narrowed: "+
+			"name the path to which it leads", name, link.path)
+	}
+	err := policy.checkSubtreeRules(ctx, link.targets)
+	if errcode.Get(err) == errcode.Placement {
+		return errcode.New(errcode.Placement, "%q is beneath the symbolic link %q, whose target cannot take the region, "+
+			"so nothing was narrowed: %w", name, link.path, err)
+	}
+	return err
+}
+
+// checkSubtreeRules returns errcode.Placement if a rule above or within subtrees excludes the requested region.
+func (p *regionPolicy) checkSubtreeRules(ctx context.Context, subtrees map[string]scan.Scope) error {
+	if response, err := p.requestRegions(ctx, nil, 0); err != nil || !response.SupportsRules {
+		return err
+	}
+	l := &linkRegions{policy: p}
+	rules, err := l.loadRuleSet(ctx)
+	if err != nil {
+		return err
+	}
+	paths := slices.Collect(maps.Keys(subtrees))
+	for _, restricted := range rules.subtreesByRegion {
+		for path := range restricted {
+			if isCovered(subtrees, path) {
+				paths = append(paths, path)
+			}
 		}
 	}
-	return ""
+	_, err = l.resolvePaths(ctx, p.requestedRegion, paths)
+	return err
+}
+
+// findAncestorLink returns nil unless an ancestor of path can be read as a symbolic link.
+func (a *agent) findAncestorLink(collection *pb.Collection, path string) (outermost *ancestorLink) {
+	if parent, _ := dataset.SplitPath(path); parent == "" {
+		return nil
+	}
+	root, err := a.openRoot(collection.Id)
+	if err != nil {
+		return nil
+	}
+	defer root.Close()
+	resolver := a.getUpdater(collection.Name).newLinkResolver(scan.Job{Root: root, Filter: &dataset.Filter{}}, collection, nil)
+	resolver.mountProbes = nil
+	closure := newLinkClosure(map[string]scan.Scope{path: scan.ScopeSubtree})
+	_ = closure.followAncestorLinks(func(paths []string) ([]resolvedLink, error) {
+		links := make([]resolvedLink, len(paths))
+		for i := range links {
+			links[i].path = paths[i]
+			resolver.resolveLink(&links[i])
+			if outermost == nil && links[i].text != nil {
+				outermost = &ancestorLink{path: paths[i]}
+			}
+		}
+		return links, nil
+	})
+	if outermost != nil {
+		outermost.targets = closure.takePending()
+	}
+	return outermost
 }
