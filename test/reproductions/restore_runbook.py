@@ -1,6 +1,7 @@
 """The steps of the runbook "The core has no majority", for reproductions."""
 import json
 import shutil
+import time
 from pathlib import Path
 
 from harness import Federation, wait_until
@@ -12,8 +13,7 @@ def export_backup(federation: Federation, name: str) -> Path:
     return backup_path
 
 
-def restore_backup(federation: Federation, backup_path: Path, deletes_replicas: bool = False) -> None:
-    """Restore backup_path past every refusal. With deletes_replicas, no site's metadata survives."""
+def restart_from_backup(federation: Federation, backup_path: Path, *flags: str, deletes_replicas: bool = False) -> None:
     config_paths = {site: federation.get_site_directory(site) / "config" / "core.toml" for site in federation.sites}
     for site in federation.sites:
         federation.inject_fault("kill", f"{site}-core")
@@ -22,10 +22,21 @@ def restore_backup(federation: Federation, backup_path: Path, deletes_replicas: 
     if deletes_replicas:
         for replica_path in list(federation.sim_directory.glob("sites/*/*/core/raft.reset-*")):
             shutil.rmtree(replica_path)
-    federation.run_command(
-        "core", "restore", backup_path, "--config", config_paths["site02"], "--allow-data-loss", "--allow-unknown-restrictions")
+    federation.run_command("core", "restore", backup_path, "--config", config_paths["site02"], "--allow-data-loss", *flags)
     for site in federation.sites:
         federation.inject_fault("start", f"{site}-core")
+
+
+def restore_with_replicas(federation: Federation, backup_path: Path) -> None:
+    """Restore backup_path once every replica is current, without --allow-unknown-restrictions."""
+    time.sleep(3)
+    restart_from_backup(federation, backup_path)
+    time.sleep(10)
+
+
+def restore_backup(federation: Federation, backup_path: Path, deletes_replicas: bool = False) -> None:
+    """Restore backup_path past every refusal. With deletes_replicas, no site's metadata survives."""
+    restart_from_backup(federation, backup_path, "--allow-unknown-restrictions", deletes_replicas=deletes_replicas)
 
     def is_ready() -> bool:
         result = federation.run_command("status", "--json", "--timeout", "5s", site="site01", role="admin", check=False)

@@ -257,14 +257,8 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 		return err
 	}
 	r.CarriedOver = append(r.CarriedOver, changes...)
-	for _, later := range slices.Backward(r.listLaterReplicas(raftgroup.Access)) {
-		projects, err := sharing.PublishRestoreStages(tx, entry, later.extracts[raftgroup.Access])
-		if err != nil {
-			return err
-		}
-		for _, project := range projects {
-			r.updatedProjects = append(r.updatedProjects, updatedProject{project, later})
-		}
+	if err := r.publishStages(tx, entry); err != nil {
+		return err
 	}
 	if r.collections, err = sharing.ListCollections(tx); err != nil {
 		return err

@@ -20,6 +20,30 @@ type updatedProject struct {
 	source *replica
 }
 
+// publishStages publishes the stages that adaptShard fills, in the access state tx.
+func (r *restoration) publishStages(tx kv.Writer, entry kv.LogEntry) error {
+	replicas := r.listLaterReplicas(raftgroup.Access)
+	if len(replicas) == 0 {
+		return nil
+	}
+	addProjects := func(projects []*sharing.UpdatedProject, source *replica) {
+		for _, project := range projects {
+			r.updatedProjects = append(r.updatedProjects, updatedProject{project, source})
+		}
+	}
+	for _, later := range slices.Backward(replicas) {
+		projects, err := sharing.PublishRestoreStages(tx, entry, later.extracts[raftgroup.Access])
+		if err != nil {
+			return err
+		}
+		addProjects(projects, later)
+	}
+	newest := replicas[len(replicas)-1]
+	projects, err := sharing.PublishForkedStages(tx, entry, r.backupIndexes[raftgroup.Access], newest.extracts[raftgroup.Access])
+	addProjects(projects, newest)
+	return err
+}
+
 // completeShard adds the items that the backup's projects have published, and that its shard at position lacks.
 func (r *restoration) completeShard(ctx context.Context, position *pb.Position, tx kv.Writer) error {
 	for _, project := range r.projects {
@@ -76,18 +100,20 @@ func (r *restoration) adaptShard(ctx context.Context, group raftgroup.ID, tx kv.
 		}
 	}
 	for _, project := range r.updatedProjects {
-		if len(project.CollectionIDsByGroup[group]) == 0 {
-			continue
-		}
-		items, err := r.readLaterItems(ctx, project, group)
-		if err != nil {
-			return err
-		}
+		itemsByShard := map[uint32]kv.Reader{}
 		for _, collection := range r.collections {
-			if !slices.Contains(project.CollectionIDsByGroup[group], collection.Id) {
+			later := project.GetLaterCollection(collection)
+			if later == nil || !slices.Contains(project.CollectionIDsByGroup[group], collection.Id) {
 				continue
 			}
-			hiddenCount, changedLinks, err := project.hideItems(tx, entry, collection.Id, items)
+			if itemsByShard[later.Shard] == nil {
+				items, err := r.readLaterItems(ctx, project, raftgroup.GetIndexID(later.Shard))
+				if err != nil {
+					return err
+				}
+				itemsByShard[later.Shard] = items
+			}
+			hiddenCount, changedLinks, err := project.hideItems(tx, entry, collection.Id, later, itemsByShard[later.Shard])
 			if err != nil {
 				return err
 			}
@@ -124,15 +150,16 @@ func (r *restoration) readLaterItems(ctx context.Context, project updatedProject
 }
 
 func (p updatedProject) hideItems(
-	tx kv.Writer, entry kv.LogEntry, collectionID uint64, laterItems kv.Reader,
+	tx kv.Writer, entry kv.LogEntry, collectionID uint64, laterCollection *pb.Collection, laterItems kv.Reader,
 ) (hiddenCount int, changedLinks [][]byte, err error) {
-	restored, err := index.NewItemCursor(tx, p.Later.Id, collectionID, nil, p.Visibility)
+	restored, err := index.NewItemCursor(tx, p.RestoredID, collectionID, nil, p.Visibility)
 	if err != nil {
 		return 0, nil, err
 	}
-	later, err := index.NewItemCursor(laterItems, p.Later.Id, collectionID, nil, p.LaterVisibility)
+	later, err := index.NewItemCursor(laterItems, p.Later.Id, laterCollection.Id, nil, p.LaterVisibility)
 	if err == nil {
-		hiddenCount, changedLinks, err = index.HideSupersededItems(tx, entry, p.Later.Id, restored, later)
+		isDecided := func(path []byte, version uint64) bool { return p.IsItemDecided(laterCollection, path, version) }
+		hiddenCount, changedLinks, err = index.HideSupersededItems(tx, entry, p.RestoredID, restored, later, isDecided)
 		err = errors.Join(err, later.Close())
 	}
 	return hiddenCount, changedLinks, errors.Join(err, restored.Close())

@@ -15,9 +15,11 @@ func GetItemKeyPrefix(projectID uint64) []byte { return makeKey(prefixItem, proj
 
 // HideSupersededItems stages, with entry.Index as the stage's ID, a tombstone for each item of restored that later
 // lacks, and the later version of each that it has with other content. A changed symbolic link gets a tombstone too,
-// because the backup lacks its new target. The cursors are those of one project and collection.
+// because the backup lacks its new target. The cursors are those of one project and collection. It skips a path
+// unless isDecided holds for it and the project version of its item in later, which is 0 without one.
 func HideSupersededItems(
 	tx kv.Writer, entry kv.LogEntry, projectID uint64, restored, later *ItemCursor,
+	isDecided func(path []byte, laterVersion uint64) bool,
 ) (hiddenCount int, changedLinks [][]byte, err error) {
 	const symlink = pb.EntryType_ENTRY_TYPE_SYMLINK
 	stage := &pb.IndexStage{ProjectId: projectID, CollectionId: restored.collectionID, StageId: entry.Index}
@@ -27,8 +29,12 @@ func HideSupersededItems(
 		if err := errors.Join(err, hashError); err != nil {
 			return 0, nil, err
 		}
+		var laterVersion uint64
+		if laterHash != nil {
+			laterVersion = later.GetVersion()
+		}
 		switch {
-		case bytes.Equal(hash, laterHash):
+		case bytes.Equal(hash, laterHash) || !isDecided(path, laterVersion):
 		case laterHash == nil:
 			stage.RemovedPaths = append(stage.RemovedPaths, bytes.Clone(path))
 		case getType(restored.value) == symlink || getType(later.value) == symlink:

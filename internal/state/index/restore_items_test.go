@@ -25,7 +25,7 @@ func TestRestoreUnderVersion1DropsAnItemWithoutATombstone(t *testing.T) {
 	require.NoError(t, err)
 
 	entry := kv.LogEntry{Index: ^uint64(3), Version: version.Initial}
-	hiddenCount, _, err := HideSupersededItems(shard.state, entry, testProjectID, restored, later)
+	hiddenCount, _, err := HideSupersededItems(shard.state, entry, testProjectID, restored, later, func([]byte, uint64) bool { return true })
 	require.NoError(t, err)
 	require.Equal(t, 1, hiddenCount)
 	require.Equal(t, map[string]uint64{"ab": 0}, shard.listItemSizes(stagesUpTo(3)))
