@@ -84,6 +84,19 @@ func testAbsentTargetOfNamedLink(f fixture) {
 	f.requireExit(0, "protect", "unborn:")
 	f.requireRegion("north", "unborn:o/named", "unborn:o/pinned", "unborn:v1/chained")
 	f.requireRegion("valley", "unborn:o/public", "unborn:v1/public")
+
+	f.setLink(directory, "data", "v1")
+	f.requireExit(0, "protect", "unborn:")
+	require.NoError(f, os.Remove(filepath.Join(directory, "data")))
+	// "data" becomes a directory, so a new link through it has never led to v1.
+	f.publishFiles("unborn", "data/table")
+	f.setLink(directory, "later", "data/table")
+	f.requireExit(0, "project", "create", "replacing")
+	f.requireExit(0, "project", "add", "replacing", "unborn:later", "unborn:data")
+	f.requireExit(0, "protect", "replacing:", "--region", "north")
+	f.publishFiles("unborn", "v1/table")
+	f.requireExit(0, "protect", "unborn:v1/table")
+	f.requireRegion("valley", "unborn:v1/table")
 }
 
 func testFormerTargets(f fixture) {

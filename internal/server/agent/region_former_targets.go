@@ -124,10 +124,19 @@ func (l *linkRegions) beginFormerRules(
 }
 
 // findPinnedTargets returns the targets of those of pinnedLinks that are within requested. h then has no other
-// version of pinnedLinks.
+// version of pinnedLinks, and none of another link that a file or directory has replaced.
 func (h *linkHistory) findPinnedTargets(
 	ctx context.Context, requested map[string]scan.Scope, pinnedLinks map[string][]*pb.FileVersion,
 ) (map[string]bool, error) {
+	for path := range h.versionsByPath {
+		record, err := h.job.Cache.GetRecord(path)
+		if err != nil {
+			return nil, err
+		}
+		if record != nil && record.Type != pb.EntryType_ENTRY_TYPE_SYMLINK {
+			delete(h.versionsByPath, path)
+		}
+	}
 	maps.Copy(h.versionsByPath, pinnedLinks)
 	closure, isTarget := newLinkClosure(requested), map[string]bool{}
 	err := scanKeyBatches(pinnedLinks, requested, func(paths []string) error {
