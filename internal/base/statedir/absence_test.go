@@ -60,3 +60,19 @@ func TestSpareThatLeavesUseLosesOnlyItsNodesClearSecret(t *testing.T) {
 		require.FileExists(t, filepath.Join(directory, subdirectory, "authority"))
 	}
 }
+
+func TestSpareThatLeavesTheConfigurationLosesItsClearSecret(t *testing.T) {
+	store, directories := createSealedDisks(t, 3)
+	store.SecretName = "authority"
+	secretPath, alias := filepath.Join(directories[2], subdirectory, "authority"), filepath.Join(t.TempDir(), "alias")
+	require.NoError(t, os.Symlink(directories[2], alias))
+	store.SetSpares([]string{alias})
+	requireShareCount(t, store, 0)
+	require.FileExists(t, secretPath, "the spare is still in use under another path")
+	store.SetSpares(nil)
+	requireShareCount(t, store, 0)
+	require.NoFileExists(t, secretPath)
+	for _, directory := range directories[:2] {
+		require.FileExists(t, filepath.Join(directory, subdirectory, "authority"))
+	}
+}

@@ -311,15 +311,29 @@ func (s *Store) eraseShares(name string) {
 	}
 }
 
-// eraseUnusedCopies erases the clear copies of a mirrored file in the spares that are out of use. Only those with
+// eraseUnusedCopies erases the clear copies of a mirrored file in the directories that are out of use. Only those with
 // content are this node's. The next Seal repeats a failure. It requires s.mutex.
 func (s *Store) eraseUnusedCopies(name string, content []byte) {
-	for _, directory := range s.listUnusedSpares() {
+	for _, directory := range s.listKnownDirectories() {
+		if slices.Contains(s.directories, directory) {
+			continue
+		}
 		found, err := s.readCopy(directory, name)
-		if err == nil && !found.isSealed && !found.removed && bytes.Equal(found.data, content) && s.requireMirrored(name) == nil {
+		isOwnClearCopy := err == nil && !found.isSealed && !found.removed && bytes.Equal(found.data, content)
+		if isOwnClearCopy && !s.isAlias(directory) && s.requireMirrored(name) == nil {
 			_ = s.getDisk(directory).RunCall(func() error { return eraseFile(filepath.Join(directory, name)) })
 		}
 	}
+}
+
+// isAlias reports whether directory is another path of one of s.directories. It requires s.mutex.
+func (s *Store) isAlias(directory string) bool {
+	statDirectory := func(path string) fs.FileInfo {
+		info, _ := diskguard.CallIn(s.getDisk(path), func() (fs.FileInfo, error) { return os.Stat(path) })
+		return info // os.SameFile is false for nil.
+	}
+	info := statDirectory(directory)
+	return slices.ContainsFunc(s.directories, func(used string) bool { return os.SameFile(info, statDirectory(used)) })
 }
 
 // listUnusedSpares returns the directories of the configured spares that are not in s.directories.
