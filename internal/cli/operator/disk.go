@@ -399,8 +399,12 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	if err == nil && isErased {
 		err = s.attestErasure(ctx, diskID)
 	}
-	if err == nil {
-		err = s.waitForResealing(ctx, diskID)
+	if err != nil {
+		return err
+	}
+	emptied, err := s.findEmptiedStore(ctx, diskID)
+	if err == nil && emptied.isOnline {
+		err = timing.Sleep(ctx, resealingDelay) // The store marks the disk, and the nodes beside it notice that.
 	}
 	if err != nil || configPath == "" {
 		return err
@@ -422,38 +426,55 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 		return nil
 	}
 	// A disk that fails or hangs must still leave the configuration.
-	if err := eraseForeignShares(node, removedPath, diskID); err != nil {
+	if err := runOnDisk(removedPath, diskID, func() error { return node.EraseForeignShares(removedPath) }); err != nil {
 		s.PrintMessage("Disk %d may still hold key shares of another machine's nodes, so erase it: %v", diskID, err)
 	}
 	if len(node.Disks) > 1 {
-		if err := node.RemoveSpareDirectories(removedPath); err != nil {
-			return err
+		err = node.RemoveSpareDirectories(removedPath)
+	} else {
+		// A stopped store marks no disk. The nodes already do without one that takes no write.
+		if err := runOnDisk(removedPath, diskID, func() error { return disklabel.SetRemoved(removedPath, true) }); err != nil {
+			s.PrintMessage("Disk %d cannot be marked as removed, so unmount it while this machine's nodes run: %v", diskID, err)
 		}
+		err = node.SealStoppedNodes(removedPath)
 	}
-	return config.UpdateNode(configPath, func(current *config.Node) {
+	if err != nil {
+		return err
+	}
+	err = config.UpdateNode(configPath, func(current *config.Node) {
 		if len(current.Disks) > 1 {
 			current.Disks = slices.DeleteFunc(current.Disks, func(path string) bool { return path == removedPath })
 		}
 	})
-}
-
-// waitForResealing gives the nodes beside a running store time to stop relying on the key shares on its disks, if
-// diskID was the last one.
-func (s session) waitForResealing(ctx context.Context, diskID uint64) error {
-	sites, err := s.getSites(ctx, s.Principal.Site)
-	if err != nil || !slices.ContainsFunc(sites[0].Stores, func(store *pb.StorageStore) bool {
-		return len(store.Disks) == 0 && placement.IsDiskRemoved(store, diskID) && placement.IsStoreOnline(sites[0], store)
-	}) {
-		return err
+	if err == nil && emptied.isFound && !emptied.isOnline {
+		err = timing.Sleep(ctx, resealingDelay) // Other nodes may run beside the stopped store.
 	}
-	return timing.Sleep(ctx, resealingDelay)
+	return err
 }
 
-// eraseForeignShares does nothing unless the disk at path has a readable label with diskID.
-func eraseForeignShares(node *config.Node, path string, diskID uint64) error {
+// emptiedStore is a store without a working disk. The nodes beside it must stop relying on the shares on its disks.
+type emptiedStore struct{ isFound, isOnline bool }
+
+// findEmptiedStore looks among the stores from which diskID was removed, and prefers one that is online.
+func (s session) findEmptiedStore(ctx context.Context, diskID uint64) (emptied emptiedStore, _ error) {
+	sites, err := s.getSites(ctx, s.Principal.Site)
+	if err != nil {
+		return emptied, err
+	}
+	isWorking := func(disk *pb.StorageDisk) bool { return !disk.Failed }
+	for _, store := range sites[0].Stores {
+		if !emptied.isOnline && placement.IsDiskRemoved(store, diskID) && !slices.ContainsFunc(store.Disks, isWorking) {
+			emptied = emptiedStore{isFound: true, isOnline: placement.IsStoreOnline(sites[0], store)}
+		}
+	}
+	return emptied, nil
+}
+
+// runOnDisk runs call only if the disk at path has a readable label with diskID.
+func runOnDisk(path string, diskID uint64, call func() error) error {
 	return diskguard.Directory{Path: path, IsOptional: true}.RunCall(func() error {
 		if label, err := disklabel.Read(path); err == nil && label.ID == diskID {
-			return node.EraseForeignShares(path)
+			return call()
 		}
 		return nil
 	})

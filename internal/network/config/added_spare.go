@@ -58,6 +58,23 @@ func (n *Node) AddSpareDirectories(diskPath string) error {
 // RemoveSpareDirectories undoes AddSpareDirectories, so that no later file system at diskPath receives keys,
 // and the present one keeps no share of a sealing key.
 func (n *Node) RemoveSpareDirectories(diskPath string) error {
+	return n.resealWithoutDisk(diskPath, func(node *Node) error {
+		return UpdateNode(node.Path, func(current *Node) {
+			current.SpareDirectories = slices.DeleteFunc(current.SpareDirectories, func(directory string) bool {
+				return filepath.Dir(directory) == diskPath
+			})
+		})
+	})
+}
+
+// SealStoppedNodes replaces the sealing keys of the stopped nodes that have a spare on diskPath, a disk that stays
+// configured but is marked as removed.
+func (n *Node) SealStoppedNodes(diskPath string) error {
+	return n.resealWithoutDisk(diskPath, func(*Node) error { return nil })
+}
+
+// resealWithoutDisk calls removeSpare and then sealIfStopped for each of ListSiteNodes that has a spare on diskPath.
+func (n *Node) resealWithoutDisk(diskPath string, removeSpare func(*Node) error) error {
 	nodes, err := n.ListSiteNodes()
 	if err != nil {
 		return err
@@ -70,9 +87,7 @@ func (n *Node) RemoveSpareDirectories(diskPath string) error {
 		// This loads the sealing key while the disk's share can be read. sealIfStopped handles a failure.
 		state := node.OpenState()
 		_, _ = identity.LoadCredentials(state)
-		err := UpdateNode(node.Path, func(current *Node) {
-			current.SpareDirectories = slices.DeleteFunc(current.SpareDirectories, isOnDisk)
-		})
+		err := removeSpare(node)
 		if err == nil {
 			err = sealIfStopped(node.Path, state)
 		}

@@ -153,3 +153,18 @@ func TestRemovedDisksKeepNoShareOfANodeOnAnotherMachine(t *testing.T) {
 	_, err = statedir.New(store.StateDirectories[:2]...).Read("authority")
 	require.NoError(t, err, "a local node replaces its own key")
 }
+
+func TestStoppedGatewayDoesNotDependOnTheLastDiskOfAStore(t *testing.T) {
+	gateway := createSealedGateway(t)
+	for _, spare := range gateway.SpareDirectories[:2] {
+		require.NoError(t, gateway.RemoveSpareDirectories(filepath.Dir(spare)))
+	}
+	lastDiskPath := filepath.Dir(gateway.SpareDirectories[2])
+	require.NoError(t, disklabel.SetRemoved(lastDiskPath, true))
+	require.NoError(t, gateway.SealStoppedNodes(lastDiskPath))
+	for _, directory := range gateway.StateDirectories {
+		actual, err := statedir.New(directory).Read("authority")
+		require.NoError(t, err)
+		require.Equal(t, "secret", string(actual))
+	}
+}
