@@ -25,14 +25,19 @@ const (
 
 // witnessLog remembers the last committed entries, and repeats them to the cores until ctx ends.
 func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterface) {
+	defer timing.RepeatInBackground(pauseCheckInterval, func() { r.pauses.countPauses() })()
 	known := &pb.CommittedEntries{}
 	watchCore := func(core grpc.ClientConnInterface, timeout time.Duration, isOwnCore bool) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
+		pauseCount := r.pauses.countPauses()
 		reply, err := pb.NewLogWitnessClient(core).WatchLog(ctx, known)
 		if err == nil {
 			known = reply
 			r.raiseCommandIndexes(reply.CommandIndexes, isOwnCore)
+			if isOwnCore {
+				r.watchedPauseCount.Store(pauseCount)
+			}
 		}
 		return err
 	}
@@ -48,6 +53,18 @@ func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterfa
 			_ = timing.Sleep(ctx, witnessRetryDelay-time.Since(start))
 		}
 	}
+}
+
+// getCommandIndexes returns zeros from a pause of this process until the site's core answers again, because that core
+// may have applied further commands and stopped meanwhile.
+func (r *Runtime) getCommandIndexes() []uint64 {
+	indexes := make([]uint64, len(r.commandIndexes))
+	if r.pauses.countPauses() == r.watchedPauseCount.Load() {
+		for group := range indexes {
+			indexes[group] = r.commandIndexes[group].Load()
+		}
+	}
+	return indexes
 }
 
 // raiseCommandIndexes also lowers an index of an undone restore. A restarted core reports lower indexes too.

@@ -15,3 +15,11 @@ func TestOnlyTheOwnCoreGivesTheFirstCommandIndex(t *testing.T) {
 	require.EqualValues(t, 5, r.commandIndexes[0].Load())
 	require.Zero(t, r.commandIndexes[1].Load())
 }
+
+func TestPausedNodeReportsNoCommandIndexes(t *testing.T) {
+	r := &Runtime{}
+	r.raiseCommandIndexes([]uint64{4, 5}, true)
+	require.Equal(t, []uint64{4, 5}, r.getCommandIndexes())
+	r.pauses.lastCheck = r.pauses.lastCheck.Add(-minPauseDuration)
+	require.Equal(t, []uint64{0, 0}, r.getCommandIndexes())
+}

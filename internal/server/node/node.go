@@ -56,6 +56,9 @@ type Runtime struct {
 	stateFailure atomic.Pointer[error]
 	// commandIndexes has the last command of the access and the durability group that witnessLog has seen.
 	commandIndexes [2]atomic.Uint64
+	pauses         pauseCounter
+	// watchedPauseCount is the number of pauses before the last request of witnessLog that the site's core has answered.
+	watchedPauseCount atomic.Uint64
 }
 
 // Open loads the node's credentials and cached directory. It opens no connection.

@@ -47,9 +47,7 @@ func (r reporter) GetNodeReport(ctx context.Context, _ *pb.Empty) (*pb.NodeRepor
 
 		DirectoryVersion: r.runtime.Trust.GetDirectory().GetVersion(),
 		AbandonedIndex:   r.runtime.Trust.GetAbandonedIndex(),
-	}
-	for group := range r.runtime.commandIndexes {
-		report.CommittedIndexes = append(report.CommittedIndexes, r.runtime.commandIndexes[group].Load())
+		CommittedIndexes: r.runtime.getCommandIndexes(),
 	}
 	if r.getStaleness != nil {
 		report.StalenessNs = int64(r.getStaleness())
