@@ -74,8 +74,12 @@ func (s *service) checkLeave(ctx context.Context, state snapshot, leavingSite st
 		}
 	}
 	emptyDuration := s.prober.getEmptyDuration(leavingSite)
-	err = cmp.Or(checkStoresWereRead(state.table, s.collectProbeResults(ctx, state.table), emptyDuration),
-		s.checkVoteHandedOver(leavingSite), s.checkKeyHolders(directory, leavingSite))
+	err = checkStoresWereRead(state.table, s.collectProbeResults(ctx, state.table), emptyDuration)
+	if hasCheckedDeparture(s.trust.GetDirectory(), leavingSite) {
+		// This core may have no link to a group's leader or to a key holder.
+		return cmp.Or(err, s.checkKeyHolders(directory, leavingSite))
+	}
+	err = cmp.Or(err, s.checkVoteHandedOver(leavingSite), s.checkKeyHolders(directory, leavingSite))
 	for _, key := range keys {
 		if err == nil && !evidence.PermitsErasure(key, directory) {
 			err = errcode.New(errcode.Unavailable, "only %q of the holders of federation key %d prove their shares",
@@ -83,6 +87,13 @@ func (s *service) checkLeave(ctx context.Context, state snapshot, leavingSite st
 		}
 	}
 	return err
+}
+
+// hasCheckedDeparture reports whether a core has passed checkLeave for siteName and recorded its departure. Before
+// version.Fenced, and in an expulsion, a lost site counts as departed without that.
+func hasCheckedDeparture(directory *pb.Directory, siteName string) bool {
+	site := membership.FindSite(directory, siteName)
+	return directory.GetFederationVersion() >= version.Fenced && membership.HasLeft(site) && site.ExpulsionIndex == 0
 }
 
 // checkKeyHolders returns the error with which the access group would reject the departure of site.

@@ -4,11 +4,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
+	"github.com/fedstore/fedstore/internal/format/threshold/thresholdtest"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -24,6 +27,37 @@ func TestExpulsionWaitsForTheVoterChange(t *testing.T) {
 	blocker, err := (&controller{service: f.service}).findExpulsionBlocker(state, &pb.Site{Name: "site01"})
 	require.NoError(t, err)
 	require.Equal(t, "site01 is handing over its vote", blocker)
+}
+
+// The fixture lists site01 as a voter and lacks proofs of key shares, as does a core behind a broken link.
+func TestOnlyACheckedDepartureOverridesLocalVotersAndProofs(t *testing.T) {
+	f := newFixture(t)
+	f.keyEpoch = thresholdtest.Generate(t, 2, "site02", "site03", "site04", "site05", "site06").Epoch
+	_, err := f.replica.Propose(t.Context(), consensus.Proposal{Command: []byte(setKeyEpochCommand)})
+	require.NoError(t, err)
+	state, err := f.openCurrentSnapshot(f.getContext())
+	require.NoError(t, err)
+	defer state.Close()
+	for name, scenario := range map[string]struct {
+		activeVersion                        uint32
+		isRetired, isLeavePending, isBlocked bool
+		expulsionIndex                       uint64
+	}{
+		"draining":                   {activeVersion: version.Fenced, isBlocked: true},
+		"declared lost":              {activeVersion: version.Fenced, isRetired: true, isLeavePending: true, isBlocked: true},
+		"departed before version 3":  {activeVersion: version.Hashed, isRetired: true, isBlocked: true},
+		"declared lost and expelled": {activeVersion: version.Fenced, isRetired: true, expulsionIndex: 1, isBlocked: true},
+		"departed":                   {activeVersion: version.Fenced, isRetired: true},
+	} {
+		directory := proto.CloneOf(f.trust.GetDirectory())
+		directory.Version++
+		directory.FederationVersion = scenario.activeVersion
+		site := directory.Sites[0]
+		site.Leaving, site.Retired, site.IsLeavePending = true, scenario.isRetired, scenario.isLeavePending
+		site.ExpulsionIndex = scenario.expulsionIndex
+		f.trust.Update(directory)
+		require.Equal(t, scenario.isBlocked, f.checkLeave(f.getContext(), state, site.Name) != nil, name)
+	}
 }
 
 func TestLeaveOfALostSiteWaitsForItsKeyShare(t *testing.T) {
