@@ -4,7 +4,7 @@ VERSION = $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null 
 PLATFORMS = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 # These tests pass a time of their own clock to --at or --since, or mix skewed and unskewed binaries
 # under a retention period of one second.
-WALL_CLOCK_TESTS = TestDurableVersionsStayListed|TestAuditSurvivesRestart|TestCommands/restore_at_a_time|TestDivergence
+WALL_CLOCK_TESTS = TestAuditSurvivesRestart|TestCommands/restore_at_a_time|TestDivergence
 SCRIPTS = .ci/run $(wildcard bench/*.sh bench/*/*.sh test/*/*.sh) test/planted/run
 SEEDS = 1-4
 PARALLEL = 1

@@ -178,5 +178,5 @@ func TestEveryRepairMethod(t *testing.T) {
 	}
 	waitUntilCorrected()
 	f.waitUntilConsistent()
-	f.requireRestorable(origin, "changed", changed, "--at", time.Now().UTC().Format(time.RFC3339))
+	f.requireRestorable(origin, "changed", changed, "--at", f.RequireLastSnapshotTime(t, origin, "changed").Format(time.RFC3339Nano))
 }

@@ -93,9 +93,10 @@ func TestDisksAreAddedRemovedAndReplaced(t *testing.T) {
 func TestUnprotectDeletesOnlyAfterTheRetentionPeriod(t *testing.T) {
 	t.Parallel()
 	topology := newTopology(5)
-	topology.RetentionPeriod = "20s"
+	const retentionPeriod = 20 * time.Second
+	topology.RetentionPeriod = retentionPeriod.String()
 	federation := simtest.Start(t, topology)
-	user := federation.GetUserProfile(owner)
+	user, saveStart := federation.GetUserProfile(owner), time.Now()
 	files := saveFiles(t, federation, "data", 11, 100<<10)
 	federation.RunAsUser(t, owner, "protect", "data:file2", "--retain-until", "2100-01-01")
 	freezeFile := func(project, path string) {
@@ -114,7 +115,10 @@ func TestUnprotectDeletesOnlyAfterTheRetentionPeriod(t *testing.T) {
 	}
 	single := simtest.DecodeLines[release](t, federation.RunAsUser(t, owner, "unprotect", "data:file1", "--json"))[0]
 	require.Equal(t, 1, single.FileCount, "file10 is not within file1")
-	require.WithinDuration(t, time.Now(), single.DeleteAfter, time.Minute)
+	// The federation's clock may differ from the test's, which therefore measures only durations.
+	minDeleteAfter := federation.RequireLastSnapshotTime(t, owner, "data").Add(retentionPeriod)
+	require.WithinRange(t, single.DeleteAfter, minDeleteAfter, minDeleteAfter.Add(time.Since(saveStart)))
+	secondReleaseStart := time.Now()
 	result := federation.RequireExit(t, 3, user, "unprotect", "data:", "--json")
 	require.Equal(t, 9, simtest.DecodeLines[release](t, result)[0].FileCount)
 	require.Contains(t, string(result.Stderr), `"file2": this version is retained until`)
@@ -127,7 +131,7 @@ func TestUnprotectDeletesOnlyAfterTheRetentionPeriod(t *testing.T) {
 	require.Equal(t, files["file0"], federation.RunAsUser(t, owner, "cat", "data:file0", "--source", "durable").Stdout)
 
 	waitForStatus(t, federation, func(s status) bool { return s.Stripes.Total <= 5 })
-	require.False(t, time.Now().Before(single.DeleteAfter))
+	require.GreaterOrEqual(t, time.Since(secondReleaseStart), retentionPeriod)
 	waitUntilClean(t, federation)
 	for path, expected := range files {
 		result, err := federation.RunCommand(t.Context(), user, "cat", "data:"+path, "--source", "durable")

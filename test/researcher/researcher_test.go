@@ -204,7 +204,7 @@ func testRevertedFile(t *testing.T, federation *simtest.Federation) {
 	for _, version := range versions {
 		s.runAsOwner("publish", s.WriteFiles(t, "reverted", map[string][]byte{"file": []byte(version)}), "--name", "reverted")
 		s.runAsOwner("protect", "reverted:")
-		protectTimes = append(protectTimes, time.Now().Format(time.RFC3339Nano))
+		protectTimes = append(protectTimes, s.RequireLastSnapshotTime(t, ownerSite, "reverted").Format(time.RFC3339Nano))
 		require.Zero(t, s.getCounts(0, s.owner, "protect", "reverted:").FileCount)
 	}
 	for i, expected := range versions {

@@ -73,7 +73,7 @@ func (s *study) changeSource() {
 
 func TestDurableVersionsStayListedGrantableAndRestorable(t *testing.T) {
 	s := startStudy(t)
-	protectedAt := time.Now().Format(time.RFC3339Nano)
+	protectedAt := s.RequireLastSnapshotTime(t, owner, "data").Format(time.RFC3339Nano)
 	s.changeSource()
 	require.Equal(t, []string{
 		"kept.csv 4 current true", "raw/changed.csv 6 current false", "raw/changed.csv 5 superseded true", "raw/deleted.bin 7 superseded true",

@@ -1,7 +1,9 @@
 package snapshots
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,13 +39,27 @@ func TestProtectBelowTheMetadataReserveIsAudited(t *testing.T) {
 	type auditRecord struct {
 		Action, Site string
 		Paths        []string
+		Time         time.Time
 	}
+	// Each site dates its records by its own clock, so a new record need not be the last.
+	seenTimes := map[int64]bool{}
+	listNewRecords := func() (newRecords []auditRecord) {
+		records := simtest.DecodeLines[auditRecord](t, c.runCommand(0, "audit", c.name, "--json"))
+		require.True(t, slices.IsSortedFunc(records, func(a, b auditRecord) int { return a.Time.Compare(b.Time) }))
+		newRecords = slices.DeleteFunc(records, func(record auditRecord) bool { return seenTimes[record.Time.UnixNano()] })
+		require.NotEmpty(t, newRecords)
+		for _, record := range newRecords {
+			seenTimes[record.Time.UnixNano()] = true
+		}
+		return newRecords
+	}
+	listNewRecords()
 	for _, path := range []string{"released", "duplicate", "unique"} {
 		// A restarted agent calls its own site's core first.
 		require.NoError(t, c.KillTarget(t.Context(), ownerSite+"-agent"))
 		require.NoError(t, c.StartTarget(t.Context(), ownerSite+"-agent"))
 		c.protectPath(0, path)
-		records := simtest.DecodeLines[auditRecord](t, c.runCommand(0, "audit", c.name, "--json"))
+		records := listNewRecords()
 		lastRecord := records[len(records)-1]
 		require.Equal(t, "protect", lastRecord.Action, path)
 		require.Equal(t, []string{path}, lastRecord.Paths)

@@ -48,6 +48,28 @@ func (f *Federation) RunJSON(ctx context.Context, profile string, output any, ar
 	return result.DecodeJSON(output)
 }
 
+// GetLastSnapshotTime returns the time of the last snapshot of collection, which the user of site owns. It is on the
+// federation's clock, which may differ from the caller's.
+func (f *Federation) GetLastSnapshotTime(ctx context.Context, site, collection string) (lastTime time.Time, _ error) {
+	result, err := f.RunCommand(ctx, f.GetUserProfile(site), "snapshot", "list", collection, "--json")
+	if err != nil {
+		return lastTime, err
+	}
+	for line := range bytes.Lines(result.Stdout) {
+		var snapshot struct{ Time time.Time }
+		if err := json.Unmarshal(line, &snapshot); err != nil {
+			return lastTime, fmt.Errorf("decode snapshot %.200q: %w", line, err)
+		}
+		if snapshot.Time.After(lastTime) {
+			lastTime = snapshot.Time
+		}
+	}
+	if lastTime.IsZero() {
+		return lastTime, fmt.Errorf("collection %q has no snapshot", collection)
+	}
+	return lastTime, nil
+}
+
 // DecodeJSON decodes the one object on standard output.
 func (r CommandResult) DecodeJSON(output any) error {
 	if err := json.Unmarshal(r.Stdout, output); err != nil {

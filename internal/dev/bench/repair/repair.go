@@ -373,8 +373,12 @@ func (j *Job) verifyData(ctx context.Context) error {
 		return err
 	}
 	owner, expected, output := j.remainingSites[0], filepath.Join(j.WorkDirectory, "expected"), filepath.Join(j.WorkDirectory, "output")
-	err := j.Federation.RunJSON(ctx, j.Federation.GetUserProfile(owner), &struct{}{},
-		"fetch", "data-"+owner+":", output, "--source", "durable", "--at", time.Now().Format(time.RFC3339Nano))
+	snapshotTime, err := j.Federation.GetLastSnapshotTime(ctx, owner, "data-"+owner)
+	if err != nil {
+		return err
+	}
+	err = j.Federation.RunJSON(ctx, j.Federation.GetUserProfile(owner), &struct{}{},
+		"fetch", "data-"+owner+":", output, "--source", "durable", "--at", snapshotTime.Format(time.RFC3339Nano))
 	if err != nil {
 		return err
 	}

@@ -123,6 +123,14 @@ func (f *Federation) RunAsAdmin(t testing.TB, site string, arguments ...string) 
 	return f.RequireExit(t, 0, f.GetAdminProfile(site), arguments...)
 }
 
+// RequireLastSnapshotTime is GetLastSnapshotTime, and fails the test on an error.
+func (f *Federation) RequireLastSnapshotTime(t testing.TB, site, collection string) time.Time {
+	t.Helper()
+	lastTime, err := f.GetLastSnapshotTime(t.Context(), site, collection)
+	require.NoError(t, err)
+	return lastTime
+}
+
 // WriteFiles creates the directory name under the publish root, if necessary, writes files into it
 // by relative path, and returns its path.
 func (f *Federation) WriteFiles(t testing.TB, name string, files map[string][]byte) string {
