@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -11,22 +12,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
 const (
 	// maxLinkHopCount is the number of links after which Linux reports a loop.
 	maxLinkHopCount = 40
-	// maxLinkBranchCount bounds the candidates for one link. Beyond it, the link may lead anywhere in its collection.
-	maxLinkBranchCount = 1024
 	// maxLinkReadCount is the number of chains that are read at once.
 	maxLinkReadCount = 32
 )
 
-// pinnedTree resolves the symbolic links of one collection of a project without its agent. Its paths are the project's.
+// pinnedTree resolves the symbolic links of one collection of a project. Its paths are the project's.
 type pinnedTree struct {
 	collection string
-	// hasPath has the items and their ancestors.
-	hasPath map[string]bool
+	// resolveAtAgent is Catalog.ResolveLinkChain.
+	resolveAtAgent func([]*pb.PinnedLink) (*pb.ResolvedLink, error)
 	// textReaders is by the path of a link.
 	textReaders map[string]func() (string, error)
 }
@@ -36,12 +36,19 @@ type pinnedTree struct {
 func (r *protectRun) checkForeignTargets(ctx context.Context, collection string, refusal error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	tree := pinnedTree{collection, map[string]bool{}, map[string]func() (string, error){}}
+	resolveAtAgent := func(links []*pb.PinnedLink) (*pb.ResolvedLink, error) {
+		callCtx, cancelCall := context.WithTimeout(ctx, r.client.options.Timeout)
+		defer cancelCall()
+		request := &pb.ResolveLinkChainRequest{Project: r.target.Name, Collection: collection, Links: links}
+		resolved, err := r.client.catalog.ResolveLinkChain(callCtx, request)
+		if err != nil {
+			cancel(err)
+		}
+		return resolved, context.Cause(ctx)
+	}
+	tree := pinnedTree{collection, resolveAtAgent, map[string]func() (string, error){}}
 	var failures []FileFailure
 	err := r.scanForeignFiles(ctx, collection, refusal, func(entry Entry, failure error) {
-		for ancestor := range names.WalkAncestors([]byte(entry.Path)) {
-			tree.hasPath[string(ancestor)] = true
-		}
 		if entry.Type == TypeSymlink {
 			tree.textReaders[entry.Path] = sync.OnceValues(func() (string, error) {
 				if entry.Withdrawn || !entry.Durable {
@@ -97,14 +104,14 @@ func (t pinnedTree) findNeededPaths(root string) (subtreeSet, error) {
 				return false
 			}
 			reads.Go(func() error {
-				links, targets, err := t.resolveChain(link)
+				links, end, err := t.resolveChain(link)
 				mutex.Lock()
 				defer mutex.Unlock()
 				for _, traversed := range links {
 					needed[traversed] = true
 				}
-				for _, target := range targets {
-					ends[target] = true
+				if end != "" {
+					ends[end] = true
 				}
 				return err
 			})
@@ -117,73 +124,69 @@ func (t pinnedTree) findNeededPaths(root string) (subtreeSet, error) {
 	return needed, nil
 }
 
-// linkBranch is one way to resolve a link: components remain to be resolved from the directory current.
-type linkBranch struct {
-	current    string
-	components []string
-	hopCount   int
+// resolveChain returns link and the links that it passes through. end is empty unless the chain ends in the collection.
+func (t pinnedTree) resolveChain(link string) (links []string, end string, _ error) {
+	current, components := path.Dir(link), []string{path.Base(link)}
+	for len(components) > 0 {
+		if components[0] == ".." && current == t.collection {
+			return t.resolveExternalChain(link)
+		}
+		next := path.Join(current, components[0])
+		components = components[1:]
+		readText := t.textReaders[next]
+		if readText == nil {
+			current = next
+			continue
+		}
+		links = append(links, next)
+		text, err := readText()
+		if text == "" || err != nil || len(links) > maxLinkHopCount {
+			return links, "", err
+		}
+		if path.IsAbs(text) {
+			return t.resolveExternalChain(link)
+		}
+		components = append(strings.Split(text, "/"), components...)
+	}
+	return links, current, nil
 }
 
-// resolveChain returns link, the links that it may pass through, and the paths of the collection where it may end.
-func (t pinnedTree) resolveChain(link string) (links, ends []string, _ error) {
-	branches := []linkBranch{{current: path.Dir(link), components: []string{path.Base(link)}}}
-nextBranch:
-	for index := 0; index < len(branches); index++ {
-		if index == maxLinkBranchCount {
-			return links, []string{t.collection}, nil
+// resolveExternalChain is resolveChain for a chain that depends on where the collection's root is. The agent takes a
+// link whose text it lacks for a directory, so each call adds the first such link.
+func (t pinnedTree) resolveExternalChain(link string) (links []string, end string, _ error) {
+	var pinned []*pb.PinnedLink
+	for link != "" {
+		links, end = append(links, link), ""
+		text, err := t.textReaders[link]()
+		if text == "" || err != nil || len(links) > maxLinkHopCount {
+			return links, "", err
 		}
-		current, components, hopCount := branches[index].current, branches[index].components, branches[index].hopCount
-		for len(components) > 0 {
-			if components[0] == "/" || components[0] == ".." && current == t.collection {
-				for _, suffix := range t.listInternalSuffixes(components) {
-					branches = append(branches, linkBranch{t.collection, suffix, hopCount})
-				}
-				continue nextBranch
-			}
-			next := path.Join(current, components[0])
-			components = components[1:]
-			readText := t.textReaders[next]
-			if readText == nil {
-				current = next
-				continue
-			}
-			links, hopCount = append(links, next), hopCount+1
-			text, err := readText()
-			if err != nil {
-				return nil, nil, err
-			}
-			if text == "" || hopCount > maxLinkHopCount {
-				continue nextBranch
-			}
-			components = append(strings.Split(text, "/"), components...)
-			if path.IsAbs(text) {
-				components[0] = "/"
-			}
+		pinned = append(pinned, &pb.PinnedLink{Path: []byte(strings.TrimPrefix(link, t.collection+"/")), Text: []byte(text)})
+		resolved, err := t.resolveAtAgent(pinned)
+		if err != nil {
+			return nil, "", fmt.Errorf("symbolic link %q may lead to a file that lacks a copy: %w", links[0], err)
 		}
-		ends = append(ends, current)
+		var visited []string
+		for _, directory := range resolved.TraversedDirectories {
+			visited = append(visited, path.Join(t.collection, string(directory)))
+		}
+		if count := len(resolved.Targets); count > 0 && resolved.UnresolvedReason == "" {
+			end = path.Join(t.collection, string(resolved.Targets[count-1]))
+		}
+		link = t.findOtherLink(append(visited, end), links)
 	}
-	return links, ends, nil
+	return links, end, nil
 }
 
-// listInternalSuffixes returns each suffix of components that leads from the collection's root to an item, and the empty
-// one after the collection's name. Only the owner knows where that root is, so any of them may be within it.
-func (t pinnedTree) listInternalSuffixes(components []string) (suffixes [][]string) {
-	components = strings.Split(path.Join("/", path.Join(components...)), "/")[1:]
-	if components[len(components)-1] == t.collection {
-		return [][]string{nil}
-	}
-	for ; len(components) > 0 && components[0] != ""; components = components[1:] {
-		current := t.collection
-		for index, name := range components {
-			current = path.Join(current, name)
-			if !t.hasPath[current] {
-				break
-			}
-			if t.textReaders[current] != nil || index == len(components)-1 {
-				suffixes = append(suffixes, components)
-				break
+// findOtherLink returns the first link at or above one of paths that is not in known, or "".
+func (t pinnedTree) findOtherLink(paths, known []string) string {
+	for _, visited := range paths {
+		current := ""
+		for name := range strings.SplitSeq(visited, "/") {
+			if current = path.Join(current, name); t.textReaders[current] != nil && !slices.Contains(known, current) {
+				return current
 			}
 		}
 	}
-	return suffixes
+	return ""
 }

@@ -6,10 +6,18 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
 func TestPinnedTreeFindsWhatLinksNeed(t *testing.T) {
-	tree := pinnedTree{"c", map[string]bool{"c/o": true, "c/o/absolute": true, "c/o/above": true}, map[string]func() (string, error){}}
+	resolveAtAgent := func(links []*pb.PinnedLink) (*pb.ResolvedLink, error) {
+		return map[string]*pb.ResolvedLink{
+			"data/absolute": {Targets: [][]byte{[]byte("o/absolute")}}, "data/above": {Targets: [][]byte{[]byte("o/above")}},
+			"data/outside": {UnresolvedReason: "its target is outside the collection"},
+		}[string(links[0].Path)], nil
+	}
+	tree := pinnedTree{"c", resolveAtAgent, map[string]func() (string, error){}}
 	for link, text := range map[string]string{
 		"c/data/chain": "../current/../shared", "c/current": "runs/first", "c/runs/first/unused": "../../o/unused",
 		"c/data/directory": "../tree/", "c/tree/link": "../o/nested", "c/data/loop": "loop",
@@ -23,14 +31,4 @@ func TestPinnedTreeFindsWhatLinksNeed(t *testing.T) {
 	require.NoError(t, err)
 	actual := slices.DeleteFunc(slices.Sorted(maps.Keys(needed)), subtreeSet{"c/data": true}.coversPath)
 	require.Equal(t, []string{"c/current", "c/o/above", "c/o/absolute", "c/o/nested", "c/runs/shared", "c/tree", "c/tree/link"}, actual)
-}
-
-func TestAbsoluteLinkNeedsEveryItemThatItMayName(t *testing.T) {
-	for _, text := range []string{"/srv/c/table", "/srv/c"} {
-		tree := pinnedTree{"c", map[string]bool{"c/table": true, "c/c": true, "c/c/table": true},
-			map[string]func() (string, error){"c/data/link": func() (string, error) { return text, nil }}}
-		needed, err := tree.findNeededPaths("c/data")
-		require.NoError(t, err)
-		require.True(t, needed.coversPath("c/table") && needed.coversPath("c/c/table"), text)
-	}
 }

@@ -7,8 +7,6 @@ and names its files.
 
 **Cause.** Since the fix of `foreign_path_protect_skips_link_targets`, any suffix of an external text that is an item counts as the target.
 
-**Open.** That fix stays, since it prevents a loss. The core's record of the root would not decide the case, because a publish root can be
-reached through a link that only the agent knows. An exact fix needs a call by which the agent resolves pinned texts for other users. It was
-not attempted.
+**Fix.** [The owner's agent resolves such a link](foreign_link_to_root_is_not_checked.md).
 
-**Test.** `test/reproductions/wrong/external_link_fails_foreign_path_protect.py`, an expected failure.
+**Tests.** `TestSnapshots/foreign-root`, `test/reproductions/wrong/external_link_fails_foreign_path_protect.py`.

@@ -7,6 +7,7 @@ link to the first exited 0, and the file was lost with its original.
 
 **Cause.** The client does not know the root, and took only the longest suffix of the text that is an item.
 
-**Fix.** It follows every such suffix. A text that ends in the collection's name counts as its root.
+**Fix.** Following every such suffix still missed the root, and failed unrelated files. Now
+[the owner's agent resolves the link](foreign_link_to_root_is_not_checked.md).
 
-**Test.** `TestAbsoluteLinkNeedsEveryItemThatItMayName`.
+**Tests.** `TestSnapshots/foreign-root`, `test/reproductions/loss/foreign_absolute_link_checks_other_file.py`.

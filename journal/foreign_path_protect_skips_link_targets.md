@@ -8,8 +8,8 @@ the target was lost with its original.
 **Cause.** For another owner's collection the client checked only the items within PATH.
 
 **Fix.** If PATH has links, it checks the project's whole collection. If a file fails, it reads the pinned links, and reports the
-file only if they lead to it. Only the owner knows the root, so an absolute link, or one that leads above the root, counts as leading
-to each suffix of its text that is an item.
+file only if they lead to it. Only the owner knows the root, so an absolute link, or one that leads above the root, is
+[resolved by the owner's agent](foreign_link_to_root_is_not_checked.md).
 
 **Not chosen.** Reporting every unsaved file of the collection would fail a path that its owner has saved completely.
 

@@ -106,6 +106,25 @@ func testForeignProtectChecksLinkTargets(c *collection) {
 	c.RequireExit(c.t, 0, manager, "protect", target)
 }
 
+func testForeignProtectResolvesAbsoluteLinks(c *collection) {
+	c.publishFiles("root/notes", "chain/notes", "external/notes", "runs/first/notes", "runs/table", "table")
+	c.writeLinks(map[string]string{
+		"root/link": c.getPath("") + "/runs/..", "chain/link": c.getPath("current") + "/../table",
+		"current": c.getPath("runs/first"), "external/link": "/scratch/lab/table",
+	})
+	c.protectPath(0, "")
+	c.writeFiles("changed", "runs/table", "table")
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":")
+	c.runCommand(0, "grant", c.getProject(), "researcher@site02", "--role", "manager")
+	manager, prefix := c.GetUserProfile("site02"), c.getProject()+":"+c.name
+	c.RequireExit(c.t, 0, manager, "protect", prefix+"/external")
+	require.Contains(c.t, string(c.RequireExit(c.t, 3, manager, "protect", prefix+"/root").Stderr), c.name+"/table")
+	failures := string(c.RequireExit(c.t, 3, manager, "protect", prefix+"/chain").Stderr)
+	require.Contains(c.t, failures, c.name+"/runs/table")
+	require.NotContains(c.t, failures, c.name+"/table")
+}
+
 func testUnchangedTargetDirectoryIsFollowed(c *collection) {
 	c.publishFiles("objects/table", "run/notes")
 	require.NoError(c.t, errors.Join(os.Symlink("run", c.getPath("latest")), os.Symlink("../run", c.getPath("run/self")),

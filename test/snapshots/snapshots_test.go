@@ -145,6 +145,7 @@ func TestSnapshots(t *testing.T) {
 		"relinked-later":     testDanglingChainContinuesThroughNewLink,
 		"unlinked-above":     testTargetAboveFormerNamedPathLeaves,
 		"foreign-target":     testForeignProtectChecksLinkTargets,
+		"foreign-root":       testForeignProtectResolvesAbsoluteLinks,
 		"complete-directory": testCompleteTargetDirectoryIsMirrored, "snapshot-chain": testSnapshotLinkInATargetDirectoryIsFollowed,
 		"unchanged-directory": testUnchangedTargetDirectoryIsFollowed, "chain-directory": testDirectoryOfChainLinksIsFollowed,
 		"unlinked-audit": testAuditListsRemovedTargets,

@@ -485,6 +485,67 @@ func (x *ListNamesResponse) GetProjects() []*Project {
 	return nil
 }
 
+type ResolveLinkChainRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Project    string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
+	Collection string                 `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
+	// The first is resolved through the others. Each must be an item of the project.
+	Links         []*PinnedLink `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveLinkChainRequest) Reset() {
+	*x = ResolveLinkChainRequest{}
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveLinkChainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveLinkChainRequest) ProtoMessage() {}
+
+func (x *ResolveLinkChainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveLinkChainRequest.ProtoReflect.Descriptor instead.
+func (*ResolveLinkChainRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ResolveLinkChainRequest) GetProject() string {
+	if x != nil {
+		return x.Project
+	}
+	return ""
+}
+
+func (x *ResolveLinkChainRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *ResolveLinkChainRequest) GetLinks() []*PinnedLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 type StatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -496,7 +557,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[5]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +569,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[5]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +582,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatRequest) GetName() string {
@@ -555,7 +616,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[6]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +628,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[6]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +641,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StatResponse) GetEntry() *Entry {
@@ -610,7 +671,7 @@ type StatReply struct {
 
 func (x *StatReply) Reset() {
 	*x = StatReply{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[7]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +683,7 @@ func (x *StatReply) String() string {
 func (*StatReply) ProtoMessage() {}
 
 func (x *StatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[7]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +696,7 @@ func (x *StatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatReply.ProtoReflect.Descriptor instead.
 func (*StatReply) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatReply) GetResponse() *StatResponse {
@@ -664,7 +725,7 @@ type ListingVersion struct {
 
 func (x *ListingVersion) Reset() {
 	*x = ListingVersion{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[8]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +737,7 @@ func (x *ListingVersion) String() string {
 func (*ListingVersion) ProtoMessage() {}
 
 func (x *ListingVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[8]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +750,7 @@ func (x *ListingVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingVersion.ProtoReflect.Descriptor instead.
 func (*ListingVersion) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListingVersion) GetProjectId() uint64 {
@@ -745,7 +806,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[9]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +818,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[9]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +831,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListRequest) GetName() string {
@@ -877,7 +938,7 @@ type RegionCheck struct {
 
 func (x *RegionCheck) Reset() {
 	*x = RegionCheck{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +950,7 @@ func (x *RegionCheck) String() string {
 func (*RegionCheck) ProtoMessage() {}
 
 func (x *RegionCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +963,7 @@ func (x *RegionCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionCheck.ProtoReflect.Descriptor instead.
 func (*RegionCheck) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegionCheck) GetInnerRegions() []string {
@@ -935,7 +996,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1008,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1021,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPage) GetEntries() []*Entry {
@@ -1024,7 +1085,7 @@ type ResolveFetchRequest struct {
 
 func (x *ResolveFetchRequest) Reset() {
 	*x = ResolveFetchRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1097,7 @@ func (x *ResolveFetchRequest) String() string {
 func (*ResolveFetchRequest) ProtoMessage() {}
 
 func (x *ResolveFetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1110,7 @@ func (x *ResolveFetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveFetchRequest.ProtoReflect.Descriptor instead.
 func (*ResolveFetchRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResolveFetchRequest) GetName() string {
@@ -1127,7 +1188,7 @@ type FetchPage struct {
 
 func (x *FetchPage) Reset() {
 	*x = FetchPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1200,7 @@ func (x *FetchPage) String() string {
 func (*FetchPage) ProtoMessage() {}
 
 func (x *FetchPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1213,7 @@ func (x *FetchPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchPage.ProtoReflect.Descriptor instead.
 func (*FetchPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchPage) GetEntries() []*Entry {
@@ -1217,7 +1278,7 @@ type AuthorizeRequest struct {
 
 func (x *AuthorizeRequest) Reset() {
 	*x = AuthorizeRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1290,7 @@ func (x *AuthorizeRequest) String() string {
 func (*AuthorizeRequest) ProtoMessage() {}
 
 func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1303,7 @@ func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeRequest.ProtoReflect.Descriptor instead.
 func (*AuthorizeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuthorizeRequest) GetSubject() *Subject {
@@ -1304,7 +1365,7 @@ type AuthorizeResponse struct {
 
 func (x *AuthorizeResponse) Reset() {
 	*x = AuthorizeResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1377,7 @@ func (x *AuthorizeResponse) String() string {
 func (*AuthorizeResponse) ProtoMessage() {}
 
 func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1390,7 @@ func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeResponse.ProtoReflect.Descriptor instead.
 func (*AuthorizeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuthorizeResponse) GetRefusedFiles() map[uint32]*Failure {
@@ -1388,7 +1449,7 @@ type ProjectRequest struct {
 
 func (x *ProjectRequest) Reset() {
 	*x = ProjectRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1461,7 @@ func (x *ProjectRequest) String() string {
 func (*ProjectRequest) ProtoMessage() {}
 
 func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1474,7 @@ func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRequest.ProtoReflect.Descriptor instead.
 func (*ProjectRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProjectRequest) GetProject() string {
@@ -1523,7 +1584,7 @@ type ProjectResponse struct {
 
 func (x *ProjectResponse) Reset() {
 	*x = ProjectResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1596,7 @@ func (x *ProjectResponse) String() string {
 func (*ProjectResponse) ProtoMessage() {}
 
 func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1609,7 @@ func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectResponse.ProtoReflect.Descriptor instead.
 func (*ProjectResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProjectResponse) GetProject() *Project {
@@ -1648,7 +1709,7 @@ type ChangeNameRequest struct {
 
 func (x *ChangeNameRequest) Reset() {
 	*x = ChangeNameRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1721,7 @@ func (x *ChangeNameRequest) String() string {
 func (*ChangeNameRequest) ProtoMessage() {}
 
 func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1734,7 @@ func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNameRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeNameRequest) GetName() string {
@@ -1706,7 +1767,7 @@ type ChangeNameResponse struct {
 
 func (x *ChangeNameResponse) Reset() {
 	*x = ChangeNameResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1779,7 @@ func (x *ChangeNameResponse) String() string {
 func (*ChangeNameResponse) ProtoMessage() {}
 
 func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1792,7 @@ func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNameResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeNameResponse) GetPositions() []*Position {
@@ -1745,7 +1806,7 @@ var File_fedstore_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
+	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x1afedstore/v1/scanning.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
 	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xbb\x05\n" +
@@ -1782,7 +1843,13 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\"\x80\x01\n" +
 	"\x11ListNamesResponse\x129\n" +
 	"\vcollections\x18\x01 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x120\n" +
-	"\bprojects\x18\x02 \x03(\v2\x14.fedstore.v1.ProjectR\bprojects\"q\n" +
+	"\bprojects\x18\x02 \x03(\v2\x14.fedstore.v1.ProjectR\bprojects\"\x82\x01\n" +
+	"\x17ResolveLinkChainRequest\x12\x18\n" +
+	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x02 \x01(\tR\n" +
+	"collection\x12-\n" +
+	"\x05links\x18\x03 \x03(\v2\x17.fedstore.v1.PinnedLinkR\x05links\"q\n" +
 	"\vStatRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -1904,12 +1971,13 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vReadPurpose\x12\x17\n" +
 	"\x13READ_PURPOSE_ORIGIN\x10\x00\x12\x1a\n" +
 	"\x16READ_PURPOSE_FRAGMENTS\x10\x01\x12\x15\n" +
-	"\x11READ_PURPOSE_KEYS\x10\x022\xa4\f\n" +
+	"\x11READ_PURPOSE_KEYS\x10\x022\xf9\f\n" +
 	"\aCatalog\x12=\n" +
 	"\aGetName\x12\x1b.fedstore.v1.GetNameRequest\x1a\x15.fedstore.v1.NameInfo\x12E\n" +
 	"\tListNames\x12\x18.fedstore.v1.Consistency\x1a\x1e.fedstore.v1.ListNamesResponse\x12;\n" +
 	"\x04Stat\x12\x18.fedstore.v1.StatRequest\x1a\x19.fedstore.v1.StatResponse\x129\n" +
-	"\x04List\x12\x18.fedstore.v1.ListRequest\x1a\x15.fedstore.v1.ListPage0\x01\x12J\n" +
+	"\x04List\x12\x18.fedstore.v1.ListRequest\x1a\x15.fedstore.v1.ListPage0\x01\x12S\n" +
+	"\x10ResolveLinkChain\x12$.fedstore.v1.ResolveLinkChainRequest\x1a\x19.fedstore.v1.ResolvedLink\x12J\n" +
 	"\fResolveFetch\x12 .fedstore.v1.ResolveFetchRequest\x1a\x16.fedstore.v1.FetchPage0\x01\x12S\n" +
 	"\fLocateRanges\x12 .fedstore.v1.LocateRangesRequest\x1a!.fedstore.v1.LocateRangesResponse\x12J\n" +
 	"\tAuthorize\x12\x1d.fedstore.v1.AuthorizeRequest\x1a\x1e.fedstore.v1.AuthorizeResponse\x12J\n" +
@@ -1941,145 +2009,151 @@ func file_fedstore_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_fedstore_v1_catalog_proto_goTypes = []any{
-	(ReadPurpose)(0),             // 0: fedstore.v1.ReadPurpose
-	(*Consistency)(nil),          // 1: fedstore.v1.Consistency
-	(*Entry)(nil),                // 2: fedstore.v1.Entry
-	(*GetNameRequest)(nil),       // 3: fedstore.v1.GetNameRequest
-	(*NameInfo)(nil),             // 4: fedstore.v1.NameInfo
-	(*ListNamesResponse)(nil),    // 5: fedstore.v1.ListNamesResponse
-	(*StatRequest)(nil),          // 6: fedstore.v1.StatRequest
-	(*StatResponse)(nil),         // 7: fedstore.v1.StatResponse
-	(*StatReply)(nil),            // 8: fedstore.v1.StatReply
-	(*ListingVersion)(nil),       // 9: fedstore.v1.ListingVersion
-	(*ListRequest)(nil),          // 10: fedstore.v1.ListRequest
-	(*RegionCheck)(nil),          // 11: fedstore.v1.RegionCheck
-	(*ListPage)(nil),             // 12: fedstore.v1.ListPage
-	(*ResolveFetchRequest)(nil),  // 13: fedstore.v1.ResolveFetchRequest
-	(*FetchPage)(nil),            // 14: fedstore.v1.FetchPage
-	(*AuthorizeRequest)(nil),     // 15: fedstore.v1.AuthorizeRequest
-	(*AuthorizeResponse)(nil),    // 16: fedstore.v1.AuthorizeResponse
-	(*ProjectRequest)(nil),       // 17: fedstore.v1.ProjectRequest
-	(*ProjectResponse)(nil),      // 18: fedstore.v1.ProjectResponse
-	(*ChangeNameRequest)(nil),    // 19: fedstore.v1.ChangeNameRequest
-	(*ChangeNameResponse)(nil),   // 20: fedstore.v1.ChangeNameResponse
-	nil,                          // 21: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	(*Position)(nil),             // 22: fedstore.v1.Position
-	(*FileVersion)(nil),          // 23: fedstore.v1.FileVersion
-	(*Extent)(nil),               // 24: fedstore.v1.Extent
-	(*Failure)(nil),              // 25: fedstore.v1.Failure
-	(PinKind)(0),                 // 26: fedstore.v1.PinKind
-	(*Blob)(nil),                 // 27: fedstore.v1.Blob
-	(*Project)(nil),              // 28: fedstore.v1.Project
-	(*Collection)(nil),           // 29: fedstore.v1.Collection
-	(*Stripe)(nil),               // 30: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),             // 31: fedstore.v1.KeyEpoch
-	(*Subject)(nil),              // 32: fedstore.v1.Subject
-	(*ProjectPath)(nil),          // 33: fedstore.v1.ProjectPath
-	(*Grant)(nil),                // 34: fedstore.v1.Grant
-	(*MirroringOptions)(nil),     // 35: fedstore.v1.MirroringOptions
-	(*FileFailure)(nil),          // 36: fedstore.v1.FileFailure
-	(*ItemCounts)(nil),           // 37: fedstore.v1.ItemCounts
-	(*LocateRangesRequest)(nil),  // 38: fedstore.v1.LocateRangesRequest
-	(*ReadAuditRequest)(nil),     // 39: fedstore.v1.ReadAuditRequest
-	(*LocateRangesResponse)(nil), // 40: fedstore.v1.LocateRangesResponse
-	(*AuditPage)(nil),            // 41: fedstore.v1.AuditPage
+	(ReadPurpose)(0),                // 0: fedstore.v1.ReadPurpose
+	(*Consistency)(nil),             // 1: fedstore.v1.Consistency
+	(*Entry)(nil),                   // 2: fedstore.v1.Entry
+	(*GetNameRequest)(nil),          // 3: fedstore.v1.GetNameRequest
+	(*NameInfo)(nil),                // 4: fedstore.v1.NameInfo
+	(*ListNamesResponse)(nil),       // 5: fedstore.v1.ListNamesResponse
+	(*ResolveLinkChainRequest)(nil), // 6: fedstore.v1.ResolveLinkChainRequest
+	(*StatRequest)(nil),             // 7: fedstore.v1.StatRequest
+	(*StatResponse)(nil),            // 8: fedstore.v1.StatResponse
+	(*StatReply)(nil),               // 9: fedstore.v1.StatReply
+	(*ListingVersion)(nil),          // 10: fedstore.v1.ListingVersion
+	(*ListRequest)(nil),             // 11: fedstore.v1.ListRequest
+	(*RegionCheck)(nil),             // 12: fedstore.v1.RegionCheck
+	(*ListPage)(nil),                // 13: fedstore.v1.ListPage
+	(*ResolveFetchRequest)(nil),     // 14: fedstore.v1.ResolveFetchRequest
+	(*FetchPage)(nil),               // 15: fedstore.v1.FetchPage
+	(*AuthorizeRequest)(nil),        // 16: fedstore.v1.AuthorizeRequest
+	(*AuthorizeResponse)(nil),       // 17: fedstore.v1.AuthorizeResponse
+	(*ProjectRequest)(nil),          // 18: fedstore.v1.ProjectRequest
+	(*ProjectResponse)(nil),         // 19: fedstore.v1.ProjectResponse
+	(*ChangeNameRequest)(nil),       // 20: fedstore.v1.ChangeNameRequest
+	(*ChangeNameResponse)(nil),      // 21: fedstore.v1.ChangeNameResponse
+	nil,                             // 22: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	(*Position)(nil),                // 23: fedstore.v1.Position
+	(*FileVersion)(nil),             // 24: fedstore.v1.FileVersion
+	(*Extent)(nil),                  // 25: fedstore.v1.Extent
+	(*Failure)(nil),                 // 26: fedstore.v1.Failure
+	(PinKind)(0),                    // 27: fedstore.v1.PinKind
+	(*Blob)(nil),                    // 28: fedstore.v1.Blob
+	(*Project)(nil),                 // 29: fedstore.v1.Project
+	(*Collection)(nil),              // 30: fedstore.v1.Collection
+	(*PinnedLink)(nil),              // 31: fedstore.v1.PinnedLink
+	(*Stripe)(nil),                  // 32: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),                // 33: fedstore.v1.KeyEpoch
+	(*Subject)(nil),                 // 34: fedstore.v1.Subject
+	(*ProjectPath)(nil),             // 35: fedstore.v1.ProjectPath
+	(*Grant)(nil),                   // 36: fedstore.v1.Grant
+	(*MirroringOptions)(nil),        // 37: fedstore.v1.MirroringOptions
+	(*FileFailure)(nil),             // 38: fedstore.v1.FileFailure
+	(*ItemCounts)(nil),              // 39: fedstore.v1.ItemCounts
+	(*LocateRangesRequest)(nil),     // 40: fedstore.v1.LocateRangesRequest
+	(*ReadAuditRequest)(nil),        // 41: fedstore.v1.ReadAuditRequest
+	(*ResolvedLink)(nil),            // 42: fedstore.v1.ResolvedLink
+	(*LocateRangesResponse)(nil),    // 43: fedstore.v1.LocateRangesResponse
+	(*AuditPage)(nil),               // 44: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
-	22, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
-	23, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
-	24, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
-	25, // 3: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
-	26, // 4: fedstore.v1.Entry.pin_kind:type_name -> fedstore.v1.PinKind
-	27, // 5: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
+	23, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
+	24, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
+	25, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
+	26, // 3: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
+	27, // 4: fedstore.v1.Entry.pin_kind:type_name -> fedstore.v1.PinKind
+	28, // 5: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
 	1,  // 6: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	28, // 7: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	29, // 8: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	29, // 9: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	28, // 10: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
-	1,  // 11: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
-	2,  // 12: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
-	7,  // 13: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
-	25, // 14: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
-	1,  // 15: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
-	9,  // 16: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
-	25, // 17: fedstore.v1.RegionCheck.failure:type_name -> fedstore.v1.Failure
-	2,  // 18: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
-	11, // 19: fedstore.v1.ListPage.region_check:type_name -> fedstore.v1.RegionCheck
-	9,  // 20: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
-	9,  // 21: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 22: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	29, // 23: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	30, // 24: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	31, // 25: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	31, // 26: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
-	9,  // 27: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
-	32, // 28: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	0,  // 29: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	23, // 30: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	21, // 31: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	30, // 32: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	29, // 33: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
-	33, // 34: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	34, // 35: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	35, // 36: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
-	28, // 37: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	22, // 38: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	36, // 39: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	34, // 40: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	36, // 41: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
-	37, // 42: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
-	29, // 43: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
-	22, // 44: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	25, // 45: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 46: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 47: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 48: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	10, // 49: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	13, // 50: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	38, // 51: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
-	15, // 52: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	17, // 53: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	17, // 54: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	17, // 55: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	17, // 56: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	17, // 57: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
-	17, // 58: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
-	17, // 59: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
-	17, // 60: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	17, // 61: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	17, // 62: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	19, // 63: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	19, // 64: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	39, // 65: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	39, // 66: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 67: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 68: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 69: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	12, // 70: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	14, // 71: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	40, // 72: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
-	16, // 73: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	18, // 74: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	18, // 75: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	18, // 76: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	18, // 77: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	18, // 78: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
-	18, // 79: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
-	18, // 80: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
-	18, // 81: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	18, // 82: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	18, // 83: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	20, // 84: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	20, // 85: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	41, // 86: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	41, // 87: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	67, // [67:88] is the sub-list for method output_type
-	46, // [46:67] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	29, // 7: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	30, // 8: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	30, // 9: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	29, // 10: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	31, // 11: fedstore.v1.ResolveLinkChainRequest.links:type_name -> fedstore.v1.PinnedLink
+	1,  // 12: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
+	2,  // 13: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
+	8,  // 14: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
+	26, // 15: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
+	1,  // 16: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
+	10, // 17: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
+	26, // 18: fedstore.v1.RegionCheck.failure:type_name -> fedstore.v1.Failure
+	2,  // 19: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
+	12, // 20: fedstore.v1.ListPage.region_check:type_name -> fedstore.v1.RegionCheck
+	10, // 21: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
+	10, // 22: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 23: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
+	30, // 24: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	32, // 25: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	33, // 26: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	33, // 27: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
+	10, // 28: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
+	34, // 29: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	0,  // 30: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	24, // 31: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	22, // 32: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	32, // 33: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	30, // 34: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
+	35, // 35: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	36, // 36: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	37, // 37: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
+	29, // 38: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	23, // 39: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	38, // 40: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	36, // 41: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	38, // 42: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
+	39, // 43: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
+	30, // 44: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
+	23, // 45: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	26, // 46: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 47: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 48: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	7,  // 49: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	11, // 50: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	6,  // 51: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
+	14, // 52: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	40, // 53: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
+	16, // 54: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	18, // 55: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	18, // 56: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	18, // 57: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	18, // 58: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	18, // 59: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
+	18, // 60: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
+	18, // 61: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
+	18, // 62: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	18, // 63: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	18, // 64: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	20, // 65: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	20, // 66: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	41, // 67: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	41, // 68: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 69: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 70: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	8,  // 71: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	13, // 72: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	42, // 73: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
+	15, // 74: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	43, // 75: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
+	17, // 76: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	19, // 77: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	19, // 78: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	19, // 79: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	19, // 80: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	19, // 81: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
+	19, // 82: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
+	19, // 83: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
+	19, // 84: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	19, // 85: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	19, // 86: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	21, // 87: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	21, // 88: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	44, // 89: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	44, // 90: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	69, // [69:91] is the sub-list for method output_type
+	47, // [47:69] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -2093,19 +2167,20 @@ func file_fedstore_v1_catalog_proto_init() {
 	file_fedstore_v1_keys_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_mirroring_proto_init()
+	file_fedstore_v1_scanning_proto_init()
 	file_fedstore_v1_sharing_proto_init()
-	file_fedstore_v1_catalog_proto_msgTypes[8].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[12].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[16].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[10].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[13].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[17].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_catalog_proto_rawDesc), len(file_fedstore_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Catalog_ListNames_FullMethodName           = "/fedstore.v1.Catalog/ListNames"
 	Catalog_Stat_FullMethodName                = "/fedstore.v1.Catalog/Stat"
 	Catalog_List_FullMethodName                = "/fedstore.v1.Catalog/List"
+	Catalog_ResolveLinkChain_FullMethodName    = "/fedstore.v1.Catalog/ResolveLinkChain"
 	Catalog_ResolveFetch_FullMethodName        = "/fedstore.v1.Catalog/ResolveFetch"
 	Catalog_LocateRanges_FullMethodName        = "/fedstore.v1.Catalog/LocateRanges"
 	Catalog_Authorize_FullMethodName           = "/fedstore.v1.Catalog/Authorize"
@@ -52,6 +53,8 @@ type CatalogClient interface {
 	ListNames(ctx context.Context, in *Consistency, opts ...grpc.CallOption) (*ListNamesResponse, error)
 	Stat(ctx context.Context, in *StatRequest, opts ...grpc.CallOption) (*StatResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListPage], error)
+	// ResolveLinkChain is linearizable, and calls Scanning.ResolvePinnedLink.
+	ResolveLinkChain(ctx context.Context, in *ResolveLinkChainRequest, opts ...grpc.CallOption) (*ResolvedLink, error)
 	// ResolveFetch is linearizable, recursive and audited.
 	ResolveFetch(ctx context.Context, in *ResolveFetchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FetchPage], error)
 	// LocateRanges is linearizable. It repeats the checks of Authorize for fragments.
@@ -135,6 +138,16 @@ func (c *catalogClient) List(ctx context.Context, in *ListRequest, opts ...grpc.
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Catalog_ListClient = grpc.ServerStreamingClient[ListPage]
+
+func (c *catalogClient) ResolveLinkChain(ctx context.Context, in *ResolveLinkChainRequest, opts ...grpc.CallOption) (*ResolvedLink, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResolvedLink)
+	err := c.cc.Invoke(ctx, Catalog_ResolveLinkChain_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *catalogClient) ResolveFetch(ctx context.Context, in *ResolveFetchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FetchPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -370,6 +383,8 @@ type CatalogServer interface {
 	ListNames(context.Context, *Consistency) (*ListNamesResponse, error)
 	Stat(context.Context, *StatRequest) (*StatResponse, error)
 	List(*ListRequest, grpc.ServerStreamingServer[ListPage]) error
+	// ResolveLinkChain is linearizable, and calls Scanning.ResolvePinnedLink.
+	ResolveLinkChain(context.Context, *ResolveLinkChainRequest) (*ResolvedLink, error)
 	// ResolveFetch is linearizable, recursive and audited.
 	ResolveFetch(*ResolveFetchRequest, grpc.ServerStreamingServer[FetchPage]) error
 	// LocateRanges is linearizable. It repeats the checks of Authorize for fragments.
@@ -416,6 +431,9 @@ func (UnimplementedCatalogServer) Stat(context.Context, *StatRequest) (*StatResp
 }
 func (UnimplementedCatalogServer) List(*ListRequest, grpc.ServerStreamingServer[ListPage]) error {
 	return status.Error(codes.Unimplemented, "method List not implemented")
+}
+func (UnimplementedCatalogServer) ResolveLinkChain(context.Context, *ResolveLinkChainRequest) (*ResolvedLink, error) {
+	return nil, status.Error(codes.Unimplemented, "method ResolveLinkChain not implemented")
 }
 func (UnimplementedCatalogServer) ResolveFetch(*ResolveFetchRequest, grpc.ServerStreamingServer[FetchPage]) error {
 	return status.Error(codes.Unimplemented, "method ResolveFetch not implemented")
@@ -553,6 +571,24 @@ func _Catalog_List_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Catalog_ListServer = grpc.ServerStreamingServer[ListPage]
+
+func _Catalog_ResolveLinkChain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResolveLinkChainRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).ResolveLinkChain(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_ResolveLinkChain_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).ResolveLinkChain(ctx, req.(*ResolveLinkChainRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Catalog_ResolveFetch_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ResolveFetchRequest)
@@ -836,6 +872,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Stat",
 			Handler:    _Catalog_Stat_Handler,
+		},
+		{
+			MethodName: "ResolveLinkChain",
+			Handler:    _Catalog_ResolveLinkChain_Handler,
 		},
 		{
 			MethodName: "LocateRanges",

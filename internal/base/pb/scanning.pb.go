@@ -93,8 +93,11 @@ type ScanRequest struct {
 	CallerRoot *DirectoryIdentity `protobuf:"bytes,4,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
 	// For ResolveLinks: follows the indexed version of each link and directory instead of the present one.
 	UsesIndexedLinks bool `protobuf:"varint,5,opt,name=uses_indexed_links,json=usesIndexedLinks,proto3" json:"uses_indexed_links,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For ResolvePinnedLink, which also serves collections that the agent no longer publishes.
+	Root          []byte        `protobuf:"bytes,6,opt,name=root,proto3" json:"root,omitempty"`
+	PinnedLinks   []*PinnedLink `protobuf:"bytes,7,rep,name=pinned_links,json=pinnedLinks,proto3" json:"pinned_links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -162,6 +165,73 @@ func (x *ScanRequest) GetUsesIndexedLinks() bool {
 	return false
 }
 
+func (x *ScanRequest) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetPinnedLinks() []*PinnedLink {
+	if x != nil {
+		return x.PinnedLinks
+	}
+	return nil
+}
+
+// PinnedLink is a project's version of the symbolic link at a path of its collection.
+type PinnedLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Text          []byte                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinnedLink) Reset() {
+	*x = PinnedLink{}
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinnedLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinnedLink) ProtoMessage() {}
+
+func (x *PinnedLink) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinnedLink.ProtoReflect.Descriptor instead.
+func (*PinnedLink) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PinnedLink) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *PinnedLink) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
 // ResolvedLink is what a symbolic link needs from its collection.
 type ResolvedLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +254,7 @@ type ResolvedLink struct {
 
 func (x *ResolvedLink) Reset() {
 	*x = ResolvedLink{}
-	mi := &file_fedstore_v1_scanning_proto_msgTypes[2]
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +266,7 @@ func (x *ResolvedLink) String() string {
 func (*ResolvedLink) ProtoMessage() {}
 
 func (x *ResolvedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_scanning_proto_msgTypes[2]
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +279,7 @@ func (x *ResolvedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedLink.ProtoReflect.Descriptor instead.
 func (*ResolvedLink) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ResolvedLink) GetPath() []byte {
@@ -275,7 +345,7 @@ type ScanProgress struct {
 
 func (x *ScanProgress) Reset() {
 	*x = ScanProgress{}
-	mi := &file_fedstore_v1_scanning_proto_msgTypes[3]
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +357,7 @@ func (x *ScanProgress) String() string {
 func (*ScanProgress) ProtoMessage() {}
 
 func (x *ScanProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_scanning_proto_msgTypes[3]
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +370,7 @@ func (x *ScanProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanProgress.ProtoReflect.Descriptor instead.
 func (*ScanProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ScanProgress) GetWorkCount() uint64 {
@@ -332,14 +402,20 @@ const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\x11DirectoryIdentity\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\x04R\x06device\x12\x14\n" +
-	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\xdc\x01\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\xac\x02\n" +
 	"\vScanRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12#\n" +
 	"\rfollows_links\x18\x03 \x01(\bR\ffollowsLinks\x12?\n" +
 	"\vcaller_root\x18\x04 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
 	"callerRoot\x12,\n" +
-	"\x12uses_indexed_links\x18\x05 \x01(\bR\x10usesIndexedLinks\"\xf8\x01\n" +
+	"\x12uses_indexed_links\x18\x05 \x01(\bR\x10usesIndexedLinks\x12\x12\n" +
+	"\x04root\x18\x06 \x01(\fR\x04root\x12:\n" +
+	"\fpinned_links\x18\a \x03(\v2\x17.fedstore.v1.PinnedLinkR\vpinnedLinks\"4\n" +
+	"\n" +
+	"PinnedLink\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\fR\x04text\"\xf8\x01\n" +
 	"\fResolvedLink\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
@@ -353,10 +429,11 @@ const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\n" +
 	"work_count\x18\x01 \x01(\x04R\tworkCount\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12-\n" +
-	"\x04link\x18\x03 \x01(\v2\x19.fedstore.v1.ResolvedLinkR\x04link2\x95\x01\n" +
+	"\x04link\x18\x03 \x01(\v2\x19.fedstore.v1.ResolvedLinkR\x04link2\xe1\x01\n" +
 	"\bScanning\x12B\n" +
 	"\tScanPaths\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01\x12E\n" +
-	"\fResolveLinks\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\fResolveLinks\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01\x12J\n" +
+	"\x11ResolvePinnedLink\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_scanning_proto_rawDescOnce sync.Once
@@ -370,27 +447,31 @@ func file_fedstore_v1_scanning_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_scanning_proto_rawDescData
 }
 
-var file_fedstore_v1_scanning_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fedstore_v1_scanning_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_fedstore_v1_scanning_proto_goTypes = []any{
 	(*DirectoryIdentity)(nil), // 0: fedstore.v1.DirectoryIdentity
 	(*ScanRequest)(nil),       // 1: fedstore.v1.ScanRequest
-	(*ResolvedLink)(nil),      // 2: fedstore.v1.ResolvedLink
-	(*ScanProgress)(nil),      // 3: fedstore.v1.ScanProgress
-	(*Position)(nil),          // 4: fedstore.v1.Position
+	(*PinnedLink)(nil),        // 2: fedstore.v1.PinnedLink
+	(*ResolvedLink)(nil),      // 3: fedstore.v1.ResolvedLink
+	(*ScanProgress)(nil),      // 4: fedstore.v1.ScanProgress
+	(*Position)(nil),          // 5: fedstore.v1.Position
 }
 var file_fedstore_v1_scanning_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.ScanRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
-	4, // 1: fedstore.v1.ScanProgress.position:type_name -> fedstore.v1.Position
-	2, // 2: fedstore.v1.ScanProgress.link:type_name -> fedstore.v1.ResolvedLink
-	1, // 3: fedstore.v1.Scanning.ScanPaths:input_type -> fedstore.v1.ScanRequest
-	1, // 4: fedstore.v1.Scanning.ResolveLinks:input_type -> fedstore.v1.ScanRequest
-	3, // 5: fedstore.v1.Scanning.ScanPaths:output_type -> fedstore.v1.ScanProgress
-	3, // 6: fedstore.v1.Scanning.ResolveLinks:output_type -> fedstore.v1.ScanProgress
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 1: fedstore.v1.ScanRequest.pinned_links:type_name -> fedstore.v1.PinnedLink
+	5, // 2: fedstore.v1.ScanProgress.position:type_name -> fedstore.v1.Position
+	3, // 3: fedstore.v1.ScanProgress.link:type_name -> fedstore.v1.ResolvedLink
+	1, // 4: fedstore.v1.Scanning.ScanPaths:input_type -> fedstore.v1.ScanRequest
+	1, // 5: fedstore.v1.Scanning.ResolveLinks:input_type -> fedstore.v1.ScanRequest
+	1, // 6: fedstore.v1.Scanning.ResolvePinnedLink:input_type -> fedstore.v1.ScanRequest
+	4, // 7: fedstore.v1.Scanning.ScanPaths:output_type -> fedstore.v1.ScanProgress
+	4, // 8: fedstore.v1.Scanning.ResolveLinks:output_type -> fedstore.v1.ScanProgress
+	4, // 9: fedstore.v1.Scanning.ResolvePinnedLink:output_type -> fedstore.v1.ScanProgress
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_scanning_proto_init() }
@@ -405,7 +486,7 @@ func file_fedstore_v1_scanning_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_scanning_proto_rawDesc), len(file_fedstore_v1_scanning_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Scanning_ScanPaths_FullMethodName    = "/fedstore.v1.Scanning/ScanPaths"
-	Scanning_ResolveLinks_FullMethodName = "/fedstore.v1.Scanning/ResolveLinks"
+	Scanning_ScanPaths_FullMethodName         = "/fedstore.v1.Scanning/ScanPaths"
+	Scanning_ResolveLinks_FullMethodName      = "/fedstore.v1.Scanning/ResolveLinks"
+	Scanning_ResolvePinnedLink_FullMethodName = "/fedstore.v1.Scanning/ResolvePinnedLink"
 )
 
 // ScanningClient is the client API for Scanning service.
@@ -32,6 +33,8 @@ type ScanningClient interface {
 	// ScanPaths fails unless the index equals the file system within the paths.
 	ScanPaths(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanProgress], error)
 	ResolveLinks(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanProgress], error)
+	// ResolvePinnedLink follows the link at the only path through pinned_links. Every other entry counts as a directory.
+	ResolvePinnedLink(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanProgress], error)
 }
 
 type scanningClient struct {
@@ -80,6 +83,25 @@ func (c *scanningClient) ResolveLinks(ctx context.Context, in *ScanRequest, opts
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Scanning_ResolveLinksClient = grpc.ServerStreamingClient[ScanProgress]
 
+func (c *scanningClient) ResolvePinnedLink(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Scanning_ServiceDesc.Streams[2], Scanning_ResolvePinnedLink_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ScanRequest, ScanProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Scanning_ResolvePinnedLinkClient = grpc.ServerStreamingClient[ScanProgress]
+
 // ScanningServer is the server API for Scanning service.
 // All implementations must embed UnimplementedScanningServer
 // for forward compatibility.
@@ -89,6 +111,8 @@ type ScanningServer interface {
 	// ScanPaths fails unless the index equals the file system within the paths.
 	ScanPaths(*ScanRequest, grpc.ServerStreamingServer[ScanProgress]) error
 	ResolveLinks(*ScanRequest, grpc.ServerStreamingServer[ScanProgress]) error
+	// ResolvePinnedLink follows the link at the only path through pinned_links. Every other entry counts as a directory.
+	ResolvePinnedLink(*ScanRequest, grpc.ServerStreamingServer[ScanProgress]) error
 	mustEmbedUnimplementedScanningServer()
 }
 
@@ -104,6 +128,9 @@ func (UnimplementedScanningServer) ScanPaths(*ScanRequest, grpc.ServerStreamingS
 }
 func (UnimplementedScanningServer) ResolveLinks(*ScanRequest, grpc.ServerStreamingServer[ScanProgress]) error {
 	return status.Error(codes.Unimplemented, "method ResolveLinks not implemented")
+}
+func (UnimplementedScanningServer) ResolvePinnedLink(*ScanRequest, grpc.ServerStreamingServer[ScanProgress]) error {
+	return status.Error(codes.Unimplemented, "method ResolvePinnedLink not implemented")
 }
 func (UnimplementedScanningServer) mustEmbedUnimplementedScanningServer() {}
 func (UnimplementedScanningServer) testEmbeddedByValue()                  {}
@@ -148,6 +175,17 @@ func _Scanning_ResolveLinks_Handler(srv interface{}, stream grpc.ServerStream) e
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Scanning_ResolveLinksServer = grpc.ServerStreamingServer[ScanProgress]
 
+func _Scanning_ResolvePinnedLink_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ScanRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ScanningServer).ResolvePinnedLink(m, &grpc.GenericServerStream[ScanRequest, ScanProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Scanning_ResolvePinnedLinkServer = grpc.ServerStreamingServer[ScanProgress]
+
 // Scanning_ServiceDesc is the grpc.ServiceDesc for Scanning service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -164,6 +202,11 @@ var Scanning_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ResolveLinks",
 			Handler:       _Scanning_ResolveLinks_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ResolvePinnedLink",
+			Handler:       _Scanning_ResolvePinnedLink_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -138,6 +138,27 @@ func (s scanningServer) ResolveLinks(request *pb.ScanRequest, stream scanStream)
 	return err
 }
 
+// ResolvePinnedLink implements pb.ScanningServer.
+func (s scanningServer) ResolvePinnedLink(request *pb.ScanRequest, stream scanStream) error {
+	if _, err := transport.RequirePeer(stream.Context(), principal.RoleCore); err != nil {
+		return err
+	}
+	if count := len(request.Paths); count != 1 {
+		return errcode.New(errcode.Invalid, "the request has %d paths, expected 1", count)
+	}
+	textByPath := map[string][]byte{}
+	for _, pinned := range request.PinnedLinks {
+		textByPath[string(pinned.Path)] = pinned.Text
+	}
+	resolver := linkResolver{
+		job: scan.Job{Filter: &dataset.Filter{}}, root: string(request.Root), publishRoots: s.agent.runtime.Config.PublishRoots,
+		replaceEntry: func(path string, _ []byte, _ bool) ([]byte, bool) { return textByPath[path], true },
+	}
+	link := resolvedLink{path: string(request.Paths[0])}
+	resolver.resolveLink(&link)
+	return stream.Send(&pb.ScanProgress{Link: link.toMessage()})
+}
+
 func (l *resolvedLink) toMessage() *pb.ResolvedLink {
 	hash := content.Sum(l.text)
 	message := &pb.ResolvedLink{Path: []byte(l.path), Hash: hash[:], AbsentTarget: []byte(l.absentTarget)}

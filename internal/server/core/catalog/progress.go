@@ -56,6 +56,9 @@ func (p *progressReporter) addWarning(path []byte, format string, arguments ...a
 
 // setStallReason tells the client what the change now waits for, or that it no longer does.
 func (p *progressReporter) setStallReason(reason string) {
+	if p == nil {
+		return
+	}
 	p.mutex.Lock()
 	p.stallReason = reason
 	p.mutex.Unlock()

@@ -148,13 +148,20 @@ type scanningCall func(
 	pb.ScanningClient, context.Context, *pb.ScanRequest, ...grpc.CallOption,
 ) (grpc.ServerStreamingClient[pb.ScanProgress], error)
 
-// callAgent tries each gateway of the collection's agent, and returns the messages that have a result. task
-// completes the explanation of a failure.
+// callAgent is callScanning for a change of a project. task completes the explanation of a failure.
 func (r *request) callAgent(
 	ctx context.Context, collection *pb.Collection, call scanningCall, message *pb.ScanRequest, task string,
-) (results []*pb.ScanProgress, err error) {
+) ([]*pb.ScanProgress, error) {
 	reason := fmt.Sprintf("nothing was changed, because agent %s@%s of collection %q did not %s",
 		collection.AgentName, collection.AgentSite, collection.Name, task)
+	return r.callScanning(ctx, collection, call, message, reason)
+}
+
+// callScanning tries each gateway of the collection's agent, and returns the messages that have a result. reason
+// explains a failure.
+func (r *request) callScanning(
+	ctx context.Context, collection *pb.Collection, call scanningCall, message *pb.ScanRequest, reason string,
+) (results []*pb.ScanProgress, err error) {
 	r.progress.setStallReason(reason)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
