@@ -10,6 +10,6 @@ returned. At the first path, the core exited with "needs two of the node's disks
 
 **Fix.** Every operation on a node's state fails while its state directories name two federations, so a node does not
 start, and names both directories. Leaving out the foreign disk instead would need a majority, which a node without
-spares lacks. A core that is already running still takes such a disk for a replacement, and erases the replica on it.
+spares lacks. A core that is already running needed [another fix](running_core_erases_foreign_replica.md).
 
 **Test.** `TestStateDirectoriesOfTwoFederationsAreLeftUnchanged`.

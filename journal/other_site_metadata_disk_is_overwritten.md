@@ -8,6 +8,9 @@ back, the other site's core could exit and ask for `core reset`.
 **Cause.** The fix of `foreign_metadata_disk_overwrites_site` compares only federations. One disk does not reveal its site: credentials are
 sealed, and the mirror's label names none.
 
-**Open.** A fix needs a new record of the site on each metadata disk. It was not attempted.
+**Fix.** A running node records its site in the file `state/.site` of each state directory, which has a checksum and which no release
+mirrors. With a directory of another site, a node uses none of its state and does not start.
 
-**Test.** `test/reproductions/other/other_site_metadata_disk_is_overwritten.py`, an expected failure.
+**Limit.** A disk on which no node of this release has run names no site.
+
+**Tests.** `TestStateDirectoryOfAnotherSiteIsRefused`, `test/reproductions/other/other_site_metadata_disk_is_overwritten.py`.

@@ -49,6 +49,8 @@ type Config struct {
 	Directories []string
 	// SpareDirectories are on the site's other disks. One holds a copy while a metadata disk is out.
 	SpareDirectories []string
+	// CheckDirectory, if set, refuses one of Directories whose disk has another owner.
+	CheckDirectory func(directory string) error
 	// ListSpareDirectories, if set, also returns those that were added since the start.
 	ListSpareDirectories func() []string
 	// CanWriteSpare, if set, excludes a spare directory while another federation's disk is mounted there.
@@ -87,7 +89,7 @@ func openStore(config *Config) (*raftstore.Store, error) {
 
 func (c *Config) getStoreOptions() raftstore.Options {
 	return raftstore.Options{
-		FS: vfs.Default, Directories: c.Directories, SpareDirectories: c.SpareDirectories,
+		FS: vfs.Default, Directories: c.Directories, SpareDirectories: c.SpareDirectories, CheckDirectory: c.CheckDirectory,
 		ListSpareDirectories: c.ListSpareDirectories, CanWriteSpare: c.CanWriteSpare, StartsProvisional: c.startsProvisional,
 		SiteID: c.SiteID, CacheBytes: c.CacheBytes, Logger: cmp.Or(c.Logger, slog.Default()), Abort: exitProcess,
 	}

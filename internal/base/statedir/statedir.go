@@ -239,7 +239,7 @@ func (s *Store) listEntryNames() (names []string) {
 			return entries, err
 		})
 		for _, entry := range entries {
-			if !slices.Contains(names, entry.Name()) {
+			if entry.Name() != siteName && !slices.Contains(names, entry.Name()) {
 				names = append(names, entry.Name())
 			}
 		}
@@ -391,8 +391,7 @@ func readRecord(path string) (record, error) {
 	}, nil
 }
 
-// writeCopies writes to all directories in parallel and returns how many succeeded.
-func (s *Store) writeCopies(directories []string, name string, content record) (int, error) {
+func encodeRecord(content record) []byte {
 	encoded := append([]byte(magic), clearFormatVersion, 0)
 	if content.isSealed {
 		encoded[len(magic)] = formatVersion
@@ -401,8 +400,12 @@ func (s *Store) writeCopies(directories []string, name string, content record) (
 		encoded[len(magic)+1] = 1
 	}
 	encoded = append(binary.BigEndian.AppendUint64(encoded, content.generation), content.data...)
-	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable))
+	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable))
+}
 
+// writeCopies writes to all directories in parallel and returns how many succeeded.
+func (s *Store) writeCopies(directories []string, name string, content record) (int, error) {
+	encoded := encodeRecord(content)
 	failures := make([]error, len(directories))
 	var group sync.WaitGroup
 	for i, directory := range directories {

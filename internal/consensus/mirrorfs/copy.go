@@ -106,6 +106,9 @@ func (f *FS) isTableOfSize(path string, size int64) bool {
 // rebuildMember adds root to the mirror. It erases root only once the source needs nothing from it.
 // Changes wait only while the write-ahead logs and the tables of the last moments are copied.
 func (f *FS) rebuildMember(root string) (err error) {
+	if err := f.checkOwner(root); err != nil {
+		return err
+	}
 	if err := f.moveCopyAside(root); err != nil {
 		return err
 	}

@@ -61,6 +61,7 @@ type member struct {
 type FS struct {
 	base          vfs.FS
 	roots         []string
+	checkRoot     func(string) error
 	listSpares    func() []string
 	isSpareUsable func(string) bool
 	isStale       bool
@@ -171,10 +172,18 @@ func (f *FS) setMembersExcept(members []*member, failedIndex int, cause error) e
 func (f *FS) releaseMember(m *member, cause error) {
 	f.logger.Error("a metadata disk failed; continuing on the others", "directory", m.root, "error", cause)
 	f.failures.Store(m.root, cause)
-	if f.checkSuperseded(m.root) == nil {
+	// lacksLabel avoids a second timeout on a hung disk.
+	if f.checkSuperseded(m.root) == nil && (f.lacksLabel(m.root) || f.checkOwner(m.root) == nil) {
 		_ = f.base.Remove(f.base.PathJoin(m.root, labelName)) // the newer labels supersede it anyway
 	}
 	_ = m.lock.Close()
+}
+
+func (f *FS) checkOwner(root string) error {
+	if f.checkRoot == nil {
+		return nil
+	}
+	return f.checkRoot(root)
 }
 
 func (f *FS) getMembers() []*member { return *f.members.Load() }

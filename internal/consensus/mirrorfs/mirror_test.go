@@ -227,3 +227,24 @@ func TestUnreadableOrNewerLabelIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestCheckLeavesADiskOfAnotherOwnerUnchanged(t *testing.T) {
+	roots, foreignRoots := makeRoots(t), makeRoots(t)[:1]
+	require.NoError(t, openMirror(t, foreignRoots).Close())
+	require.NoError(t, os.WriteFile(filepath.Join(foreignRoots[0], "1.log"), []byte("foreign"), 0o600))
+	options, refusals := makeOptions(roots, nil), map[string]error{}
+	options.CheckRoot = func(root string) error { return refusals[root] }
+	mirror, err := mirrorfs.Open(options)
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(roots[1]))
+	require.NoError(t, os.Rename(foreignRoots[0], roots[1]))
+	refusals[roots[1]] = os.ErrPermission
+
+	require.NoError(t, mirror.Check())
+
+	require.Equal(t, 1, mirror.GetMemberCount())
+	require.ErrorIs(t, mirror.ListFailures()[0], os.ErrPermission)
+	require.NoError(t, mirror.Close())
+	require.NoError(t, openMirror(t, roots[1:]).Close()) // It empties a root without a label.
+	requireCopies(t, roots[1:], "1.log", "foreign")
+}

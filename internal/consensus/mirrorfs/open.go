@@ -25,6 +25,8 @@ type Options struct {
 	Base vfs.FS
 	// Roots are the regular members. One is usable if its parent directory exists.
 	Roots []string
+	// CheckRoot, if set, fails for a root whose disk has another owner. Check leaves that disk unchanged.
+	CheckRoot func(root string) error
 	// Spares stand in for unusable roots, and record every change of members.
 	Spares []string
 	// ListSpares, if set, returns the spares that are configured now. Check adds those that it lacks.
@@ -40,7 +42,7 @@ type Options struct {
 // it; Check adds the others. If none has a label, the file system starts empty.
 func Open(options Options) (*FS, error) {
 	f := &FS{base: options.Base, roots: options.Roots, spares: options.Spares, isSpareUsable: options.IsSpareUsable, logger: options.Logger}
-	f.listSpares = options.ListSpares
+	f.listSpares, f.checkRoot = options.ListSpares, options.CheckRoot
 	f.guardDisks()
 	f.generationOnSpares = f.readWitnesses()
 	candidates, err := f.lockCandidates()

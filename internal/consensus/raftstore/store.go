@@ -70,7 +70,8 @@ type Options struct {
 	// FS is vfs.Default outside tests.
 	FS                            vfs.FS
 	Directories, SpareDirectories []string
-	// ListSpareDirectories and CanWriteSpare may be nil.
+	// CheckDirectory, ListSpareDirectories and CanWriteSpare may be nil.
+	CheckDirectory       func(directory string) error
 	ListSpareDirectories func() []string
 	CanWriteSpare        func(spare string) bool
 	SiteID               uint32
@@ -115,6 +116,12 @@ func openMirror(options Options) (*mirrorfs.FS, error) {
 	return mirrorfs.Open(mirrorfs.Options{
 		Base: options.FS, Roots: addSubdirectory(options.Directories), Spares: addSubdirectory(options.SpareDirectories), Logger: options.Logger,
 		StartsProvisional: options.StartsProvisional,
+		CheckRoot: func(root string) error {
+			if options.CheckDirectory == nil {
+				return nil
+			}
+			return options.CheckDirectory(filepath.Dir(root))
+		},
 		ListSpares: func() []string {
 			if options.ListSpareDirectories == nil {
 				return nil

@@ -128,8 +128,8 @@ func (n *Node) GetPrincipal() principal.Principal {
 // OpenState returns the node's small files.
 func (n *Node) OpenState() *statedir.Store {
 	state := statedir.NewWithSpares(n.StateDirectories, n.SpareDirectories)
-	if len(n.StateDirectories) > 1 {
-		state.CheckDirectories = n.checkSameFederation
+	if len(n.StateDirectories)+len(n.SpareDirectories) > 1 {
+		state.CheckDirectories = n.checkStateOwners
 	}
 	if n.Role != principal.RoleAgent && len(n.SpareDirectories) > 0 {
 		state.SelectSpares = n.selectSpares

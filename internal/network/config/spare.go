@@ -55,23 +55,67 @@ func (n *Node) readSpareOwner(spare string) spareOwner {
 	return owner
 }
 
-// readStateFederationID returns the federation that one of the state directories names. A hung one names none.
-func (n *Node) readStateFederationID(directory string) string {
-	disk := diskguard.Directory{Path: directory, Alternatives: slices.Concat(n.StateDirectories, n.SpareDirectories)}
-	federation, _ := diskguard.CallIn(disk, func() (string, error) { return readFederationID(directory), nil })
-	return federation
+func (n *Node) getStateDisk(directory string) diskguard.Directory {
+	return diskguard.Directory{Path: directory, Alternatives: slices.Concat(n.StateDirectories, n.SpareDirectories)}
 }
 
-// checkSameFederation refuses state directories of two federations, since the newer files would replace the others.
-func (n *Node) checkSameFederation() error {
+// readStateOwner returns the federation and the site that one of the state directories names. A hung one names neither.
+func (n *Node) readStateOwner(directory string) (federation, site string) {
+	owner, _ := diskguard.CallIn(n.getStateDisk(directory), func() ([2]string, error) {
+		return [2]string{readFederationID(directory), statedir.ReadSite(directory)}, nil
+	})
+	return owner[0], owner[1]
+}
+
+// RecordSite names the site in each state directory that has state of federation and names no site.
+func (n *Node) RecordSite(federation string) (err error) {
+	for _, directory := range n.StateDirectories {
+		if actual, site := n.readStateOwner(directory); actual == federation && site == "" {
+			err = errors.Join(err, n.getStateDisk(directory).RunCall(func() error { return statedir.WriteSite(directory, n.Site) }))
+		}
+	}
+	return err
+}
+
+// CheckStateDirectory refuses a state directory whose disk is known to belong to another federation or site.
+func (n *Node) CheckStateDirectory(federation, directory string) error {
+	actual, site := n.readStateOwner(directory)
+	if actual != "" && actual != federation {
+		return errcode.New(errcode.Conflict, "state directory %q belongs to federation %s, expected %s: unmount or erase its disk",
+			directory, actual, federation)
+	}
+	return n.checkSite(directory, site)
+}
+
+// ListOwnStateDirectories returns those that pass CheckStateDirectory.
+func (n *Node) ListOwnStateDirectories(federation string) []string {
+	return slices.DeleteFunc(slices.Clone(n.StateDirectories), func(directory string) bool {
+		return n.CheckStateDirectory(federation, directory) != nil
+	})
+}
+
+func (n *Node) checkSite(directory, site string) error {
+	if site != "" && site != n.Site {
+		return errcode.New(errcode.Conflict, "state directory %q belongs to site %q, expected %q: unmount or erase its disk",
+			directory, site, n.Site)
+	}
+	return nil
+}
+
+// checkStateOwners refuses state directories of two federations or of another site, since the newer files would
+// replace the others.
+func (n *Node) checkStateOwners() error {
 	var firstDirectory, firstFederation string
 	for _, directory := range n.StateDirectories {
-		federation := n.readStateFederationID(directory)
+		federation, site := n.readStateOwner(directory)
 		if firstFederation == "" {
 			firstDirectory, firstFederation = directory, federation
 		} else if federation != "" && federation != firstFederation {
 			return errcode.New(errcode.Conflict, "state directory %q belongs to federation %s, but %q to federation %s: "+
 				"unmount or erase the disk that is not this node's", firstDirectory, firstFederation, directory, federation)
+		}
+		if err := n.checkSite(directory, site); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -80,7 +124,7 @@ func (n *Node) checkSameFederation() error {
 // findFederationID returns the federation that the state directories name, or else most spares.
 func (n *Node) findFederationID() (federation string) {
 	for _, directory := range n.StateDirectories {
-		if federation = n.readStateFederationID(directory); federation != "" {
+		if federation, _ = n.readStateOwner(directory); federation != "" {
 			return federation
 		}
 	}

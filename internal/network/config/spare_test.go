@@ -28,3 +28,19 @@ func TestStateDirectoriesOfTwoFederationsAreLeftUnchanged(t *testing.T) {
 		require.Equal(t, federations[i], readFederationID(directory))
 	}
 }
+
+func TestStateDirectoryOfAnotherSiteIsRefused(t *testing.T) {
+	t.Parallel()
+	node := &Node{Site: "own", StateDirectories: []string{t.TempDir(), t.TempDir()}}
+	other := &Node{Site: "other", StateDirectories: node.StateDirectories[1:]}
+	require.NoError(t, identity.SaveDirectory(node.OpenState(), &pb.Directory{FederationId: "id"}))
+	require.NoError(t, other.RecordSite("id"))
+	require.NoError(t, node.RecordSite("id"))
+
+	_, err := node.OpenState().Repair()
+
+	require.ErrorContains(t, err, `belongs to site "other"`)
+	require.ErrorContains(t, node.CheckStateDirectory("id", node.StateDirectories[1]), `belongs to site "other"`)
+	require.ErrorContains(t, node.CheckStateDirectory("foreign", node.StateDirectories[0]), "belongs to federation id")
+	require.Equal(t, node.StateDirectories[:1], node.ListOwnStateDirectories("id"))
+}

@@ -60,6 +60,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	config.Dialer, config.SpareDirectories = runtime.Dialer, runtime.Config.ListOwnSpares(federationID)
 	config.ListSpareDirectories = runtime.Config.ListCurrentSpares
 	config.CanWriteSpare = func(spare string) bool { return runtime.Config.CanWriteSpare(federationID, spare) }
+	config.CheckDirectory = func(directory string) error { return runtime.Config.CheckStateDirectory(federationID, directory) }
 	commandIndexes := logwitness.TrackCommands(config.Machines)
 	replica, err := openReplica(runtime, config)
 	if err != nil {

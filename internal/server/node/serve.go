@@ -177,6 +177,7 @@ func (r *Runtime) repairMirrors(ctx context.Context) {
 			r.State.SetSpares(current.SpareDirectories)
 		}
 		copyCount, err := r.State.Repair()
+		err = cmp.Or(err, r.Config.RecordSite(r.Trust.GetDirectory().GetFederationId()))
 		// A gateway seals in a service of its own, which has its own warnings.
 		if r.Principal.Role != principal.RoleGateway && r.Config.CanSealState(r.Trust.GetDirectory()) {
 			_, sealingError := r.State.Seal(false)

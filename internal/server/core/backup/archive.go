@@ -89,6 +89,9 @@ func (a archive) getNewest() archivedFile {
 
 // addFile writes a backup to the next disk that takes it, and removes those beyond the limits.
 func (a archive) addFile(header *pb.BackupHeader, source Source) (path string, err error) {
+	if len(a.stateDirectories) == 0 {
+		return "", errors.New("each metadata disk belongs to another federation or site")
+	}
 	newest := a.getNewest()
 	name := fmt.Sprintf(nameFormat, newest.sequence+1, time.Unix(0, header.GetTimeNs()).UTC().Format(timeLayout))
 	var failures []error

@@ -30,7 +30,6 @@ type Schedule struct {
 	pb.UnimplementedBackupsServer
 	runtime  *node.Runtime
 	replica  *consensus.Node
-	archive  archive
 	interval time.Duration
 	start    time.Time
 	// requests is received from while the loop is idle.
@@ -53,7 +52,6 @@ type Schedule struct {
 func NewSchedule(runtime *node.Runtime, replica *consensus.Node) *Schedule {
 	s := &Schedule{
 		runtime: runtime, replica: replica, interval: runtime.Config.GetBackupInterval(), start: time.Now(),
-		archive:  archive{runtime.Config.StateDirectories, vfs.Default.GetDiskUsage},
 		requests: make(chan struct{}), attemptEnded: make(chan struct{}),
 	}
 	pb.RegisterBackupsServer(runtime.Server, s)
@@ -67,6 +65,12 @@ func NewSchedule(runtime *node.Runtime, replica *consensus.Node) *Schedule {
 		return nil
 	})
 	return s
+}
+
+// getArchive omits the disks of another federation or site, whose backups must be neither counted nor removed.
+func (s *Schedule) getArchive() archive {
+	federationID := s.runtime.Trust.GetDirectory().GetFederationId()
+	return archive{s.runtime.Config.ListOwnStateDirectories(federationID), vfs.Default.GetDiskUsage}
 }
 
 // GetNewestTime returns when the newest backup was taken, or the zero time.
@@ -113,7 +117,7 @@ func (s *Schedule) runLoop(ctx context.Context) {
 		case <-time.After(min(s.interval, maxCheckInterval)):
 		}
 		// A backup that is dated in the future has an unknown age.
-		age := time.Since(s.archive.getNewest().time)
+		age := time.Since(s.getArchive().getNewest().time)
 		if !isRequested && (age >= 0 && age < s.interval || time.Now().Before(earliestNext)) {
 			s.recordResult(nil)
 			continue
@@ -125,7 +129,7 @@ func (s *Schedule) runLoop(ctx context.Context) {
 			s.runtime.Logger.Info("backed up the metadata", "path", path)
 		}
 		if err == nil && isRequested {
-			err = s.archive.removeIntermediateFile(s.interval)
+			err = s.getArchive().removeIntermediateFile(s.interval)
 		}
 		s.recordResult(err)
 		if err != nil && ctx.Err() == nil {
@@ -136,7 +140,7 @@ func (s *Schedule) runLoop(ctx context.Context) {
 }
 
 func (s *Schedule) recordResult(failure error) {
-	newest := s.archive.getNewest()
+	newest := s.getArchive().getNewest()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.newestTime, s.failure = newest.time, failure
@@ -157,7 +161,7 @@ func (s *Schedule) takeBackup(ctx context.Context) (path string, err error) {
 	}
 	header.IsConfirmed = true
 	logIndex := s.replica.GetAppliedIndex(raftgroup.Durability)
-	path, err = s.archive.addFile(header, func(send func(*pb.RaftSnapshotChunk) error) error {
+	path, err = s.getArchive().addFile(header, func(send func(*pb.RaftSnapshotChunk) error) error {
 		return s.replica.BackUp(func(chunk *pb.RaftSnapshotChunk) error { return cmp.Or(ctx.Err(), send(chunk)) })
 	})
 	if path != "" {
