@@ -8,6 +8,6 @@ If the target is named like the collection, every unsaved file fails.
 **Cause.** As for an [external link](external_link_fails_foreign_path_protect.md), the client does not know where the root is, so each
 suffix of the text that is an item counts as a target.
 
-**Open.** The fix that introduced this stays, since it prevents a loss. Choosing one suffix could check the wrong file.
+**Fix.** [The owner's agent resolves such a link](foreign_link_to_root_is_not_checked.md).
 
-**Test.** `test/reproductions/wrong/internal_absolute_link_fails_foreign_path_protect.py`, an expected failure.
+**Tests.** `TestSnapshots/foreign-root`, `test/reproductions/wrong/internal_absolute_link_fails_foreign_path_protect.py`.
