@@ -12,7 +12,8 @@ to be ahead of that backup, so none was consulted either.
 **Fix.** A core reports its newest backup of a history that its directory continues, by the rule that already voids the
 credentials of an undone restore. Reset replicas are chosen by the same rule. `core restore` refuses a backup of another
 history: always if a node has abandoned it, since no revocation could cover its credentials, and otherwise without both
-`--allow-data-loss` and `--allow-unknown-restrictions`, which a site that returns from an old image needs.
+`--allow-data-loss` and `--allow-unknown-restrictions`, which a site that returns from an old image needs. Those flags
+[later came to cover both cases](undone_history_backup_has_no_override.md).
 
 **Tests.** `TestBackupOfAnUndoneRestoreIsRefused`, `TestNewestBackupIsNotOfAnUndoneRestore`, and
 `test/reproductions/loss/restore_prefers_backup_of_undone_restore.py`.

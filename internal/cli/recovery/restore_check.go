@@ -42,18 +42,19 @@ func (r *restoration) checkHistory(newest *pb.Directory) (isUnknown bool, _ erro
 	if !raftgroup.IsUndoneIndex(backupIndex, newest) {
 		return false, nil
 	}
+	if r.options.allowsDataLoss && r.options.allowsUnknownRestrictions {
+		return true, nil
+	}
+	const remedy = "restore a backup of the history that the federation has continued, or discard the copies and " +
+		"revocations of that history with --allow-data-loss --allow-unknown-restrictions"
 	for _, w := range r.witnesses {
 		if raftgroup.IsSameHistory(w.abandonedIndex, backupIndex) {
-			return true, errcode.New(errcode.Conflict, "the backup was not restored: it follows a restore that was undone, "+
-				"as site %q reports; restore a backup of the history that the federation has continued", w.site)
+			return true, errcode.New(errcode.Conflict,
+				"the backup was not restored: it follows a restore that was undone, as site %q reports; %s", w.site, remedy)
 		}
 	}
-	if !r.options.allowsDataLoss || !r.options.allowsUnknownRestrictions {
-		return true, errcode.New(errcode.Conflict, "the backup was not restored: it follows a restore that no surviving "+
-			"node follows: restore a backup of their history, or discard its copies and revocations with "+
-			"--allow-data-loss --allow-unknown-restrictions")
-	}
-	return true, nil
+	return true, errcode.New(errcode.Conflict,
+		"the backup was not restored: it follows a restore that no surviving node follows; %s", remedy)
 }
 
 // expectsAnswer is false for a site that is nil, lost or ignored.

@@ -111,6 +111,10 @@ func TestBackupOfAnUndoneRestoreIsRefused(t *testing.T) {
 		require.True(t, isUnknown)
 
 		r.witnesses[0].abandonedIndex = undoneIndex
+		isUnknown, err = r.checkHistory(directory)
+		require.NoError(t, err, "it may be the only backup of a confirmed copy")
+		require.True(t, isUnknown)
+		r.options.allowsUnknownRestrictions = false
 		_, err = r.checkHistory(directory)
 		require.ErrorContains(t, err, "was undone")
 	}
