@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -64,6 +65,12 @@ func TestRunningNodeStopsWritingToTheSpareOnARemovedDisk(t *testing.T) {
 func createSealedGateway(t *testing.T) *config.Node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	// An accepted connection keeps the kernel from assigning the port to another process, but permits a new listener.
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, errors.Join(dialed.Close(), accepted.Close())) })
 	require.NoError(t, listener.Close())
 	gateway := &config.Node{
 		Path: filepath.Join(t.TempDir(), "gateway.toml"), Role: principal.RoleGateway, Site: "north", Name: "gateway",
