@@ -57,7 +57,8 @@ func TestSiteLeavesDespiteBrokenLinksOfTheLeaders(t *testing.T) {
 	for shard := 0; leaders[0] == leaders[1]; shard++ {
 		require.Less(t, shard, 600, "one site keeps leading every group")
 		time.Sleep(100 * time.Millisecond)
-		leaders[1] = f.getLeader(fmt.Sprint("index-", shard%2))
+		// The balancer may move durability, and leave both index groups at the first site.
+		leaders = []string{f.getLeader("durability"), f.getLeader(fmt.Sprint("index-", shard%2))}
 	}
 	require.NoError(t, f.AddPartition(sim.Partition{Sites: leaders[:1], Others: leaders[1:]}))
 	isLeader := func(site string) bool { return slices.Contains(leaders, site) }
