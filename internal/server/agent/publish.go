@@ -174,6 +174,11 @@ func (a *agent) registerCollection(ctx context.Context, request *pb.PublishReque
 	a.recordRegistrations(response.Position.GetIndex(), response.Collection)
 	a.setCollection(response.Collection, a.runtime.Config.GetRescanInterval())
 	reporter.addPosition(response.Position, response.Created)
+	if lost != nil && request.Region != "" {
+		if err := a.deleteLostNarrowing(lost, request.Region); err != nil {
+			return nil, false, err
+		}
+	}
 	return response.Collection, response.Created, u.saveRootAlias(root, string(request.Root))
 }
 

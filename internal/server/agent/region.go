@@ -105,12 +105,7 @@ func (a *agent) narrowCollection(
 ) (checkAgain func() error, err error) {
 	checkAgain = func() error { return nil }
 	known := a.findCollection(request.Name)
-	if request.Region == "" || request.DryRun {
-		return checkAgain, nil
-	}
-	if lost := a.findLostCollection(request.Name); lost != nil && !a.isRegionInside(request.Region, lost.Region) {
-		return checkAgain, a.deleteRootNarrowings(lost, request.Region)
-	} else if lost != nil || known == nil {
+	if request.Region == "" || request.DryRun || known == nil || a.findLostCollection(request.Name) != nil {
 		return checkAgain, nil
 	}
 	// Another root is refused unless the collection is unpublished, which known may not show yet.

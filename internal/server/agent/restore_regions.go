@@ -40,8 +40,8 @@ func (p *regionPolicy) recordNarrowing(ctx context.Context) error {
 
 // deleteReplacedNarrowing removes the recorded rule of the root if a publish has replaced that with another region.
 func (p *regionPolicy) deleteReplacedNarrowing(ctx context.Context) error {
-	if p.agent.isRegionInside(p.requestedRegion, p.collection.Region) {
-		return nil
+	if isReplaced, err := p.agent.replacesRootNarrowing(p.collection, p.requestedRegion); err != nil || !isReplaced {
+		return err
 	}
 	// The core keeps a narrower rule if the sites that make the difference are excluded for this collection.
 	request := &pb.ListRegionRulesRequest{CollectionId: p.collection.Id, MinLogIndex: p.getRules().LogIndex}
@@ -54,6 +54,28 @@ func (p *regionPolicy) deleteReplacedNarrowing(ctx context.Context) error {
 		rootRegion = rules[0].Rule.GetRegion()
 	}
 	return p.agent.deleteRootNarrowings(p.collection, rootRegion)
+}
+
+// deleteLostNarrowing is deleteReplacedNarrowing for a lost collection that a publish has registered in newRegion.
+func (a *agent) deleteLostNarrowing(lost *pb.Collection, newRegion string) error {
+	if isReplaced, err := a.replacesRootNarrowing(lost, newRegion); err != nil || !isReplaced {
+		return err
+	}
+	return a.deleteRootNarrowings(lost, newRegion)
+}
+
+// replacesRootNarrowing reports whether newRegion is not inside the region of collection, or is unrelated to a recorded
+// rule of its root, which a restore may have removed from the core.
+func (a *agent) replacesRootNarrowing(collection *pb.Collection, newRegion string) (bool, error) {
+	if !a.isRegionInside(newRegion, collection.Region) {
+		return true, nil
+	}
+	record := &pb.AgentNarrowings{}
+	err := a.readRecord(getNarrowingsFileName(collection), record)
+	return slices.ContainsFunc(record.Narrowings, func(narrowing *pb.AgentNarrowings_Narrowing) bool {
+		return !a.isRegionInside(newRegion, narrowing.Region) && !a.isRegionInside(narrowing.Region, newRegion) &&
+			slices.ContainsFunc(narrowing.Paths, func(path []byte) bool { return len(path) == 0 })
+	}), err
 }
 
 // deleteRootNarrowings removes the recorded rules of the root of collection, except one with rootRegion.
