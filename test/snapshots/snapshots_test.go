@@ -149,7 +149,7 @@ func TestSnapshots(t *testing.T) {
 		"complete-directory": testCompleteTargetDirectoryIsMirrored, "snapshot-chain": testSnapshotLinkInATargetDirectoryIsFollowed,
 		"unchanged-directory": testUnchangedTargetDirectoryIsFollowed, "chain-directory": testDirectoryOfChainLinksIsFollowed,
 		"unlinked-audit": testAuditListsRemovedTargets,
-		"types":          testVersionsIncludeEachSavedType,
+		"types":          testVersionsIncludeEachSavedType, "kept-link": testKeptLinkInATargetDirectoryAddsNothing,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -78,7 +78,7 @@ func (l *linkChecker) recordLinks(ctx context.Context, links []*pb.FileVersion, 
 			sharing.CountCommonElements(chain, previous) == len(previous) {
 			chain = append(slices.Clip(chain), resolved.AbsentTarget)
 		}
-		if err := l.recordChain(ctx, link.Path, chain); err != nil {
+		if err := l.recordChain(ctx, link.Path, chain, l.acceptedLinks[link]); err != nil {
 			return err
 		}
 		chain = l.linkGraph.GetTargets(link.Path)
@@ -103,7 +103,7 @@ func (l *linkChecker) recordLinks(ctx context.Context, links []*pb.FileVersion, 
 
 // recordChain takes the chain of the link at path in the file system. Unless the request has pinned all of it, the
 // project may have other texts of its links, so it only extends the recorded chain.
-func (l *linkChecker) recordChain(ctx context.Context, path []byte, chain [][]byte) error {
+func (l *linkChecker) recordChain(ctx context.Context, path []byte, chain [][]byte, isAccepted bool) error {
 	previous := l.linkGraph.GetTargets(path)
 	commonCount := sharing.CountCommonElements(chain, previous)
 	if commonCount == len(chain) {
@@ -114,7 +114,7 @@ func (l *linkChecker) recordChain(ctx context.Context, path []byte, chain [][]by
 		return kind == pb.PathRuleKind_PATH_RULE_KIND_FIXED
 	}
 	links := chain[:len(chain)-1]
-	if l.message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && !l.checksDependents &&
+	if l.message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && !l.checksDependents && !isAccepted &&
 		!l.isChainLink(path) && (selectsDurableVersions(l.message) || !slices.ContainsFunc(links, isFixed)) {
 		l.setLinkTargets(path, chain)
 		return nil

@@ -78,8 +78,8 @@ type linkChecker struct {
 	// batch holds the links to resolve next.
 	batch      []*pb.FileVersion
 	batchBytes int
-	// acceptedLinks are those of batch that an update leaves as they are. They get a warning instead of a refusal,
-	// since they may have been pinned without their targets on purpose.
+	// acceptedLinks are those of batch that an update leaves as they are, or that the project had by name within a
+	// target. They get a warning instead of a refusal, since they may have been pinned without their targets on purpose.
 	acceptedLinks map[*pb.FileVersion]bool
 	// completeDirectories holds the targets whose entries the project has.
 	completeDirectories subtrees
@@ -95,6 +95,8 @@ type linkChecker struct {
 	retargetedLinks map[string]bool
 	// extendsChains is set if the request pins a link at which the recorded chain of another ends.
 	extendsChains bool
+	// checksTargets is set once the request's own paths have been checked.
+	checksTargets bool
 	// checksDependents is set during reportDependentLinks.
 	checksDependents bool
 }
@@ -139,6 +141,7 @@ func (l *linkChecker) checkCollection(ctx context.Context) error {
 		if err := l.checkBatch(ctx); err != nil {
 			return err
 		}
+		l.checksTargets = true
 	}
 	return l.reportDependentLinks(ctx)
 }
@@ -161,7 +164,7 @@ func (l *linkChecker) listLinks(ctx context.Context, root []byte) (err error) {
 		}
 		if items.GetVersion() == stagedVersion {
 			l.extendsChains = l.extendsChains || l.endsChain(path)
-		} else if l.acceptsUnchangedLinks() {
+		} else if l.acceptsUnchangedLinks() || l.checksTargets && !l.linkGraph.IsImplicit(path) {
 			l.acceptedLinks[item] = true
 		}
 		if l.message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && !l.isChainLink(path) {
@@ -307,6 +310,12 @@ func (l *linkChecker) checkLink(
 			return nil
 		}
 	}
+	if policy == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && l.acceptedLinks[link] {
+		if isUnpinned, err := l.reportUnpinnedTarget(ctx, resolved); err != nil || isUnpinned {
+			return err
+		}
+		delete(l.acceptedLinks, link)
+	}
 	if command := commandorder.GetCommand(ctx); command != nil && len(resolved.Targets) > 0 {
 		command.AddLinkedCollection(l.collection.Name)
 	}
@@ -366,6 +375,48 @@ func (l *linkChecker) checkLink(
 		}
 	}
 	return nil
+}
+
+// reportUnpinnedTarget reports whether link has a target that was never pinned as a whole, or was removed, and warns
+// if that is incomplete. Only a request that names such a link may add to its targets.
+func (l *linkChecker) reportUnpinnedTarget(ctx context.Context, link *pb.ResolvedLink) (isUnpinned bool, _ error) {
+	for _, target := range link.Targets {
+		if err := names.ValidatePrefix(target); err != nil {
+			return false, err
+		}
+		isPinned, err := l.isPinnedTarget(target)
+		if err != nil {
+			return false, err
+		}
+		if isPinned {
+			continue
+		}
+		state, err := l.compareTarget(ctx, target)
+		if err != nil {
+			return false, err
+		}
+		if state != targetComplete {
+			l.progress.addWarning(l.getProjectPath(link.Path), "this symbolic link stays without its target %q: add the link "+
+				"by its own name with --links content", l.getProjectPath(target))
+			return true, nil
+		}
+		isUnpinned = true
+	}
+	return isUnpinned, nil
+}
+
+// isPinnedTarget reports whether a rule includes target in the project, or that has a file or link there.
+func (l *linkChecker) isPinnedTarget(target []byte) (bool, error) {
+	if kind, _, hasRule := l.pathRules.GetRule(target); hasRule {
+		return kind != pb.PathRuleKind_PATH_RULE_KIND_REMOVED, nil
+	}
+	items, err := l.openItems(target)
+	if err != nil {
+		return false, err
+	}
+	item, err := findItem(items, target)
+	isPinned := item != nil && !item.Type.IsDirectory()
+	return isPinned, errors.Join(err, items.Close())
 }
 
 // followDirectory schedules the links within a target, whose own targets may have changed even if it has not.
