@@ -88,7 +88,11 @@ func (s *service) getOwnRelease(ctx context.Context) *pb.SiteRelease {
 	reports := s.getNodeReports()
 	if s.replica.GetVersion(raftgroup.Access) < version.Supported {
 		var err error
-		if reports, err = s.probeOwnNodes(ctx); err != nil {
+		if s.replica.GetStaleness(raftgroup.Durability) > maxHealthyStaleness {
+			release.UpgradeBlockers = []string{
+				fmt.Sprintf("the core of site %s does not know its current stores", s.runtime.Principal.Site),
+			}
+		} else if reports, err = s.probeOwnNodes(ctx); err != nil {
 			release.UpgradeBlockers = []string{err.Error()}
 		}
 	}

@@ -89,12 +89,10 @@ func (s *service) probeOwnNodes(ctx context.Context) ([]nodeReport, error) {
 	return reports, nil
 }
 
-// listOwnNodes returns the site's gateways, and its stores that have a disk and are not lost.
+// listOwnNodes returns the site's gateways, and its stores that have a disk and are not lost, according to the local
+// replica, however stale.
 func (s *service) listOwnNodes() ([]transport.Target, error) {
 	site := s.runtime.Principal.Site
-	if s.replica.GetStaleness(raftgroup.Durability) > maxHealthyStaleness {
-		return nil, errcode.New(errcode.Unavailable, "the core of site %s does not know its current stores", site)
-	}
 	view := s.replica.OpenView(raftgroup.Durability)
 	defer view.Close()
 	table, err := durability.LoadSiteTable(view)
