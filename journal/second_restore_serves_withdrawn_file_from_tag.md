@@ -11,9 +11,8 @@ collections of a removal by ID, although whatever is created again between two r
 
 **Fix.** From version 3, every removal by someone who may withdraw records the withdrawal. Deriving it at the restore
 would have needed the owners at that time. The restore matches all three by name: a collection if it has the same agent,
-and a project if the owner of the restored one created it. A deleted tag of such a second project is not
-carried over, since the restored one may have other files. A transfer
-[is only if it has none](second_restore_undoes_transfer_of_repeated_project.md).
+and a project if the owner of the restored one created it. A transfer or a deleted tag of such a second project is not
+carried over, since the restored one may have other files.
 
 **Cost.** The paths of such a removal are stored twice.
 

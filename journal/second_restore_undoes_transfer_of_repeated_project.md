@@ -7,11 +7,8 @@ and transferred it. After the restore of the newer backup, the former owner read
 
 **Cause.** Transfers were carried over only between projects with the same ID, since another project of that name may have other files.
 
-**Fix.** The transfer is carried over if the second project has a rule for every path that was added to the restored one. The second
-project also matches if its creator received the first after the backup, which only the directory may record.
+**Still open.** Carrying the transfer over if the second project had every path rule of the first
+[gave the new owner other files](second_restore_transfers_unshared_files.md), and was undone. What is left to try is to compare
+the items of both projects and of their tags.
 
-**Limit.** A restored project with further paths counts as another project, and keeps its owner. Transferring it would give the new
-owner files that nobody shared with them.
-
-**Tests.** `TestSecondRestoreKeepsTheTransferOfARepeatedProject`,
-`test/reproductions/access/second_restore_undoes_transfer_of_repeated_project.py`.
+**Test.** `test/reproductions/access/second_restore_undoes_transfer_of_repeated_project.py`, an expected failure.

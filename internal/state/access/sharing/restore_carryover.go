@@ -70,10 +70,7 @@ func (c *carryOver) copyHistory(id, laterID uint64, actions ...string) (hasActio
 			return err
 		}
 		hasAction[record.Action] = true
-		if id != laterID && record.Action == "transfer" {
-			record.ProjectVersion = 0 // It is a version of the other project.
-		}
-		return kv.SetMessage(c.tx, append(makeKey(tableHistory, id), key[len(upper):]...), record)
+		return c.tx.Set(append(makeKey(tableHistory, id), key[len(upper):]...), value)
 	})
 }
 
@@ -171,6 +168,23 @@ func (c *carryOver) addUnpublishedCollection(collection *pb.Collection) error {
 		kv.SetMessage(c.tx, makeKey(tableCollection, collection.Id), collection))
 }
 
+// findRestoredProject returns the project of c.tx that later continues, or nil. After an earlier restore that lacked
+// the project, its owner may have created it again under another ID.
+func (c *carryOver) findRestoredProject(later *pb.Project) (*pb.Project, error) {
+	access, err := findAccess(c.tx, "", later.Name)
+	if access == nil || access.Project == nil || err != nil {
+		return nil, err
+	}
+	if access.Project.Id != later.Id {
+		creation := &pb.AuditRecord{}
+		_, err := kv.GetMessage(c.later, makeKey(tableHistory, later.Id, later.Id), creation)
+		if err != nil || creation.User != access.Project.Owner {
+			return nil, err
+		}
+	}
+	return access.Project, nil
+}
+
 func (c *carryOver) restrictProject(later *pb.Project) error {
 	project, err := c.findRestoredProject(later)
 	if project == nil {
@@ -179,10 +193,6 @@ func (c *carryOver) restrictProject(later *pb.Project) error {
 	var actions []string
 	if project.Id == later.Id {
 		actions = []string{"transfer", "delete-tag"}
-	} else if isInherited, err := c.inheritsTransfers(project, later); err != nil {
-		return err
-	} else if isInherited {
-		actions = []string{"transfer"}
 	}
 	// What an earlier restore could not know is missing from later too.
 	if isUnconfirmed, err := NeedsConfirmation(c.later, later); err != nil {

@@ -41,21 +41,6 @@ func CarryOverNameChanges(tx kv.Writer, entry kv.LogEntry, backupIndex uint64) (
 	return c.Descriptions, nil
 }
 
-// findPendingOwner returns the user to whom CarryOverNameChanges will transfer the name with id, or "".
-func findPendingOwner(reader kv.Reader, id, backupIndex uint64) (string, error) {
-	directory, err := membership.GetDirectory(reader)
-	for _, change := range directory.GetNameChanges() {
-		if change.NameId != id || change.NewOwner == "" || change.LogIndex <= backupIndex {
-			continue
-		}
-		if isApplied, err := isNameChangeApplied(reader, change); isApplied || err != nil {
-			return "", err
-		}
-		return change.NewOwner, nil
-	}
-	return "", err
-}
-
 // isNameChangeApplied reports whether the name's history has change, or a later one of its kind. The index of a replica
 // does not tell: it may stem from a backup that lacked the name.
 func isNameChangeApplied(reader kv.Reader, change *pb.NameChange) (isApplied bool, _ error) {
