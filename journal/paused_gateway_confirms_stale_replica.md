@@ -9,10 +9,10 @@ removed file.
 **Cause.** A gap in [counting gateways as witnesses](restore_of_partitioned_replica_counts_as_current.md): the restore took the last
 indexes that a gateway had seen for all that its core had.
 
-**Fix.** A node that did not run for 2 s reports no indexes, like a restarted one, until its core answers a request that follows the pause.
+**Fix.** A node that did not run for 2 s confirms no replica until its core answers a request that follows the pause.
 
 **Limit.** A gateway still confirms if its core committed and failed within a shorter pause, or while the gateway reached no core.
 
 **Cost.** After such pauses, a restore needs the stopped cores, or `--allow-unknown-restrictions`.
 
-**Tests.** `TestPausedNodeReportsNoCommandIndexes`, `test/reproductions/access/paused_gateway_confirms_stale_replica.py`.
+**Tests.** `TestPausedNodeMarksItsCommandIndexes`, `test/reproductions/access/paused_gateway_confirms_stale_replica.py`.

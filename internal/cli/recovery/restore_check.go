@@ -136,7 +136,8 @@ func mayMissMajority(witnesses []*witness, voters []string) bool {
 	unknownVoters := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool {
 		return slices.ContainsFunc(witnesses, func(w *witness) bool {
 			return w.site == voter &&
-				(w.replica != nil && w.directoryVersion == knownIndex || !slices.ContainsFunc(w.committedIndexes[:], isUnknown))
+				(w.replica != nil && w.directoryVersion == knownIndex ||
+					!w.wasPaused && !slices.ContainsFunc(w.committedIndexes[:], isUnknown))
 		})
 	})
 	return 2*len(unknownVoters) > len(voters)

@@ -140,3 +140,14 @@ func TestReplicaIsCurrentOnlyIfEveryMajorityHasAWitness(t *testing.T) {
 	require.False(t, hasCurrentReplica(append(witnesses, restartedGateway)))
 	require.True(t, hasCurrentReplica(append(witnesses, newReplicaWitness("c"))))
 }
+
+func TestPausedGatewayRefutesAReplicaButConfirmsNone(t *testing.T) {
+	survivor := newReplicaWitness("a")
+	survivor.directory.Voters = []string{"a", "b", "c"}
+	paused := &witness{site: "b", committedIndexes: backup.Indexes{7, 9}, wasPaused: true}
+	require.False(t, hasCurrentReplica([]*witness{survivor, paused}))
+	witnesses := []*witness{survivor, paused, newReplicaWitness("c")}
+	require.True(t, hasCurrentReplica(witnesses))
+	paused.committedIndexes[0]++
+	require.False(t, hasCurrentReplica(witnesses))
+}

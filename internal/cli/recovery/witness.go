@@ -38,6 +38,8 @@ type witness struct {
 	abandonedIndex uint64
 	// committedIndexes are those of the last commands that a gateway has seen, or zeros.
 	committedIndexes backup.Indexes
+	// wasPaused is set if the gateway's core may have applied commands after committedIndexes.
+	wasPaused bool
 	// failure is set if the node runs, but has not answered every call.
 	failure error
 	// The fields of a core. Each may be nil.
@@ -162,7 +164,12 @@ func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*wi
 	defer cancelCalls()
 	node := &witness{site: target.Peer.Site, directoryVersion: report.GetDirectoryVersion()}
 	node.abandonedIndex = report.GetAbandonedIndex()
-	copy(node.committedIndexes[:], report.GetCommittedIndexes())
+	indexes := report.GetCommittedIndexes()
+	node.wasPaused = len(indexes) > len(node.committedIndexes)
+	if node.wasPaused {
+		indexes = indexes[len(node.committedIndexes):]
+	}
+	copy(node.committedIndexes[:], indexes)
 	node.directory, err = pb.NewDirectoryWitnessClient(connection).GetCachedDirectory(callContext, &pb.Empty{})
 	node.failure = getFailure(err)
 	if target.Peer.Role != principal.RoleCore {

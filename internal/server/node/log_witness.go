@@ -55,14 +55,14 @@ func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterfa
 	}
 }
 
-// getCommandIndexes returns zeros from a pause of this process until the site's core answers again, because that core
-// may have applied further commands and stopped meanwhile.
-func (r *Runtime) getCommandIndexes() []uint64 {
-	indexes := make([]uint64, len(r.commandIndexes))
-	if r.pauses.countPauses() == r.watchedPauseCount.Load() {
-		for group := range indexes {
-			indexes[group] = r.commandIndexes[group].Load()
-		}
+// getCommandIndexes returns one index for each group. From a pause of this process until the site's core answers again,
+// as many zeros precede them, because that core may have applied further commands and stopped meanwhile.
+func (r *Runtime) getCommandIndexes() (indexes []uint64) {
+	if r.pauses.countPauses() != r.watchedPauseCount.Load() {
+		indexes = make([]uint64, len(r.commandIndexes))
+	}
+	for group := range r.commandIndexes {
+		indexes = append(indexes, r.commandIndexes[group].Load())
 	}
 	return indexes
 }

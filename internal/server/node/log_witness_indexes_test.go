@@ -16,10 +16,10 @@ func TestOnlyTheOwnCoreGivesTheFirstCommandIndex(t *testing.T) {
 	require.Zero(t, r.commandIndexes[1].Load())
 }
 
-func TestPausedNodeReportsNoCommandIndexes(t *testing.T) {
+func TestPausedNodeMarksItsCommandIndexes(t *testing.T) {
 	r := &Runtime{}
 	r.raiseCommandIndexes([]uint64{4, 5}, true)
 	require.Equal(t, []uint64{4, 5}, r.getCommandIndexes())
 	r.pauses.lastCheck = r.pauses.lastCheck.Add(-minPauseDuration)
-	require.Equal(t, []uint64{0, 0}, r.getCommandIndexes())
+	require.Equal(t, []uint64{0, 0, 4, 5}, r.getCommandIndexes())
 }
