@@ -96,6 +96,8 @@ func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 	}
 
 	federation.RequireExit(t, 3, federation.GetUserProfile(reader), "fetch", "study:", t.TempDir())
+	refusal := federation.RequireExit(t, 3, federation.GetUserProfile(origin), "grant", "study", sim.GetUser(reader))
+	require.Contains(t, string(refusal.Stderr), "--confirm-restored-files")
 	federation.RunAsUser(t, origin, "grant", "study", sim.GetUser(reader), "--confirm-restored-files")
 	requireRestorable(t, federation, reader, source)
 
