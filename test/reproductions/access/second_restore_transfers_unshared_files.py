@@ -22,7 +22,7 @@ def run_scenario() -> None:
 
         def list_readable_names() -> list[str]:
             return [
-                name for name, flags in (("tagged", ["--tag", "v1"]), ("frozen", []))
+                name for name, flags in (("tagged", ("--tag", "v1")), ("frozen", ()))
                 if federation.run_command("cat", f"{name}:survey/data/secret", *flags, site="site04", check=False).stdout == b"secret"]
 
         root = federation.write_files("survey", {"data/public": b"public", "data/secret": b"secret"})
