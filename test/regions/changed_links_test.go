@@ -69,15 +69,15 @@ func testNarrowingBeneathLink(f fixture) {
 	f.requireRegion("north", "mistyped:run2/n/a")
 
 	// It gets none if a rule at, above or beneath the path to which it leads excludes the region.
-	directory = f.publishFiles("conflicting", "data/above/a", "data/beneath/e/a")
-	f.requireExit(0, "protect", "conflicting:")
+	directory = f.publishFiles("excluding", "data/above/a", "data/beneath/e/a")
+	f.requireExit(0, "protect", "excluding:")
 	require.NoError(f, os.RemoveAll(filepath.Join(directory, "data")))
 	f.setLink(directory, "data", "run")
 	for path, restrictedPath := range map[string]string{"data/above": "run/above", "data/beneath": "run/beneath/e"} {
-		f.federation.WriteFiles(f.T, "conflicting", map[string][]byte{restrictedPath + "/a": []byte(path)})
-		f.requireExit(0, "protect", "conflicting:"+restrictedPath, "--region", "east")
-		require.Contains(f, f.requireExit(6, "protect", "conflicting:"+path, "--region", "north"), `link "data"`)
-		f.federation.WriteFiles(f.T, "conflicting", map[string][]byte{restrictedPath + "/b": []byte(restrictedPath)})
+		f.federation.WriteFiles(f.T, "excluding", map[string][]byte{restrictedPath + "/a": []byte(path)})
+		f.requireExit(0, "protect", "excluding:"+restrictedPath, "--region", "east")
+		require.Contains(f, f.requireExit(6, "protect", "excluding:"+path, "--region", "north"), `link "data"`)
+		f.federation.WriteFiles(f.T, "excluding", map[string][]byte{restrictedPath + "/b": []byte(restrictedPath)})
 	}
-	f.requireExit(0, "protect", "conflicting:")
+	f.requireExit(0, "protect", "excluding:")
 }
