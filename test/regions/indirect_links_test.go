@@ -153,6 +153,8 @@ func testTraversalRule(f fixture) {
 	f.publishFiles("traversal", "v1/alone", "v1/public")
 	f.requireExit(0, "protect", "traversal:v1/alone")
 	f.requireExit(0, "protect", "traversal:current")
+	f.setLink(directory, "current", "absent")
+	f.requireExit(0, "protect", "traversal:")
 	f.setLink(directory, "current", "v2")
 	f.requireExit(0, "protect", "traversal:")
 	f.requireRegion("valley", "traversal:v1/alone", "traversal:v1/public", "traversal:v2/public")
