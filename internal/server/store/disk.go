@@ -37,7 +37,7 @@ var (
 	errSharedDevice = errors.New("use separate devices, or set allow_shared_device for a test")
 )
 
-// disk is one configured path. Fields other than path and hold require diskSet.mutex.
+// disk is one configured path. Fields other than path, hold and monitorWakeup require diskSet.mutex.
 type disk struct {
 	// manifestMutex orders the write of a manifest copy with its deletion.
 	manifestMutex sync.Mutex
@@ -55,6 +55,8 @@ type disk struct {
 	// of the last probe. Neither stops reads.
 	sharingFailure, probeFailure error
 	latency                      latencyMonitor
+	// lastSampleEnd is the end of the last probe that was added to latency.
+	lastSampleEnd time.Time
 	// checkFailure is the result of the last check.
 	checkFailure error
 	// writeFailure is the first write or sync error. The kernel may have dropped the pages, so it
@@ -69,6 +71,12 @@ type disk struct {
 	confirmation    diskConfirmation
 	// replacements has its own mutex.
 	replacements directoryReplacements
+	// requestedProbe is nil unless a caller waits for a probe that has not begun. monitorWakeup announces it.
+	requestedProbe, monitorWakeup chan struct{}
+}
+
+func newUncheckedDisk(path string) *disk {
+	return &disk{path: path, checkFailure: errUnchecked, monitorWakeup: make(chan struct{}, 1)}
 }
 
 func (d *disk) isCheckOverdue() bool {
@@ -146,7 +154,7 @@ func (s *diskSet) setPaths(paths []string) (added []*disk) {
 		if index := slices.IndexFunc(previous, func(candidate *disk) bool { return candidate.path == path }); index >= 0 {
 			s.disks, previous = append(s.disks, previous[index]), slices.Delete(previous, index, index+1)
 		} else {
-			added = append(added, &disk{path: path, checkFailure: errUnchecked})
+			added = append(added, newUncheckedDisk(path))
 			s.disks = append(s.disks, added[len(added)-1])
 		}
 	}

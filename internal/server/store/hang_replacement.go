@@ -55,7 +55,8 @@ func (s *diskSet) replaceDisk(hung *disk) *disk {
 	if index < 0 {
 		return nil
 	}
-	s.disks[index] = &disk{path: hung.path, id: hung.id, ownedID: hung.ownedID, checkFailure: errUnchecked}
+	s.disks[index] = newUncheckedDisk(hung.path)
+	s.disks[index].id, s.disks[index].ownedID = hung.id, hung.ownedID
 	s.replacedDisks = append(s.replacedDisks, hung)
 	return s.disks[index]
 }

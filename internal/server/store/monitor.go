@@ -18,7 +18,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
 const (
@@ -70,10 +69,8 @@ func (s *server) monitorDisk(ctx context.Context, target *disk) {
 		s.disks.runTimed(target, func() { err = s.disks.checkDisk(target) })
 		return err
 	}
-	for range timing.Repeat(ctx, diskCheckInterval, timing.Immediately, timing.FixedDelay) {
-		if !slices.Contains(s.disks.listAll(), target) {
-			return
-		}
+	for ctx.Err() == nil && slices.Contains(s.disks.listAll(), target) {
+		requestedProbe := s.disks.takeProbeRequest(target)
 		err := checkDisk()
 		isBindingDue := errors.Is(err, errUnbound) ||
 			errors.Is(err, errForeignFragments) && time.Now().After(nextBinding)
@@ -91,9 +88,17 @@ func (s *server) monitorDisk(ctx context.Context, target *disk) {
 		}
 		if !isAccepted {
 			nextProbe = time.Time{}
-		} else if isSuspect || time.Now().After(nextProbe) {
+		} else if requestedProbe != nil || isSuspect || time.Now().After(nextProbe) {
 			nextProbe = time.Now().Add(probeInterval)
 			s.disks.runTimed(target, func() { s.disks.probeDisk(target, s.updateLabel(target, id)) })
+		}
+		if requestedProbe != nil {
+			close(requestedProbe)
+		}
+		select {
+		case <-ctx.Done():
+		case <-target.monitorWakeup:
+		case <-time.After(diskCheckInterval):
 		}
 	}
 }
@@ -134,7 +139,11 @@ func (s *diskSet) probeDisk(target *disk, labelError error) {
 	}
 	wasUsable, wasSlow := target.getFailure() == nil, target.latency.isSlow
 	target.probeFailure = err
-	target.latency.addProbe(latency, others)
+	// Requested probes can follow each other at once, and must not make one burst of load count several times.
+	if start.Sub(target.lastSampleEnd) >= diskCheckInterval {
+		target.lastSampleEnd = time.Now()
+		target.latency.addProbe(latency, others)
+	}
 	if wasUsable != (target.getFailure() == nil) {
 		s.announceChange(target)
 	}

@@ -121,6 +121,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	runtime.Server.HandleBulk("POST /v1/read", s.handleRead)
 	runtime.Server.HandleBulk("GET /v1/probes/{stripe}", s.handleProbe)
 	pb.RegisterStoreMaintenanceServer(runtime.Server, s)
+	pb.RegisterDiskChecksServer(runtime.Server, diskChecker{disks: s.disks})
 	pb.RegisterStripeWitnessServer(runtime.Server, stripeWitness{server: s})
 	s.initializeMaintenance(runtime)
 	runtime.ServeReports(nil)

@@ -29,29 +29,41 @@ const (
 // copyScanner passes copies to visit, with the view from which it has read them.
 type copyScanner func(visit func(kv.Reader, *pb.DurableCopy) error) error
 
+// holderDisks is a set of disk IDs for each store ID.
+type holderDisks map[uint32]map[uint64]bool
+
 // waitForFailureDetector returns once each online store that holds a group, and its site's core, has answered or is
 // marked down. It precedes the reuse of a stripe, for which no store acknowledges anything.
 func (s *service) waitForFailureDetector(ctx context.Context) error {
-	return s.waitForStores(ctx, func(*pb.StorageStore) (bool, error) { return true, nil })
-}
-
-// waitForHolders is waitForFailureDetector for the stores of some copies. It reads those only if a node is silent.
-func (s *service) waitForHolders(ctx context.Context, scanCopies copyScanner) error {
-	listHolders := sync.OnceValues(func() (map[uint32]bool, error) { return s.listHolders(scanCopies) })
-	return s.waitForStores(ctx, func(store *pb.StorageStore) (bool, error) {
-		isHolder, err := listHolders()
-		return isHolder[store.Id], err
+	return s.waitForStores(ctx, func(ctx context.Context, site *pb.Site, _ *pb.StorageSite, store *pb.StorageStore) error {
+		return s.waitForStore(ctx, site, store, func(*pb.StorageStore) (bool, error) { return true, nil })
 	})
 }
 
-// listHolders returns the IDs of the stores that hold a group of one of the copies.
-func (s *service) listHolders(scanCopies copyScanner) (map[uint32]bool, error) {
+// waitForHolders is waitForFailureDetector and waitForDisks for the stores of some copies. It is the last check before
+// they count as saved, and reads them only if a node or a disk is silent or has changed.
+func (s *service) waitForHolders(ctx context.Context, scanCopies copyScanner) error {
+	listHolders := sync.OnceValues(func() (holderDisks, error) { return s.listHolders(scanCopies) })
+	isHolder := func(store *pb.StorageStore) (bool, error) {
+		holders, err := listHolders()
+		return holders[store.Id] != nil, err
+	}
+	return s.waitForStores(ctx, func(ctx context.Context, site *pb.Site, storage *pb.StorageSite, store *pb.StorageStore) error {
+		waits, ctx := errgroup.WithContext(ctx)
+		waits.Go(func() error { return s.waitForStore(ctx, site, store, isHolder) })
+		waits.Go(func() error { return s.waitForDisks(ctx, storage, store, listHolders) })
+		return waits.Wait()
+	})
+}
+
+// listHolders returns the disks that hold a fragment of one of the copies.
+func (s *service) listHolders(scanCopies copyScanner) (holderDisks, error) {
 	table, err := s.loadSiteTable()
 	if err != nil {
 		return nil, err
 	}
-	isHolder, isVisited := map[uint32]bool{}, map[uint64]bool{}
-	return isHolder, scanCopies(func(reader kv.Reader, durableCopy *pb.DurableCopy) error {
+	holders, isVisited := holderDisks{}, map[uint64]bool{}
+	return holders, scanCopies(func(reader kv.Reader, durableCopy *pb.DurableCopy) error {
 		stripeIDs, err := durability.ListCopyStripeIDs(reader, durableCopy)
 		for _, stripeID := range stripeIDs {
 			if err != nil || isVisited[stripeID] {
@@ -61,14 +73,23 @@ func (s *service) listHolders(scanCopies copyScanner) (map[uint32]bool, error) {
 			var stripe *pb.Stripe
 			stripe, err = durability.GetStripeWithoutHashes(reader, stripeID)
 			for _, group := range stripe.GetGroups() {
-				isHolder[table.GetStore(group.Site, group.Store).GetId()] = true
+				storeID := table.GetStore(group.Site, group.Store).GetId()
+				if holders[storeID] == nil {
+					holders[storeID] = map[uint64]bool{}
+				}
+				for _, fragment := range group.Fragments {
+					holders[storeID][fragment.DiskId] = true
+				}
 			}
 		}
 		return err
 	})
 }
 
-func (s *service) waitForStores(ctx context.Context, isRequired func(*pb.StorageStore) (bool, error)) error {
+// waitForStores calls wait concurrently for each online store that holds a group.
+func (s *service) waitForStores(
+	ctx context.Context, wait func(context.Context, *pb.Site, *pb.StorageSite, *pb.StorageStore) error,
+) error {
 	if s.replica.GetVersion(raftgroup.Durability) < version.Fenced {
 		return nil
 	}
@@ -80,7 +101,7 @@ func (s *service) waitForStores(ctx context.Context, isRequired func(*pb.Storage
 	for _, site := range s.trust.GetDirectory().GetSites() {
 		for _, store := range table.GetSite(site.Name).GetStores() {
 			if placement.IsStoreOnline(table.GetSite(site.Name), store) && durability.GetSharedStripeCount(store, store) > 0 {
-				waits.Go(func() error { return s.waitForStore(ctx, site, store, isRequired) })
+				waits.Go(func() error { return wait(ctx, site, table.GetSite(site.Name), store) })
 			}
 		}
 	}

@@ -35,6 +35,7 @@ const maxPlanAttempts = 8
 type service struct {
 	pb.UnimplementedBlobsServer
 	pb.UnimplementedCompactionsServer
+	pb.UnimplementedDiskChecksServer
 	pb.UnimplementedDurabilityServer
 	pb.UnimplementedRegionsServer
 	pb.UnimplementedRepairServer
@@ -97,6 +98,7 @@ func registerService(runtime *node.Runtime, replica *consensus.Node, keyMonitor 
 	pb.RegisterStoreProbesServer(runtime.Server, &s.prober)
 	pb.RegisterBlobsServer(runtime.Server, s)
 	pb.RegisterCompactionsServer(runtime.Server, s)
+	pb.RegisterDiskChecksServer(runtime.Server, s)
 	pb.RegisterDurabilityServer(runtime.Server, s)
 	pb.RegisterRegionsServer(runtime.Server, s)
 	pb.RegisterRepairServer(runtime.Server, s)
