@@ -66,7 +66,7 @@ func TestCheckOmitsAStoppedStoreWithoutDisks(t *testing.T) {
 	federation.RequireExit(t, 4, federation.GetAdminProfile("site01"), "fsck", "--timeout", "5s")
 	for _, listed := range listDisks(t, federation, "site01") {
 		if listed.Store == "rack1" {
-			federation.RunAsAdmin(t, "site01", "disk", "remove", listed.ID)
+			federation.RunAsAdmin(t, "site01", "disk", "remove", listed.ID, "--erased")
 		}
 	}
 	federation.RunAsAdmin(t, "site01", "fsck")

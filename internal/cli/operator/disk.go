@@ -403,13 +403,27 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 		return err
 	}
 	emptied, err := s.findEmptiedStore(ctx, diskID)
-	if err == nil && emptied.isOnline {
-		err = timing.Sleep(ctx, resealingDelay) // The store marks the disk, and the nodes beside it notice that.
+	switch {
+	case err != nil:
+	case configPath != "":
+		err = s.unconfigureDisk(ctx, diskID, configPath)
+		if err == nil && emptied.isFound {
+			err = timing.Sleep(ctx, resealingDelay) // The running nodes notice the marks.
+		}
+	case emptied.isFound && !isErased:
+		err = s.waitForResealing(ctx, diskID, emptied.store)
+	case emptied.isOnline:
+		err = timing.Sleep(ctx, resealingDelay)
 	}
-	if err != nil || configPath == "" {
-		return err
-	}
+	return err
+}
+
+// unconfigureDisk ends the use of a removed disk by the nodes beside configPath.
+func (s session) unconfigureDisk(ctx context.Context, diskID uint64, configPath string) error {
 	node, err := s.loadStoreConfig(configPath)
+	if err == nil {
+		err = s.markRemovedDisks(ctx, node)
+	}
 	if err != nil {
 		return err
 	}
@@ -432,28 +446,23 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	if len(node.Disks) > 1 {
 		err = node.RemoveSpareDirectories(removedPath)
 	} else {
-		// A stopped store marks no disk. The nodes already do without one that takes no write.
-		if err := runOnDisk(removedPath, diskID, func() error { return disklabel.SetRemoved(removedPath, true) }); err != nil {
-			s.PrintMessage("Disk %d cannot be marked as removed, so unmount it while this machine's nodes run: %v", diskID, err)
-		}
 		err = node.SealStoppedNodes(removedPath)
 	}
 	if err != nil {
 		return err
 	}
-	err = config.UpdateNode(configPath, func(current *config.Node) {
+	return config.UpdateNode(configPath, func(current *config.Node) {
 		if len(current.Disks) > 1 {
 			current.Disks = slices.DeleteFunc(current.Disks, func(path string) bool { return path == removedPath })
 		}
 	})
-	if err == nil && emptied.isFound && !emptied.isOnline {
-		err = timing.Sleep(ctx, resealingDelay) // Other nodes may run beside the stopped store.
-	}
-	return err
 }
 
 // emptiedStore is a store without a working disk. The nodes beside it must stop relying on the shares on its disks.
-type emptiedStore struct{ isFound, isOnline bool }
+type emptiedStore struct {
+	store             *pb.StorageStore
+	isFound, isOnline bool
+}
 
 // findEmptiedStore looks among the stores from which diskID was removed, and prefers one that is online.
 func (s session) findEmptiedStore(ctx context.Context, diskID uint64) (emptied emptiedStore, _ error) {
@@ -464,7 +473,7 @@ func (s session) findEmptiedStore(ctx context.Context, diskID uint64) (emptied e
 	isWorking := func(disk *pb.StorageDisk) bool { return !disk.Failed }
 	for _, store := range sites[0].Stores {
 		if !emptied.isOnline && placement.IsDiskRemoved(store, diskID) && !slices.ContainsFunc(store.Disks, isWorking) {
-			emptied = emptiedStore{isFound: true, isOnline: placement.IsStoreOnline(sites[0], store)}
+			emptied = emptiedStore{store: store, isFound: true, isOnline: placement.IsStoreOnline(sites[0], store)}
 		}
 	}
 	return emptied, nil

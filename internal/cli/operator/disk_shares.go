@@ -1,0 +1,87 @@
+package operator
+
+import (
+	"context"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/diskguard"
+	"github.com/fedstore/fedstore/internal/base/disklabel"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// nodeAnswerTimeout is the silence after which a node of the profile's own site counts as stopped.
+const nodeAnswerTimeout = 10 * time.Second
+
+// waitForResealing waits while the emptied store marks its disks, and the nodes beside it stop relying on their shares.
+// Only the configurations tell which nodes those are, so it fails unless the store, the core and every gateway run.
+func (s session) waitForResealing(ctx context.Context, diskID uint64, store *pb.StorageStore) error {
+	callCtx, cancel := s.WithTimeout(ctx)
+	defer cancel()
+	directory, err := pb.NewMembershipClient(s.Core).GetDirectory(callCtx, &pb.GetDirectoryRequest{})
+	if err != nil {
+		return err
+	}
+	site := membership.FindSite(directory, s.Principal.Site)
+	storeTarget := transport.GetStoreTarget(&pb.Group{Site: s.Principal.Site, Store: store.Name, StoreAddress: store.Address})
+	requireAnswers := func() error {
+		for _, target := range append([]transport.Target{storeTarget, transport.GetCoreTarget(site)}, transport.GetGatewayTargets(site)...) {
+			if !s.isNodeRunning(ctx, target) {
+				return errcode.New(errcode.Unavailable, "disk %d holds no fragment, but do not erase it yet: %s does not answer, "+
+					"so the site's keys may still rely on it; start that node and repeat this command, or add --config on the "+
+					"store's machine, or --erased if the disk is already gone", diskID, target)
+			}
+		}
+		return nil
+	}
+	if err := requireAnswers(); err != nil {
+		return err
+	}
+	if err := timing.Sleep(ctx, resealingDelay); err != nil {
+		return err
+	}
+	return requireAnswers()
+}
+
+func (s session) isNodeRunning(ctx context.Context, target transport.Target) bool {
+	if target.Address == "" {
+		return false // A lost store.
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeAnswerTimeout)
+	defer cancel()
+	connection, err := s.Dialer.GetConnection(target, "")
+	if err == nil {
+		_, err = pb.NewNodeReporterClient(connection).GetNodeReport(ctx, &pb.Empty{})
+	}
+	return err == nil || errcode.IsUnimplemented(err)
+}
+
+// markRemovedDisks marks the removed disks that the store node still has configured, since a stopped store marks none.
+func (s session) markRemovedDisks(ctx context.Context, node *config.Node) error {
+	sites, err := s.getSites(ctx, s.Principal.Site)
+	if err != nil {
+		return err
+	}
+	for _, store := range sites[0].Stores {
+		if store.Name != node.Name {
+			continue
+		}
+		for _, path := range node.Disks {
+			err := diskguard.Directory{Path: path, IsOptional: true}.RunCall(func() error {
+				if label, err := disklabel.Read(path); err == nil && placement.IsDiskRemoved(store, label.ID) {
+					return disklabel.SetRemoved(path, true)
+				}
+				return nil
+			})
+			if err != nil { // The nodes already do without a disk that takes no write.
+				s.PrintMessage("If the disk at %q is removed, unmount it while this machine's nodes run; it cannot be marked: %v", path, err)
+			}
+		}
+	}
+	return nil
+}
