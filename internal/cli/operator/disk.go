@@ -415,7 +415,10 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	case emptied.isOnline:
 		err = timing.Sleep(ctx, resealingDelay)
 	}
-	return err
+	if err != nil || isErased {
+		return err
+	}
+	return s.refuseMatchingShares(ctx, diskID, configPath)
 }
 
 // unconfigureDisk ends the use of a removed disk by the nodes beside configPath.

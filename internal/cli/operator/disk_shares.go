@@ -2,12 +2,15 @@ package operator
 
 import (
 	"context"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/transport"
@@ -84,4 +87,67 @@ func (s session) markRemovedDisks(ctx context.Context, node *config.Node) error 
 		}
 	}
 	return nil
+}
+
+// refuseMatchingShares fails if the removed disk is mounted on this machine, and it and another disk keep shares of
+// one sealing key that cannot be erased.
+func (s session) refuseMatchingShares(ctx context.Context, diskID uint64, configPath string) error {
+	paths, err := s.listDiskPaths(ctx, diskID, configPath)
+	if err != nil {
+		return err
+	}
+	type diskShares struct {
+		diskID uint64
+		names  []string
+	}
+	var ownNames []string
+	otherPathByName := map[string]string{}
+	for _, path := range paths {
+		// A hung disk shows no share, and a metadata disk has no label.
+		found, _ := diskguard.CallIn(diskguard.Directory{Path: path, IsOptional: true}, func() (diskShares, error) {
+			label, _ := disklabel.Read(path)
+			return diskShares{label.ID, statedir.ListUnerasableShares(path)}, nil
+		})
+		for _, name := range found.names {
+			if found.diskID == diskID {
+				ownNames = append(ownNames, name)
+			} else {
+				otherPathByName[name] = path
+			}
+		}
+	}
+	for _, name := range ownNames {
+		if otherPath, isShared := otherPathByName[name]; isShared {
+			return errcode.New(errcode.Conflict, "disk %d is out of use, but it and the disk at %q are read-only, and together "+
+				"yield the keys of this machine's nodes; destroy it, and run 'fedstore disk remove %[1]d --erased'", diskID, otherPath)
+		}
+	}
+	return nil
+}
+
+// listDiskPaths returns the present and former disk paths of the stores from which diskID was removed, and the
+// metadata disks of the configuration at configPath, if any.
+func (s session) listDiskPaths(ctx context.Context, diskID uint64, configPath string) (paths []string, _ error) {
+	sites, err := s.getSites(ctx, s.Principal.Site)
+	if err != nil {
+		return nil, err
+	}
+	for _, store := range sites[0].Stores {
+		if placement.IsDiskRemoved(store, diskID) {
+			for _, disk := range slices.Concat(store.Disks, store.RemovedDisks) {
+				paths = append(paths, disk.Path)
+			}
+		}
+	}
+	if configPath != "" {
+		node, err := s.loadStoreConfig(configPath)
+		if err != nil {
+			return nil, err
+		}
+		for _, directory := range node.StateDirectories {
+			paths = append(paths, filepath.Dir(directory))
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths), nil
 }

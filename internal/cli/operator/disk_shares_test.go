@@ -2,11 +2,14 @@ package operator
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -58,4 +61,24 @@ func TestLastDiskCannotBeErasedWhileANodeIsStopped(t *testing.T) {
 		require.ErrorContains(t, err, nodes[stoppedRole].Target.Address)
 		require.NoError(t, admin.removeDisk(t.Context(), 1, "", true))
 	}
+}
+
+func TestDiskWithAMatchingUnerasableShareMustBeDestroyed(t *testing.T) {
+	store := &pb.StorageStore{Disks: []*pb.StorageDisk{{Id: 9, Path: t.TempDir()}}}
+	for index, keyID := range []string{"first", "first", "second"} {
+		disk := &pb.StorageDisk{Id: uint64(index + 1), Path: t.TempDir()}
+		store.RemovedDisks = append(store.RemovedDisks, disk)
+		_, err := disklabel.Create(disk.Path, disk.Id, storeSite)
+		require.NoError(t, err)
+		// Not even root can open a directory for writing.
+		require.NoError(t, os.MkdirAll(filepath.Join(disk.Path, "gateway/state/.share-"+keyID), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(disk.Path, "gateway/state/.share-writable"), nil, 0o600))
+	}
+	admin := startRemovalCore(transporttest.NewFederation(t, storeSite), store)
+	require.ErrorContains(t, admin.removeDisk(t.Context(), 1, "", false), store.RemovedDisks[1].Path)
+	require.ErrorContains(t, admin.removeDisk(t.Context(), 2, "", false), store.RemovedDisks[0].Path)
+	require.NoError(t, admin.removeDisk(t.Context(), 3, "", false))
+	require.NoError(t, admin.removeDisk(t.Context(), 1, "", true))
+	require.NoError(t, os.RemoveAll(store.RemovedDisks[0].Path))
+	require.NoError(t, admin.removeDisk(t.Context(), 2, "", false))
 }
