@@ -446,19 +446,7 @@ func (s session) unconfigureDisk(ctx context.Context, diskID uint64, configPath 
 	if err := runOnDisk(removedPath, diskID, func() error { return node.EraseForeignShares(removedPath) }); err != nil {
 		s.PrintMessage("Disk %d may still hold key shares of another machine's nodes, so erase it: %v", diskID, err)
 	}
-	if len(node.Disks) > 1 {
-		err = node.RemoveSpareDirectories(removedPath)
-	} else {
-		err = node.SealStoppedNodes(removedPath)
-	}
-	if err != nil {
-		return err
-	}
-	return config.UpdateNode(configPath, func(current *config.Node) {
-		if len(current.Disks) > 1 {
-			current.Disks = slices.DeleteFunc(current.Disks, func(path string) bool { return path == removedPath })
-		}
-	})
+	return node.RemoveDisk(removedPath)
 }
 
 // emptiedStore is a store without a working disk. The nodes beside it must stop relying on the shares on its disks.

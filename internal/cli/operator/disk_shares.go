@@ -76,7 +76,8 @@ func (s session) markRemovedDisks(ctx context.Context, node *config.Node) error 
 		}
 		for _, path := range node.Disks {
 			err := diskguard.Directory{Path: path, IsOptional: true}.RunCall(func() error {
-				if label, err := disklabel.Read(path); err == nil && placement.IsDiskRemoved(store, label.ID) {
+				label, err := disklabel.Read(path)
+				if err == nil && placement.IsDiskRemoved(store, label.ID) && (!label.IsBound() || label.Node == node.Name) {
 					return disklabel.SetRemoved(path, true)
 				}
 				return nil

@@ -55,6 +55,25 @@ func (n *Node) AddSpareDirectories(diskPath string) error {
 	return nil
 }
 
+// RemoveDisk deletes diskPath from the disks of the store n, and its spares from ListSiteNodes. The last disk and its
+// spares stay, since AddSpareDirectories needs them. Concurrent calls agree on which that is.
+func (n *Node) RemoveDisk(diskPath string) error {
+	var isLast bool
+	err := UpdateNode(n.Path, func(current *Node) {
+		if isLast = slices.Equal(current.Disks, []string{diskPath}); !isLast {
+			current.Disks = slices.DeleteFunc(current.Disks, func(path string) bool { return path == diskPath })
+		}
+	})
+	switch {
+	case err != nil:
+		return err
+	case isLast:
+		return n.SealStoppedNodes(diskPath)
+	default:
+		return n.RemoveSpareDirectories(diskPath)
+	}
+}
+
 // RemoveSpareDirectories undoes AddSpareDirectories, so that no later file system at diskPath receives keys,
 // and the present one keeps no share of a sealing key.
 func (n *Node) RemoveSpareDirectories(diskPath string) error {

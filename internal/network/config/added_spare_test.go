@@ -61,6 +61,23 @@ func TestRunningNodeStopsWritingToTheSpareOnARemovedDisk(t *testing.T) {
 	require.True(t, store.CanWriteSpare("federation", store.SpareDirectories[0]))
 }
 
+func TestRemovalsFromOneLoadedConfigurationKeepTheLastSpare(t *testing.T) {
+	disks := []string{t.TempDir(), t.TempDir()}
+	store := &config.Node{
+		Path: filepath.Join(t.TempDir(), "store.toml"), Role: principal.RoleStore, Site: "north", Name: "store", Disks: disks,
+		ListenAddress: "127.0.0.1:7400", AdvertiseAddress: "127.0.0.1:7400", StateDirectories: []string{t.TempDir()},
+		SpareDirectories: []string{filepath.Join(disks[0], "store"), filepath.Join(disks[1], "store")},
+	}
+	require.NoError(t, store.Save(store.Path))
+	for _, disk := range disks {
+		require.NoError(t, store.RemoveDisk(disk))
+	}
+	actual, err := config.LoadNode(store.Path)
+	require.NoError(t, err)
+	require.Equal(t, disks[1:], actual.Disks)
+	require.Equal(t, store.SpareDirectories[1:], actual.SpareDirectories)
+}
+
 // createSealedGateway returns a stopped gateway with two state directories and three spares.
 func createSealedGateway(t *testing.T) *config.Node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
