@@ -10,8 +10,8 @@ which the removal could not erase.
 
 **Fix.** A node also replaces the key when it cannot open a share for writing. Failing the removal would not help: one
 share is harmless, and a failed disk must leave. Two disks that fail between two checks, or while their node is
-stopped, still count as [taken together](removed_disks_keep_matching_shares.md). The key also stays if too few
-writable disks remain for a new one.
+stopped, still count as [taken together](removed_disks_keep_matching_shares.md). If too few
+writable disks remain for a new key, the files are [unsealed](removed_read_only_disks_keep_shares.md).
 
 **Tests.** `TestDisksThatBecomeReadOnlyInTurnYieldNothing`, and
 `test/reproductions/access/read_only_disks_keep_matching_shares.py`.

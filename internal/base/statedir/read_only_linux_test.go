@@ -35,4 +35,11 @@ func TestDisksThatBecomeReadOnlyInTurnYieldNothing(t *testing.T) {
 	}
 	_, err := readFromCopies(t, "authority", directories[1:4]...)
 	require.ErrorIs(t, err, ErrSealed)
+
+	// Two disks are writable, and the secret survives the loss of either together with the read-only ones.
+	for _, directory := range []string{directories[0], directories[4]} {
+		actual, err := readFromCopies(t, "authority", directory)
+		require.NoError(t, err)
+		require.Equal(t, secret, actual)
+	}
 }

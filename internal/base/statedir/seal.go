@@ -246,12 +246,12 @@ func (s *Store) updateKey(renewsKey bool) (createdID string, shareCount int) {
 		if shares[directory] == nil {
 			continue
 		}
-		if devices := s.listDirectoryDevices(directory); slices.ContainsFunc(devices, isUsed) {
+		// A read-only disk has failed, and takes no mark of its removal, so it may be gone at the next start.
+		if devices := s.listDirectoryDevices(directory); slices.ContainsFunc(devices, isUsed) || !s.canEraseShare(directory) {
 			delete(shares, directory)
 			renewsKey = true
 		} else {
 			usedDevices = append(usedDevices, devices...)
-			renewsKey = renewsKey || !s.canEraseShare(directory)
 		}
 	}
 	writtenCount := 0
