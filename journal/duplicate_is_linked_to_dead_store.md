@@ -10,8 +10,8 @@ marked down. After two site losses the file was unreadable.
 
 **Fix.** `waitForFailureDetector` also waits until each online store that holds a group has answered or is marked down.
 The log then refuses the link. It does not wait for a store that this core's probes cannot reach, nor for over 20 s,
-since only its own link can then be broken. It reads no fragment, so a disk failure that the store has not reported yet
-shares the tolerance, like other undetected damage.
+since only its own link can then be broken. A disk failure that the store has not reported yet needed
+[a further check](duplicate_reuses_unreported_failed_disk.md).
 
 **Cost.** One call to each store for each reuse, in parallel, and up to 20 s just after a store's failure.
 

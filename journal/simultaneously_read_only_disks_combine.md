@@ -7,7 +7,13 @@ exit code 0. Together they gave an administrator's profile.
 
 **Cause.** Both have a share of one key, and the files that it seals.
 
-**Status: open; resealing cannot fix it.** Any two disks must yield the secrets, and these two can no longer be changed. Only
-destroying one, or replacing the secrets themselves, helps.
+**Fixed in part.** On the store's machine, `disk remove` and `disk replace` no longer release a mounted disk that has a share
+which takes no write, if another such disk has a share of the same key. They take it out of use, and exit 1 until `--erased` attests
+its destruction. They cannot see a disk that is unreadable or already detached.
 
-**Test.** `test/reproductions/access/simultaneously_read_only_disks_combine.py`, an expected failure.
+**Status: open for those; no node can fix it.** In one history, all but two disks are destroyed, and those two must yield the
+secrets. In another, the same two stop taking writes at that moment, and are discarded. Their bytes are equal in both. A higher
+threshold would only move the case to three disks. Only destroying one, or replacing the secrets themselves, helps.
+
+**Tests.** `TestDiskWithAMatchingUnerasableShareMustBeDestroyed`, and in `test/reproductions/access`,
+`removal_releases_disks_with_matching_shares.py`. `simultaneously_read_only_disks_combine.py` is an expected failure.

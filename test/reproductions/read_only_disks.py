@@ -44,7 +44,7 @@ def check_discarded_disks(runs_removal: bool) -> None:
         (work / "discarded.toml").write_text(f"{config}\nstate_directories = {discarded_directories}\n")
         federation.run_command("--profile", work / "profile", "site", "create-admin", "--config", work / "discarded.toml", check=False)
         result = federation.run_command("--profile", work / "profile", "user", "add", "researcher", "--existing", check=False)
-        check_promise(result.returncode != 0, "two removed disks gave an administrator's profile, which issued a token")
+        check_promise(result.returncode != 0, "two discarded disks gave an administrator's profile, which issued a token")
 
 
 def run_in_mount_namespace(*, runs_removal: bool) -> None:
