@@ -354,12 +354,14 @@ func checkInterruptedProtectResumesForSevenDays(t *testing.T, federationVersion 
 }
 
 func TestCopyOutlivesItsLastHoldByTheRetentionPeriod(t *testing.T) {
-	t.Run("pruned", func(t *testing.T) { checkRetentionAfterHold(t, false) })
-	t.Run("released before the hold", func(t *testing.T) { checkRetentionAfterHold(t, true) })
+	t.Run("pruned", func(t *testing.T) {
+		runSnapshotVersions(t, func(t *testing.T, federationVersion uint32) { checkRetentionAfterHold(t, federationVersion, false) })
+	})
+	t.Run("released before the hold", func(t *testing.T) { checkRetentionAfterHold(t, version.Supported, true) })
 }
 
-func checkRetentionAfterHold(t *testing.T, isReleased bool) {
-	m := newSnapshotModel(t, 1)
+func checkRetentionAfterHold(t *testing.T, federationVersion uint32, isReleased bool) {
+	m := newVersionedModel(t, 1, federationVersion)
 	changeHolds := func(command *pb.HoldCommand) {
 		command.ProjectId = 2
 		_, err := m.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeHolds{ChangeHolds: command}})
