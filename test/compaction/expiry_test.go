@@ -95,7 +95,9 @@ func testErasure(f fixture) {
 	newBackup := filepath.Join(f.TempDir(), "new")
 	require.NoError(f, os.Link(slices.MaxFunc(requested, compareNames), newBackup))
 	for _, backup := range []string{newBackup, oldBackup} {
-		f.restoreBackup(backup, map[string][]string{oldBackup: {restoretest.CauseDeletedStripes}}[backup])
+		// The compaction has deleted a stripe of oldBackup, and its target counts as a later copy.
+		causes := map[string][]string{oldBackup: {restoretest.CauseDeletedStripes, restoretest.CauseLaterCopies}}
+		f.restoreBackup(backup, causes[backup])
 		for _, expected := range map[string][]string{newBackup: {"trial:z"}, oldBackup: {"trial:z", "small:file0"}}[backup] {
 			simtest.WaitUntil(f.T, func() error {
 				_, err := f.federation.RunCommand(f.Context(), f.federation.GetUserProfile(ownerSite),

@@ -86,8 +86,8 @@ func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 	}
 	require.Contains(t, string(runOffline(t, federation, 1, restorer, "restore", backup).Stderr), "--without-site site0")
 	restored := restoretest.RestoreBackup(t, federation, restoretest.Request{
-		Site: restorer, BackupPath: backup, DataLossCauses: []string{restoretest.CauseLaterCopies},
-		GoneSites: []string{"site01", "site03", "site04", "site05", "site06"},
+		Site: restorer, BackupPath: backup, GoneSites: []string{"site01", "site03", "site04", "site05", "site06"},
+		DataLossCauses: []string{restoretest.CauseLaterCopies, restoretest.CauseSilentStores},
 	})
 	require.NoError(t, restored.DecodeJSON(&result))
 	require.Equal(t, []grant{{"study", sim.GetUser(reader)}}, result.RevokedGrants)

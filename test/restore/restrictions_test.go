@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -33,8 +34,7 @@ func TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica(t *testing.T) {
 	require.NoError(t, f.KillTarget(ctx, owner+"-agent"))
 	f.resetCores()
 	f.deleteResetReplicas(owner)
-	f.RunAsAdmin(t, owner, "core", "restore", backup, "--config", f.getConfigPath(owner, "core"),
-		"--allow-unknown-restrictions", "--allow-data-loss")
+	restoretest.RestoreBackup(t, f.Federation, restoretest.Request{Site: owner, BackupPath: backup})
 	f.forEachSite(func(site string) error { return f.StartTarget(ctx, site) })
 
 	f.requireUserDenied("site03")

@@ -41,7 +41,7 @@ type Request struct {
 	DataLossCauses []string
 }
 
-// RestoreBackup first runs the restore without an overriding flag, and returns the JSON result of the run that
+// RestoreBackup adds each --allow flag only after an expected refusal, and returns the JSON result of the run that
 // succeeds. Two causes of a refusal depend on timing, so it accepts them only if the disks confirm them: a scheduled
 // backup that is ahead of request.BackupPath, and an entry that committed while the cores were being killed.
 func RestoreBackup(t testing.TB, federation *simtest.Federation, request Request) sim.CommandResult {
@@ -61,34 +61,65 @@ func RestoreBackup(t testing.TB, federation *simtest.Federation, request Request
 	for _, site := range request.GoneSites {
 		arguments = append(arguments, "--without-site", site)
 	}
-	result, err := federation.RunCommand(t.Context(), federation.GetAdminProfile(request.Site), arguments...)
-	if err == nil {
-		require.Empty(t, causes, "the restore was not refused")
+	runRestore := func(flags ...string) (_ sim.CommandResult, refusal string) {
+		arguments = append(arguments, flags...)
+		result, err := federation.RunCommand(t.Context(), federation.GetAdminProfile(request.Site), arguments...)
+		if err == nil {
+			return result, ""
+		}
+		refusal = string(result.Stderr)
+		require.Equal(t, 1, result.ExitCode, refusal)
+		require.NotEmpty(t, refusal, err)
+		t.Logf("%q was refused: %s", arguments, refusal)
+		return result, refusal
+	}
+
+	result, refusal := runRestore()
+	requireDataLossCauses(t, refusal, causes)
+	if refusal == "" {
 		return result
 	}
-	refusal := string(result.Stderr)
-	require.Equal(t, 1, result.ExitCode, refusal)
 	var flags []string
-	for _, cause := range causes {
-		require.Contains(t, refusal, cause)
-		flags = []string{"--allow-data-loss"}
+	if len(causes) > 0 {
+		flags = append(flags, "--allow-data-loss")
 	}
 	if strings.Contains(refusal, "--allow-unknown-restrictions") {
-		// The refused restore has cached the newest directory of the surviving nodes.
-		directory := loadTrust(t, configuration).GetDirectory()
-		survivingVoters := slices.DeleteFunc(slices.Clone(directory.Voters), func(voter string) bool {
-			return slices.Contains(request.GoneSites, voter)
-		})
-		isMajorityGone := 2*len(survivingVoters) < len(directory.Voters)
-		isStale := directory.Version > readResetDirectoryVersion(t, configuration)
-		require.True(t, isMajorityGone || isStale || isOtherReplicaAhead(t, federation, configuration),
+		require.True(t, mayReplicaBeStale(t, federation, configuration, request.GoneSites),
 			"refused although the reset replica is current: %s", refusal)
-		// Without a current replica, a gateway answers for its stopped core only under --allow-data-loss.
-		flags = []string{"--allow-data-loss", "--allow-unknown-restrictions"}
+		flags = append(flags, "--allow-unknown-restrictions")
 	}
 	require.NotEmpty(t, flags, "unexpected refusal: %s", refusal)
-	t.Logf("restoring with %q after the refusal: %s", flags, refusal)
-	return federation.RunAsAdmin(t, request.Site, append(arguments, flags...)...)
+	if result, refusal = runRestore(flags...); refusal == "" {
+		return result
+	}
+
+	// Without a current replica, a gateway answers for its stopped core only under --allow-data-loss.
+	require.Empty(t, causes, "refused with %q: %s", flags, refusal)
+	require.Contains(t, refusal, "sites that may have later metadata do not answer")
+	require.NotContains(t, refusal, "--allow-")
+	return federation.RunAsAdmin(t, request.Site, append(arguments, "--allow-data-loss")...)
+}
+
+// requireDataLossCauses requires that refusal has each of causes, and no other that --allow-data-loss overrides.
+func requireDataLossCauses(t testing.TB, refusal string, causes []string) {
+	t.Helper()
+	for _, cause := range causes {
+		require.Contains(t, refusal, cause)
+	}
+	require.Equal(t, len(causes), strings.Count(refusal, "--allow-data-loss"), "expected only %q in: %s", causes, refusal)
+}
+
+// mayReplicaBeStale reports whether a core has no reset replica with every entry, or most voters are in goneSites.
+func mayReplicaBeStale(t testing.TB, federation *simtest.Federation, configuration *config.Node, goneSites []string) bool {
+	t.Helper()
+	// The refused restore has cached the newest directory of the surviving nodes.
+	directory := loadTrust(t, configuration).GetDirectory()
+	survivingVoters := slices.DeleteFunc(slices.Clone(directory.Voters), func(voter string) bool {
+		return slices.Contains(goneSites, voter)
+	})
+	hasReplica := len(consensus.ListResetReplicas(newReplicaConfig(t, configuration))) > 0
+	return !hasReplica || 2*len(survivingVoters) < len(directory.Voters) ||
+		directory.Version > readResetDirectoryVersion(t, configuration) || isOtherReplicaAhead(t, federation, configuration)
 }
 
 func loadTrust(t testing.TB, configuration *config.Node) *identity.Trust {
