@@ -33,10 +33,17 @@ type maintenanceFixture struct {
 type damageCounter struct {
 	pb.RepairClient
 	reportCount atomic.Int64
+	// blockedReports, if set, receives a value for each report, which then blocks until it is cancelled.
+	blockedReports chan struct{}
 }
 
-func (c *damageCounter) ReportDamage(context.Context, *pb.ReportDamageRequest, ...grpc.CallOption) (*pb.Empty, error) {
+func (c *damageCounter) ReportDamage(ctx context.Context, _ *pb.ReportDamageRequest, _ ...grpc.CallOption) (*pb.Empty, error) {
 	c.reportCount.Add(1)
+	if c.blockedReports != nil {
+		c.blockedReports <- struct{}{}
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	return &pb.Empty{}, nil
 }
 

@@ -2,6 +2,9 @@ package store
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -28,6 +31,9 @@ func (w stripeWitness) ListStoredStripes(_ *pb.Empty, stream pb.StripeWitness_Li
 	diskIDs, message := slices.Sorted(maps.Keys(w.server.disks.listWritable())), &pb.StoredStripes{}
 	hasManifestCopy := w.server.findManifestCopies(ctx)
 	for entry := range w.server.listFiles(ctx, 0, func(err error) { listError = err }) {
+		if w.server.hasOnlyUnfinishedFiles(ctx, entry) {
+			continue
+		}
 		message.StripeIds = append(message.StripeIds, entry.stripeID)
 		if hasManifestCopy[entry.stripeID] {
 			message.ManifestStripeIds = append(message.ManifestStripeIds, entry.stripeID)
@@ -45,4 +51,20 @@ func (w stripeWitness) ListStoredStripes(_ *pb.Empty, stream pb.StripeWitness_Li
 	working := w.server.disks.listWritable()
 	message.DiskIds = slices.DeleteFunc(diskIDs, func(diskID uint64) bool { return working[diskID] == nil })
 	return stream.Send(message)
+}
+
+// hasOnlyUnfinishedFiles reports whether the stripe is being written, and is known to have no complete fragment.
+func (s *server) hasOnlyUnfinishedFiles(ctx context.Context, entry *inventoryEntry) bool {
+	mayBeComplete := func(diskID uint64) bool {
+		source, err := s.disks.getReadable(diskID)
+		if err != nil {
+			return true
+		}
+		isComplete, err := callDisk(ctx, s.disks, diskID, func() (bool, error) {
+			header, err := readHeaderPrefix(s.disks.files, source.getFragmentPath(entry.stripeID))
+			return err == nil && header.IsComplete(), err
+		})
+		return isComplete || err != nil && !errors.Is(err, fs.ErrNotExist)
+	}
+	return s.locks.getHolder(entry.stripeID) != nil && !slices.ContainsFunc(entry.diskIDs, mayBeComplete)
 }
