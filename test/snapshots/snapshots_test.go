@@ -148,6 +148,7 @@ func TestSnapshots(t *testing.T) {
 		"foreign-root":       testForeignProtectResolvesAbsoluteLinks,
 		"complete-directory": testCompleteTargetDirectoryIsMirrored, "snapshot-chain": testSnapshotLinkInATargetDirectoryIsFollowed,
 		"unchanged-directory": testUnchangedTargetDirectoryIsFollowed, "chain-directory": testDirectoryOfChainLinksIsFollowed,
+		"beneath-file": testLinkBeneathFileKeepsOnlyItsTarget, "replaced-link": testChainKeepsNoReplacementOfItsLink,
 		"unlinked-audit": testAuditListsRemovedTargets,
 		"types":          testVersionsIncludeEachSavedType, "kept-link": testKeptLinkInATargetDirectoryAddsNothing,
 	} {

@@ -95,7 +95,7 @@ const (
 	LinkEventKind_LINK_EVENT_KIND_TARGET LinkEventKind = 1
 	// A request has named the subtree at path.
 	LinkEventKind_LINK_EVENT_KIND_NAMED LinkEventKind = 2
-	// A file or link has replaced the directory at path, so the NAMED paths beneath it keep nothing.
+	// A file or link has replaced the directory at path, so the NAMED paths and the chains beneath it keep nothing.
 	LinkEventKind_LINK_EVENT_KIND_FILE LinkEventKind = 3
 	// Undoes FILE.
 	LinkEventKind_LINK_EVENT_KIND_DIRECTORY LinkEventKind = 4

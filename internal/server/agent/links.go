@@ -46,6 +46,8 @@ type resolvedLink struct {
 	unresolvedReason error
 	// absentTarget, if set, is where a chain that dangles would end.
 	absentTarget string
+	// blockedTarget is absentTarget for a chain that leads beneath a file. It takes no region from the link.
+	blockedTarget string
 	// readErr is set if the last target could not be examined, so that the chain may continue beyond it.
 	readErr error
 	// traversedDirectories are those that the chain enters and leaves again with "..".
@@ -309,6 +311,10 @@ func (r *linkResolver) resolveLink(link *resolvedLink) {
 	for hopCount := 1; len(components) > 0; {
 		if !isDirectory {
 			link.unresolvedReason = errLinkDangles
+			file, _ := dataset.GetRelativePath(r.root, current)
+			if target := r.getAbsentTarget(file, components); target != file {
+				link.blockedTarget = target
+			}
 			return
 		}
 		next := filepath.Join(current, components[0])
@@ -368,15 +374,21 @@ func isAbsenceError(err error) bool {
 	return dataset.IsAbsent(err) || errors.Is(err, syscall.ENAMETOOLONG)
 }
 
+// getAbsentTarget returns where the components that follow path would lead, or "" if that is unknown or excluded.
+func (r *linkResolver) getAbsentTarget(path string, components []string) string {
+	target := filepath.Join(path, filepath.Join(components...))
+	if slices.Contains(components, "..") || r.job.Filter.IsSubtreeExcluded(target) {
+		return ""
+	}
+	return target
+}
+
 // handleReadError ends the chain of link at path, before its remaining components.
 func (r *linkResolver) handleReadError(link *resolvedLink, path string, components []string, err error) {
 	target := filepath.Join(path, filepath.Join(components...))
 	switch {
 	case r.isAbsent(path, err):
-		link.unresolvedReason = errLinkDangles
-		if !slices.Contains(components, "..") && !r.job.Filter.IsSubtreeExcluded(target) {
-			link.absentTarget = target
-		}
+		link.unresolvedReason, link.absentTarget = errLinkDangles, r.getAbsentTarget(path, components)
 		return
 	case r.job.Filter.IsSubtreeExcluded(path):
 		link.unresolvedReason = errLinkExcluded

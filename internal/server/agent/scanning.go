@@ -161,7 +161,7 @@ func (s scanningServer) ResolvePinnedLink(request *pb.ScanRequest, stream scanSt
 
 func (l *resolvedLink) toMessage() *pb.ResolvedLink {
 	hash := content.Sum(l.text)
-	message := &pb.ResolvedLink{Path: []byte(l.path), Hash: hash[:], AbsentTarget: []byte(l.absentTarget)}
+	message := &pb.ResolvedLink{Path: []byte(l.path), Hash: hash[:], AbsentTarget: []byte(cmp.Or(l.absentTarget, l.blockedTarget))}
 	message.IsExternal = dataset.IsExternalLink(l.path, l.text)
 	for _, target := range l.targets {
 		message.Targets = append(message.Targets, []byte(target))

@@ -3,7 +3,6 @@ package catalog
 import (
 	"bytes"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -41,19 +40,14 @@ func (s *itemSource) forgetLink(old *pb.FileVersion) {
 	}
 }
 
-// endChainsAt ends the recorded chains that lead beneath file, which the change pins and which is not a directory.
+// endChainsAt ends the recorded chains that lead beneath file, which is a link that the change pins.
 func (s *itemSource) endChainsAt(file *pb.FileVersion) {
 	for _, link := range s.linkGraph.ListLinksBeneath(file.Path) {
 		chain := s.linkGraph.GetTargets(link)
 		index := slices.IndexFunc(chain, func(path []byte) bool { return names.IsWithin(path, file.Path) })
-		if index < 0 {
-			continue
+		if index >= 0 {
+			s.setLinkTargets(link, append(slices.Clip(chain[:index]), bytes.Clone(file.Path)))
 		}
-		chain = slices.Clip(chain[:index])
-		if file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
-			chain = append(chain, bytes.Clone(file.Path))
-		}
-		s.setLinkTargets(link, chain)
 	}
 }
 
@@ -65,6 +59,15 @@ func (s *itemSource) endsChain(path []byte) bool {
 	})
 }
 
+// overlapsUnlistedChain reports whether a link outside l.listedLinks has a recorded chain at, above or beneath path.
+func (l *linkChecker) overlapsUnlistedChain(path []byte) bool {
+	links := l.linkGraph.ListLinksBeneath(path)
+	for ancestor := range names.WalkAncestors(path) {
+		links = append(links, l.linkGraph.ListLinksThrough(ancestor)...)
+	}
+	return slices.ContainsFunc(links, func(link []byte) bool { return !l.listedLinks[string(link)] })
+}
+
 // recordLinks follows pinTargets. A directory target within a wider one gets its own rule, since it can outlive that.
 func (l *linkChecker) recordLinks(ctx context.Context, links []*pb.FileVersion, results []*pb.ScanProgress) error {
 	nestedDirectories := subtrees{}
@@ -72,6 +75,9 @@ func (l *linkChecker) recordLinks(ctx context.Context, links []*pb.FileVersion, 
 		link, resolved := links[i], result.Link
 		if !bytes.Equal(resolved.GetHash(), link.Hash) {
 			continue
+		}
+		if err := l.dropReplacedLink(ctx, resolved); err != nil {
+			return err
 		}
 		chain, previous := resolved.Targets, l.linkGraph.GetTargets(link.Path)
 		if resolved.UnresolvedReason != "" && len(resolved.AbsentTarget) > 0 && len(resolved.AbsentTarget) <= names.MaxPathSize &&
@@ -82,6 +88,12 @@ func (l *linkChecker) recordLinks(ctx context.Context, links []*pb.FileVersion, 
 			return err
 		}
 		chain = l.linkGraph.GetTargets(link.Path)
+		if sharing.CountCommonElements(chain, previous) < len(chain) {
+			if err := l.recordFileAbove(ctx, chain[len(chain)-1]); err != nil {
+				return err
+			}
+			chain = l.linkGraph.GetTargets(link.Path)
+		}
 		if len(chain) == 0 {
 			continue
 		}
@@ -138,15 +150,7 @@ func (l *linkChecker) recordChain(ctx context.Context, path []byte, chain [][]by
 
 // hasIndexedVersion reports whether the staged project has the content that the index has at path.
 func (s *itemSource) hasIndexedVersion(ctx context.Context, path []byte) (bool, error) {
-	if err := s.waitForStage(ctx); err != nil {
-		return false, err
-	}
-	items, err := s.openItems(path)
-	if err != nil {
-		return false, err
-	}
-	pinnedHash, err := items.FindHash(path)
+	item, err := s.findStagedItem(ctx, path)
 	indexedHash, _ := s.entries.FindHash(path) // Close reports a failed read.
-	isEqual := pinnedHash != nil && bytes.Equal(pinnedHash, indexedHash)
-	return isEqual, errors.Join(err, items.Close())
+	return item != nil && bytes.Equal(item.Hash, indexedHash), err
 }

@@ -76,16 +76,6 @@ func (s *itemSource) recordNamedDirectories(target []byte) {
 	}
 }
 
-// recordType keeps a named path from holding file, which the change pins, in the project as its parent directory.
-func (s *itemSource) recordType(file *pb.FileVersion) {
-	for _, path := range s.linkGraph.ListFiles(file.Path) {
-		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_DIRECTORY, path, nil)
-	}
-	if !file.Type.IsDirectory() && s.linkGraph.IsAboveNamed(file.Path) {
-		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_FILE, file.Path, nil)
-	}
-}
-
 // dropOrphans drops the items that the project had only for links which the change drops or redirects.
 func (s *itemSource) dropOrphans(ctx context.Context) error {
 	orphans := s.linkGraph.DropOrphans()

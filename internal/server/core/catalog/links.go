@@ -93,7 +93,8 @@ type linkChecker struct {
 	chainLinks map[string]bool
 	// retargetedLinks are the links of chains whose pinned text the request replaces.
 	retargetedLinks map[string]bool
-	// extendsChains is set if the request pins a link at which the recorded chain of another ends.
+	// extendsChains is set if the request pins a link at which the recorded chain of another ends, or changes a target
+	// that overlaps the chain of a link that it does not check.
 	extendsChains bool
 	// checksTargets is set once the request's own paths have been checked.
 	checksTargets bool
@@ -448,6 +449,9 @@ func (l *linkChecker) pinTargets(ctx context.Context, linksByTarget map[string][
 		if !selected.isMatched {
 			l.reportUnresolved(linksByTarget[target], "its target is not published")
 			continue
+		}
+		if selected.hasChanges && !l.extendsChains {
+			l.extendsChains = l.overlapsUnlistedChain(selected.path)
 		}
 		if selected.hasLinks && !selected.isDirectory {
 			l.recordChainLink(selected.path, l.mirroring.Counts.AddedCount > addedCount)

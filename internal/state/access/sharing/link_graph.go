@@ -18,7 +18,7 @@ const linkIndexDegree = 32
 type LinkGraph struct {
 	// targetRoots were pinned for links. namedRoots override them, whether above or beneath.
 	targetRoots, namedRoots pathSet
-	// isFile has the ancestors of namedRoots that are no longer directories.
+	// isFile has the ancestors of namedRoots and of chains' elements that are not directories.
 	isFile map[string]bool
 	// targetsByLink holds each link's chain in order, up to its last element that is not named. An element is needed only while
 	// the project has those before it, with the texts that it had.

@@ -72,7 +72,9 @@ func (g *LinkGraph) removePaths(paths [][]byte) (orphans []Orphan) {
 			}
 		}
 		isCovered := search.isNeeded(target)
-		orphans = append(orphans, Orphan{Path: target, KeptPaths: kept.listRoots(), isCovered: isCovered})
+		// A chain that leads beneath a file keeps no item, but stays recorded for a directory that replaces the file.
+		keptPaths := slices.DeleteFunc(kept.listRoots(), func(path []byte) bool { return len(g.ListFiles(getParent(path))) > 0 })
+		orphans = append(orphans, Orphan{Path: target, KeptPaths: keptPaths, isCovered: isCovered})
 		if isCovered {
 			covered[string(target)] = true
 		} else {
