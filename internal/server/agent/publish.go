@@ -74,6 +74,9 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	if monitor := a.getMonitor(request.Name); monitor != nil {
 		monitor.interruptRound()
 	}
+	// The recorded mounts of an unpublished collection say nothing about another root.
+	previous := a.findCollection(request.Name)
+	confirmsDeletions := request.ConfirmDeletions || previous.GetUnpublished() && string(previous.Root) != root
 	err = updater.runExclusive(ctx, func(current *epoch) error {
 		// A core before federation version 3 would apply a queued batch to the index of the next incarnation.
 		if _, err := current.session.Flush(ctx); err != nil {
@@ -90,7 +93,7 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 		for i := range reporter.counts.OmissionCounts {
 			reporter.counts.OmissionCounts[i].Store(0)
 		}
-		job := scan.Job{ConfirmDeletions: request.ConfirmDeletions, Counts: &reporter.counts, ReportFailure: reporter.addFailure}
+		job := scan.Job{ConfirmDeletions: confirmsDeletions, Counts: &reporter.counts, ReportFailure: reporter.addFailure}
 		job.ReportUnstable = func(path string) {
 			reporter.addWarning(path, errUnstable)
 			a.queueChange(request.Name, path, 0)

@@ -39,7 +39,8 @@ func IsMissingRootError(err error) bool {
 		func(target error) bool { return errors.Is(err, target) })
 }
 
-// checkMounts loads the mount points, and refuses to scan a root that may be unmounted.
+// checkMounts loads the mount points, and refuses to scan a root that may be unmounted. The mounts outlast the
+// records of an unpublished collection, as its snapshots do.
 func (s *scanner) checkMounts() error {
 	mountPoints, err := s.Cache.ListMountPoints()
 	for cached, recordErr := range s.snapshot.ListRecords("") {
@@ -51,11 +52,11 @@ func (s *scanner) checkMounts() error {
 	switch {
 	case err != nil:
 		return err
-	case s.ConfirmDeletions || !s.hasRecords:
+	case s.ConfirmDeletions:
 		return errors.Join(s.removeFormerMountPoints(mountPoints), s.recordMount("", s.Root))
 	case slices.Contains(mountPoints, "") && !s.isMounted(""):
 		return errUnmounted
-	case isCertainlyEmpty(s.Root):
+	case isCertainlyEmpty(s.Root) && (s.hasRecords || s.isRootOnOtherMount()):
 		return errEmptyRoot
 	}
 	// The root stays open, so it needs no further checks.
@@ -65,6 +66,12 @@ func (s *scanner) checkMounts() error {
 		s.mountChecks[path] = sync.OnceValue(func() error { return s.checkMountIdentity(path) })
 	}
 	return s.checkMountIdentity("")
+}
+
+func (s *scanner) isRootOnOtherMount() bool {
+	recorded, _ := s.Cache.GetMount("") // checkMountIdentity fails too.
+	current, err := s.Root.IdentifyMount()
+	return err == nil && recorded.Identity != "" && current != recorded
 }
 
 // checkMountIdentity returns an error if the records at path, which is the root or a mount point, may belong to

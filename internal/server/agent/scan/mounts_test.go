@@ -73,6 +73,20 @@ func TestRootWithoutAnyIndexedFileDeletesNothingAfterLossOfTheCache(t *testing.T
 	require.ErrorContains(t, f.runScan(Job{}), "may not be mounted")
 }
 
+func TestMissingMountIsReportedAfterTheIndexWasCleared(t *testing.T) {
+	f := newFixture(t)
+	unmount := mountFileSystem(t, "none", f.getPath("instrument"), "tmpfs", 0)
+	f.writeFile("instrument/frame", 1, 1)
+	require.NoError(t, f.runScan(Job{}))
+	require.NoError(t, f.cache.ApplyChanges([]statcache.Change{{Path: "instrument/frame"}}, nil))
+	unmount()
+	require.NoError(t, f.runScan(Job{}))
+	require.Equal(t, []string{"instrument"}, f.failures)
+	require.NoError(t, f.runScan(Job{ConfirmDeletions: true}))
+	require.NoError(t, f.runScan(Job{}))
+	require.Empty(t, f.failures)
+}
+
 func TestScanOfAPathRecordsTheMountAboveIt(t *testing.T) {
 	f := newFixture(t, "kept")
 	unmount := mountFileSystem(t, "none", f.getPath("instrument"), "tmpfs", 0)
