@@ -133,7 +133,15 @@ func (j *protectJob) scanInEpoch(
 		defer preview.cancel()
 		update.observeChanges = preview.addChanges
 	}
-	if _, err := u.updateIndex(ctx, update); err != nil {
+	discardReports := func() {
+		j.reporter.discardFindings()
+		failed = &failedPaths{}
+	}
+	runScan := func() error {
+		_, err := u.updateIndex(ctx, update)
+		return err
+	}
+	if err := scan.RepeatScan(&update.job, runScan, discardReports); err != nil {
 		return err
 	}
 	incoming, err := target.links.findIncomingLinks(ctx, update, update.targets)

@@ -176,9 +176,11 @@ func (e *examiner) handleStatError(path string, old *statcache.Record, err error
 	case errors.Is(err, errExcluded):
 		record = nil
 	case errors.Is(err, errWithheld):
+	case dataset.IsAbsent(err) && old == nil:
+		e.countVanishedPath(path)
 	case dataset.IsAbsent(err):
 		// The mount is checked again, because it may have gone since the directory was entered.
-		if old != nil && !e.reportMissingMount(path) && (old.IsExamined() || !e.reportEmptyAncestor(path)) {
+		if !e.reportMissingMount(path) && (old.IsExamined() || !e.reportEmptyAncestor(path)) {
 			record = nil
 		}
 	case e.directoryErr != nil || errors.Is(err, fs.ErrPermission) && !isSearchable(e.directory):

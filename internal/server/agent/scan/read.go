@@ -83,6 +83,9 @@ func (s *scanner) readChunk(
 func (e *examiner) readPath(ctx context.Context, pending pendingPath, attempt int) error {
 	path, old, isSmall := pending.path, pending.record, pending.stat.Size <= maxSmallFileSize
 	record, err := e.readRecord(ctx, pending, attempt)
+	if dataset.IsAbsent(err) {
+		e.countVanishedPath(path)
+	}
 	switch {
 	case err == nil:
 		e.addResult(path, old, record)

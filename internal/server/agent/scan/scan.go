@@ -52,6 +52,8 @@ type Counts struct {
 	FileCount, TotalBytes, ChangedCount, SkippedCount, HashedBytes atomic.Uint64
 	// LinkCount is the part of FileCount that is symbolic links.
 	LinkCount atomic.Uint64
+	// VanishedCount is the number of paths that the scan has found, and that were gone before it could read them.
+	VanishedCount atomic.Uint64
 	// OmissionCounts is indexed like dataset.OmissionKinds.
 	OmissionCounts [dataset.OmissionCount]atomic.Uint64
 }
@@ -387,8 +389,17 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 		s.reportDirectory(path, wrapReadError("list directory", readErr))
 	case readErr == nil:
 		return s.examineListedDirectory(ctx, path, directory, stat, isEmpty)
+	default:
+		s.countVanishedPath(path)
 	}
 	return nil
+}
+
+// countVanishedPath counts an absent path, unless it is a target, which no listing need have shown.
+func (s *scanner) countVanishedPath(path string) {
+	if _, isTarget := s.targets[path]; !isTarget {
+		s.Counts.VanishedCount.Add(1)
+	}
 }
 
 // distributeEntries sorts entries, so that each worker looks up neighbouring records.
