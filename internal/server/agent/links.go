@@ -211,7 +211,7 @@ func (u *updater) runLinkResolvers(
 	return links, job.Tasks.RunTask(ctx, tasks.Wait)
 }
 
-// linkResolver resolves paths as the kernel does, but examines nothing outside the collection.
+// linkResolver resolves paths as the kernel does, but outside the collection it looks only for other names of the root.
 type linkResolver struct {
 	job scan.Job
 	// root is absolute and contains no link.
@@ -328,6 +328,10 @@ func (r *linkResolver) resolveLink(link *resolvedLink) {
 			current = next
 			continue
 		} else if !isInside {
+			if components, isInside = r.skipRootAlias(next, components); isInside {
+				current = r.root
+				continue
+			}
 			link.unresolvedReason = errLinkLeaves
 			return
 		}

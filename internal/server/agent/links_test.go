@@ -15,6 +15,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
 func (f *fixture) createLink(path, text string) {
@@ -93,6 +95,25 @@ func TestLinksResolveWithinTheCollection(t *testing.T) {
 		require.Equal(t, files[string(link.Path)].Hash, link.Hash)
 		isExternal := slices.Contains([]string{"absolute", "reentering", "outside", "above-root"}, filepath.Base(string(link.Path)))
 		require.Equal(t, isExternal, link.IsExternal, "%s", link.Path)
+	}
+}
+
+func TestLinkReturnsThroughAnAliasOfTheRoot(t *testing.T) {
+	publishRoot, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	f := &fixture{t: t, root: filepath.Join(publishRoot, "data")}
+	f.writeFile("table", nil)
+	f.createLink("../former", "data")
+	f.createLink("../old/disk", "..")
+	for alias, expected := range map[string][]string{"former": {"table"}, "old/disk/data": {"table"}, "old": nil, "absent": nil} {
+		textByPath := map[string][]byte{"link": []byte(filepath.Join(publishRoot, alias, "table"))}
+		resolver := linkResolver{
+			job: scan.Job{Filter: &dataset.Filter{}}, root: f.root, publishRoots: []string{publishRoot},
+			replaceEntry: func(path string, _ []byte, _ bool) ([]byte, bool) { return textByPath[path], true },
+		}
+		link := resolvedLink{path: "link"}
+		resolver.resolveLink(&link)
+		require.Equal(t, expected, link.targets, alias)
 	}
 }
 
