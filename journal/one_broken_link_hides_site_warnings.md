@@ -11,6 +11,6 @@
 
 **Cost.** Until the replica catches up, the core misses a new store, and reports one that has moved or been declared lost as down.
 
-**Not changed.** `status` at that site says that it cannot reach a majority, although it lacks only one link.
+`status` at that site also [said that it cannot reach a majority](one_broken_link_makes_status_deny_majority.md).
 
 **Tests.** `TestCoreWithAStaleReplicaListsItsNodes`, `test/reproductions/wrong/one_broken_link_hides_site_warnings.py`.

@@ -62,7 +62,7 @@ func newCommand(environment *command.Environment, usage, summary string, checkAr
 func (s session) getStatus(ctx context.Context) (*pb.FederationStatus, error) {
 	ctx, cancel := s.WithTimeout(ctx)
 	defer cancel()
-	return pb.NewDurabilityClient(s.Core).GetFederationStatus(ctx, &pb.Empty{})
+	return s.Core.GetFederationStatus(ctx)
 }
 
 // getSites returns the named site, or every site if name is empty.

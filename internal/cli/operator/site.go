@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -13,7 +12,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/statustext"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/network/coreclient"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -38,18 +36,6 @@ func newSiteListCommand(environment *command.Environment) *cobra.Command {
 	})
 }
 
-// getCurrentStatus also asks a random voter if the usual core is stale, as it stays without a link to a leader.
-func (s session) getCurrentStatus(ctx context.Context) (*pb.FederationStatus, error) {
-	status, err := s.getStatus(ctx)
-	if err != nil || status.Current || len(status.Voters) == 0 {
-		return status, err
-	}
-	ctx, cancel := s.WithTimeout(ctx)
-	defer cancel()
-	voter := coreclient.New(s.Dialer, s.Trust, status.Voters[rand.IntN(len(status.Voters))])
-	return pb.NewDurabilityClient(voter).GetFederationStatus(ctx, &pb.Empty{})
-}
-
 func newSiteLeaveCommand(environment *command.Environment) *cobra.Command {
 	summary := "Move your site's fragments, vote and key share to other sites; 'site resume' cancels"
 	return newCommand(environment, "leave SITE", summary, cobra.ExactArgs(1), func(ctx context.Context, s session, arguments []string) error {
@@ -61,7 +47,7 @@ func newSiteLeaveCommand(environment *command.Environment) *cobra.Command {
 		}
 		var site *pb.SiteStatus
 		err := s.waitUntilDone(ctx, func() (blocker, error) {
-			status, err := s.getCurrentStatus(ctx)
+			status, err := s.getStatus(ctx)
 			if err != nil {
 				return blocker{}, err
 			}

@@ -129,7 +129,7 @@ func (s *sampler) takeSample(ctx context.Context) sample {
 	defer administrator.Release()
 	statusContext, cancelStatus := context.WithTimeout(ctx, statusTimeout)
 	defer cancelStatus()
-	next.status, _ = pb.NewDurabilityClient(administrator.Profile.Core).GetFederationStatus(statusContext, &pb.Empty{})
+	next.status, _ = administrator.Profile.Core.GetFederationStatus(statusContext)
 	if next.status.GetCurrent() {
 		if storage, err := pb.NewStorageMaintenanceClient(administrator.Profile.Core).GetStorageSites(statusContext, &pb.Empty{}); err == nil {
 			s.stores = storage.Sites
