@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -47,6 +48,8 @@ func (r *request) resolveLinkChain(ctx context.Context, message *pb.ResolveLinkC
 	}
 	query := &pb.ScanRequest{Root: collection.Root, Paths: [][]byte{message.Links[0].Path}, PinnedLinks: message.Links}
 	reason := fmt.Sprintf("agent %s@%s did not resolve it", collection.AgentName, collection.AgentSite)
+	ctx, cancel := reserveReplyTime(ctx)
+	defer cancel()
 	results, err := r.callScanning(ctx, collection, pb.ScanningClient.ResolvePinnedLink, query, reason)
 	switch {
 	case errors.Is(err, errOldAgent):
@@ -57,4 +60,14 @@ func (r *request) resolveLinkChain(ctx context.Context, message *pb.ResolveLinkC
 		return nil, errcode.New(errcode.Other, "the agent sent %d results, expected one link", len(results))
 	}
 	return results[0].Link, nil
+}
+
+// reserveReplyTime returns a context that ends before the deadline of ctx, so that the caller receives the error of a
+// silent agent, and does not attribute its timeout to the core.
+func reserveReplyTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadline(ctx, deadline.Add(-min(time.Second, time.Until(deadline)/4)))
 }
