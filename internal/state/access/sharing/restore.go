@@ -16,6 +16,11 @@ type RevokedGrant struct {
 // revocations after the backup are lost. entry.Index must exceed every index of the lost history;
 // each project continues from that version, so no request of that history can restore access.
 func PrepareRestore(tx kv.Writer, entry kv.LogEntry) ([]RevokedGrant, error) {
+	// A site may have replaced its approval of a transfer, or a transfer may have used it.
+	approvals := makeKey(tableApproval)
+	if err := tx.DeleteRange(approvals, kv.GetPrefixEnd(approvals)); err != nil {
+		return nil, err
+	}
 	var revoked []RevokedGrant
 	m := &mutation{tx: tx, entry: entry, command: &pb.SharingCommand{}}
 	err := kv.ScanPrefix(tx, makeKey(tableProject), func(key, value []byte) error {
