@@ -167,8 +167,17 @@ func ListResetReplicas(config Config) []string {
 
 // ReadResetReplica calls visit with the state of group in the copy at root, after the last entry of its log.
 func ReadResetReplica(config Config, root string, group raftgroup.ID, visit func(kv.Reader, uint64) error) error {
+	return ReadResetState(config, root, group, func(reader kv.Reader, state *pb.RaftAppliedState) error {
+		return visit(reader, state.GetIndex())
+	})
+}
+
+// ReadResetState is ReadResetReplica, but also gives the term of the last entry.
+func ReadResetState(
+	config Config, root string, group raftgroup.ID, visit func(kv.Reader, *pb.RaftAppliedState) error,
+) error {
 	return raftstore.ReadMovedGroup(root, group, config.Machines[group], func(view *raftstore.View) error {
-		return visit(view, view.State.GetIndex())
+		return visit(view, view.State)
 	})
 }
 

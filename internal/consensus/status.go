@@ -46,6 +46,7 @@ type PeerStatus struct {
 type View struct {
 	kv.Reader
 	AppliedIndex uint64
+	AppliedTerm  uint64
 
 	release   func() error
 	closeOnce sync.Once
@@ -68,7 +69,7 @@ func (n *Node) OpenView(group raftgroup.ID) *View {
 	if err != nil {
 		return &View{Reader: failedReader{err}, release: func() error { return nil }}
 	}
-	return &View{Reader: view, AppliedIndex: view.State.GetIndex(), release: view.Close}
+	return &View{Reader: view, AppliedIndex: view.State.GetIndex(), AppliedTerm: view.State.GetTerm(), release: view.Close}
 }
 
 // GetGroupCount returns the number of groups. Methods without an error result require a group below it.

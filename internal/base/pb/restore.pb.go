@@ -78,9 +78,11 @@ func (x *ReplicaExtractRequest) GetProjectId() uint64 {
 type ReplicaExtractChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index that the group has applied.
-	LogIndex      uint64   `protobuf:"varint,1,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	LogIndex uint64   `protobuf:"varint,1,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	Keys     [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values   [][]byte `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	// The term of the entry at log_index.
+	LogTerm       uint64 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,13 @@ func (x *ReplicaExtractChunk) GetValues() [][]byte {
 		return x.Values
 	}
 	return nil
+}
+
+func (x *ReplicaExtractChunk) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
 }
 
 // ArchivedBackup is one of a core's own backups. It is empty if the core has none.
@@ -725,11 +734,12 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\x15ReplicaExtractRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
-	"project_id\x18\x02 \x01(\x04R\tprojectId\"^\n" +
+	"project_id\x18\x02 \x01(\x04R\tprojectId\"y\n" +
 	"\x13ReplicaExtractChunk\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x03 \x03(\fR\x06values\"r\n" +
+	"\x06values\x18\x03 \x03(\fR\x06values\x12\x19\n" +
+	"\blog_term\x18\x04 \x01(\x04R\alogTerm\"r\n" +
 	"\x0eArchivedBackup\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\faccess_index\x18\x02 \x01(\x04R\vaccessIndex\x12)\n" +

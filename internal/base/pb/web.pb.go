@@ -264,6 +264,8 @@ type NodeReport struct {
 	CommittedIndexes []uint64 `protobuf:"varint,21,rep,packed,name=committed_indexes,json=committedIndexes,proto3" json:"committed_indexes,omitempty"`
 	// A log index of the last undone restore that the node had followed, or 0.
 	AbandonedIndex uint64 `protobuf:"varint,22,opt,name=abandoned_index,json=abandonedIndex,proto3" json:"abandoned_index,omitempty"`
+	// By Raft group: the term of the first entry that it has seen at or after that of committed_indexes.
+	CommittedTerms []uint64 `protobuf:"varint,23,rep,packed,name=committed_terms,json=committedTerms,proto3" json:"committed_terms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (x *NodeReport) GetAbandonedIndex() uint64 {
 	return 0
 }
 
+func (x *NodeReport) GetCommittedTerms() []uint64 {
+	if x != nil {
+		return x.CommittedTerms
+	}
+	return nil
+}
+
 var File_fedstore_v1_web_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_web_proto_rawDesc = "" +
@@ -375,7 +384,7 @@ const file_fedstore_v1_web_proto_rawDesc = "" +
 	"\bendpoint\x18\x01 \x01(\v2\x18.fedstore.v1.WebEndpointR\bendpoint\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xeb\x02\n" +
+	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\x94\x03\n" +
 	"\n" +
 	"NodeReport\x12\x1d\n" +
 	"\n" +
@@ -386,7 +395,8 @@ const file_fedstore_v1_web_proto_rawDesc = "" +
 	"\vmaintenance\x18\x05 \x01(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12+\n" +
 	"\x11directory_version\x18\x14 \x01(\x04R\x10directoryVersion\x12+\n" +
 	"\x11committed_indexes\x18\x15 \x03(\x04R\x10committedIndexes\x12'\n" +
-	"\x0fabandoned_index\x18\x16 \x01(\x04R\x0eabandonedIndex2\xa2\x01\n" +
+	"\x0fabandoned_index\x18\x16 \x01(\x04R\x0eabandonedIndex\x12'\n" +
+	"\x0fcommitted_terms\x18\x17 \x03(\x04R\x0ecommittedTerms2\xa2\x01\n" +
 	"\tWebAccess\x12S\n" +
 	"\x12IssueS3Credentials\x12!.fedstore.v1.S3CredentialsRequest\x1a\x1a.fedstore.v1.S3Credentials\x12@\n" +
 	"\x10IssueConsoleLink\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.ConsoleLink2L\n" +

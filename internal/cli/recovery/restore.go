@@ -120,6 +120,8 @@ type restoration struct {
 	options       restoreOptions
 	witnesses     []*witness
 	backupIndexes backup.Indexes
+	// isResetReplica is set if the source is no backup file, and so may end with uncommitted entries.
+	isResetReplica bool
 	// stores has the address of each store that was asked for its stripes.
 	stores []*pb.Group
 	// The access group leaves these for the later groups.
@@ -157,7 +159,7 @@ must run 'protect' again.`,
 		restore := func(header *pb.BackupHeader, receive func() (*pb.RaftSnapshotChunk, error)) error {
 			return result.restoreChunks(ctx, header, receive)
 		}
-		if err := stopped.readSource(ctx, arguments[0], restore); err != nil {
+		if err := result.readSource(ctx, arguments[0], restore); err != nil {
 			return err
 		}
 		return environment.PrintResult(result, result.formatText())
@@ -187,14 +189,15 @@ func (r *restoration) restoreChunks(
 	if err := cmp.Or(ctx.Err(), requireNoMajority(r.witnesses)); err != nil {
 		return err
 	}
+	discountSupersededEntries(r.witnesses)
 	err := consensus.Restore(r.core.replica, max(r.options.afterIndex, getUsedIndex(r.witnesses)), readChunk,
 		func(group raftgroup.ID, tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error {
 			switch group {
 			case raftgroup.Access:
-				r.backupIndexes[group] = backupIndex
+				r.setBackupIndex(group, states[group])
 				return r.adaptAccess(tx, entry)
 			case raftgroup.Durability:
-				r.backupIndexes[group] = backupIndex
+				r.setBackupIndex(group, states[group])
 				return r.adaptDurability(ctx, tx, entry)
 			default:
 				if err := r.completeShard(ctx, &pb.Position{Group: group, Index: backupIndex}, tx); err != nil {

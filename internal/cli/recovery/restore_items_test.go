@@ -17,7 +17,7 @@ func newShardWitness(shard kv.Reader, logIndex uint64) *witness {
 	sendExtract := func(
 		_ context.Context, request *pb.ReplicaExtractRequest, send func(*pb.ReplicaExtractChunk) error,
 	) error {
-		return backup.SendExtract(shard, logIndex, request, send)
+		return backup.SendExtract(shard, logIndex, 1, request, send)
 	}
 	return &witness{replica: &replica{sendExtract: sendExtract}}
 }

@@ -13,9 +13,10 @@ import (
 )
 
 // readSource calls restore with the backup file at path, or with a replica that `core reset` has moved there.
-func (s stoppedCore) readSource(
+func (r *restoration) readSource(
 	ctx context.Context, path string, restore func(*pb.BackupHeader, func() (*pb.RaftSnapshotChunk, error)) error,
 ) error {
+	s := r.core
 	file, err := os.Open(path)
 	if err != nil {
 		return errcode.New(errcode.Invalid, "open the backup: %w", err)
@@ -26,6 +27,7 @@ func (s stoppedCore) readSource(
 			return errcode.New(errcode.Invalid, "%q is no intact replica that 'fedstore core reset' has moved aside: %v",
 				path, err)
 		}
+		r.isResetReplica = true
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		return restore(backup.NewHeader(s.Trust.GetDirectory(), s.Config.Site), s.streamResetReplica(ctx, path))

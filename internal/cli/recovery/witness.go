@@ -38,6 +38,7 @@ type witness struct {
 	abandonedIndex uint64
 	// committedIndexes are those of the last commands that a gateway has seen, or zeros.
 	committedIndexes backup.Indexes
+	committedTerms   [len(backup.Indexes{})]uint64
 	// wasPaused is set if the gateway's core may have applied commands after committedIndexes.
 	wasPaused bool
 	// failure is set if the node runs, but has not answered every call.
@@ -102,8 +103,8 @@ func (s stoppedCore) readResetReplica(ctx context.Context, root string) (*witnes
 	source.sendExtract = func(
 		_ context.Context, request *pb.ReplicaExtractRequest, send func(*pb.ReplicaExtractChunk) error,
 	) error {
-		return consensus.ReadResetReplica(s.replica, root, request.Group, func(state kv.Reader, logIndex uint64) error {
-			return backup.SendExtract(state, logIndex, request, send)
+		return consensus.ReadResetState(s.replica, root, request.Group, func(state kv.Reader, last *pb.RaftAppliedState) error {
+			return backup.SendExtract(state, last.GetIndex(), last.GetTerm(), request, send)
 		})
 	}
 	return s.readReplica(ctx, s.Config.Site, source)
@@ -170,6 +171,7 @@ func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*wi
 		indexes = indexes[len(node.committedIndexes):]
 	}
 	copy(node.committedIndexes[:], indexes)
+	copy(node.committedTerms[:], report.GetCommittedTerms())
 	node.directory, err = pb.NewDirectoryWitnessClient(connection).GetCachedDirectory(callContext, &pb.Empty{})
 	node.failure = getFailure(err)
 	if target.Peer.Role != principal.RoleCore {

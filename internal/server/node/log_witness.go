@@ -35,6 +35,7 @@ func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterfa
 		if err == nil {
 			known = reply
 			r.raiseCommandIndexes(reply.CommandIndexes, isOwnCore)
+			r.recordCommandEntries(reply)
 			if isOwnCore {
 				r.watchedPauseCount.Store(pauseCount)
 			}
@@ -79,4 +80,21 @@ func (r *Runtime) raiseCommandIndexes(indexes []uint64, isOwnCore bool) {
 			r.commandIndexes[group].Store(index)
 		}
 	}
+}
+
+// recordCommandEntries follows raiseCommandIndexes. A later election does not change the term of a command.
+func (r *Runtime) recordCommandEntries(reply *pb.CommittedEntries) {
+	for group := range min(len(reply.Entries), len(reply.CommandIndexes), len(r.commandEntries)) {
+		index, entryIndex := reply.CommandIndexes[group], r.commandEntries[group].Load().GetIndex()
+		if index == r.commandIndexes[group].Load() && (entryIndex < index || raftgroup.IsLaterHistory(entryIndex, index)) {
+			r.commandEntries[group].Store(reply.Entries[group])
+		}
+	}
+}
+
+func (r *Runtime) getCommandTerms() (terms []uint64) {
+	for group := range r.commandEntries {
+		terms = append(terms, r.commandEntries[group].Load().GetTerm())
+	}
+	return terms
 }

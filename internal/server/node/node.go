@@ -56,6 +56,8 @@ type Runtime struct {
 	stateFailure atomic.Pointer[error]
 	// commandIndexes has the last command of the access and the durability group that witnessLog has seen.
 	commandIndexes [2]atomic.Uint64
+	// commandEntries has the first entry that witnessLog has seen at or after each of commandIndexes.
+	commandEntries [2]atomic.Pointer[pb.CommittedEntries_Entry]
 	pauses         pauseCounter
 	// watchedPauseCount is the number of pauses before the last request of witnessLog that the site's core has answered.
 	watchedPauseCount atomic.Uint64

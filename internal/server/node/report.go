@@ -47,6 +47,7 @@ func (r reporter) GetNodeReport(ctx context.Context, _ *pb.Empty) (*pb.NodeRepor
 
 		DirectoryVersion: r.runtime.Trust.GetDirectory().GetVersion(),
 		AbandonedIndex:   r.runtime.Trust.GetAbandonedIndex(),
+		CommittedTerms:   r.runtime.getCommandTerms(),
 		CommittedIndexes: r.runtime.getCommandIndexes(),
 	}
 	if r.getStaleness != nil {

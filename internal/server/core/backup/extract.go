@@ -19,7 +19,8 @@ type Indexes [2]uint64
 // Extract is the part of one group's state that a restore reads from a surviving replica.
 type Extract struct {
 	*kv.Memory
-	Index uint64
+	// Index and Term are those of the last entry.
+	Index, Term uint64
 }
 
 // AddChunk adds a chunk of SendExtract.
@@ -27,7 +28,7 @@ func (e *Extract) AddChunk(chunk *pb.ReplicaExtractChunk) error {
 	if len(chunk.Keys) != len(chunk.Values) {
 		return errcode.New(errcode.Invalid, "an extract has %d keys and %d values", len(chunk.Keys), len(chunk.Values))
 	}
-	e.Index = chunk.LogIndex
+	e.Index, e.Term = chunk.LogIndex, chunk.LogTerm
 	for i, key := range chunk.Keys {
 		if err := e.Set(key, chunk.Values[i]); err != nil {
 			return err
@@ -36,9 +37,10 @@ func (e *Extract) AddChunk(chunk *pb.ReplicaExtractChunk) error {
 	return nil
 }
 
-// SendExtract calls send with the requested part of state, which is at logIndex.
+// SendExtract calls send with the requested part of state, whose last entry has logIndex and logTerm.
 func SendExtract(
-	state kv.Reader, logIndex uint64, request *pb.ReplicaExtractRequest, send func(*pb.ReplicaExtractChunk) error,
+	state kv.Reader, logIndex, logTerm uint64, request *pb.ReplicaExtractRequest,
+	send func(*pb.ReplicaExtractChunk) error,
 ) error {
 	prefixes := [][]byte{index.GetItemKeyPrefix(request.ProjectId)}
 	switch request.Group {
@@ -47,7 +49,7 @@ func SendExtract(
 	case raftgroup.Durability:
 		prefixes = durability.ListExtractedKeyPrefixes()
 	}
-	chunk, sizeBytes := &pb.ReplicaExtractChunk{LogIndex: logIndex}, 0
+	chunk, sizeBytes := &pb.ReplicaExtractChunk{LogIndex: logIndex, LogTerm: logTerm}, 0
 	addPair := func(key, value []byte) error {
 		chunk.Keys, chunk.Values = append(chunk.Keys, bytes.Clone(key)), append(chunk.Values, bytes.Clone(value))
 		sizeBytes += len(key) + len(value)
@@ -55,7 +57,7 @@ func SendExtract(
 			return nil
 		}
 		full := chunk
-		chunk, sizeBytes = &pb.ReplicaExtractChunk{LogIndex: logIndex}, 0
+		chunk, sizeBytes = &pb.ReplicaExtractChunk{LogIndex: logIndex, LogTerm: logTerm}, 0
 		return send(full)
 	}
 	for _, prefix := range prefixes {

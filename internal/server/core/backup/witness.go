@@ -33,7 +33,7 @@ func (w witness) GetReplicaExtract(
 	}
 	view := w.replica.OpenView(request.Group)
 	defer view.Close()
-	return SendExtract(view, view.AppliedIndex, request, stream.Send)
+	return SendExtract(view, view.AppliedIndex, view.AppliedTerm, request, stream.Send)
 }
 
 func (w witness) GetNewestBackup(ctx context.Context, _ *pb.Empty) (*pb.ArchivedBackup, error) {
