@@ -212,8 +212,10 @@ type ClaimEpochRequest struct {
 	Nonce          uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The caller's previous instance, if that ended because of is_duplicated.
 	DuplicatedInstanceId string `protobuf:"bytes,6,opt,name=duplicated_instance_id,json=duplicatedInstanceId,proto3" json:"duplicated_instance_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The caller has had no epoch since its refusal. A process that holds one also sends is_fenced.
+	IsWaiting     bool `protobuf:"varint,7,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimEpochRequest) Reset() {
@@ -286,6 +288,13 @@ func (x *ClaimEpochRequest) GetDuplicatedInstanceId() string {
 		return x.DuplicatedInstanceId
 	}
 	return ""
+}
+
+func (x *ClaimEpochRequest) GetIsWaiting() bool {
+	if x != nil {
+		return x.IsWaiting
+	}
+	return false
 }
 
 type ClaimEpochResponse struct {
@@ -595,14 +604,16 @@ const file_fedstore_v1_instance_proto_rawDesc = "" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"\xff\x01\n" +
+	"generation\"\x9e\x02\n" +
 	"\x11ClaimEpochRequest\x121\n" +
 	"\binstance\x18\x01 \x01(\v2\x15.fedstore.v1.InstanceR\binstance\x12%\n" +
 	"\x0eprevious_epoch\x18\x02 \x01(\x04R\rpreviousEpoch\x12\x1b\n" +
 	"\tis_fenced\x18\x03 \x01(\bR\bisFenced\x12'\n" +
 	"\x0fsequence_number\x18\x04 \x01(\x04R\x0esequenceNumber\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x124\n" +
-	"\x16duplicated_instance_id\x18\x06 \x01(\tR\x14duplicatedInstanceId\"\x98\x01\n" +
+	"\x16duplicated_instance_id\x18\x06 \x01(\tR\x14duplicatedInstanceId\x12\x1d\n" +
+	"\n" +
+	"is_waiting\x18\a \x01(\bR\tisWaiting\"\x98\x01\n" +
 	"\x12ClaimEpochResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12-\n" +

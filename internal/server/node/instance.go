@@ -173,6 +173,7 @@ func (c *claimant) runClaims(ctx context.Context) {
 func (c *claimant) claimEpoch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
+	c.claim.IsWaiting = c.claim.IsFenced && c.epoch.Load() == 0
 	response, err := c.client.ClaimEpoch(ctx, c.claim)
 	if err != nil {
 		return err

@@ -38,7 +38,7 @@ func VerifyEpoch(reader kv.Reader, node principal.Principal, epoch uint64) error
 func IsFenced(record *pb.NodeRecord, role principal.Role, claim *pb.ClaimEpochRequest) bool {
 	holder, claimant := record.Holder, claim.Instance
 	switch {
-	case claim.PreviousEpoch > record.Epoch:
+	case claim.PreviousEpoch > record.Epoch && !claim.IsWaiting:
 		return false // A recovery of the metadata has lost the claimant's epoch.
 	case holder == nil:
 		// An enrolment clears the holder, and revokes the earlier credentials of an agent only.

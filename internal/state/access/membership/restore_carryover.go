@@ -23,8 +23,8 @@ type carryOver struct {
 }
 
 // CarryOver gives the backup in tx what surviving nodes know of later expulsions, plans, limits, authorities,
-// addresses, revocations, users and agents, and describes the changes. laterStates are access states that are
-// ahead of the backup. It enables no user, and precedes PrepareRestore.
+// addresses, revocations, users, agents and instances, and describes the changes. laterStates are access states that
+// are ahead of the backup. It enables no user, and precedes PrepareRestore.
 func CarryOver(tx kv.Writer, directories []*pb.Directory, laterStates []kv.Reader) (changes []string, _ error) {
 	directory, err := GetDirectory(tx)
 	if err != nil {
@@ -44,7 +44,7 @@ func CarryOver(tx kv.Writer, directories []*pb.Directory, laterStates []kv.Reade
 	}
 	for _, site := range directory.Sites {
 		for _, later := range laterStates {
-			if err := cmp.Or(c.copyUsers(site, later), c.copyPublishers(site, later)); err != nil {
+			if err := cmp.Or(c.copyUsers(site, later), c.copyPublishers(site, later), c.copyNodes(site, later)); err != nil {
 				return nil, err
 			}
 		}
@@ -204,6 +204,18 @@ func (c *carryOver) copyUsers(site *pb.Site, later kv.Reader) error {
 func (c *carryOver) copyPublishers(site *pb.Site, later kv.Reader) error {
 	return kv.ScanPrefix(later, getMemberKey(publisherPrefix, site.Name, ""), func(key, value []byte) error {
 		if _, found, err := c.Get(key); found || err != nil {
+			return err
+		}
+		return c.Set(key, value)
+	})
+}
+
+// copyNodes keeps the later holder of each instance epoch, and a selection that is pending.
+func (c *carryOver) copyNodes(site *pb.Site, later kv.Reader) error {
+	return kv.ScanPrefix(later, getMemberKey(nodePrefix, site.Name, ""), func(key, value []byte) error {
+		record, laterRecord := &pb.NodeRecord{}, &pb.NodeRecord{}
+		_, err := kv.GetMessage(c, key, record)
+		if err := cmp.Or(err, proto.Unmarshal(value, laterRecord)); err != nil || laterRecord.Epoch < record.Epoch {
 			return err
 		}
 		return c.Set(key, value)
