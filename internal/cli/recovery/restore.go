@@ -248,6 +248,12 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 		return err
 	}
 	r.CarriedOver = append(r.CarriedOver, changes...)
+	if isUnknownHistory {
+		if changes, err = membership.CarryOverOtherHistory(tx, entry, r.core.Trust.GetDirectory()); err != nil {
+			return err
+		}
+		r.CarriedOver = append(r.CarriedOver, changes...)
+	}
 	for _, later := range laterStates {
 		carried, err := sharing.CarryOver(tx, r.backupIndexes[raftgroup.Access], later)
 		if err != nil {

@@ -46,7 +46,7 @@ func (r *restoration) checkHistory(newest *pb.Directory) (isUnknown bool, _ erro
 		return true, nil
 	}
 	const remedy = "restore a backup of the history that the federation has continued, or discard the copies and " +
-		"revocations of that history with --allow-data-loss --allow-unknown-restrictions"
+		"other changes of that history with --allow-data-loss --allow-unknown-restrictions"
 	for _, w := range r.witnesses {
 		if raftgroup.IsSameHistory(w.abandonedIndex, backupIndex) {
 			return true, errcode.New(errcode.Conflict,
