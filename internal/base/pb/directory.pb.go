@@ -456,9 +456,11 @@ type Directory struct {
 	// The log indexes that restores have skipped. Only a restore writes them, and Apply never reads them.
 	SkippedIndexes []*SkippedIndexes `protobuf:"bytes,72,rep,name=skipped_indexes,json=skippedIndexes,proto3" json:"skipped_indexes,omitempty"`
 	// The latest transfers and unpublications, newest first, so that every node can tell a restore.
-	NameChanges   []*NameChange `protobuf:"bytes,73,rep,name=name_changes,json=nameChanges,proto3" json:"name_changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NameChanges []*NameChange `protobuf:"bytes,73,rep,name=name_changes,json=nameChanges,proto3" json:"name_changes,omitempty"`
+	// The latest withdrawals from other users' projects, newest first, for the same purpose.
+	SealedWithdrawals []*SealedWithdrawal `protobuf:"bytes,74,rep,name=sealed_withdrawals,json=sealedWithdrawals,proto3" json:"sealed_withdrawals,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -589,6 +591,76 @@ func (x *Directory) GetNameChanges() []*NameChange {
 	return nil
 }
 
+func (x *Directory) GetSealedWithdrawals() []*SealedWithdrawal {
+	if x != nil {
+		return x.SealedWithdrawals
+	}
+	return nil
+}
+
+// SealedWithdrawal is readable only with a replica or backup that has an addition to the project.
+type SealedWithdrawal struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ProjectId uint64                 `protobuf:"varint,1,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
+	// Of the access entry that made it.
+	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// A nonce, and WithdrawalDetails under AES-GCM.
+	Ciphertext    []byte `protobuf:"bytes,3,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedWithdrawal) Reset() {
+	*x = SealedWithdrawal{}
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedWithdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedWithdrawal) ProtoMessage() {}
+
+func (x *SealedWithdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedWithdrawal.ProtoReflect.Descriptor instead.
+func (*SealedWithdrawal) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SealedWithdrawal) GetProjectId() uint64 {
+	if x != nil {
+		return x.ProjectId
+	}
+	return 0
+}
+
+func (x *SealedWithdrawal) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *SealedWithdrawal) GetCiphertext() []byte {
+	if x != nil {
+		return x.Ciphertext
+	}
+	return nil
+}
+
 // NameChange is the transfer of a collection or project, or the unpublication of a collection.
 type NameChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -605,7 +677,7 @@ type NameChange struct {
 
 func (x *NameChange) Reset() {
 	*x = NameChange{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +689,7 @@ func (x *NameChange) String() string {
 func (*NameChange) ProtoMessage() {}
 
 func (x *NameChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +702,7 @@ func (x *NameChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameChange.ProtoReflect.Descriptor instead.
 func (*NameChange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NameChange) GetNameId() uint64 {
@@ -674,7 +746,7 @@ type SkippedIndexes struct {
 
 func (x *SkippedIndexes) Reset() {
 	*x = SkippedIndexes{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +758,7 @@ func (x *SkippedIndexes) String() string {
 func (*SkippedIndexes) ProtoMessage() {}
 
 func (x *SkippedIndexes) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +771,7 @@ func (x *SkippedIndexes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedIndexes.ProtoReflect.Descriptor instead.
 func (*SkippedIndexes) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SkippedIndexes) GetKnownIndex() uint64 {
@@ -737,7 +809,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +821,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +834,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *User) GetAddress() string {
@@ -830,7 +902,7 @@ type Publisher struct {
 
 func (x *Publisher) Reset() {
 	*x = Publisher{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +914,7 @@ func (x *Publisher) String() string {
 func (*Publisher) ProtoMessage() {}
 
 func (x *Publisher) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +927,7 @@ func (x *Publisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publisher.ProtoReflect.Descriptor instead.
 func (*Publisher) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Publisher) GetId() uint64 {
@@ -929,7 +1001,7 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x14CredentialRevocation\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\x92\x05\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\xe6\x05\n" +
 	"\tDirectory\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -946,7 +1018,15 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x17lost_federation_version\x18F \x01(\rB\x04\x88\xb5\x18\x03R\x15lostFederationVersion\x12/\n" +
 	"\x10topology_version\x18G \x01(\x04B\x04\x88\xb5\x18\x03R\x0ftopologyVersion\x12D\n" +
 	"\x0fskipped_indexes\x18H \x03(\v2\x1b.fedstore.v1.SkippedIndexesR\x0eskippedIndexes\x12@\n" +
-	"\fname_changes\x18I \x03(\v2\x17.fedstore.v1.NameChangeB\x04\x88\xb5\x18\x03R\vnameChanges\"\x81\x01\n" +
+	"\fname_changes\x18I \x03(\v2\x17.fedstore.v1.NameChangeB\x04\x88\xb5\x18\x03R\vnameChanges\x12R\n" +
+	"\x12sealed_withdrawals\x18J \x03(\v2\x1d.fedstore.v1.SealedWithdrawalB\x04\x88\xb5\x18\x03R\x11sealedWithdrawals\"n\n" +
+	"\x10SealedWithdrawal\x12\x1d\n" +
+	"\n" +
+	"project_id\x18\x01 \x01(\x04R\tprojectId\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1e\n" +
+	"\n" +
+	"ciphertext\x18\x03 \x01(\fR\n" +
+	"ciphertext\"\x81\x01\n" +
 	"\n" +
 	"NameChange\x12\x17\n" +
 	"\aname_id\x18\x01 \x01(\x04R\x06nameId\x12\x1b\n" +
@@ -991,30 +1071,32 @@ func file_fedstore_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fedstore_v1_directory_proto_goTypes = []any{
 	(SiteState)(0),               // 0: fedstore.v1.SiteState
 	(*Site)(nil),                 // 1: fedstore.v1.Site
 	(*Outage)(nil),               // 2: fedstore.v1.Outage
 	(*CredentialRevocation)(nil), // 3: fedstore.v1.CredentialRevocation
 	(*Directory)(nil),            // 4: fedstore.v1.Directory
-	(*NameChange)(nil),           // 5: fedstore.v1.NameChange
-	(*SkippedIndexes)(nil),       // 6: fedstore.v1.SkippedIndexes
-	(*User)(nil),                 // 7: fedstore.v1.User
-	(*Publisher)(nil),            // 8: fedstore.v1.Publisher
+	(*SealedWithdrawal)(nil),     // 5: fedstore.v1.SealedWithdrawal
+	(*NameChange)(nil),           // 6: fedstore.v1.NameChange
+	(*SkippedIndexes)(nil),       // 7: fedstore.v1.SkippedIndexes
+	(*User)(nil),                 // 8: fedstore.v1.User
+	(*Publisher)(nil),            // 9: fedstore.v1.Publisher
 }
 var file_fedstore_v1_directory_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.Site.state:type_name -> fedstore.v1.SiteState
 	3, // 1: fedstore.v1.Site.revocations:type_name -> fedstore.v1.CredentialRevocation
 	2, // 2: fedstore.v1.Site.outages:type_name -> fedstore.v1.Outage
 	1, // 3: fedstore.v1.Directory.sites:type_name -> fedstore.v1.Site
-	6, // 4: fedstore.v1.Directory.skipped_indexes:type_name -> fedstore.v1.SkippedIndexes
-	5, // 5: fedstore.v1.Directory.name_changes:type_name -> fedstore.v1.NameChange
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 4: fedstore.v1.Directory.skipped_indexes:type_name -> fedstore.v1.SkippedIndexes
+	6, // 5: fedstore.v1.Directory.name_changes:type_name -> fedstore.v1.NameChange
+	5, // 6: fedstore.v1.Directory.sealed_withdrawals:type_name -> fedstore.v1.SealedWithdrawal
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_directory_proto_init() }
@@ -1029,7 +1111,7 @@ func file_fedstore_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_directory_proto_rawDesc), len(file_fedstore_v1_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -612,6 +612,60 @@ func (x *AgentNarrowings) GetNarrowings() []*AgentNarrowings_Narrowing {
 	return nil
 }
 
+// WithdrawalDetails is the plaintext of a SealedWithdrawal.
+type WithdrawalDetails struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without its paths.
+	Record        *AuditRecord       `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Withdrawal    *ProjectWithdrawal `protobuf:"bytes,2,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawalDetails) Reset() {
+	*x = WithdrawalDetails{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawalDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawalDetails) ProtoMessage() {}
+
+func (x *WithdrawalDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawalDetails.ProtoReflect.Descriptor instead.
+func (*WithdrawalDetails) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WithdrawalDetails) GetRecord() *AuditRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *WithdrawalDetails) GetWithdrawal() *ProjectWithdrawal {
+	if x != nil {
+		return x.Withdrawal
+	}
+	return nil
+}
+
 type AgentRegistrations_Registration struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection *Collection            `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -623,7 +677,7 @@ type AgentRegistrations_Registration struct {
 
 func (x *AgentRegistrations_Registration) Reset() {
 	*x = AgentRegistrations_Registration{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[12]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +689,7 @@ func (x *AgentRegistrations_Registration) String() string {
 func (*AgentRegistrations_Registration) ProtoMessage() {}
 
 func (x *AgentRegistrations_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[12]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +731,7 @@ type AgentNarrowings_Narrowing struct {
 
 func (x *AgentNarrowings_Narrowing) Reset() {
 	*x = AgentNarrowings_Narrowing{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[14]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +743,7 @@ func (x *AgentNarrowings_Narrowing) String() string {
 func (*AgentNarrowings_Narrowing) ProtoMessage() {}
 
 func (x *AgentNarrowings_Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[14]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +784,7 @@ var File_fedstore_v1_restore_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"L\n" +
+	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"L\n" +
 	"\x15ReplicaExtractRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -784,7 +838,12 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\tNarrowing\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x1b\n" +
-	"\tlog_index\x18\x03 \x01(\x04R\blogIndex2T\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"\x85\x01\n" +
+	"\x11WithdrawalDetails\x120\n" +
+	"\x06record\x18\x01 \x01(\v2\x18.fedstore.v1.AuditRecordR\x06record\x12>\n" +
+	"\n" +
+	"withdrawal\x18\x02 \x01(\v2\x1e.fedstore.v1.ProjectWithdrawalR\n" +
+	"withdrawal2T\n" +
 	"\x10DirectoryWitness\x12@\n" +
 	"\x12GetCachedDirectory\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory2\xb1\x01\n" +
 	"\x0eReplicaWitness\x12[\n" +
@@ -810,7 +869,7 @@ func file_fedstore_v1_restore_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_restore_proto_rawDescData
 }
 
-var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_fedstore_v1_restore_proto_goTypes = []any{
 	(*ReplicaExtractRequest)(nil),           // 0: fedstore.v1.ReplicaExtractRequest
 	(*ReplicaExtractChunk)(nil),             // 1: fedstore.v1.ReplicaExtractChunk
@@ -823,46 +882,51 @@ var file_fedstore_v1_restore_proto_goTypes = []any{
 	(*CheckHistoryResponse)(nil),            // 8: fedstore.v1.CheckHistoryResponse
 	(*AgentRegistrations)(nil),              // 9: fedstore.v1.AgentRegistrations
 	(*AgentNarrowings)(nil),                 // 10: fedstore.v1.AgentNarrowings
-	nil,                                     // 11: fedstore.v1.ManifestCopy.BlobsEntry
-	(*AgentRegistrations_Registration)(nil), // 12: fedstore.v1.AgentRegistrations.Registration
-	nil,                                     // 13: fedstore.v1.AgentRegistrations.RegistrationsEntry
-	(*AgentNarrowings_Narrowing)(nil),       // 14: fedstore.v1.AgentNarrowings.Narrowing
-	(*Stripe)(nil),                          // 15: fedstore.v1.Stripe
-	(*Directory)(nil),                       // 16: fedstore.v1.Directory
-	(*Blob)(nil),                            // 17: fedstore.v1.Blob
-	(*Collection)(nil),                      // 18: fedstore.v1.Collection
-	(*Empty)(nil),                           // 19: fedstore.v1.Empty
+	(*WithdrawalDetails)(nil),               // 11: fedstore.v1.WithdrawalDetails
+	nil,                                     // 12: fedstore.v1.ManifestCopy.BlobsEntry
+	(*AgentRegistrations_Registration)(nil), // 13: fedstore.v1.AgentRegistrations.Registration
+	nil,                                     // 14: fedstore.v1.AgentRegistrations.RegistrationsEntry
+	(*AgentNarrowings_Narrowing)(nil),       // 15: fedstore.v1.AgentNarrowings.Narrowing
+	(*Stripe)(nil),                          // 16: fedstore.v1.Stripe
+	(*Directory)(nil),                       // 17: fedstore.v1.Directory
+	(*AuditRecord)(nil),                     // 18: fedstore.v1.AuditRecord
+	(*ProjectWithdrawal)(nil),               // 19: fedstore.v1.ProjectWithdrawal
+	(*Blob)(nil),                            // 20: fedstore.v1.Blob
+	(*Collection)(nil),                      // 21: fedstore.v1.Collection
+	(*Empty)(nil),                           // 22: fedstore.v1.Empty
 }
 var file_fedstore_v1_restore_proto_depIdxs = []int32{
-	15, // 0: fedstore.v1.ManifestCopy.stripe:type_name -> fedstore.v1.Stripe
-	11, // 1: fedstore.v1.ManifestCopy.blobs:type_name -> fedstore.v1.ManifestCopy.BlobsEntry
-	16, // 2: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.Directory
-	13, // 3: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
-	14, // 4: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
-	17, // 5: fedstore.v1.ManifestCopy.BlobsEntry.value:type_name -> fedstore.v1.Blob
-	18, // 6: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
-	12, // 7: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
-	19, // 8: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
-	0,  // 9: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
-	19, // 10: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
-	19, // 11: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
-	4,  // 12: fedstore.v1.StripeWitness.SaveManifestCopy:input_type -> fedstore.v1.ManifestCopy
-	5,  // 13: fedstore.v1.StripeWitness.GetManifestCopy:input_type -> fedstore.v1.GetManifestCopyRequest
-	6,  // 14: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
-	7,  // 15: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
-	16, // 16: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
-	1,  // 17: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
-	2,  // 18: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
-	3,  // 19: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
-	19, // 20: fedstore.v1.StripeWitness.SaveManifestCopy:output_type -> fedstore.v1.Empty
-	4,  // 21: fedstore.v1.StripeWitness.GetManifestCopy:output_type -> fedstore.v1.ManifestCopy
-	19, // 22: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
-	8,  // 23: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 0: fedstore.v1.ManifestCopy.stripe:type_name -> fedstore.v1.Stripe
+	12, // 1: fedstore.v1.ManifestCopy.blobs:type_name -> fedstore.v1.ManifestCopy.BlobsEntry
+	17, // 2: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.Directory
+	14, // 3: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
+	15, // 4: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
+	18, // 5: fedstore.v1.WithdrawalDetails.record:type_name -> fedstore.v1.AuditRecord
+	19, // 6: fedstore.v1.WithdrawalDetails.withdrawal:type_name -> fedstore.v1.ProjectWithdrawal
+	20, // 7: fedstore.v1.ManifestCopy.BlobsEntry.value:type_name -> fedstore.v1.Blob
+	21, // 8: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
+	13, // 9: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
+	22, // 10: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
+	0,  // 11: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
+	22, // 12: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
+	22, // 13: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
+	4,  // 14: fedstore.v1.StripeWitness.SaveManifestCopy:input_type -> fedstore.v1.ManifestCopy
+	5,  // 15: fedstore.v1.StripeWitness.GetManifestCopy:input_type -> fedstore.v1.GetManifestCopyRequest
+	6,  // 16: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
+	7,  // 17: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
+	17, // 18: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
+	1,  // 19: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
+	2,  // 20: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
+	3,  // 21: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
+	22, // 22: fedstore.v1.StripeWitness.SaveManifestCopy:output_type -> fedstore.v1.Empty
+	4,  // 23: fedstore.v1.StripeWitness.GetManifestCopy:output_type -> fedstore.v1.ManifestCopy
+	22, // 24: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
+	8,  // 25: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_restore_proto_init() }
@@ -870,6 +934,7 @@ func file_fedstore_v1_restore_proto_init() {
 	if File_fedstore_v1_restore_proto != nil {
 		return
 	}
+	file_fedstore_v1_audit_proto_init()
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_manifest_proto_init()
@@ -880,7 +945,7 @@ func file_fedstore_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_restore_proto_rawDesc), len(file_fedstore_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -266,6 +266,10 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 		return err
 	}
 	r.CarriedOver = append(r.CarriedOver, changes...)
+	if changes, err = sharing.CarryOverWithdrawals(tx, r.backupIndexes[raftgroup.Access]); err != nil {
+		return err
+	}
+	r.CarriedOver = append(r.CarriedOver, changes...)
 	if err := r.publishStages(tx, entry); err != nil {
 		return err
 	}

@@ -242,6 +242,9 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 	}
 	pager := newAuditPager(func(page *pb.AuditPage) error {
 		page.IsFiltered = true
+		for _, record := range page.Records {
+			record.StageId = 0 // The key of the project's sealed withdrawals derives from its first stage ID.
+		}
 		return send(page)
 	})
 	filter := &auditFilter{

@@ -37,6 +37,7 @@ func CarryOver(tx kv.Writer, directories []*pb.Directory, laterStates []kv.Reade
 	slices.SortFunc(directories, func(a, b *pb.Directory) int { return cmp.Compare(b.Version, a.Version) })
 	for _, later := range directories {
 		addNameChanges(directory, later.NameChanges...)
+		addSealedWithdrawals(directory, later.SealedWithdrawals...)
 		lostVersion := max(later.FederationVersion, later.LostFederationVersion)
 		if lostVersion > directory.FederationVersion {
 			directory.LostFederationVersion = max(directory.LostFederationVersion, lostVersion)

@@ -39,7 +39,7 @@ func (t *transaction) updateTopologyVersion() error {
 // extractTopology omits the fields that one site can change at any rate, and that decide no departure.
 func extractTopology(directory *pb.Directory) *pb.Directory {
 	topology := proto.CloneOf(directory)
-	topology.Version, topology.TopologyVersion, topology.NameChanges = 0, 0, nil
+	topology.Version, topology.TopologyVersion, topology.NameChanges, topology.SealedWithdrawals = 0, 0, nil, nil
 	for _, site := range topology.Sites {
 		site.PledgeBytes, site.LinkBytesPerSecond, site.RepairBytesPerSecond = 0, 0, 0
 		site.CoreAddress, site.GatewayAddresses, site.DisabledUsers, site.AdminRevocationIndex = "", nil, nil, 0

@@ -202,14 +202,17 @@ func (m *mutation) removeItems(paths []*pb.ProjectPath, tagName string) (*pb.Sha
 	if err := m.withdrawItems(project, tagName, withdrawals); err != nil {
 		return nil, err
 	}
+	var result *pb.SharingResult
 	if project.Frozen || tagName != "" {
 		record.Tag = tagName
-		return m.saveProject(project, record)
+		result, err = m.saveProject(project, record)
+	} else if err = m.appendItemChange(project, change); err == nil {
+		result, err = m.saveRemoval(project, record)
 	}
-	if err := m.appendItemChange(project, change); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return m.saveRemoval(project, record)
+	return result, m.sealWithdrawal(project, record)
 }
 
 // appendItemChange stores change under the version that saveProject creates next.

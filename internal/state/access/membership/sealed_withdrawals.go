@@ -1,0 +1,43 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+const (
+	// maxSealedTotalBytes bounds the ciphertexts in the directory, which every node and profile caches.
+	maxSealedTotalBytes = 64 << 10
+	// maxSealedBytes keeps one withdrawal from displacing all others.
+	maxSealedBytes = maxSealedTotalBytes / 8
+)
+
+// RecordWithdrawal adds sealed, which entry makes for a user of actorSite, to the directory, unless its ciphertext
+// exceeds maxSealedBytes.
+func RecordWithdrawal(tx kv.Writer, entry kv.LogEntry, actorSite string, sealed *pb.SealedWithdrawal) error {
+	directory, err := GetDirectory(tx)
+	if err != nil || len(sealed.Ciphertext) > maxSealedBytes {
+		return err
+	}
+	addSealedWithdrawals(directory, sealed)
+	_, err = (&transaction{Writer: tx, entry: entry, actorSite: actorSite, directory: directory}).saveDirectory()
+	return err
+}
+
+// addSealedWithdrawals keeps the newest withdrawals within maxSealedTotalBytes.
+func addSealedWithdrawals(directory *pb.Directory, added ...*pb.SealedWithdrawal) {
+	all := slices.Concat(directory.SealedWithdrawals, added)
+	slices.SortStableFunc(all, func(a, b *pb.SealedWithdrawal) int { return cmp.Compare(b.LogIndex, a.LogIndex) })
+	all = slices.CompactFunc(all, func(a, b *pb.SealedWithdrawal) bool { return a.LogIndex == b.LogIndex })
+	directory.SealedWithdrawals = nil
+	totalBytes := 0
+	for _, sealed := range all {
+		totalBytes += len(sealed.Ciphertext)
+		if totalBytes <= maxSealedTotalBytes {
+			directory.SealedWithdrawals = append(directory.SealedWithdrawals, sealed)
+		}
+	}
+}
