@@ -11,8 +11,7 @@ history exceed all those of the continued one.
 **Fix.** Such a restore takes the expulsions, revocations and disabled users of the newest directory. The two histories' generations
 have no order, so each revocation that the backup has not inherited covers all earlier credentials of its name.
 
-**Cost.** Credentials that followed such a revocation must be issued again. The other changes of the continued history are still
-discarded, as the refusal and the runbook say.
+**Cost.** Credentials that followed such a revocation must be issued again.
 
 **Tests.** `TestBackupOfAnUndoneRestoreTakesTheRevocationsOfTheContinuedHistory`,
 `test/reproductions/access/backup_of_undone_restore_revives_credentials.py`.

@@ -248,7 +248,9 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 		return err
 	}
 	r.CarriedOver = append(r.CarriedOver, changes...)
+	sharedIndex := r.backupIndexes[raftgroup.Access]
 	if isUnknownHistory {
+		sharedIndex = 0 // The backup may lack any entry of the continued history.
 		if changes, err = membership.CarryOverOtherHistory(tx, entry, r.core.Trust.GetDirectory()); err != nil {
 			return err
 		}
@@ -262,11 +264,11 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 		r.CarriedOver = append(r.CarriedOver, carried.Descriptions...)
 		r.untaggedProjectIDs = append(r.untaggedProjectIDs, carried.UntaggedProjectIDs...)
 	}
-	if changes, err = sharing.CarryOverNameChanges(tx, entry, r.backupIndexes[raftgroup.Access]); err != nil {
+	if changes, err = sharing.CarryOverNameChanges(tx, entry, sharedIndex); err != nil {
 		return err
 	}
 	r.CarriedOver = append(r.CarriedOver, changes...)
-	if changes, err = sharing.CarryOverWithdrawals(tx, r.backupIndexes[raftgroup.Access]); err != nil {
+	if changes, err = sharing.CarryOverWithdrawals(tx, sharedIndex); err != nil {
 		return err
 	}
 	r.CarriedOver = append(r.CarriedOver, changes...)

@@ -12,13 +12,16 @@ import (
 
 // CarryOverOtherHistory gives the backup in tx the expulsions, revocations and disabled users of other, a directory
 // that does not continue the backup's history, and describes the changes. The generations of two histories have no
-// order, so such a revocation covers all credentials that precede the restore at entry.
+// order, so such a revocation covers all credentials that precede the restore at entry. The directory also gets
+// other's name changes and sealed withdrawals.
 func CarryOverOtherHistory(tx kv.Writer, entry kv.LogEntry, other *pb.Directory) (changes []string, _ error) {
 	directory, err := GetDirectory(tx)
 	if err != nil {
 		return nil, err
 	}
 	c := &carryOver{Writer: tx, directory: directory}
+	addNameChanges(directory, other.GetNameChanges()...)
+	addSealedWithdrawals(directory, other.GetSealedWithdrawals()...)
 	for _, site := range directory.Sites {
 		otherSite := proto.CloneOf(FindSite(other, site.Name))
 		if otherSite.GetId() != site.Id {

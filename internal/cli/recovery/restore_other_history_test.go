@@ -1,0 +1,46 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/core/backup"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+)
+
+func TestBackupOfAnUndoneRestoreTakesALaterUnpublication(t *testing.T) {
+	state, entry := kv.NewMemory(), kv.LogEntry{Index: 1000, Version: version.Fenced}
+	members := membershiptest.NewBuilder(t, state)
+	members.CreateFederation(1, &pb.Site{Name: "a", Regions: []string{"valley"}})
+	members.AddUser("a", "ada")
+	members.AddPublisher("a", "agent", "ada")
+	applyCommand := func(command *pb.SharingCommand) {
+		entry.Index, command.User, command.Name = entry.Index+1, "ada@a", "draft"
+		_, err := sharing.Apply(state, entry, command)
+		require.NoError(t, err)
+	}
+	options := &pb.CollectionOptions{AgentSite: "a", AgentName: "agent", Root: []byte("/draft")}
+	applyCommand(&pb.SharingCommand{Command: &pb.SharingCommand_RegisterCollection{RegisterCollection: options}})
+	undone := state.Clone()
+	require.NoError(t, membership.PrepareRestore(undone, kv.LogEntry{Index: 1 << 40}, "a"))
+	applyCommand(&pb.SharingCommand{Command: &pb.SharingCommand_UnpublishCollection{UnpublishCollection: &pb.Empty{}}})
+	continued, err := membership.GetDirectory(state)
+	require.NoError(t, err)
+
+	r := &restoration{
+		core:          stoppedCore{Runtime: &node.Runtime{Config: &config.Node{Site: "a"}, Trust: identity.NewTrust(continued)}},
+		options:       restoreOptions{allowsDataLoss: true, allowsUnknownRestrictions: true},
+		backupIndexes: backup.Indexes{1 << 40},
+	}
+	require.NoError(t, r.adaptAccess(undone, kv.LogEntry{Index: 1 << 41, Version: version.Fenced}))
+	require.Equal(t, []string{"collection draft is unpublished"}, r.CarriedOver)
+}
