@@ -19,6 +19,10 @@ const (
 	caughtUpHeartbeats = 4
 	// transferTimeoutHeartbeats bounds the time for which a leader transfer holds commands back.
 	transferTimeoutHeartbeats = 3
+	// maxSubstitutionTicks is how long a former voter that is not needed fills in for a silent target voter.
+	maxSubstitutionTicks = 60 * heartbeatTicks
+	// toleratedFailureCount is the number of site losses that a durable copy survives.
+	toleratedFailureCount = 2
 )
 
 // leadership is a leader's state within one term.
@@ -145,18 +149,39 @@ func (g *group) chooseVoters() []uint64 {
 			substitutes = append(substitutes, id)
 		}
 	}
-	voters = append(voters, substitutes[:min(len(substitutes), max(len(r.targetVoters)-len(voters), 0))]...)
-	activeCount := 0
-	for _, id := range voters {
-		if r.isMemberActive(id) {
-			activeCount++
-		}
-	}
-	if activeCount < getMajority(len(voters)) {
+	voters = append(voters, substitutes[:min(len(substitutes), g.countNeededSubstitutes(voters))]...)
+	if r.countActiveMembers(voters) < getMajority(len(voters)) {
 		return current
 	}
 	slices.Sort(voters)
 	return voters
+}
+
+func (r *Replica) countActiveMembers(raftIDs []uint64) (activeCount int) {
+	for _, id := range raftIDs {
+		if r.isMemberActive(id) {
+			activeCount++
+		}
+	}
+	return activeCount
+}
+
+// countNeededSubstitutes returns the number of target voters that are not among readyVoters. If readyVoters tolerate
+// toleratedFailureCount more failures, it omits those that have long been silent, since a substitute cannot leave the
+// federation, and only this leader may lack the link.
+func (g *group) countNeededSubstitutes(readyVoters []uint64) int {
+	r := g.replica
+	mayShrink := g.leadership.stableHeartbeats*heartbeatTicks >= maxSubstitutionTicks &&
+		r.countActiveMembers(readyVoters) >= getMajority(len(readyVoters))+toleratedFailureCount
+	neededCount := 0
+	for _, siteID := range r.targetVoters {
+		isReady := slices.ContainsFunc(readyVoters, func(id uint64) bool { return GetSiteID(id) == siteID })
+		p := r.getPeer(siteID)
+		if isOmitted := mayShrink && p != nil && p.silentTicks >= maxSubstitutionTicks; !isReady && !isOmitted {
+			neededCount++
+		}
+	}
+	return neededCount
 }
 
 func makeChange(changeType raftpb.ConfChangeType, raftID uint64) *raftpb.ConfChangeSingle {
