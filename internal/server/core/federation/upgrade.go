@@ -68,11 +68,9 @@ func (s *service) runUpgradePass(ctx context.Context) error {
 		}
 		blockers = append(blockers, releases[i].GetUpgradeBlockers()...)
 	}
-	canRollBack := func(release *pb.SiteRelease) bool { return release.GetRollbackVersion() < version.Supported }
-	for i := 0; len(blockers) > 0 && i < len(sites); i++ {
-		if !canRollBack(releases[i]) {
-			blockers = append(blockers, fmt.Sprintf("%s can no longer go back to its previous release", sites[i].Name))
-		}
+	isBlocked := len(blockers) > 0
+	if isPending {
+		blockers = append(blockers, describeRollbacks(sites, releases, isBlocked)...)
 	}
 	s.replica.SetUpgradeBlockers(blockers)
 	s.releases.mutex.Lock()
@@ -81,7 +79,7 @@ func (s *service) runUpgradePass(ctx context.Context) error {
 
 	// A stale directory may lack a site that still runs the previous release.
 	isCurrent := s.replica.GetStaleness(raftgroup.Access) < maxDirectoryStaleness && s.runtime.Trust.GetDirectory() == directory
-	if !isPending || len(blockers) > 0 || !isCurrent {
+	if !isPending || isBlocked || !isCurrent {
 		return nil
 	}
 	if s.replica.GetRollbackVersion() < version.Supported {
@@ -96,4 +94,20 @@ func (s *service) runUpgradePass(ctx context.Context) error {
 	defer cancel()
 	activation := &pb.ActivateVersionCommand{ExpectedDirectoryVersion: directory.Version}
 	return s.replica.Activate(ctx, &pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{ActivateVersion: activation}})
+}
+
+func canRollBack(release *pb.SiteRelease) bool {
+	return release.GetRollbackVersion() < version.Supported
+}
+
+// describeRollbacks names the sites that have ended their rollback if isBlocked, and otherwise those that have not.
+func describeRollbacks(sites []*pb.Site, releases []*pb.SiteRelease, isBlocked bool) (descriptions []string) {
+	for i, site := range sites {
+		if isBlocked && !canRollBack(releases[i]) {
+			descriptions = append(descriptions, fmt.Sprintf("%s can no longer go back to its previous release", site.Name))
+		} else if !isBlocked && canRollBack(releases[i]) {
+			descriptions = append(descriptions, fmt.Sprintf("the core of %s has yet to reach every site", site.Name))
+		}
+	}
+	return descriptions
 }
