@@ -18,12 +18,20 @@ works for a backup of any version. A further restore takes it from the surviving
 version 3, the directory lists the last 1,024 of both, by the name's ID, so any core or gateway tells the restore. Each
 now changes the directory, which grows by some tens of KiB at most, and shows every member who received a name's ID.
 
-**Still open.** A project's owner reads what a contributor withdrew. The directory cannot record withdrawals in the
-same way: their paths, or hashes of those, would reveal file names to every member, and have no bound. Recording only
-the collection would make the restore withdraw all its files, for good from tags and frozen projects, which breaks the
-promise that the backup's copies are readable. Neither was built. Version 2 records no transfer outside the replicas.
+**Third fix.** A project's owner, who needs no grant, read what a contributor had withdrawn. Paths or their hashes in the directory
+would reveal file names to every member, and recording only the collection would withdraw all its files from tags for good. So under
+version 3 the directory has each contributor's withdrawal encrypted. The key derives from the random 64-bit ID of the project's first
+stage and from its creation time, which every backup with its items already has. The restore decrypts the records, and applies them as
+those of a replica. `audit` no longer sends stage IDs.
+
+**Its cost.** Each such withdrawal changes the directory, which holds up to 64 KiB of them, and shows every member the project's ID and
+the length. A manager who kept the raw audit replies of an earlier release can decrypt that project's records.
+
+**Still open.** The directory must be bounded, so it lacks a withdrawal with over 8 KiB of paths, and those before the last 64 KiB.
+Nor does it have an owner's own removals, which matters if the project was transferred later. Version 2 records nothing there.
 
 **Tests.** `TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica`,
-`TestRestoreTakesTransfersAndUnpublicationsFromACachedDirectory`, and in `test/reproductions/access/`:
-`restore_without_replica_undoes_removal.py`, `restore_without_replica_undoes_transfer.py`, and
-`restore_without_replica_undoes_withdrawal.py`, an expected failure.
+`TestRestoreTakesTransfersAndUnpublicationsFromACachedDirectory`, `TestRestoreTakesAWithdrawalFromACachedDirectory`,
+`TestSealedWithdrawalsAreBoundedAndNeedTheFirstStage`, and in `test/reproductions/access/`:
+`restore_without_replica_undoes_removal.py`, `restore_without_replica_undoes_transfer.py`,
+`restore_without_replica_undoes_withdrawal.py`, and `restore_without_replica_undoes_large_withdrawal.py`, an expected failure.
