@@ -13,6 +13,9 @@ const failurePenalty = 3
 // overPledgePenalty ranks a move inside a site, whose pledge cannot hold both copies, behind the owner's site.
 const overPledgePenalty = 2
 
+// adoptingStorePenalty ranks a store that has received the disks of the group behind the owner's site.
+const adoptingStorePenalty = 2
+
 // removedFragmentPenalty ranks a site for which HasRemovedFragment holds behind a store with two failures.
 const removedFragmentPenalty = 2*failurePenalty + 1
 
@@ -69,7 +72,9 @@ func (p *Planner) newReplacement(
 		target, ok = p.newCandidate(stripe, site, store, groupBytes)
 		target.penalty++
 	case store.Name != current.Store && CountFailedDisks(store, current) <= 1:
-		// The disks of the group have moved to store, which is about to adopt it.
+		// The disks of the group have moved to store, which adopts it unless too few of its fragments are intact.
+		target, ok = p.rankCandidate(site, store, groupBytes), !p.Table.IsReadable(current)
+		target.penalty = adoptingStorePenalty
 	case !p.Table.IsReadable(current):
 		// A repair inside a site needs no pledge.
 		target, ok = p.rankCandidate(site, store, groupBytes), true
@@ -148,7 +153,8 @@ func mayChangeStore(table *Table, stripe *pb.Stripe) bool {
 }
 
 // listHeldDisks serves a site that may hold bytes of the same group. diskIDs keeps each fragment on its
-// disk of store where that is usable, and excludedIDs lists the disks that cannot take another fragment.
+// disk where store can use that, also if it came from another store. excludedIDs lists the disks that cannot
+// take another fragment.
 func listHeldDisks(site *pb.StorageSite, store *pb.StorageStore, placements []groupPlacement, fragmentBytes uint64,
 ) (diskIDs, excludedIDs []uint64) {
 	diskIDs = make([]uint64, len(placements[0].group.Fragments))
@@ -159,7 +165,7 @@ func listHeldDisks(site *pb.StorageSite, store *pb.StorageStore, placements []gr
 		for i, fragment := range placement.group.Fragments {
 			excludedIDs = append(excludedIDs, fragment.DiskId)
 			disk := GetDisk(store, fragment.DiskId)
-			if diskIDs[i] == 0 && placement.group.Store == store.Name && disk != nil && canStore(disk, fragmentBytes) {
+			if diskIDs[i] == 0 && disk != nil && canStore(disk, fragmentBytes) {
 				diskIDs[i] = disk.Id
 			}
 		}

@@ -150,7 +150,7 @@ func validateGroup(stripe *pb.Stripe, placement groupPlacement, table *Table, ch
 }
 
 // validateSharedSite accepts two placements at one site only if they are the same group, in the same store
-// unless mayChangeStore, and no disk holds different fragments of it or belongs to both stores.
+// unless mayChangeStore, and no disk holds different fragments of it.
 func validateSharedSite(table *Table, stripe *pb.Stripe, live, other groupPlacement) error {
 	site, isOtherStore := live.group.Site, live.group.Store != other.group.Store
 	if live.groupIndex != other.groupIndex || isOtherStore && !mayChangeStore(table, stripe) {
@@ -159,11 +159,12 @@ func validateSharedSite(table *Table, stripe *pb.Stripe, live, other groupPlacem
 		}
 		return newRefusal("stripe %d has groups %d and %d at site %q", stripe.Id, live.groupIndex, other.groupIndex, site)
 	}
-	// Only a generation after the retirement can be told from the file that is to be deleted.
-	deletionPending := other.retired && live.group.Generation < other.logIndex
+	// Only a generation after the retirement can be told from the file that is to be deleted. A disk that has
+	// changed stores has one file for both placements, which a deletion keeps while either references the disk.
+	deletionPending := other.retired && !isOtherStore && live.group.Generation < other.logIndex
 	for i, fragment := range live.group.Fragments {
 		for j, otherFragment := range other.group.Fragments {
-			if fragment.DiskId == otherFragment.DiskId && (i != j || deletionPending || isOtherStore) {
+			if fragment.DiskId == otherFragment.DiskId && (i != j || deletionPending) {
 				return newRefusal("disk %d of site %q may still hold fragment %d of group %d of stripe %d", fragment.DiskId, site, j, other.groupIndex, stripe.Id)
 			}
 		}
