@@ -25,7 +25,8 @@ that has exited before the next one lists is not affected.
 broken after a crash. A program with a pool of connections that fetches a changed object again in that time can get 412
 for up to 150 s.
 
-**Still open.** A proxy that closes its connection to the gateway before the listing, and breaks the client's after it.
+**Still open.** A proxy that the gateway cannot [recognize](pooling_proxy_hides_broken_download.md), such as a CONNECT
+tunnel, and that closes its connection to the gateway before the listing, and breaks the client's after it.
 The gateway then sees a complete GET, a close, a listing and a GET on a new connection, which is exactly what two correct
 syncs send: s3transfer repeats with a new invocation ID and no validator. So any refusal would also stop the documented
 repeated sync. A listing also hides the change if the first job is suspended until 90 s after the second one's GET, if
@@ -34,4 +35,4 @@ about 16,000 later downloads have broken, and from another job's next page by `m
 **Tests.** `TestS3ListingDoesNotHideAChangeFromABrokenDownload`, `TestUnfinishedDownloadExcludesOtherVersions`,
 `TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy`, and in `test/reproductions/wrong`:
 `shared_s3_key_hides_change.py` and `proxy_hides_broken_download_of_shared_key.py`.
-`buffering_proxy_hides_broken_download.py` is an expected failure.
+`tunnel_hides_broken_download.py` is an expected failure.

@@ -104,11 +104,14 @@ func TestS3RevocationDuringAGetIsNotAnAbsentKey(t *testing.T) {
 func TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy(t *testing.T) {
 	t.Parallel()
 	federation := startFederation(t, 2, map[string][]byte{
-		"held": []byte("first"), "pooled": []byte("first"), "reused": []byte("first"),
+		"held": []byte("first"), "pooled": []byte("first"), "reused": []byte("first"), "forwarded": []byte("first"),
 	})
 	reader, userAgent := newS3Client(t, federation, readerSite), []string{"User-Agent", "aws-cli/1.45.11"}
 	proxy := *reader
 	proxy.http = &http.Client{Transport: reader.http.Transport.(*http.Transport).Clone()}
+	// The next request on the connection of a known proxy may be another client's.
+	require.Equal(t, http.StatusOK, proxy.sendRequest(t, http.MethodGet, "/study/data/forwarded",
+		append(userAgent, "Via", "1.1 proxy")...).status)
 	for _, name := range []string{"reused", "held"} {
 		require.Equal(t, http.StatusOK, proxy.sendRequest(t, http.MethodGet, "/study/data/"+name, userAgent...).status)
 	}
@@ -117,12 +120,15 @@ func TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy(t *testing.T) {
 	defer pool.http.CloseIdleConnections()
 	require.Equal(t, http.StatusOK,
 		pool.sendRequest(t, http.MethodGet, "/study/data/pooled", "User-Agent", "Boto3/1.40.0 Botocore/1.40.0").status)
-	federation.WriteFiles(t, "data", map[string][]byte{"held": []byte("2"), "pooled": []byte("2"), "reused": []byte("2")})
+	federation.WriteFiles(t, "data", map[string][]byte{
+		"held": []byte("2"), "pooled": []byte("2"), "reused": []byte("2"), "forwarded": []byte("2"),
+	})
 	federation.RunAsUser(t, ownerSite, "project", "update", "study")
 	require.Equal(t, http.StatusOK, reader.sendRequest(t, http.MethodGet, "/study").status)
 	proxy.http.CloseIdleConnections()
 	for name, expected := range map[string]int{
 		"held": http.StatusPreconditionFailed, "pooled": http.StatusPreconditionFailed, "reused": http.StatusOK,
+		"forwarded": http.StatusPreconditionFailed,
 	} {
 		assert.Equal(t, expected, reader.sendRequest(t, http.MethodGet, "/study/data/"+name, userAgent...).status, name)
 	}

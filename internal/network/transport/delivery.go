@@ -20,7 +20,7 @@ func WithWebConnection(ctx context.Context, connection net.Conn) context.Context
 }
 
 // AfterReply has observe called when the client sends its next request on the connection of ctx, or when that closes.
-// Only a next request shows that the reply has also passed every proxy.
+// Only a next request shows that the reply has also passed a proxy that does not pool its connections.
 func AfterReply(ctx context.Context, observe func(isReused bool)) {
 	if connection, isWeb := ctx.Value(webConnectionKey{}).(*secureConnection); isWeb {
 		connection.afterReply = observe

@@ -64,7 +64,8 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.S
 	})
 	access.versions = s3.NewVersionLog(runtime.Config.StateDirectories, access.clock)
 	logServices := access.versions.NewServices(runtime)
-	access.buckets = s3.NewHandler(access.site, access.issuer, clients, access.versions, access.clock)
+	access.buckets = s3.NewHandler(access.site, runtime.Config.AdvertiseAddress, access.issuer, clients, access.versions,
+		access.clock)
 	access.console = console.New(clients, access.findUser)
 	pb.RegisterWebAccessServer(runtime.Server, access)
 	connections := transport.NewConnectionQueue(&net.TCPAddr{})

@@ -86,7 +86,11 @@ func (t *downloadTable) beginDownload(key accessKey, record versionRecord) (*dow
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	var current *download
+	var abandoned []*download
 	for _, known := range shard.downloads {
+		if known.activeCount == 0 {
+			abandoned = append(abandoned, known)
+		}
 		if known.record == record {
 			current = known
 		} else if known.hasObject(record) {
@@ -94,9 +98,8 @@ func (t *downloadTable) beginDownload(key accessKey, record versionRecord) (*dow
 		}
 	}
 	if current == nil {
-		oldestIndex := slices.IndexFunc(shard.downloads, func(known *download) bool { return known.activeCount == 0 })
-		if len(shard.downloads) >= maxShardDownloadCount && oldestIndex >= 0 {
-			t.removeDownload(shard, shard.downloads[oldestIndex])
+		if len(abandoned) >= maxShardDownloadCount {
+			t.removeDownload(shard, abandoned[0])
 		}
 		current = &download{fileName: getDayPrefix(key) + "." + hex.EncodeToString(record[:]), record: record}
 		if err := requireCopy(t.mirror.ApplyToDisks(func(_ int, directory string) error {
@@ -125,7 +128,8 @@ func (t *downloadTable) recordShownVersions(key accessKey, bucket string, files 
 }
 
 // endDeliveredDownload is endDownload for a reply that the peer's TCP has acknowledged, once its connection has
-// another request or has closed. The peer may be a proxy, which closes it when the download breaks.
+// another request or has closed, or a known proxy has had repetitionTimeout to forward it. The peer may be an unknown
+// proxy, which closes the connection when the download breaks.
 func (t *downloadTable) endDeliveredDownload(ended *download, isReused bool) {
 	shard := &t.shards[ended.record.getShardIndex()]
 	shard.mutex.Lock()

@@ -58,3 +58,21 @@ func TestDeliveredDownloadStaysOnlyIfItWasSupersededAndItsConnectionCloses(t *te
 		}
 	})
 }
+
+func TestActiveDownloadsDoNotEvictABrokenOne(t *testing.T) {
+	table := &downloadTable{mirror: mirrorlog.New([]string{t.TempDir()}, downloadDirectory)}
+	broken, err := table.beginDownload(testKey, newVersionRecord(testKey, "bucket", client.Entry{}))
+	require.NoError(t, err)
+	table.endDownload(broken, false)
+	shard := &table.shards[broken.record.getShardIndex()]
+	for _, activeCount := range []int{1, 0} {
+		for range maxShardDownloadCount {
+			shard.downloads = append(shard.downloads, &download{activeCount: activeCount})
+		}
+		other := broken.record
+		other[len(objectDigest{})-1] += byte(1 + activeCount)
+		_, err = table.beginDownload(testKey, other)
+		require.NoError(t, err)
+		require.Equal(t, activeCount > 0, shard.downloads[0] == broken)
+	}
+}

@@ -85,10 +85,27 @@ func (c *call) sendRepeatableReply(file *client.File, reply web.Reply) error {
 	}
 	ctx, cancel := context.WithTimeout(c.request.Context(), deliveryTimeout)
 	defer cancel()
-	if isDelivered = transport.WaitForDelivery(ctx, c.response) == nil; isDelivered {
+	isDelivered = transport.WaitForDelivery(ctx, c.response) == nil
+	switch {
+	case !isDelivered:
+	case isProxied(c.request, c.address):
+		// A proxy may close its connection, or reuse it for another client, while it still holds the reply.
+		time.AfterFunc(repetitionTimeout, func() { downloads.endDeliveredDownload(begun, false) })
+	default:
 		transport.AfterReply(ctx, func(isReused bool) { downloads.endDeliveredDownload(begun, isReused) })
 	}
 	return nil
+}
+
+// isProxied reports whether request has a proxy's header, or was sent to another address than gatewayAddress.
+// The signature covers Host, so a proxy cannot rewrite it.
+func isProxied(request *http.Request, gatewayAddress string) bool {
+	for _, name := range []string{"Via", "Forwarded", "X-Forwarded-For"} {
+		if request.Header.Get(name) != "" {
+			return true
+		}
+	}
+	return !strings.EqualFold(strings.TrimSuffix(request.Host, ":443"), strings.TrimSuffix(gatewayAddress, ":443"))
 }
 
 // explainReadError looks file up again after a refusal, which a source also gives after a revocation or an update.

@@ -39,7 +39,9 @@ var knownParameters = []string{
 
 // Handler serves the endpoint for the users of one site.
 type Handler struct {
-	site     string
+	site string
+	// address is the gateway's advertised HOST:PORT.
+	address  string
 	issuer   *Issuer
 	clock    *identity.Clock
 	clients  *web.Clients
@@ -48,9 +50,9 @@ type Handler struct {
 
 // NewHandler returns a handler that accepts the credentials of issuer.
 func NewHandler(
-	site string, issuer *Issuer, clients *web.Clients, versions *VersionLog, clock *identity.Clock,
+	site, address string, issuer *Issuer, clients *web.Clients, versions *VersionLog, clock *identity.Clock,
 ) *Handler {
-	return &Handler{site: site, issuer: issuer, clients: clients, versions: versions, clock: clock}
+	return &Handler{site: site, address: address, issuer: issuer, clients: clients, versions: versions, clock: clock}
 }
 
 // call is one authenticated request.
