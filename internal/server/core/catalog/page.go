@@ -35,6 +35,8 @@ type query struct {
 	includeExtents  bool
 	// includeParents adds the entries of type PARENT_DIRECTORY to a recursive query.
 	includeParents bool
+	// keepsEmptiedParents leaves that type to a snapshot's parent directories that have no entry beneath them.
+	keepsEmptiedParents bool
 	// isForProtect is pb.ListRequest.is_for_protect.
 	isForProtect bool
 	// atNanos and snapshotID are those of pb.ResolveFetchRequest. A page needs snapshotID if either is set.

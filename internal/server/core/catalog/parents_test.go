@@ -8,6 +8,8 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 func newParent(collectionID uint64, path string, mode uint32) *pb.FileVersion {
@@ -61,4 +63,43 @@ func TestParentDirectoriesAreListedOnceAcrossPages(t *testing.T) {
 	}
 	f.publishFiles(files...)
 	f.requireListing(alice, &pb.ListRequest{Name: "data", Recursive: true, IncludeParentDirectories: true}, expected...)
+}
+
+// commitSnapshot records files, whose copies must exist, and the deletion of deletedPath, which must sort after them.
+func (f *fixture) commitSnapshot(collectionID uint64, deletedPath string, files ...*pb.FileVersion) {
+	applyCommand := func(command *pb.SnapshotCommand) *pb.SnapshotResult {
+		command.CollectionId = collectionID
+		result, err := f.stripes.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}})
+		require.NoError(f.t, err)
+		return result.Snapshot
+	}
+	request := &pb.OpenStageRequest{RequestId: []byte(deletedPath)}
+	stageID := applyCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_OpenStage{OpenStage: request}}).Opened.StageId
+	var batch durability.EntryBatch
+	for _, file := range files {
+		batch.AddEntry(file.Path, durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
+	}
+	batch.AddEntry([]byte(deletedPath), nil)
+	entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: batch.Packed}
+	applyCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}})
+	committed := applyCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_CommitStage{CommitStage: stageID}})
+	require.Len(f.t, committed.Snapshots, 1)
+}
+
+func TestEmptiedDirectoryOfASnapshotIsListed(t *testing.T) {
+	f := newFixture(t)
+	id := f.registerCollection("data")
+	sibling, file := newFile(id, "d/e.txt", 1), newFile(id, "d/e/f", 2)
+	f.saveFiles(sibling, file)
+	f.commitSnapshot(id, "z", newParent(id, "", 0o700), newParent(id, "d", 0o750), newParent(id, "d/e", 0o710), sibling, file)
+	f.commitSnapshot(id, "d/e/f")
+	f.requireListing(alice, &pb.ListRequest{Name: "data", Recursive: true, SnapshotId: new(uint64(1))},
+		"d/e.txt=1 durable superseded", "d/e/f=2 durable superseded")
+	f.requireListing(alice, &pb.ListRequest{Name: "data", Recursive: true, SnapshotId: new(uint64(2))},
+		"d/e=0 superseded", "d/e.txt=1 durable superseded")
+	fetched, err := f.resolveFetch(alice, &pb.ResolveFetchRequest{
+		Name: "data", Path: []byte("d/e"), IncludeParentDirectories: true, SnapshotId: new(uint64(2)),
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"=0", "d=0", "d/e=0 superseded"}, fetched)
 }

@@ -85,7 +85,10 @@ type snapshotCursor struct {
 	// snapshot is nil for the copies outside snapshots.
 	snapshot *pb.Snapshot
 	// scopeEnd, if not nil, follows the subtree of the query.
-	scopeEnd []byte
+	scopeEnd            []byte
+	keepsEmptiedParents bool
+	// isEmptied is set if file was recorded as a parent directory, and so needs no copy.
+	isEmptied bool
 	// file is the version that Seek found. isFromBase is set if the snapshot has no entry for it.
 	file                  *pb.FileVersion
 	isFromBase, isMissing bool
@@ -97,7 +100,7 @@ func newSnapshotCursor(reader kv.Reader, collection *pb.Collection, q *query) (*
 	if err != nil {
 		return nil, err
 	}
-	c := &snapshotCursor{tree: tree, collection: collection}
+	c := &snapshotCursor{tree: tree, collection: collection, keepsEmptiedParents: q.keepsEmptiedParents}
 	if len(q.path) > 0 {
 		c.scopeEnd = names.AppendSubtreeEnd(nil, q.path)
 	}
@@ -120,14 +123,33 @@ func newSnapshotCursor(reader kv.Reader, collection *pb.Collection, q *query) (*
 // Close returns the error, if any, that ended the iteration.
 func (c *snapshotCursor) Close() error { return errors.Join(c.err, c.tree.Close(), c.base.Close()) }
 
-// Seek implements names.PathCursor.
+// Seek implements names.PathCursor. A protect of a deleted path may leave a parent directory without entries, which is
+// then an empty directory of the snapshot.
 func (c *snapshotCursor) Seek(target []byte) ([]byte, bool) {
+	path, found := c.seekEntry(target, c.scopeEnd)
+	c.isEmptied = found && len(path) > 0 && !c.keepsEmptiedParents && c.IsParent() && !c.hasEntryBeneath(path)
+	if c.isEmptied {
+		c.file.Type = pb.EntryType_ENTRY_TYPE_DIRECTORY
+	}
+	return path, found && c.err == nil
+}
+
+// hasEntryBeneath keeps the result of the last seekEntry.
+func (c *snapshotCursor) hasEntryBeneath(directory []byte) bool {
+	probe := *c
+	_, found := probe.seekEntry(append(bytes.Clone(directory), '/'), names.AppendSubtreeEnd(nil, directory))
+	c.err = probe.err
+	return found
+}
+
+// seekEntry finds the least path of the snapshot in [target, end). A nil end is unbounded.
+func (c *snapshotCursor) seekEntry(target, end []byte) ([]byte, bool) {
 	for c.err == nil {
 		path, found := c.tree.SeekPath(target, false)
 		if c.base != nil {
 			path, found = c.base.SeekPath(target)
 		}
-		if !found || c.scopeEnd != nil && bytes.Compare(path, c.scopeEnd) >= 0 {
+		if !found || end != nil && bytes.Compare(path, end) >= 0 {
 			break
 		}
 		path = append([]byte{}, path...)
@@ -180,7 +202,7 @@ func (j *joinCursor) appendSnapshotEntry(entries []*pb.Entry, currentHash []byte
 	entry.IsFromBase = c.isFromBase
 	if c.isMissing {
 		entry.Failure = newRefusal(errcode.Corrupt, "snapshot %d is incomplete: this entry could not be saved", c.snapshot.Id)
-	} else if durableCopy == nil {
+	} else if durableCopy == nil && !c.isEmptied {
 		entry.Failure = newRefusal(errcode.NotFound, "its copy in snapshot %d was released with unprotect, and has been deleted", c.snapshot.Id)
 	}
 	return entries, nil
@@ -197,8 +219,9 @@ func (s *itemSource) scanDurableVersions(ctx context.Context, path []byte, visit
 	if err := r.confirmGroups(ctx, raftgroup.Durability); err != nil {
 		return err
 	}
+	// An emptied directory has no copy that a project could pin.
 	versions := &query{
-		path: path, recursive: true, includeParents: true,
+		path: path, recursive: true, includeParents: true, keepsEmptiedParents: true,
 		atNanos: message.AtNs, snapshotID: message.SnapshotId, version: &pb.ListingVersion{},
 	}
 	var exclusions []names.Exclusion
