@@ -23,8 +23,11 @@ import (
 )
 
 const (
-	// maxScanPathBytes bounds the paths of a request to an agent. A scan of more covers the whole collection.
+	// maxScanPathBytes bounds the paths of a request to an agent.
 	maxScanPathBytes = 2 << 20
+	// maxScanBatchCount bounds the memory of a plannedScan, at about a million paths of 60 bytes. A scan of more
+	// covers the whole collection.
+	maxScanBatchCount = 32
 	// maxConcurrentScanCount bounds the agents that one change calls at a time.
 	maxConcurrentScanCount = 16
 )
@@ -40,8 +43,11 @@ type scanPlan struct {
 
 type plannedScan struct {
 	collection *pb.Collection
-	paths      [][]byte
-	pathBytes  int
+	// batches has the paths of each request. lastBatchBytes is the encoded size of the last.
+	batches        [][][]byte
+	lastBatchBytes int
+	// isWhole is set if batches has only the root.
+	isWhole bool
 }
 
 func newScanPlan(message *pb.ProjectRequest) *scanPlan {
@@ -54,10 +60,19 @@ func (p *scanPlan) addPath(collection *pb.Collection, path []byte) {
 	}
 	const fieldBytes = 4
 	scan := p.scans[collection.Id]
-	if scan.pathBytes += len(path) + fieldBytes; scan.pathBytes > maxScanPathBytes {
-		scan.paths, path = scan.paths[:0], nil
+	if scan.isWhole {
+		return
 	}
-	scan.paths = append(scan.paths, path)
+	pathBytes := len(path) + fieldBytes
+	if len(scan.batches) == 0 || scan.lastBatchBytes+pathBytes > maxScanPathBytes {
+		scan.batches, scan.lastBatchBytes = append(scan.batches, nil), 0
+	}
+	lastIndex := len(scan.batches) - 1
+	scan.batches[lastIndex] = append(scan.batches[lastIndex], path)
+	scan.lastBatchBytes += pathBytes
+	if len(scan.batches) > maxScanBatchCount {
+		scan.batches, scan.isWhole = [][][]byte{{nil}}, true
+	}
 }
 
 // runScans makes the local replica hold the planned paths as their file systems had them after the request arrived.
@@ -129,19 +144,23 @@ func (s *server) isIndexedByAgent(collection *pb.Collection) bool {
 func (r *request) scanPaths(
 	ctx context.Context, scan *plannedScan, options *pb.MirroringOptions,
 ) (*pb.Position, error) {
-	message := &pb.ScanRequest{
-		CollectionId: scan.collection.Id, Paths: scan.paths, CallerRoot: options.GetCallerRoots()[scan.collection.Id],
-		FollowsLinks: options.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT,
+	position := &pb.Position{Group: raftgroup.GetIndexID(scan.collection.Shard)}
+	for _, paths := range scan.batches {
+		message := &pb.ScanRequest{
+			CollectionId: scan.collection.Id, Paths: paths, CallerRoot: options.GetCallerRoots()[scan.collection.Id],
+			FollowsLinks: options.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT,
+		}
+		results, err := r.callAgent(ctx, scan.collection, pb.ScanningClient.ScanPaths, message,
+			"scan it (--no-scan pins the index as it is)")
+		if err != nil {
+			return nil, err
+		}
+		if len(results) != 1 || results[0].Position == nil {
+			return nil, errcode.New(errcode.Other, "the agent sent %d results, expected one position", len(results))
+		}
+		position.Index = max(position.Index, results[0].Position.Index)
 	}
-	results, err := r.callAgent(ctx, scan.collection, pb.ScanningClient.ScanPaths, message,
-		"scan it (--no-scan pins the index as it is)")
-	if err != nil {
-		return nil, err
-	}
-	if len(results) != 1 || results[0].Position == nil {
-		return nil, errcode.New(errcode.Other, "the agent sent %d results, expected one position", len(results))
-	}
-	return &pb.Position{Group: raftgroup.GetIndexID(scan.collection.Shard), Index: results[0].Position.Index}, nil
+	return position, nil
 }
 
 type scanningCall func(

@@ -48,7 +48,7 @@ func (r *request) updateItems(ctx context.Context, message *pb.ProjectRequest) (
 	if command := commandorder.GetCommand(ctx); command != nil {
 		var paths [][]byte
 		for _, scan := range scans.scans {
-			for _, path := range scan.paths {
+			for _, path := range slices.Concat(scan.batches...) {
 				paths = append(paths, names.JoinProjectPath(scan.collection.Name, path))
 			}
 		}
