@@ -38,7 +38,7 @@ func (c *Client) newItemChange(project string, options ItemOptions) *itemChange 
 		failures: &failureSummary{report: options.ReportFailure}}
 }
 
-// sendPaths stops at the first request that fails or is refused as a whole.
+// sendPaths stops at the first request that fails or is refused as a whole, unless that request only matched nothing.
 func (i *itemChange) sendPaths(ctx context.Context, call projectCall, paths []*pb.ProjectPath) (ItemResult, error) {
 	for batch := range slices.Chunk(paths, maxRequestPathCount) {
 		pathBytes := 0
@@ -53,11 +53,16 @@ func (i *itemChange) sendPaths(ctx context.Context, call projectCall, paths []*p
 	}
 	sentCount := 0
 	for batch := range slices.Chunk(paths, maxRequestPathCount) {
-		if err := i.sendRequest(ctx, call, batch); err != nil || i.isRefused {
+		err := i.sendRequest(ctx, call, batch)
+		if errcode.Get(err) == errcode.NotFound && len(batch) < len(paths) {
+			i.failures.addFailure(fmt.Appendf(nil, "operands %d to %d", sentCount+1, sentCount+len(batch)), err)
+		} else if err != nil || i.isRefused {
 			err = i.failures.getError(err)
 			if sentCount > 0 {
-				err = fmt.Errorf("the first %d of %d operands have taken effect; for the others: %w",
+				err = fmt.Errorf("the first %d of %d operands have taken effect or were reported; for the others: %w",
 					sentCount, len(paths), err)
+			} else if len(batch) < len(paths) {
+				err = fmt.Errorf("only the first %d of %d operands were tried: %w", len(batch), len(paths), err)
 			}
 			return i.result, err
 		}

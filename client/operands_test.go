@@ -48,3 +48,18 @@ func TestRefusalEndsAListOfOperands(t *testing.T) {
 	require.Equal(t, errcode.NotFound, errcode.Get(err))
 	require.Len(t, pathCounts, 3, "an unmatched path fails alone")
 }
+
+func TestRequestWithoutAMatchDoesNotEndAListOfOperands(t *testing.T) {
+	c := &Client{options: Options{Timeout: time.Minute}, positions: newPositionStore(t.TempDir())}
+	call := func(_ context.Context, request *pb.ProjectRequest, _ ...grpc.CallOption) (*pb.ProjectResponse, error) {
+		if len(request.Paths) > 1 {
+			return nil, errcode.New(errcode.NotFound, "no match")
+		}
+		return &pb.ProjectResponse{FileCount: 1}, nil
+	}
+	paths := slices.Repeat([]*pb.ProjectPath{{Collection: "data", Path: []byte("a")}}, maxRequestPathCount+1)
+	result, err := c.newItemChange("study", ItemOptions{}).sendPaths(t.Context(), call, paths)
+	require.Equal(t, errcode.NotFound, errcode.Get(err))
+	require.ErrorContains(t, err, "operands 1 to 8192")
+	require.EqualValues(t, 1, result.FileCount)
+}
