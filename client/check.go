@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/fetch"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
@@ -65,6 +66,16 @@ func (c *Client) CheckExactDirectory(
 	})
 	if err != nil {
 		return fileCount, err
+	}
+	if target.Path == "" {
+		// A collection without items is not listed.
+		info, err := c.getName(ctx, target.Name)
+		if err != nil {
+			return fileCount, err
+		}
+		for _, name := range fetch.ListCollectionDirectories(info) {
+			topNames[name] = true
+		}
 	}
 	failures := &failureSummary{report: reportFailure}
 	root, err := os.OpenRoot(directory)

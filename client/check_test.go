@@ -37,6 +37,10 @@ func (c *growingCatalog) List(
 	return &singlePageStream{page: page}, nil
 }
 
+func (*growingCatalog) GetName(context.Context, *pb.GetNameRequest, ...grpc.CallOption) (*pb.NameInfo, error) {
+	return &pb.NameInfo{Project: &pb.Project{}}, nil
+}
+
 func TestExactCheckComparesWithOneVersion(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.Mkdir(directory+"/data", 0o755))
@@ -56,6 +60,31 @@ type fixedCatalog struct {
 
 func (c fixedCatalog) List(context.Context, *pb.ListRequest, ...grpc.CallOption) (pb.Catalog_ListClient, error) {
 	return &singlePageStream{page: &pb.ListPage{Version: &pb.ListingVersion{ProjectId: 1}, Entries: c.entries}}, nil
+}
+
+func (fixedCatalog) GetName(context.Context, *pb.GetNameRequest, ...grpc.CallOption) (*pb.NameInfo, error) {
+	return &pb.NameInfo{Project: &pb.Project{}, Collections: []*pb.Collection{{Name: "data"}}}, nil
+}
+
+func TestExactCheckCoversACollectionWithoutItems(t *testing.T) {
+	directory := t.TempDir()
+	for _, path := range []string{directory + "/data", directory + "/analysis"} {
+		require.NoError(t, errors.Join(os.Mkdir(path, 0o755), os.WriteFile(path+"/a", nil, 0o644)))
+	}
+	c := &Client{options: Options{Timeout: time.Minute}, positions: newPositionStore(""), catalog: fixedCatalog{}}
+	_, err := c.CheckExactDirectory(t.Context(), Target{Name: "study"}, directory, nil)
+	require.ErrorContains(t, err, `failure 1 of 1: "data/a": study has no such file`)
+}
+
+func TestFetchPlanFailsADeletedCopy(t *testing.T) {
+	c := &Client{options: Options{Timeout: time.Minute}, positions: newPositionStore("")}
+	c.catalog = fixedCatalog{entries: []*pb.Entry{
+		{Path: []byte("a"), File: &pb.FileVersion{Size: 1}, Failure: errcode.ToFailure(errcode.New(errcode.NotFound, "deleted"))},
+		{Path: []byte("b"), File: &pb.FileVersion{Size: 2}},
+	}}
+	result, err := c.PlanFetch(t.Context(), Target{Name: "data"}, FetchOptions{}, func(Entry) error { return nil })
+	require.Equal(t, errcode.NotFound, errcode.Get(err))
+	require.Equal(t, FetchResult{FileCount: 1, TotalBytes: 2, FailedCount: 1}, result)
 }
 
 func TestExactCheckRefusesAFileAtThePathOfAnotherType(t *testing.T) {

@@ -181,9 +181,9 @@ func (c *Client) PlanFetch(
 			HasAttributes: entry.Mode != 0 || toNanos(entry.ModificationTime) != 0,
 		}
 		if err == nil && filter.SelectPath(listed) && (!isDirectory || entry.Missing) {
-			if entry.Missing || entry.Withdrawn {
+			if entry.Missing || entry.Withdrawn || entry.isCopyDeleted {
 				failures.addFailure([]byte(entry.Path),
-					errcode.New(errcode.NotFound, "its content is missing or withdrawn"))
+					errcode.New(errcode.NotFound, "its content is missing, deleted or withdrawn"))
 				continue
 			}
 			result.FileCount, result.TotalBytes = result.FileCount+1, result.TotalBytes+entry.Size

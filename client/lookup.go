@@ -51,6 +51,9 @@ type Entry struct {
 	// These describe the durable copy, and are zero where they do not apply.
 	Region                                string
 	ProtectTime, RetainUntil, DeleteAfter time.Time
+
+	// isCopyDeleted is set in a snapshot whose copy of the entry was released, and has been deleted.
+	isCopyDeleted bool
 }
 
 func toEntry(entry *pb.Entry) Entry {
@@ -59,8 +62,8 @@ func toEntry(entry *pb.Entry) Entry {
 		Path: string(entry.GetPath()), Type: TypeFile, Size: file.GetSize(), Hash: hex.EncodeToString(file.GetHash()),
 		Mode: fs.FileMode(file.GetMode()) & fs.ModePerm, Durable: entry.GetDurable(), Superseded: entry.GetSuperseded(),
 		CopyLost: entry.GetIsCopyLost(), Missing: errcode.Code(entry.GetFailure().GetCode()) == errcode.Corrupt,
-		Withdrawn: entry.GetIsWithdrawn(),
-		Region:    entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
+		Withdrawn: entry.GetIsWithdrawn(), isCopyDeleted: errcode.Code(entry.GetFailure().GetCode()) == errcode.NotFound,
+		Region: entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
 		RetainUntil: fromNanos(entry.GetRetainUntilNs()), DeleteAfter: fromNanos(entry.GetDeleteAfterNs()),
 	}
 	if len(file.GetHash()) > 0 || file.GetMtimeNs() != 0 {

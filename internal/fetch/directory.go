@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -175,10 +176,25 @@ func (d *directoryFetch) openTree(ctx context.Context) (err error) {
 		}
 		if isProject {
 			options.ReportLeftover = d.request.ReportLeftover
+			getName := sync.OnceValues(func() (*pb.NameInfo, error) { return d.pin.lookUpName(ctx, d.getIdleTimeout()) })
+			options.IsSourceDirectory = func(name string) (bool, error) {
+				info, err := getName()
+				return slices.Contains(ListCollectionDirectories(info), name), err
+			}
 		}
 		d.tree = d.output.NewTree(ctx, options)
 	}
 	return err
+}
+
+// ListCollectionDirectories returns the top-level directories of a project, including those without items.
+func ListCollectionDirectories(info *pb.NameInfo) (directories []string) {
+	if info.GetProject() != nil {
+		for _, collection := range info.Collections {
+			directories = append(directories, collection.Name)
+		}
+	}
+	return directories
 }
 
 func (d *directoryFetch) newJob(startAfter []byte) *job {

@@ -208,7 +208,10 @@ func (f *fakeFederation) ResolveFetch(_ context.Context, request *pb.ResolveFetc
 func (f *fakeFederation) GetName(context.Context, string) (*pb.NameInfo, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return &pb.NameInfo{Project: &pb.Project{Id: f.version.ProjectId, ItemVersion: f.version.ItemVersion}}, nil
+	return &pb.NameInfo{
+		Project:     &pb.Project{Id: f.version.ProjectId, ItemVersion: f.version.ItemVersion},
+		Collections: []*pb.Collection{{Name: "c"}, {Name: "emptied"}},
+	}, nil
 }
 
 func (*fakeFederation) IsSiteDown(string) bool { return false }

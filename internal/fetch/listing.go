@@ -24,14 +24,19 @@ type VersionPin struct {
 // IsProject is valid from the first page on.
 func (p *VersionPin) IsProject() bool { return p.Version.GetProjectId() != 0 }
 
-// checkCurrentVersion looks up the name's version. It sets p.Version if that is nil, and otherwise
-// returns errcode.Corrupt if the two differ.
-func (p *VersionPin) checkCurrentVersion(ctx context.Context, timeout time.Duration) error {
+func (p *VersionPin) lookUpName(ctx context.Context, timeout time.Duration) (*pb.NameInfo, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	info, err := p.GetName(ctx)
+	return info, errcode.FromRPC(err)
+}
+
+// checkCurrentVersion looks up the name's version. It sets p.Version if that is nil, and otherwise
+// returns errcode.Corrupt if the two differ.
+func (p *VersionPin) checkCurrentVersion(ctx context.Context, timeout time.Duration) error {
+	info, err := p.lookUpName(ctx, timeout)
 	if err != nil {
-		return errcode.FromRPC(err)
+		return err
 	}
 	actual := &pb.ListingVersion{ProjectId: info.GetProject().GetId(), ItemVersion: info.GetProject().GetItemVersion()}
 	if p.Version == nil {

@@ -110,3 +110,20 @@ func TestProjectRefusesAtOnACoreOfVersion1(t *testing.T) {
 		&pb.ResolveFetchRequest{Name: "study", Path: []byte("c/a"), AtNs: 1})
 	require.ErrorContains(t, err, "--at applies to collections")
 }
+
+func TestDirectoryOfACollectionWithoutItemsIsALeftover(t *testing.T) {
+	f, directory := newFakeFederation(), t.TempDir()
+	f.setProjectVersion([][]*pb.Entry{{f.addFile(1, "c/a", 1)}}, 0)
+	for _, name := range []string{"emptied", "analysis"} {
+		require.NoError(t, os.Mkdir(filepath.Join(directory, name), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name, "a"), nil, 0o644))
+	}
+	var leftovers []string
+	require.NoError(t, NewEngine(f, testTimeout).FetchDirectory(t.Context(), DirectoryRequest{
+		Query: &pb.ResolveFetchRequest{Name: "study"}, OutputDirectory: directory, Counters: &Counters{},
+		ReportFailure:  func(path []byte, err error) { t.Errorf("%s: %v", path, err) },
+		ReportLeftover: func(path []byte) { leftovers = append(leftovers, string(path)) },
+	}))
+	require.Equal(t, []string{"emptied"}, leftovers)
+	require.FileExists(t, filepath.Join(directory, "emptied", "a"))
+}

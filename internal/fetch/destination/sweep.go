@@ -114,8 +114,16 @@ func (d *Directory) sweepDirectory(open *openDirectory) error {
 		}
 		entryPath := path.Join(d.path, name)
 		d.hasUnlistedEntries = true
-		if !removesOwnEntries || isTop && !d.tree.writeLog.hasEntry(openedDirectory, entryPath, 0, time.Time{}) {
+		if !removesOwnEntries {
 			return nil
+		}
+		if isTop && !d.tree.writeLog.hasEntry(openedDirectory, entryPath, 0, time.Time{}) {
+			if options.IsSourceDirectory == nil {
+				return nil
+			}
+			if isLeftover, err := options.IsSourceDirectory(name); !isLeftover {
+				return err
+			}
 		}
 		_, err := d.tree.removeOwnEntry(open, entryPath, options.ReportLeftover)
 		return err

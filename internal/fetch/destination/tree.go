@@ -26,6 +26,8 @@ type TreeOptions struct {
 	// ReportLeftover, if set, is called for each entry beneath Path that the listing lacks, except
 	// directly in the output directory.
 	ReportLeftover func(path []byte)
+	// IsSourceDirectory, if set, selects the unlisted names in the output directory that are leftovers nevertheless.
+	IsSourceDirectory func(name string) (bool, error)
 }
 
 // Tree is the state of one listing. It keeps only the directories that have unfinished entries.
