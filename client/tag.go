@@ -99,7 +99,7 @@ func (c *Client) holdProject(ctx context.Context, project, tag string, options H
 			return nil
 		}
 		created = toTag(progress.GetTag())
-		return c.positions.recordPositions([]*pb.Position{progress.GetPosition()})
+		return c.positions.recordPositions([]*pb.Position{progress.GetPosition(), progress.GetHoldPosition()})
 	})
 	return created, err
 }
@@ -164,11 +164,11 @@ func (c *Client) DeleteTag(ctx context.Context, project, tag string) error {
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
 	request := &pb.TagRequest{Project: project, Tag: tag, RequestId: newRequestID()}
-	position, err := pb.NewTagsClient(c.profile.Core).DeleteTag(ctx, request)
+	reply, err := pb.NewTagsClient(c.profile.Core).DeleteTag(ctx, request)
 	if err != nil {
 		return err
 	}
-	return c.positions.recordPositions([]*pb.Position{position})
+	return c.positions.recordPositions([]*pb.Position{{Group: reply.Group, Index: reply.Index}, reply.HoldPosition})
 }
 
 // ListTags returns the tags of project, oldest first.

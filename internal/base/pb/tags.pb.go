@@ -87,8 +87,10 @@ type HoldProjectProgress struct {
 	// Files without a durable copy. The call then fails.
 	Failures []*FileFailure `protobuf:"bytes,1,rep,name=failures,proto3" json:"failures,omitempty"`
 	// The next fields are set in the last message. A frozen project has no tag.
-	Tag           *Tag      `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
-	Position      *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	Tag      *Tag      `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	// The position in the durability group that includes the holds.
+	HoldPosition  *Position `protobuf:"bytes,4,opt,name=hold_position,json=holdPosition,proto3" json:"hold_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,75 @@ func (x *HoldProjectProgress) GetPosition() *Position {
 	return nil
 }
 
+func (x *HoldProjectProgress) GetHoldPosition() *Position {
+	if x != nil {
+		return x.HoldPosition
+	}
+	return nil
+}
+
+// Its first fields are those of Position, which earlier releases send and expect.
+type TagDeletion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The position in the durability group that includes the holds that have ended so far.
+	HoldPosition  *Position `protobuf:"bytes,3,opt,name=hold_position,json=holdPosition,proto3" json:"hold_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TagDeletion) Reset() {
+	*x = TagDeletion{}
+	mi := &file_fedstore_v1_tags_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TagDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TagDeletion) ProtoMessage() {}
+
+func (x *TagDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_tags_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TagDeletion.ProtoReflect.Descriptor instead.
+func (*TagDeletion) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TagDeletion) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *TagDeletion) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *TagDeletion) GetHoldPosition() *Position {
+	if x != nil {
+		return x.HoldPosition
+	}
+	return nil
+}
+
 type TagRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Project string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
@@ -156,7 +227,7 @@ type TagRequest struct {
 
 func (x *TagRequest) Reset() {
 	*x = TagRequest{}
-	mi := &file_fedstore_v1_tags_proto_msgTypes[2]
+	mi := &file_fedstore_v1_tags_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +239,7 @@ func (x *TagRequest) String() string {
 func (*TagRequest) ProtoMessage() {}
 
 func (x *TagRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_tags_proto_msgTypes[2]
+	mi := &file_fedstore_v1_tags_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +252,7 @@ func (x *TagRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagRequest.ProtoReflect.Descriptor instead.
 func (*TagRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TagRequest) GetProject() string {
@@ -215,7 +286,7 @@ type TagList struct {
 
 func (x *TagList) Reset() {
 	*x = TagList{}
-	mi := &file_fedstore_v1_tags_proto_msgTypes[3]
+	mi := &file_fedstore_v1_tags_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +298,7 @@ func (x *TagList) String() string {
 func (*TagList) ProtoMessage() {}
 
 func (x *TagList) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_tags_proto_msgTypes[3]
+	mi := &file_fedstore_v1_tags_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +311,7 @@ func (x *TagList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagList.ProtoReflect.Descriptor instead.
 func (*TagList) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TagList) GetTags() []*Tag {
@@ -262,7 +333,7 @@ type ListServingProjectsRequest struct {
 
 func (x *ListServingProjectsRequest) Reset() {
 	*x = ListServingProjectsRequest{}
-	mi := &file_fedstore_v1_tags_proto_msgTypes[4]
+	mi := &file_fedstore_v1_tags_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +345,7 @@ func (x *ListServingProjectsRequest) String() string {
 func (*ListServingProjectsRequest) ProtoMessage() {}
 
 func (x *ListServingProjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_tags_proto_msgTypes[4]
+	mi := &file_fedstore_v1_tags_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +358,7 @@ func (x *ListServingProjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServingProjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListServingProjectsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListServingProjectsRequest) GetCollection() string {
@@ -328,7 +399,7 @@ type ServingProject struct {
 
 func (x *ServingProject) Reset() {
 	*x = ServingProject{}
-	mi := &file_fedstore_v1_tags_proto_msgTypes[5]
+	mi := &file_fedstore_v1_tags_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +411,7 @@ func (x *ServingProject) String() string {
 func (*ServingProject) ProtoMessage() {}
 
 func (x *ServingProject) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_tags_proto_msgTypes[5]
+	mi := &file_fedstore_v1_tags_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +424,7 @@ func (x *ServingProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingProject.ProtoReflect.Descriptor instead.
 func (*ServingProject) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ServingProject) GetName() string {
@@ -407,7 +478,7 @@ type ServingProjectList struct {
 
 func (x *ServingProjectList) Reset() {
 	*x = ServingProjectList{}
-	mi := &file_fedstore_v1_tags_proto_msgTypes[6]
+	mi := &file_fedstore_v1_tags_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +490,7 @@ func (x *ServingProjectList) String() string {
 func (*ServingProjectList) ProtoMessage() {}
 
 func (x *ServingProjectList) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_tags_proto_msgTypes[6]
+	mi := &file_fedstore_v1_tags_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +503,7 @@ func (x *ServingProjectList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingProjectList.ProtoReflect.Descriptor instead.
 func (*ServingProjectList) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ServingProjectList) GetProjects() []*ServingProject {
@@ -452,7 +523,7 @@ type ServingProjectProgress struct {
 
 func (x *ServingProjectProgress) Reset() {
 	*x = ServingProjectProgress{}
-	mi := &file_fedstore_v1_tags_proto_msgTypes[7]
+	mi := &file_fedstore_v1_tags_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +535,7 @@ func (x *ServingProjectProgress) String() string {
 func (*ServingProjectProgress) ProtoMessage() {}
 
 func (x *ServingProjectProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_tags_proto_msgTypes[7]
+	mi := &file_fedstore_v1_tags_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +548,7 @@ func (x *ServingProjectProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingProjectProgress.ProtoReflect.Descriptor instead.
 func (*ServingProjectProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_tags_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ServingProjectProgress) GetList() *ServingProjectList {
@@ -495,11 +566,16 @@ const file_fedstore_v1_tags_proto_rawDesc = "" +
 	"\x12HoldProjectRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12+\n" +
-	"\x11allow_unprotected\x18\x03 \x01(\bR\x10allowUnprotected\"\xa2\x01\n" +
+	"\x11allow_unprotected\x18\x03 \x01(\bR\x10allowUnprotected\"\xde\x01\n" +
 	"\x13HoldProjectProgress\x124\n" +
 	"\bfailures\x18\x01 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\x12\"\n" +
 	"\x03tag\x18\x02 \x01(\v2\x10.fedstore.v1.TagR\x03tag\x121\n" +
-	"\bposition\x18\x03 \x01(\v2\x15.fedstore.v1.PositionR\bposition\"W\n" +
+	"\bposition\x18\x03 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12:\n" +
+	"\rhold_position\x18\x04 \x01(\v2\x15.fedstore.v1.PositionR\fholdPosition\"u\n" +
+	"\vTagDeletion\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12:\n" +
+	"\rhold_position\x18\x03 \x01(\v2\x15.fedstore.v1.PositionR\fholdPosition\"W\n" +
 	"\n" +
 	"TagRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x10\n" +
@@ -526,10 +602,10 @@ const file_fedstore_v1_tags_proto_rawDesc = "" +
 	"\x12ServingProjectList\x127\n" +
 	"\bprojects\x18\x01 \x03(\v2\x1b.fedstore.v1.ServingProjectR\bprojects\"M\n" +
 	"\x16ServingProjectProgress\x123\n" +
-	"\x04list\x18\x01 \x01(\v2\x1f.fedstore.v1.ServingProjectListR\x04list2\x9c\x03\n" +
+	"\x04list\x18\x01 \x01(\v2\x1f.fedstore.v1.ServingProjectListR\x04list2\x9f\x03\n" +
 	"\x04Tags\x12R\n" +
-	"\vHoldProject\x12\x1f.fedstore.v1.HoldProjectRequest\x1a .fedstore.v1.HoldProjectProgress0\x01\x12;\n" +
-	"\tDeleteTag\x12\x17.fedstore.v1.TagRequest\x1a\x15.fedstore.v1.Position\x129\n" +
+	"\vHoldProject\x12\x1f.fedstore.v1.HoldProjectRequest\x1a .fedstore.v1.HoldProjectProgress0\x01\x12>\n" +
+	"\tDeleteTag\x12\x17.fedstore.v1.TagRequest\x1a\x18.fedstore.v1.TagDeletion\x129\n" +
 	"\bListTags\x12\x17.fedstore.v1.TagRequest\x1a\x14.fedstore.v1.TagList\x12_\n" +
 	"\x13ListServingProjects\x12'.fedstore.v1.ListServingProjectsRequest\x1a\x1f.fedstore.v1.ServingProjectList\x12g\n" +
 	"\x15StreamServingProjects\x12'.fedstore.v1.ListServingProjectsRequest\x1a#.fedstore.v1.ServingProjectProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
@@ -546,42 +622,45 @@ func file_fedstore_v1_tags_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_tags_proto_rawDescData
 }
 
-var file_fedstore_v1_tags_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fedstore_v1_tags_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fedstore_v1_tags_proto_goTypes = []any{
 	(*HoldProjectRequest)(nil),         // 0: fedstore.v1.HoldProjectRequest
 	(*HoldProjectProgress)(nil),        // 1: fedstore.v1.HoldProjectProgress
-	(*TagRequest)(nil),                 // 2: fedstore.v1.TagRequest
-	(*TagList)(nil),                    // 3: fedstore.v1.TagList
-	(*ListServingProjectsRequest)(nil), // 4: fedstore.v1.ListServingProjectsRequest
-	(*ServingProject)(nil),             // 5: fedstore.v1.ServingProject
-	(*ServingProjectList)(nil),         // 6: fedstore.v1.ServingProjectList
-	(*ServingProjectProgress)(nil),     // 7: fedstore.v1.ServingProjectProgress
-	(*FileFailure)(nil),                // 8: fedstore.v1.FileFailure
-	(*Tag)(nil),                        // 9: fedstore.v1.Tag
-	(*Position)(nil),                   // 10: fedstore.v1.Position
+	(*TagDeletion)(nil),                // 2: fedstore.v1.TagDeletion
+	(*TagRequest)(nil),                 // 3: fedstore.v1.TagRequest
+	(*TagList)(nil),                    // 4: fedstore.v1.TagList
+	(*ListServingProjectsRequest)(nil), // 5: fedstore.v1.ListServingProjectsRequest
+	(*ServingProject)(nil),             // 6: fedstore.v1.ServingProject
+	(*ServingProjectList)(nil),         // 7: fedstore.v1.ServingProjectList
+	(*ServingProjectProgress)(nil),     // 8: fedstore.v1.ServingProjectProgress
+	(*FileFailure)(nil),                // 9: fedstore.v1.FileFailure
+	(*Tag)(nil),                        // 10: fedstore.v1.Tag
+	(*Position)(nil),                   // 11: fedstore.v1.Position
 }
 var file_fedstore_v1_tags_proto_depIdxs = []int32{
-	8,  // 0: fedstore.v1.HoldProjectProgress.failures:type_name -> fedstore.v1.FileFailure
-	9,  // 1: fedstore.v1.HoldProjectProgress.tag:type_name -> fedstore.v1.Tag
-	10, // 2: fedstore.v1.HoldProjectProgress.position:type_name -> fedstore.v1.Position
-	9,  // 3: fedstore.v1.TagList.tags:type_name -> fedstore.v1.Tag
-	5,  // 4: fedstore.v1.ServingProjectList.projects:type_name -> fedstore.v1.ServingProject
-	6,  // 5: fedstore.v1.ServingProjectProgress.list:type_name -> fedstore.v1.ServingProjectList
-	0,  // 6: fedstore.v1.Tags.HoldProject:input_type -> fedstore.v1.HoldProjectRequest
-	2,  // 7: fedstore.v1.Tags.DeleteTag:input_type -> fedstore.v1.TagRequest
-	2,  // 8: fedstore.v1.Tags.ListTags:input_type -> fedstore.v1.TagRequest
-	4,  // 9: fedstore.v1.Tags.ListServingProjects:input_type -> fedstore.v1.ListServingProjectsRequest
-	4,  // 10: fedstore.v1.Tags.StreamServingProjects:input_type -> fedstore.v1.ListServingProjectsRequest
-	1,  // 11: fedstore.v1.Tags.HoldProject:output_type -> fedstore.v1.HoldProjectProgress
-	10, // 12: fedstore.v1.Tags.DeleteTag:output_type -> fedstore.v1.Position
-	3,  // 13: fedstore.v1.Tags.ListTags:output_type -> fedstore.v1.TagList
-	6,  // 14: fedstore.v1.Tags.ListServingProjects:output_type -> fedstore.v1.ServingProjectList
-	7,  // 15: fedstore.v1.Tags.StreamServingProjects:output_type -> fedstore.v1.ServingProjectProgress
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	9,  // 0: fedstore.v1.HoldProjectProgress.failures:type_name -> fedstore.v1.FileFailure
+	10, // 1: fedstore.v1.HoldProjectProgress.tag:type_name -> fedstore.v1.Tag
+	11, // 2: fedstore.v1.HoldProjectProgress.position:type_name -> fedstore.v1.Position
+	11, // 3: fedstore.v1.HoldProjectProgress.hold_position:type_name -> fedstore.v1.Position
+	11, // 4: fedstore.v1.TagDeletion.hold_position:type_name -> fedstore.v1.Position
+	10, // 5: fedstore.v1.TagList.tags:type_name -> fedstore.v1.Tag
+	6,  // 6: fedstore.v1.ServingProjectList.projects:type_name -> fedstore.v1.ServingProject
+	7,  // 7: fedstore.v1.ServingProjectProgress.list:type_name -> fedstore.v1.ServingProjectList
+	0,  // 8: fedstore.v1.Tags.HoldProject:input_type -> fedstore.v1.HoldProjectRequest
+	3,  // 9: fedstore.v1.Tags.DeleteTag:input_type -> fedstore.v1.TagRequest
+	3,  // 10: fedstore.v1.Tags.ListTags:input_type -> fedstore.v1.TagRequest
+	5,  // 11: fedstore.v1.Tags.ListServingProjects:input_type -> fedstore.v1.ListServingProjectsRequest
+	5,  // 12: fedstore.v1.Tags.StreamServingProjects:input_type -> fedstore.v1.ListServingProjectsRequest
+	1,  // 13: fedstore.v1.Tags.HoldProject:output_type -> fedstore.v1.HoldProjectProgress
+	2,  // 14: fedstore.v1.Tags.DeleteTag:output_type -> fedstore.v1.TagDeletion
+	4,  // 15: fedstore.v1.Tags.ListTags:output_type -> fedstore.v1.TagList
+	7,  // 16: fedstore.v1.Tags.ListServingProjects:output_type -> fedstore.v1.ServingProjectList
+	8,  // 17: fedstore.v1.Tags.StreamServingProjects:output_type -> fedstore.v1.ServingProjectProgress
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_tags_proto_init() }
@@ -597,7 +676,7 @@ func file_fedstore_v1_tags_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_tags_proto_rawDesc), len(file_fedstore_v1_tags_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,7 +35,7 @@ const (
 type TagsClient interface {
 	// HoldProject holds the current version's copies, and then tags or freezes that version.
 	HoldProject(ctx context.Context, in *HoldProjectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[HoldProjectProgress], error)
-	DeleteTag(ctx context.Context, in *TagRequest, opts ...grpc.CallOption) (*Position, error)
+	DeleteTag(ctx context.Context, in *TagRequest, opts ...grpc.CallOption) (*TagDeletion, error)
 	// ListTags is linearizable, and reads only the project of the request.
 	ListTags(ctx context.Context, in *TagRequest, opts ...grpc.CallOption) (*TagList, error)
 	// ListServingProjects is linearizable, and answers the collection's owner.
@@ -71,9 +71,9 @@ func (c *tagsClient) HoldProject(ctx context.Context, in *HoldProjectRequest, op
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tags_HoldProjectClient = grpc.ServerStreamingClient[HoldProjectProgress]
 
-func (c *tagsClient) DeleteTag(ctx context.Context, in *TagRequest, opts ...grpc.CallOption) (*Position, error) {
+func (c *tagsClient) DeleteTag(ctx context.Context, in *TagRequest, opts ...grpc.CallOption) (*TagDeletion, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Position)
+	out := new(TagDeletion)
 	err := c.cc.Invoke(ctx, Tags_DeleteTag_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -129,7 +129,7 @@ type Tags_StreamServingProjectsClient = grpc.ServerStreamingClient[ServingProjec
 type TagsServer interface {
 	// HoldProject holds the current version's copies, and then tags or freezes that version.
 	HoldProject(*HoldProjectRequest, grpc.ServerStreamingServer[HoldProjectProgress]) error
-	DeleteTag(context.Context, *TagRequest) (*Position, error)
+	DeleteTag(context.Context, *TagRequest) (*TagDeletion, error)
 	// ListTags is linearizable, and reads only the project of the request.
 	ListTags(context.Context, *TagRequest) (*TagList, error)
 	// ListServingProjects is linearizable, and answers the collection's owner.
@@ -149,7 +149,7 @@ type UnimplementedTagsServer struct{}
 func (UnimplementedTagsServer) HoldProject(*HoldProjectRequest, grpc.ServerStreamingServer[HoldProjectProgress]) error {
 	return status.Error(codes.Unimplemented, "method HoldProject not implemented")
 }
-func (UnimplementedTagsServer) DeleteTag(context.Context, *TagRequest) (*Position, error) {
+func (UnimplementedTagsServer) DeleteTag(context.Context, *TagRequest) (*TagDeletion, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteTag not implemented")
 }
 func (UnimplementedTagsServer) ListTags(context.Context, *TagRequest) (*TagList, error) {

@@ -360,3 +360,36 @@ func BenchmarkTagMillionFiles(b *testing.B) {
 	}
 	b.ReportMetric(firstDuration.Seconds(), "s/first-tag")
 }
+
+func TestChangesOfHoldsReportTheirPositions(t *testing.T) {
+	f := newHoldFixture(t, newMachines())
+	f.pinFiles(newFile(f.collectionID, "a", 1), newFile(f.collectionID, "b", 1))
+	previousIndex := f.server.replica.GetAppliedIndex(raftgroup.Durability)
+	requireLaterPosition := func(position *pb.Position) {
+		t.Helper()
+		require.Equal(t, raftgroup.Durability, position.GetGroup())
+		require.Greater(t, position.GetIndex(), previousIndex)
+		previousIndex = position.GetIndex()
+	}
+
+	stream, err := f.tags.HoldProject(f.ctx, &pb.HoldProjectRequest{Project: "study", Tag: "one", AllowUnprotected: true})
+	require.NoError(t, err)
+	var last *pb.HoldProjectProgress
+	require.NoError(t, receivePages(stream, func(progress *pb.HoldProjectProgress) error {
+		last = progress
+		return nil
+	}))
+	requireLaterPosition(last.HoldPosition)
+
+	removal, err := f.connectClients(alice).RemoveItems(f.ctx, f.newProjectRequest("study", "data/a"))
+	require.NoError(t, err)
+	requireLaterPosition(removal.Positions[len(removal.Positions)-1])
+
+	// A repeated request succeeds, as it must after a failover.
+	deletion := &pb.TagRequest{Project: "study", Tag: "one", RequestId: []byte("deletion")}
+	reply, err := f.tags.DeleteTag(f.ctx, deletion)
+	require.NoError(t, err)
+	requireLaterPosition(reply.HoldPosition)
+	_, err = f.tags.DeleteTag(f.ctx, deletion)
+	require.NoError(t, err)
+}

@@ -82,6 +82,9 @@ func (r *request) removeItems(ctx context.Context, message *pb.ProjectRequest) (
 	if err := r.finishWithdrawal(ctx, project, tagName, selectors); err != nil {
 		return nil, err
 	}
+	if sharing.NeedsHolds(project) {
+		response.Positions = append(response.Positions, r.getHoldPosition())
+	}
 	response.FileCount, response.Failures = summarizeSelectors(selectors, "%q is not in the project")
 	refusals, err := r.listRefusedWithdrawals(ctx, project, selectors)
 	response.Failures = append(response.Failures, refusals...)

@@ -44,7 +44,12 @@ func (s *server) HoldProject(
 	if err != nil {
 		return err
 	}
-	return stream.Send(&pb.HoldProjectProgress{Tag: result.Tag, Position: position})
+	return stream.Send(&pb.HoldProjectProgress{Tag: result.Tag, Position: position, HoldPosition: s.getHoldPosition()})
+}
+
+// getHoldPosition includes each change of holds that this core has made, on which the delete_after of a copy depends.
+func (s *server) getHoldPosition() *pb.Position {
+	return &pb.Position{Group: raftgroup.Durability, Index: s.replica.GetAppliedIndex(raftgroup.Durability)}
 }
 
 // FreezeProject serves version.Initial, and clients that have no option for unprotected files.
@@ -62,10 +67,10 @@ func (s *server) FreezeProject(ctx context.Context, message *pb.ProjectRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ProjectResponse{Project: result.Project, Positions: []*pb.Position{position}}, nil
+	return &pb.ProjectResponse{Project: result.Project, Positions: []*pb.Position{position, s.getHoldPosition()}}, nil
 }
 
-func (s *server) DeleteTag(ctx context.Context, message *pb.TagRequest) (*pb.Position, error) {
+func (s *server) DeleteTag(ctx context.Context, message *pb.TagRequest) (*pb.TagDeletion, error) {
 	r, err := s.beginTagRequest(ctx, message.Project)
 	if err := cmp.Or(err, names.ValidateTag(message.Tag)); err != nil {
 		return nil, err
@@ -83,7 +88,7 @@ func (s *server) DeleteTag(ctx context.Context, message *pb.TagRequest) (*pb.Pos
 	for _, collection := range collections {
 		s.markForPruning(result.Project, collection)
 	}
-	return position, nil
+	return &pb.TagDeletion{Group: position.Group, Index: position.Index, HoldPosition: s.getHoldPosition()}, nil
 }
 
 func (s *server) ListTags(ctx context.Context, message *pb.TagRequest) (*pb.TagList, error) {
