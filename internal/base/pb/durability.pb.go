@@ -371,6 +371,51 @@ func (x *FragmentDeletion) GetLogIndex() uint64 {
 	return 0
 }
 
+type ListDeletionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By disk ID: only greater stripe IDs are listed. Empty before federation version 3.
+	AfterStripeIds map[uint64]uint64 `protobuf:"bytes,1,rep,name=after_stripe_ids,json=afterStripeIds,proto3" json:"after_stripe_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListDeletionsRequest) Reset() {
+	*x = ListDeletionsRequest{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDeletionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDeletionsRequest) ProtoMessage() {}
+
+func (x *ListDeletionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDeletionsRequest.ProtoReflect.Descriptor instead.
+func (*ListDeletionsRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListDeletionsRequest) GetAfterStripeIds() map[uint64]uint64 {
+	if x != nil {
+		return x.AfterStripeIds
+	}
+	return nil
+}
+
 type FragmentDeletions struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Deletions []*FragmentDeletion    `protobuf:"bytes,1,rep,name=deletions,proto3" json:"deletions,omitempty"`
@@ -383,7 +428,7 @@ type FragmentDeletions struct {
 
 func (x *FragmentDeletions) Reset() {
 	*x = FragmentDeletions{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[4]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +440,7 @@ func (x *FragmentDeletions) String() string {
 func (*FragmentDeletions) ProtoMessage() {}
 
 func (x *FragmentDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[4]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +453,7 @@ func (x *FragmentDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentDeletions.ProtoReflect.Descriptor instead.
 func (*FragmentDeletions) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FragmentDeletions) GetDeletions() []*FragmentDeletion {
@@ -455,7 +500,7 @@ type ReserveStripesRequest struct {
 
 func (x *ReserveStripesRequest) Reset() {
 	*x = ReserveStripesRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +512,7 @@ func (x *ReserveStripesRequest) String() string {
 func (*ReserveStripesRequest) ProtoMessage() {}
 
 func (x *ReserveStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +525,7 @@ func (x *ReserveStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStripesRequest.ProtoReflect.Descriptor instead.
 func (*ReserveStripesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReserveStripesRequest) GetSessionId() uint64 {
@@ -586,7 +631,7 @@ type ReserveStripesResponse struct {
 
 func (x *ReserveStripesResponse) Reset() {
 	*x = ReserveStripesResponse{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +643,7 @@ func (x *ReserveStripesResponse) String() string {
 func (*ReserveStripesResponse) ProtoMessage() {}
 
 func (x *ReserveStripesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +656,7 @@ func (x *ReserveStripesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStripesResponse.ProtoReflect.Descriptor instead.
 func (*ReserveStripesResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReserveStripesResponse) GetStripes() []*Stripe {
@@ -651,7 +696,7 @@ type ReassignGroupsRequest struct {
 
 func (x *ReassignGroupsRequest) Reset() {
 	*x = ReassignGroupsRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +708,7 @@ func (x *ReassignGroupsRequest) String() string {
 func (*ReassignGroupsRequest) ProtoMessage() {}
 
 func (x *ReassignGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +721,7 @@ func (x *ReassignGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassignGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ReassignGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReassignGroupsRequest) GetSessionId() uint64 {
@@ -739,7 +784,7 @@ type CommitStripeRequest struct {
 
 func (x *CommitStripeRequest) Reset() {
 	*x = CommitStripeRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +796,7 @@ func (x *CommitStripeRequest) String() string {
 func (*CommitStripeRequest) ProtoMessage() {}
 
 func (x *CommitStripeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +809,7 @@ func (x *CommitStripeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStripeRequest.ProtoReflect.Descriptor instead.
 func (*CommitStripeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitStripeRequest) GetSessionId() uint64 {
@@ -831,7 +876,7 @@ type CommitStripeResponse struct {
 
 func (x *CommitStripeResponse) Reset() {
 	*x = CommitStripeResponse{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +888,7 @@ func (x *CommitStripeResponse) String() string {
 func (*CommitStripeResponse) ProtoMessage() {}
 
 func (x *CommitStripeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +901,7 @@ func (x *CommitStripeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStripeResponse.ProtoReflect.Descriptor instead.
 func (*CommitStripeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitStripeResponse) GetLogIndex() uint64 {
@@ -889,7 +934,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +946,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +959,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SessionRequest) GetSessionId() uint64 {
@@ -934,7 +979,7 @@ type AbortStripeRequest struct {
 
 func (x *AbortStripeRequest) Reset() {
 	*x = AbortStripeRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +991,7 @@ func (x *AbortStripeRequest) String() string {
 func (*AbortStripeRequest) ProtoMessage() {}
 
 func (x *AbortStripeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1004,7 @@ func (x *AbortStripeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStripeRequest.ProtoReflect.Descriptor instead.
 func (*AbortStripeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AbortStripeRequest) GetSessionId() uint64 {
@@ -993,7 +1038,7 @@ type ExtendRetentionRequest struct {
 
 func (x *ExtendRetentionRequest) Reset() {
 	*x = ExtendRetentionRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1050,7 @@ func (x *ExtendRetentionRequest) String() string {
 func (*ExtendRetentionRequest) ProtoMessage() {}
 
 func (x *ExtendRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1063,7 @@ func (x *ExtendRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ExtendRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExtendRetentionRequest) GetFiles() []*FileVersion {
@@ -1070,7 +1115,7 @@ type ExtendRetentionResponse struct {
 
 func (x *ExtendRetentionResponse) Reset() {
 	*x = ExtendRetentionResponse{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1127,7 @@ func (x *ExtendRetentionResponse) String() string {
 func (*ExtendRetentionResponse) ProtoMessage() {}
 
 func (x *ExtendRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1140,7 @@ func (x *ExtendRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ExtendRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExtendRetentionResponse) GetDegradedIndexes() []uint32 {
@@ -1132,7 +1177,7 @@ type MarkProtectedPathsRequest struct {
 
 func (x *MarkProtectedPathsRequest) Reset() {
 	*x = MarkProtectedPathsRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1189,7 @@ func (x *MarkProtectedPathsRequest) String() string {
 func (*MarkProtectedPathsRequest) ProtoMessage() {}
 
 func (x *MarkProtectedPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1202,7 @@ func (x *MarkProtectedPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkProtectedPathsRequest.ProtoReflect.Descriptor instead.
 func (*MarkProtectedPathsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MarkProtectedPathsRequest) GetCollectionId() uint64 {
@@ -1196,7 +1241,7 @@ type GetStripeRequest struct {
 
 func (x *GetStripeRequest) Reset() {
 	*x = GetStripeRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1253,7 @@ func (x *GetStripeRequest) String() string {
 func (*GetStripeRequest) ProtoMessage() {}
 
 func (x *GetStripeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1266,7 @@ func (x *GetStripeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStripeRequest.ProtoReflect.Descriptor instead.
 func (*GetStripeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStripeRequest) GetStripeId() uint64 {
@@ -1270,7 +1315,7 @@ type GetStripeResponse struct {
 
 func (x *GetStripeResponse) Reset() {
 	*x = GetStripeResponse{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1327,7 @@ func (x *GetStripeResponse) String() string {
 func (*GetStripeResponse) ProtoMessage() {}
 
 func (x *GetStripeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1340,7 @@ func (x *GetStripeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStripeResponse.ProtoReflect.Descriptor instead.
 func (*GetStripeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStripeResponse) GetStripe() *Stripe {
@@ -1361,7 +1406,7 @@ type MetadataRestore struct {
 
 func (x *MetadataRestore) Reset() {
 	*x = MetadataRestore{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1418,7 @@ func (x *MetadataRestore) String() string {
 func (*MetadataRestore) ProtoMessage() {}
 
 func (x *MetadataRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1431,7 @@ func (x *MetadataRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataRestore.ProtoReflect.Descriptor instead.
 func (*MetadataRestore) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MetadataRestore) GetBackupLogIndex() uint64 {
@@ -1448,7 +1493,7 @@ type ListStripesRequest struct {
 
 func (x *ListStripesRequest) Reset() {
 	*x = ListStripesRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1505,7 @@ func (x *ListStripesRequest) String() string {
 func (*ListStripesRequest) ProtoMessage() {}
 
 func (x *ListStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1518,7 @@ func (x *ListStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStripesRequest.ProtoReflect.Descriptor instead.
 func (*ListStripesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListStripesRequest) GetStartAfter() uint64 {
@@ -1492,7 +1537,7 @@ type StripePage struct {
 
 func (x *StripePage) Reset() {
 	*x = StripePage{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1549,7 @@ func (x *StripePage) String() string {
 func (*StripePage) ProtoMessage() {}
 
 func (x *StripePage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1562,7 @@ func (x *StripePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripePage.ProtoReflect.Descriptor instead.
 func (*StripePage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StripePage) GetStripes() []*Stripe {
@@ -1545,7 +1590,7 @@ type StripeCounts struct {
 
 func (x *StripeCounts) Reset() {
 	*x = StripeCounts{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1602,7 @@ func (x *StripeCounts) String() string {
 func (*StripeCounts) ProtoMessage() {}
 
 func (x *StripeCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1615,7 @@ func (x *StripeCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeCounts.ProtoReflect.Descriptor instead.
 func (*StripeCounts) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StripeCounts) GetTotal() uint64 {
@@ -1640,7 +1685,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1697,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1710,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -1798,7 +1843,7 @@ type FederationStatus struct {
 
 func (x *FederationStatus) Reset() {
 	*x = FederationStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1855,7 @@ func (x *FederationStatus) String() string {
 func (*FederationStatus) ProtoMessage() {}
 
 func (x *FederationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1868,7 @@ func (x *FederationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FederationStatus.ProtoReflect.Descriptor instead.
 func (*FederationStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FederationStatus) GetSite() string {
@@ -1981,7 +2026,7 @@ type RestoreRelease struct {
 
 func (x *RestoreRelease) Reset() {
 	*x = RestoreRelease{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2038,7 @@ func (x *RestoreRelease) String() string {
 func (*RestoreRelease) ProtoMessage() {}
 
 func (x *RestoreRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2051,7 @@ func (x *RestoreRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRelease.ProtoReflect.Descriptor instead.
 func (*RestoreRelease) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RestoreRelease) GetRestoreId() uint64 {
@@ -2051,7 +2096,7 @@ type PendingDeletions struct {
 
 func (x *PendingDeletions) Reset() {
 	*x = PendingDeletions{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2108,7 @@ func (x *PendingDeletions) String() string {
 func (*PendingDeletions) ProtoMessage() {}
 
 func (x *PendingDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2121,7 @@ func (x *PendingDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDeletions.ProtoReflect.Descriptor instead.
 func (*PendingDeletions) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{24}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PendingDeletions) GetFileCount() uint64 {
@@ -2123,7 +2168,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2180,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2193,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{25}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RepairStatus) GetPendingGroupCount() uint64 {
@@ -2228,7 +2273,12 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\vgroup_index\x18\x04 \x01(\rR\n" +
 	"groupIndex\x12%\n" +
 	"\x0efragment_index\x18\x05 \x01(\rR\rfragmentIndex\x12\x1b\n" +
-	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"m\n" +
+	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"\xba\x01\n" +
+	"\x14ListDeletionsRequest\x12_\n" +
+	"\x10after_stripe_ids\x18\x01 \x03(\v25.fedstore.v1.ListDeletionsRequest.AfterStripeIdsEntryR\x0eafterStripeIds\x1aA\n" +
+	"\x13AfterStripeIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"m\n" +
 	"\x11FragmentDeletions\x12;\n" +
 	"\tdeletions\x18\x01 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\x86\x04\n" +
@@ -2406,11 +2456,11 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x120\n" +
 	"\x14repaired_group_count\x18\x03 \x01(\x04R\x12repairedGroupCount\x12%\n" +
 	"\x0erepaired_bytes\x18\x04 \x01(\x04R\rrepairedBytes\x12(\n" +
-	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond2\xc9\b\n" +
+	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond2\xd8\b\n" +
 	"\n" +
 	"Durability\x12P\n" +
-	"\vReportStore\x12\x1f.fedstore.v1.ReportStoreRequest\x1a .fedstore.v1.ReportStoreResponse\x12C\n" +
-	"\rListDeletions\x12\x12.fedstore.v1.Empty\x1a\x1e.fedstore.v1.FragmentDeletions\x12F\n" +
+	"\vReportStore\x12\x1f.fedstore.v1.ReportStoreRequest\x1a .fedstore.v1.ReportStoreResponse\x12R\n" +
+	"\rListDeletions\x12!.fedstore.v1.ListDeletionsRequest\x1a\x1e.fedstore.v1.FragmentDeletions\x12F\n" +
 	"\x10ConfirmDeletions\x12\x1e.fedstore.v1.FragmentDeletions\x1a\x12.fedstore.v1.Empty\x12Y\n" +
 	"\x0eReserveStripes\x12\".fedstore.v1.ReserveStripesRequest\x1a#.fedstore.v1.ReserveStripesResponse\x12T\n" +
 	"\x0eReassignGroups\x12\".fedstore.v1.ReassignGroupsRequest\x1a\x1e.fedstore.v1.GetStripeResponse\x12S\n" +
@@ -2437,122 +2487,125 @@ func file_fedstore_v1_durability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*DiskReport)(nil),                // 0: fedstore.v1.DiskReport
 	(*ReportStoreRequest)(nil),        // 1: fedstore.v1.ReportStoreRequest
 	(*ReportStoreResponse)(nil),       // 2: fedstore.v1.ReportStoreResponse
 	(*FragmentDeletion)(nil),          // 3: fedstore.v1.FragmentDeletion
-	(*FragmentDeletions)(nil),         // 4: fedstore.v1.FragmentDeletions
-	(*ReserveStripesRequest)(nil),     // 5: fedstore.v1.ReserveStripesRequest
-	(*ReserveStripesResponse)(nil),    // 6: fedstore.v1.ReserveStripesResponse
-	(*ReassignGroupsRequest)(nil),     // 7: fedstore.v1.ReassignGroupsRequest
-	(*CommitStripeRequest)(nil),       // 8: fedstore.v1.CommitStripeRequest
-	(*CommitStripeResponse)(nil),      // 9: fedstore.v1.CommitStripeResponse
-	(*SessionRequest)(nil),            // 10: fedstore.v1.SessionRequest
-	(*AbortStripeRequest)(nil),        // 11: fedstore.v1.AbortStripeRequest
-	(*ExtendRetentionRequest)(nil),    // 12: fedstore.v1.ExtendRetentionRequest
-	(*ExtendRetentionResponse)(nil),   // 13: fedstore.v1.ExtendRetentionResponse
-	(*MarkProtectedPathsRequest)(nil), // 14: fedstore.v1.MarkProtectedPathsRequest
-	(*GetStripeRequest)(nil),          // 15: fedstore.v1.GetStripeRequest
-	(*GetStripeResponse)(nil),         // 16: fedstore.v1.GetStripeResponse
-	(*MetadataRestore)(nil),           // 17: fedstore.v1.MetadataRestore
-	(*ListStripesRequest)(nil),        // 18: fedstore.v1.ListStripesRequest
-	(*StripePage)(nil),                // 19: fedstore.v1.StripePage
-	(*StripeCounts)(nil),              // 20: fedstore.v1.StripeCounts
-	(*SiteStatus)(nil),                // 21: fedstore.v1.SiteStatus
-	(*FederationStatus)(nil),          // 22: fedstore.v1.FederationStatus
-	(*RestoreRelease)(nil),            // 23: fedstore.v1.RestoreRelease
-	(*PendingDeletions)(nil),          // 24: fedstore.v1.PendingDeletions
-	(*RepairStatus)(nil),              // 25: fedstore.v1.RepairStatus
-	nil,                               // 26: fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
-	nil,                               // 27: fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	nil,                               // 28: fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
-	nil,                               // 29: fedstore.v1.FederationStatus.LeadersEntry
-	(SessionPurpose)(0),               // 30: fedstore.v1.SessionPurpose
-	(*PathRange)(nil),                 // 31: fedstore.v1.PathRange
-	(*Stripe)(nil),                    // 32: fedstore.v1.Stripe
-	(*PackItem)(nil),                  // 33: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),      // 34: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),               // 35: fedstore.v1.FileVersion
-	(PinKind)(0),                      // 36: fedstore.v1.PinKind
-	(*Position)(nil),                  // 37: fedstore.v1.Position
-	(*Subject)(nil),                   // 38: fedstore.v1.Subject
-	(*Group)(nil),                     // 39: fedstore.v1.Group
-	(SiteState)(0),                    // 40: fedstore.v1.SiteState
-	(*MaintenanceTimes)(nil),          // 41: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),                 // 42: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),           // 43: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                   // 44: fedstore.v1.Warning
-	(*CompactionStatus)(nil),          // 45: fedstore.v1.CompactionStatus
-	(*Empty)(nil),                     // 46: fedstore.v1.Empty
+	(*ListDeletionsRequest)(nil),      // 4: fedstore.v1.ListDeletionsRequest
+	(*FragmentDeletions)(nil),         // 5: fedstore.v1.FragmentDeletions
+	(*ReserveStripesRequest)(nil),     // 6: fedstore.v1.ReserveStripesRequest
+	(*ReserveStripesResponse)(nil),    // 7: fedstore.v1.ReserveStripesResponse
+	(*ReassignGroupsRequest)(nil),     // 8: fedstore.v1.ReassignGroupsRequest
+	(*CommitStripeRequest)(nil),       // 9: fedstore.v1.CommitStripeRequest
+	(*CommitStripeResponse)(nil),      // 10: fedstore.v1.CommitStripeResponse
+	(*SessionRequest)(nil),            // 11: fedstore.v1.SessionRequest
+	(*AbortStripeRequest)(nil),        // 12: fedstore.v1.AbortStripeRequest
+	(*ExtendRetentionRequest)(nil),    // 13: fedstore.v1.ExtendRetentionRequest
+	(*ExtendRetentionResponse)(nil),   // 14: fedstore.v1.ExtendRetentionResponse
+	(*MarkProtectedPathsRequest)(nil), // 15: fedstore.v1.MarkProtectedPathsRequest
+	(*GetStripeRequest)(nil),          // 16: fedstore.v1.GetStripeRequest
+	(*GetStripeResponse)(nil),         // 17: fedstore.v1.GetStripeResponse
+	(*MetadataRestore)(nil),           // 18: fedstore.v1.MetadataRestore
+	(*ListStripesRequest)(nil),        // 19: fedstore.v1.ListStripesRequest
+	(*StripePage)(nil),                // 20: fedstore.v1.StripePage
+	(*StripeCounts)(nil),              // 21: fedstore.v1.StripeCounts
+	(*SiteStatus)(nil),                // 22: fedstore.v1.SiteStatus
+	(*FederationStatus)(nil),          // 23: fedstore.v1.FederationStatus
+	(*RestoreRelease)(nil),            // 24: fedstore.v1.RestoreRelease
+	(*PendingDeletions)(nil),          // 25: fedstore.v1.PendingDeletions
+	(*RepairStatus)(nil),              // 26: fedstore.v1.RepairStatus
+	nil,                               // 27: fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
+	nil,                               // 28: fedstore.v1.ListDeletionsRequest.AfterStripeIdsEntry
+	nil,                               // 29: fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	nil,                               // 30: fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
+	nil,                               // 31: fedstore.v1.FederationStatus.LeadersEntry
+	(SessionPurpose)(0),               // 32: fedstore.v1.SessionPurpose
+	(*PathRange)(nil),                 // 33: fedstore.v1.PathRange
+	(*Stripe)(nil),                    // 34: fedstore.v1.Stripe
+	(*PackItem)(nil),                  // 35: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),      // 36: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),               // 37: fedstore.v1.FileVersion
+	(PinKind)(0),                      // 38: fedstore.v1.PinKind
+	(*Position)(nil),                  // 39: fedstore.v1.Position
+	(*Subject)(nil),                   // 40: fedstore.v1.Subject
+	(*Group)(nil),                     // 41: fedstore.v1.Group
+	(SiteState)(0),                    // 42: fedstore.v1.SiteState
+	(*MaintenanceTimes)(nil),          // 43: fedstore.v1.MaintenanceTimes
+	(*KeyStatus)(nil),                 // 44: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),           // 45: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                   // 46: fedstore.v1.Warning
+	(*CompactionStatus)(nil),          // 47: fedstore.v1.CompactionStatus
+	(*Empty)(nil),                     // 48: fedstore.v1.Empty
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
-	26, // 1: fedstore.v1.ReportStoreResponse.unconfirmed_log_indexes:type_name -> fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
-	3,  // 2: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
-	30, // 3: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
-	31, // 4: fedstore.v1.ReserveStripesRequest.paths:type_name -> fedstore.v1.PathRange
-	32, // 5: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	33, // 6: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	34, // 7: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	30, // 8: fedstore.v1.CommitStripeRequest.purpose:type_name -> fedstore.v1.SessionPurpose
-	35, // 9: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
-	36, // 10: fedstore.v1.ExtendRetentionRequest.pin_kind:type_name -> fedstore.v1.PinKind
-	37, // 11: fedstore.v1.ExtendRetentionResponse.position:type_name -> fedstore.v1.Position
-	32, // 12: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	33, // 13: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	38, // 14: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
-	17, // 15: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	39, // 16: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
-	27, // 17: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	28, // 18: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
-	32, // 19: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	40, // 20: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	41, // 21: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	20, // 22: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	21, // 23: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	29, // 24: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	42, // 25: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	25, // 26: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	43, // 27: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	44, // 28: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	24, // 29: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	23, // 30: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
-	45, // 31: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
-	1,  // 32: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	46, // 33: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 34: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 35: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 36: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 37: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 38: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 39: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 40: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 41: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	14, // 42: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
-	15, // 43: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	18, // 44: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	46, // 45: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 46: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 47: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	46, // 48: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 49: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	16, // 50: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 51: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	46, // 52: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	46, // 53: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	37, // 54: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	13, // 55: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.ExtendRetentionResponse
-	46, // 56: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
-	16, // 57: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	19, // 58: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	22, // 59: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	46, // [46:60] is the sub-list for method output_type
-	32, // [32:46] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	27, // 1: fedstore.v1.ReportStoreResponse.unconfirmed_log_indexes:type_name -> fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
+	28, // 2: fedstore.v1.ListDeletionsRequest.after_stripe_ids:type_name -> fedstore.v1.ListDeletionsRequest.AfterStripeIdsEntry
+	3,  // 3: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
+	32, // 4: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
+	33, // 5: fedstore.v1.ReserveStripesRequest.paths:type_name -> fedstore.v1.PathRange
+	34, // 6: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	35, // 7: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	36, // 8: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	32, // 9: fedstore.v1.CommitStripeRequest.purpose:type_name -> fedstore.v1.SessionPurpose
+	37, // 10: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
+	38, // 11: fedstore.v1.ExtendRetentionRequest.pin_kind:type_name -> fedstore.v1.PinKind
+	39, // 12: fedstore.v1.ExtendRetentionResponse.position:type_name -> fedstore.v1.Position
+	34, // 13: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	35, // 14: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	40, // 15: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	18, // 16: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
+	41, // 17: fedstore.v1.GetStripeResponse.sibling_stores:type_name -> fedstore.v1.Group
+	29, // 18: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	30, // 19: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
+	34, // 20: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	42, // 21: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	43, // 22: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	21, // 23: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	22, // 24: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	31, // 25: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	44, // 26: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	26, // 27: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	45, // 28: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	46, // 29: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	25, // 30: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	24, // 31: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
+	47, // 32: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
+	1,  // 33: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	4,  // 34: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.ListDeletionsRequest
+	5,  // 35: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	6,  // 36: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	8,  // 37: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	9,  // 38: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	12, // 39: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	11, // 40: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	11, // 41: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	13, // 42: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	15, // 43: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
+	16, // 44: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	19, // 45: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	48, // 46: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 47: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	5,  // 48: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	48, // 49: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	7,  // 50: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	17, // 51: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	10, // 52: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	48, // 53: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	48, // 54: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	39, // 55: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	14, // 56: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.ExtendRetentionResponse
+	48, // 57: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
+	17, // 58: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	20, // 59: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	23, // 60: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	47, // [47:61] is the sub-list for method output_type
+	33, // [33:47] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -2575,7 +2628,7 @@ func file_fedstore_v1_durability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_proto_rawDesc), len(file_fedstore_v1_durability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

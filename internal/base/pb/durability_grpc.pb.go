@@ -43,7 +43,7 @@ const (
 type DurabilityClient interface {
 	ReportStore(ctx context.Context, in *ReportStoreRequest, opts ...grpc.CallOption) (*ReportStoreResponse, error)
 	// ListDeletions returns some of the fragments that the calling store must delete from its working disks.
-	ListDeletions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*FragmentDeletions, error)
+	ListDeletions(ctx context.Context, in *ListDeletionsRequest, opts ...grpc.CallOption) (*FragmentDeletions, error)
 	// ConfirmDeletions states that the listed fragments are absent, durably, and cannot be written late.
 	ConfirmDeletions(ctx context.Context, in *FragmentDeletions, opts ...grpc.CallOption) (*Empty, error)
 	ReserveStripes(ctx context.Context, in *ReserveStripesRequest, opts ...grpc.CallOption) (*ReserveStripesResponse, error)
@@ -81,7 +81,7 @@ func (c *durabilityClient) ReportStore(ctx context.Context, in *ReportStoreReque
 	return out, nil
 }
 
-func (c *durabilityClient) ListDeletions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*FragmentDeletions, error) {
+func (c *durabilityClient) ListDeletions(ctx context.Context, in *ListDeletionsRequest, opts ...grpc.CallOption) (*FragmentDeletions, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FragmentDeletions)
 	err := c.cc.Invoke(ctx, Durability_ListDeletions_FullMethodName, in, out, cOpts...)
@@ -228,7 +228,7 @@ func (c *durabilityClient) GetFederationStatus(ctx context.Context, in *Empty, o
 type DurabilityServer interface {
 	ReportStore(context.Context, *ReportStoreRequest) (*ReportStoreResponse, error)
 	// ListDeletions returns some of the fragments that the calling store must delete from its working disks.
-	ListDeletions(context.Context, *Empty) (*FragmentDeletions, error)
+	ListDeletions(context.Context, *ListDeletionsRequest) (*FragmentDeletions, error)
 	// ConfirmDeletions states that the listed fragments are absent, durably, and cannot be written late.
 	ConfirmDeletions(context.Context, *FragmentDeletions) (*Empty, error)
 	ReserveStripes(context.Context, *ReserveStripesRequest) (*ReserveStripesResponse, error)
@@ -259,7 +259,7 @@ type UnimplementedDurabilityServer struct{}
 func (UnimplementedDurabilityServer) ReportStore(context.Context, *ReportStoreRequest) (*ReportStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportStore not implemented")
 }
-func (UnimplementedDurabilityServer) ListDeletions(context.Context, *Empty) (*FragmentDeletions, error) {
+func (UnimplementedDurabilityServer) ListDeletions(context.Context, *ListDeletionsRequest) (*FragmentDeletions, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListDeletions not implemented")
 }
 func (UnimplementedDurabilityServer) ConfirmDeletions(context.Context, *FragmentDeletions) (*Empty, error) {
@@ -338,7 +338,7 @@ func _Durability_ReportStore_Handler(srv interface{}, ctx context.Context, dec f
 }
 
 func _Durability_ListDeletions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(ListDeletionsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -350,7 +350,7 @@ func _Durability_ListDeletions_Handler(srv interface{}, ctx context.Context, dec
 		FullMethod: Durability_ListDeletions_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(DurabilityServer).ListDeletions(ctx, req.(*Empty))
+		return srv.(DurabilityServer).ListDeletions(ctx, req.(*ListDeletionsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -154,7 +154,7 @@ func (s *server) hasKnownFragment(ctx context.Context, diskID uint64, headers []
 	}
 	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 	defer cancel()
-	queued, err := s.durability.ListDeletions(ctx, &pb.Empty{})
+	queued, err := s.durability.ListDeletions(ctx, &pb.ListDeletionsRequest{})
 	isOnDisk := func(deletion *pb.FragmentDeletion) bool { return deletion.GetDiskId() == diskID }
 	return slices.ContainsFunc(queued.GetDeletions(), isOnDisk), err
 }

@@ -247,8 +247,8 @@ func hasSameFragments(a, b *pb.GroupPlacement) bool {
 func (s *server) finishQueuedDeletions(ctx context.Context, mutex *sync.Mutex) {
 	mutex.Lock()
 	defer mutex.Unlock()
-	for {
-		if deletedCount, _ := s.runDeletionPass(ctx); deletedCount < durability.MaxDeletionBatchSize {
+	for round := newDeletionRound(nil); ; {
+		if deletedCount, _ := s.runDeletionPass(ctx, round); deletedCount < durability.MaxDeletionBatchSize {
 			return
 		}
 	}

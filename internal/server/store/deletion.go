@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,10 +21,10 @@ const maxConcurrentDeletionCount = 16
 
 // runDeletionPass deletes and confirms one page of the fragments that the core has retired. It
 // returns how many it confirmed.
-func (s *server) runDeletionPass(ctx context.Context) (int, error) {
+func (s *server) runDeletionPass(ctx context.Context, round *deletionRound) (int, error) {
 	listContext, cancel := context.WithTimeout(ctx, coreTimeout)
 	defer cancel()
-	listed, err := s.durability.ListDeletions(listContext, &pb.Empty{})
+	listed, err := s.durability.ListDeletions(listContext, &pb.ListDeletionsRequest{AfterStripeIds: maps.Clone(round.afterStripeIDs)})
 	if err != nil {
 		return 0, err
 	}
@@ -33,7 +34,9 @@ func (s *server) runDeletionPass(ctx context.Context) (int, error) {
 
 	byStripe := map[uint64][]*pb.FragmentDeletion{}
 	for _, deletion := range listed.GetDeletions() {
-		byStripe[deletion.GetStripeId()] = append(byStripe[deletion.GetStripeId()], deletion)
+		if !round.skipIfRecentlyChecked(deletion) {
+			byStripe[deletion.GetStripeId()] = append(byStripe[deletion.GetStripeId()], deletion)
+		}
 	}
 	disks := s.disks.listWritable()
 	var mutex sync.Mutex
@@ -44,7 +47,7 @@ func (s *server) runDeletionPass(ctx context.Context) (int, error) {
 	for _, deletions := range byStripe {
 		deleting.Go(func() error {
 			deleted, err := abandonIfHung(ctx, s.disks, func(ctx context.Context) ([]*pb.FragmentDeletion, error) {
-				return s.deleteFragments(ctx, disks, deletions, diskSlots)
+				return s.deleteFragments(ctx, disks, deletions, diskSlots, round)
 			})
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -79,7 +82,7 @@ func (s *server) runDeletionPass(ctx context.Context) (int, error) {
 // deleteFragments stops the writes of one stripe's retired placements, and returns the members of
 // deletions that are done. A disk that a live placement has taken over keeps its file.
 func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, deletions []*pb.FragmentDeletion,
-	diskSlots chan struct{},
+	diskSlots chan struct{}, round *deletionRound,
 ) (deleted []*pb.FragmentDeletion, err error) {
 	stripeID, lock := deletions[0].GetStripeId(), &stripeLock{logIndex: 1}
 	for _, deletion := range deletions {
@@ -104,6 +107,7 @@ func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, de
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
+	var newlyPostponed []*pb.FragmentDeletion
 	for _, deletion := range deletions {
 		if target := disks[deletion.GetDiskId()]; target == nil {
 			continue
@@ -111,9 +115,13 @@ func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, de
 			err = removalError
 			continue
 		}
-		deleted = append(deleted, deletion)
+		if !s.keepsRetiredFragment(view, disks[deletion.GetDiskId()], deletion) {
+			deleted = append(deleted, deletion)
+		} else if round.postponeDeletion(deletion, time.Now()) {
+			newlyPostponed = append(newlyPostponed, deletion)
+		}
 	}
-	s.queueAdoption(view, disks, deleted)
+	s.queueAdoption(view, disks, slices.Concat(deleted, newlyPostponed))
 	return deleted, err
 }
 

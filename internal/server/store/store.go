@@ -233,18 +233,19 @@ func (s *server) isReady() bool {
 }
 
 func (s *server) runDeletions(ctx context.Context) {
-	for {
+	for round := newDeletionRound(nil); ; round = newDeletionRound(round.checkTimes) {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.deletionsPending:
 		}
 		for {
-			deletedCount, err := s.runDeletionPass(ctx)
+			postponedCount := len(round.checkTimes)
+			deletedCount, err := s.runDeletionPass(ctx, round)
 			if err != nil && ctx.Err() == nil {
 				s.logger.Warn("deleting retired fragments failed", "error", err)
 			}
-			if err != nil || deletedCount == 0 {
+			if err != nil || deletedCount == 0 && len(round.checkTimes) == postponedCount {
 				break
 			}
 		}

@@ -89,6 +89,13 @@ func (t *transaction) deleteStripe(stripe *pb.Stripe) error {
 
 // ListDeletions returns up to maxCount queued deletions of the working disks of store.
 func ListDeletions(reader kv.Reader, store *pb.StorageStore, maxCount int) ([]*pb.FragmentDeletion, error) {
+	return listDeletionsAfter(reader, store, nil, maxCount)
+}
+
+// listDeletionsAfter is ListDeletions for pb.ListDeletionsRequest.AfterStripeIds.
+func listDeletionsAfter(
+	reader kv.Reader, store *pb.StorageStore, afterStripeIDs map[uint64]uint64, maxCount int,
+) ([]*pb.FragmentDeletion, error) {
 	storePrefix := encodeKey(prefixDeletion, uint64(store.GetId()))
 	iterator, err := reader.NewIterator(storePrefix, kv.GetPrefixEnd(storePrefix))
 	if err != nil {
@@ -111,6 +118,10 @@ func ListDeletions(reader kv.Reader, store *pb.StorageStore, maxCount int) ([]*p
 		}
 		if disk := placement.GetDisk(store, deletion.DiskId); disk == nil || disk.Failed || diskDeletionCount == maxCountPerDisk {
 			valid = iterator.SeekGE(kv.GetPrefixEnd(encodeKey(prefixDeletion, uint64(store.GetId()), deletion.DiskId)))
+			continue
+		}
+		if afterID, hasCursor := afterStripeIDs[deletion.DiskId]; hasCursor && deletion.StripeId <= afterID {
+			valid = iterator.SeekGE(kv.GetPrefixEnd(encodeKey(prefixDeletion, uint64(store.GetId()), deletion.DiskId, afterID)))
 			continue
 		}
 		deletions = append(deletions, deletion)

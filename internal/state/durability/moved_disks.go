@@ -51,7 +51,7 @@ func (t *transaction) dropDeletionsBeforeFenced(store *pb.StorageStore, disk *pb
 // ListFormerDeletions returns up to maxCount deletions of the working ones of disks that are queued at stores of site
 // which no longer have them.
 func ListFormerDeletions(
-	reader kv.Reader, site *pb.StorageSite, disks []*pb.StorageDisk, maxCount int,
+	reader kv.Reader, site *pb.StorageSite, disks []*pb.StorageDisk, afterStripeIDs map[uint64]uint64, maxCount int,
 ) (deletions []*pb.FragmentDeletion, _ error) {
 	for _, store := range site.GetStores() {
 		former := &pb.StorageStore{Id: store.Id, Disks: slices.DeleteFunc(slices.Clone(disks),
@@ -59,7 +59,7 @@ func ListFormerDeletions(
 		if len(former.Disks) == 0 {
 			continue
 		}
-		listed, err := ListDeletions(reader, former, maxCount-len(deletions))
+		listed, err := listDeletionsAfter(reader, former, afterStripeIDs, maxCount-len(deletions))
 		if err != nil {
 			return nil, err
 		}
@@ -73,10 +73,17 @@ func ListFormerDeletions(
 func ListStoreDeletions(
 	reader kv.Reader, site *pb.StorageSite, store *pb.StorageStore, maxCount int,
 ) ([]*pb.FragmentDeletion, error) {
-	if deletions, err := ListDeletions(reader, store, maxCount); len(deletions) > 0 || err != nil {
+	return ListStoreDeletionsAfter(reader, site, store, nil, maxCount)
+}
+
+// ListStoreDeletionsAfter is ListStoreDeletions for pb.ListDeletionsRequest.AfterStripeIds.
+func ListStoreDeletionsAfter(
+	reader kv.Reader, site *pb.StorageSite, store *pb.StorageStore, afterStripeIDs map[uint64]uint64, maxCount int,
+) ([]*pb.FragmentDeletion, error) {
+	if deletions, err := listDeletionsAfter(reader, store, afterStripeIDs, maxCount); len(deletions) > 0 || err != nil {
 		return deletions, err
 	}
-	return ListFormerDeletions(reader, site, store.GetDisks(), maxCount)
+	return ListFormerDeletions(reader, site, store.GetDisks(), afterStripeIDs, maxCount)
 }
 
 // confirmFormerDeletions dequeues those of deletions that other stores of the site have queued for disks which they no
@@ -123,7 +130,7 @@ func PlanErasureConfirmation(reader kv.Reader, site *pb.StorageSite, diskID uint
 	if storeIndex < 0 || placement.ListDiskIDs(site)[diskID] {
 		return nil, errcode.New(errcode.Conflict, "disk %d of site %q is not removed", diskID, site.GetName())
 	}
-	deletions, err := ListFormerDeletions(reader, site, []*pb.StorageDisk{{Id: diskID}}, MaxDeletionBatchSize)
+	deletions, err := ListFormerDeletions(reader, site, []*pb.StorageDisk{{Id: diskID}}, nil, MaxDeletionBatchSize)
 	return newConfirmation(site, site.Stores[storeIndex], deletions), err
 }
 

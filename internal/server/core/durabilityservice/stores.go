@@ -193,7 +193,7 @@ func isStoreChanged(known, update *pb.StorageStore) bool {
 }
 
 // ListDeletions implements pb.DurabilityServer. It lists nothing while replicas differ.
-func (s *service) ListDeletions(ctx context.Context, _ *pb.Empty) (*pb.FragmentDeletions, error) {
+func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRequest) (*pb.FragmentDeletions, error) {
 	caller, err := transport.RequirePeer(ctx, principal.RoleStore)
 	if err != nil {
 		return nil, err
@@ -207,7 +207,7 @@ func (s *service) ListDeletions(ctx context.Context, _ *pb.Empty) (*pb.FragmentD
 		return &pb.FragmentDeletions{LogIndex: state.AppliedIndex}, nil
 	}
 	site, store := state.table.GetSite(caller.Site), state.table.GetStore(caller.Site, caller.Name)
-	deletions, err := durability.ListStoreDeletions(state, site, store, durability.MaxDeletionBatchSize)
+	deletions, err := durability.ListStoreDeletionsAfter(state, site, store, request.AfterStripeIds, durability.MaxDeletionBatchSize)
 	return &pb.FragmentDeletions{Deletions: deletions, LogIndex: state.AppliedIndex}, err
 }
 

@@ -145,9 +145,12 @@ func (c *Core) ReportStore(ctx context.Context, request *pb.ReportStoreRequest) 
 }
 
 // ListDeletions implements pb.DurabilityServer.
-func (c *Core) ListDeletions(ctx context.Context, _ *pb.Empty) (*pb.FragmentDeletions, error) {
+func (c *Core) ListDeletions(ctx context.Context, request *pb.ListDeletionsRequest) (*pb.FragmentDeletions, error) {
 	return handleCall(ctx, c, func(state *State, caller *pb.Subject) (*pb.FragmentDeletions, error) {
-		return &pb.FragmentDeletions{Deletions: state.Deletions[caller.GetSite()], LogIndex: state.LogIndex}, nil
+		deletions := slices.DeleteFunc(slices.Clone(state.Deletions[caller.GetSite()]), func(deletion *pb.FragmentDeletion) bool {
+			return deletion.StripeId <= request.AfterStripeIds[deletion.DiskId]
+		})
+		return &pb.FragmentDeletions{Deletions: deletions, LogIndex: state.LogIndex}, nil
 	})
 }
 
