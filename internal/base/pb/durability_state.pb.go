@@ -619,8 +619,10 @@ type StorageStore struct {
 	Outages []*Outage `protobuf:"bytes,51,rep,name=outages,proto3" json:"outages,omitempty"`
 	// The same, for the shorter delay of a stripe without margin.
 	UrgentOutages []*Outage `protobuf:"bytes,52,rep,name=urgent_outages,json=urgentOutages,proto3" json:"urgent_outages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Of its last report, marking as down or declaration as lost. A report that was proposed earlier is rejected.
+	UpdateLogIndex uint64 `protobuf:"varint,53,opt,name=update_log_index,json=updateLogIndex,proto3" json:"update_log_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StorageStore) Reset() {
@@ -777,6 +779,13 @@ func (x *StorageStore) GetUrgentOutages() []*Outage {
 		return x.UrgentOutages
 	}
 	return nil
+}
+
+func (x *StorageStore) GetUpdateLogIndex() uint64 {
+	if x != nil {
+		return x.UpdateLogIndex
+	}
+	return 0
 }
 
 type RepairLoad struct {
@@ -2488,6 +2497,7 @@ type DurabilityCommand struct {
 	SessionId   uint64 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	PublisherId uint64 `protobuf:"varint,3,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
 	// For a command that can pin copies: its proposer's applied index. It supersedes no pin with a greater log index.
+	// Also set for a change of a store; see StorageStore.update_log_index.
 	ProposerIndex uint64 `protobuf:"varint,60,opt,name=proposer_index,json=proposerIndex,proto3" json:"proposer_index,omitempty"`
 	// Types that are valid to be assigned to Command:
 	//
@@ -3136,7 +3146,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x15unconfirmed_log_index\x18z \x01(\x04B\x04\x88\xb5\x18\x02R\x13unconfirmedLogIndex\x128\n" +
 	"\x15unconfirmed_stripe_id\x18{ \x01(\x04B\x04\x88\xb5\x18\x02R\x13unconfirmedStripeIdJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\x9a\x06\n" +
+	"\x10\v\"\xca\x06\n" +
 	"\fStorageStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3159,7 +3169,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"unreadable\x182 \x01(\bB\x04\x88\xb5\x18\x02R\n" +
 	"unreadable\x123\n" +
 	"\aoutages\x183 \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x02R\aoutages\x12@\n" +
-	"\x0eurgent_outages\x184 \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x03R\rurgentOutages\"C\n" +
+	"\x0eurgent_outages\x184 \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x03R\rurgentOutages\x12.\n" +
+	"\x10update_log_index\x185 \x01(\x04B\x04\x88\xb5\x18\x03R\x0eupdateLogIndex\"C\n" +
 	"\n" +
 	"RepairLoad\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +

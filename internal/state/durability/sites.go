@@ -107,6 +107,14 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 	if t.table.IsFenced && !update.Down && placement.IsStoreLost(update) && !store.Down && store.Address != "" {
 		return errcode.New(errcode.Conflict, "store %s@%s reports again, so it cannot be declared lost", store.Name, site.Name)
 	}
+	if t.entry.Version >= version.Fenced {
+		// A dead store sends no further report that would correct a delayed one. An index beyond this entry is of another history.
+		if update.Address != "" && t.proposerIndex != 0 && t.proposerIndex < store.UpdateLogIndex && store.UpdateLogIndex < t.entry.Index {
+			return errcode.New(errcode.Unavailable, "store %s@%s changed at log index %d, after proposer_index %d of its report",
+				store.Name, site.Name, store.UpdateLogIndex, t.proposerIndex)
+		}
+		store.UpdateLogIndex = t.entry.Index
+	}
 	t.changedSites[site.Name] = true
 	wasDown := store.Down
 	t.setStoreDown(site, store, update.Down || store.Unreadable)

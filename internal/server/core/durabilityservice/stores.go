@@ -120,9 +120,13 @@ func (s *service) newReportResponse(
 }
 
 func (s *service) updateStore(ctx context.Context, site string, store *pb.StorageStore) error {
-	return s.proposeAndApply(ctx, &pb.DurabilityCommand{
+	command := &pb.DurabilityCommand{
 		Command: &pb.DurabilityCommand_UpdateStore{UpdateStore: &pb.UpdateStoreCommand{Site: site, Store: store}},
-	})
+	}
+	if s.replica.GetVersion(raftgroup.Durability) >= version.Fenced {
+		command.ProposerIndex = s.replica.GetAppliedIndex(raftgroup.Durability)
+	}
+	return s.proposeAndApply(ctx, command)
 }
 
 func validateReport(request *pb.ReportStoreRequest) error {
