@@ -45,21 +45,24 @@ func startRemovalCore(federation *transporttest.Federation, store *pb.StorageSto
 
 func TestLastDiskCannotBeErasedWhileANodeIsStopped(t *testing.T) {
 	for _, stoppedRole := range []principal.Role{principal.RoleGateway, principal.RoleStore} {
-		federation := transporttest.NewFederation(t, storeSite)
-		nodes := map[principal.Role]*transporttest.Server{}
-		for _, role := range []principal.Role{principal.RoleGateway, principal.RoleStore} {
-			nodes[role] = federation.NewServer(principal.Principal{Site: storeSite, Role: role, Name: string(role)})
-			nodes[role].Runtime.ServeReports(nil)
-			nodes[role].Start()
-		}
-		admin := startRemovalCore(federation, &pb.StorageStore{
-			Name: "store", Address: nodes[principal.RoleStore].Target.Address, RemovedDisks: []*pb.StorageDisk{{Id: 1}},
+		t.Run(string(stoppedRole), func(t *testing.T) {
+			t.Parallel()
+			federation := transporttest.NewFederation(t, storeSite)
+			nodes := map[principal.Role]*transporttest.Server{}
+			for _, role := range []principal.Role{principal.RoleGateway, principal.RoleStore} {
+				nodes[role] = federation.NewServer(principal.Principal{Site: storeSite, Role: role, Name: string(role)})
+				nodes[role].Runtime.ServeReports(nil)
+				nodes[role].Start()
+			}
+			admin := startRemovalCore(federation, &pb.StorageStore{
+				Name: "store", Address: nodes[principal.RoleStore].Target.Address, RemovedDisks: []*pb.StorageDisk{{Id: 1}},
+			})
+			nodes[stoppedRole].Stop()
+			err := admin.removeDisk(t.Context(), 1, "", false)
+			require.Equal(t, errcode.Unavailable, errcode.Get(err))
+			require.ErrorContains(t, err, nodes[stoppedRole].Target.Address)
+			require.NoError(t, admin.removeDisk(t.Context(), 1, "", true))
 		})
-		nodes[stoppedRole].Stop()
-		err := admin.removeDisk(t.Context(), 1, "", false)
-		require.Equal(t, errcode.Unavailable, errcode.Get(err))
-		require.ErrorContains(t, err, nodes[stoppedRole].Target.Address)
-		require.NoError(t, admin.removeDisk(t.Context(), 1, "", true))
 	}
 }
 
