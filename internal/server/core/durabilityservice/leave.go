@@ -79,7 +79,8 @@ func (s *service) checkLeave(ctx context.Context, state snapshot, leavingSite st
 		// This core may have no link to a group's leader or to a key holder.
 		return cmp.Or(err, s.checkKeyHolders(directory, leavingSite))
 	}
-	err = cmp.Or(err, s.checkVoteHandedOver(leavingSite), s.checkKeyHolders(directory, leavingSite))
+	err = cmp.Or(err, s.checkKeyHolders(directory, leavingSite),
+		checkRemainingVoters(directory, s.getGroupStatuses(), leavingSite), s.checkVoteHandedOver(leavingSite))
 	for _, key := range keys {
 		if err == nil && !evidence.PermitsErasure(key, directory) {
 			err = errcode.New(errcode.Unavailable, "only %q of the holders of federation key %d prove their shares",
@@ -112,6 +113,23 @@ func (s *service) checkVoteHandedOver(site string) error {
 	for _, group := range s.getGroupStatuses() {
 		if group.IsChanging || slices.Contains(group.Voters, site) {
 			return errcode.New(errcode.Unavailable, "%s is handing over its vote", site)
+		}
+	}
+	return nil
+}
+
+// checkRemainingVoters fails if the target voters, or those of any group, are too few without leavingSite to keep a
+// majority after two site losses. A site can be up without a vote, if a leader cannot reach it.
+func checkRemainingVoters(directory *pb.Directory, groups []consensus.GroupStatus, leavingSite string) error {
+	voterSets := [][]string{directory.Voters}
+	for _, group := range groups {
+		voterSets = append(voterSets, group.Voters)
+	}
+	requiredCount := membership.GetMinRemainingCount(directory)
+	for _, voters := range voterSets {
+		if remaining := keyepoch.RemoveSites(voters, []string{leavingSite}); len(remaining) < requiredCount {
+			return errcode.New(errcode.Unavailable, "only %q would vote without %s, and the metadata needs %d voters to survive "+
+				"two site losses; another site gets a vote once the leaders reach its core", remaining, leavingSite, requiredCount)
 		}
 	}
 	return nil

@@ -60,6 +60,26 @@ func TestOnlyACheckedDepartureOverridesLocalVotersAndProofs(t *testing.T) {
 	}
 }
 
+func TestLeaveWaitsForFiveOtherVoters(t *testing.T) {
+	sites := []string{"site01", "site02", "site03", "site04", "site05", "site06"}
+	sixVoters := []consensus.GroupStatus{{Voters: sites}}
+	require.NoError(t, checkRemainingVoters(&pb.Directory{Sites: make([]*pb.Site, 4)}, nil, "site01"))
+	directory := &pb.Directory{Sites: make([]*pb.Site, 6), Voters: sites}
+	require.NoError(t, checkRemainingVoters(directory, sixVoters, "site01"))
+	require.Error(t, checkRemainingVoters(directory, append(sixVoters, consensus.GroupStatus{Voters: sites[:5]}), "site01"))
+	directory.Voters = sites[:5]
+	require.Error(t, checkRemainingVoters(directory, sixVoters, "site01"))
+
+	f := newFixture(t) // Its only voter is site01.
+	f.keyEpoch = thresholdtest.Generate(t, 2, sites[:5]...).Epoch
+	_, err := f.replica.Propose(t.Context(), consensus.Proposal{Command: []byte(setKeyEpochCommand)})
+	require.NoError(t, err)
+	state, err := f.openCurrentSnapshot(f.getContext())
+	require.NoError(t, err)
+	defer state.Close()
+	require.ErrorContains(t, f.checkLeave(f.getContext(), state, "site06"), "needs 5 voters")
+}
+
 func TestLeaveOfALostSiteWaitsForItsKeyShare(t *testing.T) {
 	f := newFixture(t)
 	state, err := f.openCurrentSnapshot(f.getContext())

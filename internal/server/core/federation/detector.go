@@ -116,25 +116,31 @@ func (o observation) planState(site *pb.Site, gracePeriod time.Duration) pb.Site
 
 // planVoters returns the voter set that directory should have. It keeps every voter that works,
 // and fills the set with the nearest sites that are up. A voter that is away or has been silent
-// stays only while no site can replace it; one that is leaving stays only if it is the last.
+// stays only while no site can replace it; a leaving site votes only while too few others do.
 func (o observation) planVoters(directory *pb.Directory) []string {
 	var voters, candidates, absentVoters []string
+	awayCount := 0
 	for _, site := range directory.Sites {
 		isUp := site.State == pb.SiteState_SITE_STATE_UP
-		isBrieflySilent := site.State == pb.SiteState_SITE_STATE_UNREACHABLE && o.getStateAge(site) < voterReplacementTimeout-unreachableTimeout
 		switch {
 		case site.Leaving:
 		case !slices.Contains(directory.Voters, site.Name):
 			if isUp && o.canReplicateTo(site) {
 				candidates = append(candidates, site.Name)
 			}
-		case isUp || isBrieflySilent:
+		case isUp || o.isBrieflySilent(site):
 			voters = append(voters, site.Name)
 		default:
 			absentVoters = append(absentVoters, site.Name)
+			if site.State == pb.SiteState_SITE_STATE_AWAY {
+				awayCount++
+			}
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b string) int { return cmp.Compare(o.peers[a].RoundTrip, o.peers[b].RoundTrip) })
+	// As in membership.CheckRemainingSites, an unreachable site does not count. It may never have started.
+	missingCount := membership.GetMinRemainingCount(directory) - len(voters) - len(candidates) - awayCount
+	candidates = append(candidates, o.selectLeavingVoters(directory, max(missingCount, 0))...)
 	presentCount := len(voters) + len(candidates)
 	voters = slices.Concat(voters, candidates, absentVoters)
 	voters = voters[:min(len(voters), membership.MaxVoterCount)]
@@ -142,6 +148,28 @@ func (o observation) planVoters(directory *pb.Directory) []string {
 		return directory.Voters // The new set would have no working majority.
 	}
 	return voters
+}
+
+// selectLeavingVoters returns up to maxCount working sites that are leaving and not being expelled. It prefers current
+// voters, so that the result does not depend on the leader.
+func (o observation) selectLeavingVoters(directory *pb.Directory, maxCount int) []string {
+	var voters, candidates []string
+	for _, site := range directory.Sites {
+		isDraining := site.State == pb.SiteState_SITE_STATE_DRAINING
+		switch {
+		case !site.Leaving || site.ExpulsionIndex != 0:
+		case slices.Contains(directory.Voters, site.Name) && (isDraining || o.isBrieflySilent(site)):
+			voters = append(voters, site.Name)
+		case isDraining && o.canReplicateTo(site):
+			candidates = append(candidates, site.Name)
+		}
+	}
+	voters = append(voters, candidates...)
+	return voters[:min(len(voters), maxCount)]
+}
+
+func (o observation) isBrieflySilent(site *pb.Site) bool {
+	return site.State == pb.SiteState_SITE_STATE_UNREACHABLE && o.getStateAge(site) < voterReplacementTimeout-unreachableTimeout
 }
 
 func (s *service) runDetector(ctx context.Context) {

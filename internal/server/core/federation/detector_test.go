@@ -1,8 +1,10 @@
 package federation
 
 import (
+	"strings"
 	"testing"
 	"time"
+	"unicode"
 
 	"github.com/stretchr/testify/require"
 
@@ -105,8 +107,9 @@ func TestPlanStateWhenLogTimeIsAhead(t *testing.T) {
 }
 
 func TestPlanVoters(t *testing.T) {
-	// Each character is one site, named by its index: up, briefly silent, silent, away, draining or
-	// lost. Later sites are nearer to the leader.
+	// Each character is one site, named by its index: up, briefly silent, silent, away, draining,
+	// lost or being expelled. B and S are leaving as well as silent, and c is up with a cut link to the leader.
+	// Later sites are nearer to the leader.
 	for _, test := range []struct{ sites, voters, expected string }{
 		{"uuuuuuuuu", "0123456", "0123456"},
 		{"ubuuuuuuu", "0123456", "0123456"},
@@ -115,19 +118,36 @@ func TestPlanVoters(t *testing.T) {
 		{"usuuuuuus", "0123456", "0234567"},
 		{"ussuuuuu", "0123456", "0134567"},
 		{"usuuu", "01234", "01234"},
-		{"uduuu", "01234", "0234"},
+		{"uduuuu", "012345", "02345"},
+		{"uduuua", "012345", "02345"},
+		{"uduu", "0123", "023"},
+		{"ueuuu", "01234", "0234"},
+		{"uduuu", "01234", "01234"},
+		{"uduuul", "0234", "01234"},
+		{"uduuuc", "01234", "01234"},
+		{"uduuus", "02345", "012345"},
+		{"udduuul", "02345", "02345"},
+		{"uBuuul", "01234", "01234"},
+		{"uSuuul", "01234", "0234"},
 		{"ulluuuuuu", "03456", "0345678"},
 		{"dds", "012", "012"},
 	} {
 		current := observation{now: testTime, unixNanos: testTime.UnixNano(), ownSite: "0", peers: make(map[string]consensus.PeerStatus), stateStarts: make(map[string]stateStart)}
 		directory := &pb.Directory{}
 		for i, kind := range test.sites {
-			site := &pb.Site{Name: string(rune('0' + i)), Leaving: kind == 'd'}
-			site.State = map[rune]pb.SiteState{'u': up, 'b': unreachable, 's': unreachable, 'a': away, 'd': draining, 'l': lost}[kind]
+			site := &pb.Site{Name: string(rune('0' + i)), Leaving: strings.ContainsRune("deBS", kind)}
+			kind = unicode.ToLower(kind)
+			site.State = map[rune]pb.SiteState{'u': up, 'b': unreachable, 's': unreachable, 'a': away, 'd': draining, 'e': draining, 'l': lost}[kind]
 			if kind == 'b' {
 				site.StateSinceNs = getPastNanos(time.Second)
 			}
 			current.peers[site.Name] = consensus.PeerStatus{LastAnswered: testTime, RoundTrip: time.Duration(100 - i)}
+			switch kind {
+			case 'e':
+				site.ExpulsionIndex = 1
+			case 'c':
+				delete(current.peers, site.Name)
+			}
 			directory.Sites = append(directory.Sites, site)
 		}
 		var expected []string

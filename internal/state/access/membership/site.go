@@ -226,8 +226,7 @@ func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
 		}
 	}
 	remainingCount := countSites(t.directory, func(other *pb.Site) bool { return other != site && isMember(other) && !other.Leaving })
-	mayHaveCopies := len(t.directory.Sites) >= placement.MinSiteCount // Former sites stay in the directory.
-	if !site.Leaving && mayHaveCopies && remainingCount < placement.MinSiteCount {
+	if !site.Leaving && remainingCount < GetMinRemainingCount(t.directory) {
 		return nil, errcode.New(errcode.Conflict, "site %s cannot leave: %d sites would remain, and durable copies need %d to survive two site losses; admit a replacement first",
 			name, remainingCount, placement.MinSiteCount)
 	}
@@ -236,6 +235,14 @@ func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
 	}
 	site.Leaving = true
 	return t.refreshState(site)
+}
+
+// GetMinRemainingCount returns the number of sites, and of voters, that must remain after a leave.
+func GetMinRemainingCount(directory *pb.Directory) int {
+	if len(directory.Sites) < placement.MinSiteCount {
+		return 0 // Former sites stay in the directory, so this federation never had durable copies.
+	}
+	return placement.MinSiteCount
 }
 
 // CheckRemainingSites returns errcode.Conflict if too few sites for durable copies would remain without
@@ -252,8 +259,7 @@ func CheckRemainingSites(directory *pb.Directory, leavingSite string) error {
 			remainingCount++
 		}
 	}
-	// Former sites stay in the directory, so a shorter one never had durable copies.
-	if remainingCount >= placement.MinSiteCount || len(directory.Sites) < placement.MinSiteCount {
+	if remainingCount >= GetMinRemainingCount(directory) {
 		return nil
 	}
 	remedy := "admit a replacement first"
