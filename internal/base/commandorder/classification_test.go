@@ -24,7 +24,8 @@ var unorderedMethods = map[string]string{
 		BackUp ListSnapshots ListTags ListServingProjects IssueS3Credentials IssueConsoleLink GetNodeReport
 		GetSnapshotProgress ListRegionRules WatchLog RaiseLogSizes GetLogSizes StreamServingProjects
 		GetCachedDirectory GetReplicaExtract GetNewestBackup ListStoredStripes CheckHistory CheckKeptGroup
-		CheckDisks SaveManifestCopy GetManifestCopy GetRepairManifest ResolveLinkChain ResolvePinnedLink`,
+		CheckDisks SaveManifestCopy GetManifestCopy GetRepairManifest ResolveLinkChain ResolvePinnedLink
+		ListEndorsements OfferDirectory`,
 	"it only calls other methods, and passes its command on": `Publish Protect Compact ScanPaths ResolveLinks EnrollUser
 		SignIn EnrollNode`,
 	"it names a protect session or a stage": `ReserveStripes ReassignGroups AbortStripe RenewSession

@@ -33,12 +33,13 @@ type service struct {
 	pb.UnimplementedMembershipServer
 	pb.UnimplementedReachabilityServer
 	pb.UnimplementedHistoriesServer
-	runtime     *node.Runtime
-	replica     *consensus.Node
-	releases    releaseTable
-	admissions  admissionRecord
-	reach       reachTable
-	nodeReports atomic.Pointer[[]nodeReport]
+	runtime      *node.Runtime
+	replica      *consensus.Node
+	releases     releaseTable
+	admissions   admissionRecord
+	reach        reachTable
+	endorsements *endorsementService
+	nodeReports  atomic.Pointer[[]nodeReport]
 	// getBackupTime returns the zero time while the core has no backup.
 	getBackupTime func() time.Time
 	// sitesWithEarlierHistory is the string that runLostSiteProbes stores.
@@ -66,6 +67,9 @@ func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() ti
 	runtime.AddWarnings(replica.ListReplicationWarnings)
 	s.admissions.runtime = runtime
 	s.admissions.restoreDirectory()
+	s.endorsements = registerEndorsementService(runtime, func() bool {
+		return replica.GetStaleness(raftgroup.Access) >= maxDirectoryStaleness
+	})
 	replica.SetDirectory(runtime.Trust.GetDirectory())
 	return s.runLoops, s.addReleases
 }
@@ -81,6 +85,7 @@ func (s *service) runLoops(ctx context.Context) error {
 	group.Go(func() { s.runLostSiteProbes(ctx) })
 	group.Go(func() { s.runReachReports(ctx) })
 	group.Go(func() { s.runAddressExchanges(ctx) })
+	group.Go(func() { s.endorsements.runPasses(ctx) })
 	group.Go(func() { s.runDetector(ctx) })
 	group.Go(func() { s.runUpgrades(ctx) })
 	group.Go(func() { s.runNodeProbes(ctx) })

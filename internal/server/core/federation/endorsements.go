@@ -1,0 +1,184 @@
+package federation
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+// Every site that an absent site knows may be gone when it returns. So during an absence the cores collect each
+// other's endorsements, with which the later sites can authenticate themselves to it.
+const (
+	endorsementsFile    = "endorsements"
+	endorsementInterval = 2 * time.Second
+	// maxEndorsementCount bounds the signatures that an unauthenticated caller has verified.
+	maxEndorsementCount = 1024
+)
+
+// endorsementService implements pb.EndorsementsServer.
+type endorsementService struct {
+	pb.UnimplementedEndorsementsServer
+	runtime        *node.Runtime
+	isReplicaStale func() bool
+
+	saveMutex sync.Mutex // orders the writes of endorsementsFile
+	mutex     sync.Mutex
+	// newestBySite also has the sites that have left.
+	newestBySite map[string]endorsement
+}
+
+func registerEndorsementService(runtime *node.Runtime, isReplicaStale func() bool) *endorsementService {
+	s := &endorsementService{runtime: runtime, isReplicaStale: isReplicaStale, newestBySite: map[string]endorsement{}}
+	stored := &pb.EndorsementList{}
+	// The other cores have what an unreadable file had.
+	if encoded, err := runtime.State.Read(endorsementsFile); err == nil && proto.Unmarshal(encoded, stored) == nil {
+		s.addEndorsements(stored.Endorsements)
+	}
+	pb.RegisterEndorsementsServer(runtime.Server, s)
+	runtime.Server.SetPublic(pb.Endorsements_OfferDirectory_FullMethodName)
+	return s
+}
+
+func (s *endorsementService) addEndorsements(messages []*pb.Endorsement) (hasChanged bool) {
+	directory := s.runtime.Trust.GetDirectory()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, added := range parseEndorsements(messages, directory) {
+		site := added.signer.Principal.Site
+		if added.authorities.Version > s.getAuthorities(site, directory).GetVersion() && isCoreOfAny(added.signer, directory.Sites) {
+			s.newestBySite[site], hasChanged = added, true
+		}
+	}
+	return hasChanged
+}
+
+// getAuthorities returns what site has last endorsed in the history of directory, or nil. It requires s.mutex.
+func (s *endorsementService) getAuthorities(site string, directory *pb.Directory) *pb.Directory {
+	authorities := s.newestBySite[site].authorities
+	if !raftgroup.IsSameHistory(authorities.GetVersion(), directory.GetVersion()) {
+		return nil
+	}
+	return authorities
+}
+
+func (s *endorsementService) listMessages() (messages []*pb.Endorsement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, newest := range s.newestBySite {
+		messages = append(messages, newest.message)
+	}
+	return messages
+}
+
+func (s *endorsementService) hasEndorsement(site string, authorities *pb.Directory) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	newest := s.getAuthorities(site, authorities)
+	return newest.GetVersion() >= authorities.Version ||
+		slices.EqualFunc(newest.GetSites(), authorities.Sites, func(a, b *pb.Site) bool { return proto.Equal(a, b) })
+}
+
+func (s *endorsementService) ListEndorsements(ctx context.Context, _ *pb.Empty) (*pb.EndorsementList, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
+		return nil, err
+	}
+	own, err := signEndorsement(s.runtime.Credentials, s.runtime.Trust.GetDirectory())
+	return &pb.EndorsementList{Endorsements: append(s.listMessages(), own)}, err
+}
+
+func (s *endorsementService) OfferDirectory(ctx context.Context, offer *pb.DirectoryOffer) (*pb.Empty, error) {
+	caller, err := transport.GetUnverifiedCertificate(ctx)
+	// followPeers decides what to take from a site that this core knows.
+	if err != nil || !s.isReplicaStale() || isCoreOfAny(caller, s.runtime.Trust.GetDirectory().GetSites()) {
+		return &pb.Empty{}, err
+	}
+	if len(offer.Endorsements) > maxEndorsementCount || !isEndorsedCore(caller, s.runtime.Trust.GetDirectory(), offer.Endorsements) {
+		return nil, errcode.New(errcode.Denied, "%s is not a core that a trusted site has endorsed", caller.Principal)
+	}
+	if err := caller.VerifyTime(s.runtime.Trust.Clock.GetTime()); err != nil {
+		return nil, err
+	}
+	s.runtime.Trust.Update(offer.Directory)
+	return &pb.Empty{}, nil
+}
+
+func (s *endorsementService) runPasses(ctx context.Context) {
+	for range timing.Repeat(ctx, endorsementInterval, timing.FixedDelay) {
+		s.runPass(ctx)
+	}
+}
+
+func (s *endorsementService) runPass(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, siteProbeTimeout)
+	defer cancel()
+	directory := s.runtime.Trust.GetDirectory()
+	if s.isReplicaStale() || !slices.ContainsFunc(directory.Sites, isAbsent) {
+		return
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	authorities := extractAuthorities(directory)
+	hasEarlierMember := false // A site knows those that precede it in the directory.
+	for _, site := range directory.Sites {
+		switch {
+		case site.Name == s.runtime.Principal.Site:
+		case isAbsent(site) && !hasEarlierMember:
+			calls.Go(func() { s.offerDirectory(ctx, site, directory) })
+		case isPresent(site) && !s.hasEndorsement(site.Name, authorities):
+			calls.Go(func() { s.collectEndorsements(ctx, site) })
+		}
+		hasEarlierMember = hasEarlierMember || isPresent(site)
+	}
+}
+
+func isPresent(site *pb.Site) bool {
+	return site.State == pb.SiteState_SITE_STATE_UP || site.State == pb.SiteState_SITE_STATE_DRAINING
+}
+
+// isAbsent reports whether site may return without a new admission.
+func isAbsent(site *pb.Site) bool {
+	return !isPresent(site) && !membership.HasLeft(site) && site.ExpulsionIndex == 0
+}
+
+// collectEndorsements leaves a failed call to the next pass.
+func (s *endorsementService) collectEndorsements(ctx context.Context, site *pb.Site) {
+	connection, err := s.runtime.Dialer.GetConnection(transport.GetCoreTarget(site), "")
+	if err != nil {
+		return
+	}
+	list, _ := pb.NewEndorsementsClient(connection).ListEndorsements(ctx, &pb.Empty{})
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	if !s.addEndorsements(list.GetEndorsements()) {
+		return
+	}
+	encoded, err := proto.Marshal(&pb.EndorsementList{Endorsements: s.listMessages()})
+	if err == nil {
+		err = s.runtime.State.Write(endorsementsFile, encoded)
+	}
+	if err != nil {
+		s.runtime.Logger.Warn("cannot store the endorsements for an absent site", "error", err)
+	}
+}
+
+// offerDirectory uses a dialer of its own, since a cached connection would keep dialing a site that is gone.
+func (s *endorsementService) offerDirectory(ctx context.Context, site *pb.Site, directory *pb.Directory) {
+	dialer := s.runtime.Dialer.Clone()
+	defer dialer.Close()
+	if connection, err := dialer.GetConnection(transport.GetCoreTarget(site), ""); err == nil {
+		offer := &pb.DirectoryOffer{Directory: directory, Endorsements: s.listMessages()}
+		_, _ = pb.NewEndorsementsClient(connection).OfferDirectory(ctx, offer) // The next pass repeats it.
+	}
+}
