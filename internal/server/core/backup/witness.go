@@ -47,8 +47,9 @@ func (w witness) GetNewestBackup(ctx context.Context, _ *pb.Empty) (*pb.Archived
 // result is empty if there is none.
 func FindNewestBackup(stateDirectories []string, directory *pb.Directory) *pb.ArchivedBackup {
 	for _, file := range slices.Backward(archive{stateDirectories: stateDirectories}.listFiles()) {
-		indexes, err := ReadIndexes(file.path)
-		if err == nil && !raftgroup.IsUndoneIndex(indexes[raftgroup.Access], directory) {
+		header, indexes, err := readHeaderAndIndexes(file.path)
+		if err == nil && header.GetFederationId() == directory.GetFederationId() &&
+			!raftgroup.IsUndoneIndex(indexes[raftgroup.Access], directory) {
 			return &pb.ArchivedBackup{
 				Path: []byte(file.path), AccessIndex: indexes[raftgroup.Access], DurabilityIndex: indexes[raftgroup.Durability],
 			}
@@ -58,10 +59,15 @@ func FindNewestBackup(stateDirectories []string, directory *pb.Directory) *pb.Ar
 }
 
 // ReadIndexes verifies the backup at path, and returns its log indexes.
-func ReadIndexes(path string) (indexes Indexes, _ error) {
+func ReadIndexes(path string) (Indexes, error) {
+	_, indexes, err := readHeaderAndIndexes(path)
+	return indexes, err
+}
+
+func readHeaderAndIndexes(path string) (_ *pb.BackupHeader, indexes Indexes, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return indexes, err
+		return nil, indexes, err
 	}
 	defer file.Close()
 	reader, err := Open(file)
@@ -72,10 +78,10 @@ func ReadIndexes(path string) (indexes Indexes, _ error) {
 		states = AppendState(states, chunk)
 	}
 	if err != nil {
-		return indexes, err
+		return nil, indexes, err
 	}
 	for group := range indexes {
 		indexes[group] = states[group].GetIndex()
 	}
-	return indexes, nil
+	return reader.Header, indexes, nil
 }

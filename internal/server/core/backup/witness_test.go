@@ -26,3 +26,17 @@ func TestNewestBackupIsNotOfAnUndoneRestore(t *testing.T) {
 		require.Equal(t, index, FindNewestBackup(a.stateDirectories, &pb.Directory{Version: index}).AccessIndex)
 	}
 }
+
+func TestNewestBackupIsNotOfAnotherFederation(t *testing.T) {
+	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
+	a := archive{[]string{t.TempDir()}, func(string) (vfs.DiskUsage, error) { return usage, nil }}
+	own, foreign := &pb.Directory{FederationId: "own", Version: 50}, &pb.Directory{FederationId: "foreign", Version: 90}
+	for _, directory := range []*pb.Directory{own, foreign} {
+		chunk := &pb.RaftSnapshotChunk{Header: &pb.RaftSnapshotHeader{State: &pb.RaftAppliedState{Index: directory.Version}}}
+		_, err := a.addFile(NewHeader(directory, "north"), func(send func(*pb.RaftSnapshotChunk) error) error {
+			return errors.Join(send(chunk), send(chunk))
+		})
+		require.NoError(t, err)
+	}
+	require.Equal(t, own.Version, FindNewestBackup(a.stateDirectories, own).AccessIndex)
+}
