@@ -26,4 +26,5 @@ their successors from impostors. No offer is made if a present predecessor is on
 step, a copy of `admitted-sites/`, remains for these cases.
 
 **Tests.** `TestOnlyAChainFromATrustedCoreEndorsesACore`, `TestAbsentSiteGetsTheDirectoryFromASiteThatItDoesNotKnow`,
-`test/reproductions/hang/site_never_rejoins_after_turnover.py`.
+`test/reproductions/hang/site_never_rejoins_after_turnover.py`, and `site_never_rejoins_after_turnover_before_upgrade.py`, an
+expected failure.
