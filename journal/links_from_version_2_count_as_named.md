@@ -8,10 +8,20 @@ project, `protect PROJECT: --region north` exited 6, because a link that a chain
 
 **Cause.** cbb6760 gave a link's target the same rule as a path that the owner had named, and recorded no link.
 
-**Status: open.** No fix was built. A project that named both a link and its target has the same items and rules as one that
-named only the link. Taking every such target for unnamed would remove named files with a link (P78), and leave a named link out
-of a narrowing (P46). Only the audit records tell the two apart, and they omit paths of a large request. The index also has
-only the hash of a link, so a migration would need a new exchange with each agent.
+**Failed attempt.** Before a removal, the core published a stage that adopted the old targets. Each item outside the paths of the
+history's additions became a target, and the agent resolved all links, as in an update. The first script then held, and so did the second
+after any removal. Three variations on data of cbb6760 failed, each with exit code 0:
+
+| Variation | Result |
+|---|---|
+| Another link of the project has been deleted at the origin | Its saved target left too, although that link stayed |
+| The link is withdrawn from a tag | The tag still served the target, since it predates the adoption |
+| The agent is offline | A member still read the target |
+
+**Status: open.** The first result is worse than the bug. An item has only the hash of a link, and cbb6760 kept no text, so no node knows
+where an unsaved link led once the origin has lost it. Adopting only while every link resolves would avoid that loss, but not the two leaks,
+and would make a revocation wait for an agent. The history also has only 256 paths of an addition, beyond which a named file and a
+target look alike.
 
 **Tests.** `test/reproductions/access/link_from_version_2_keeps_serving_its_content.py` and
 `test/reproductions/placement/chain_link_from_version_2_restricts_its_directories.py`, both expected failures.

@@ -1,0 +1,14 @@
+# A dangling link `ROOT/absent/../table` fails another user's protect
+
+**Found by** an independent test of recent fixes (a model).
+
+**How it showed.** A manager's `protect PROJECT:PATH` exited 3 for the unsaved `table`, to which the link does not lead.
+
+**Cause.** A pinned chain takes every path that is no pinned link for a directory.
+
+**Failed attempt.** The client ignored a chain that leaves, with `..`, a directory that the project lacks. The script then held. But
+if the directory existed at the addition and was deleted later, the protect exited 0 too, with the link's target unsaved.
+
+**Status: open.** Those two histories leave the same items and the same file system, and the refusal is the safe answer.
+
+**Test.** `test/reproductions/other/link_through_absent_directory_fails_protect.py`, an expected failure.

@@ -1,0 +1,16 @@
+# An S3 listing has a common prefix without objects
+
+**Found by** an independent test of the clients (a model).
+
+**How it showed.** With the delimiter `/`, a directory that holds only symbolic links is a common prefix, whose own listing is empty.
+
+**Cause.** The gateway lists one level of the index, which does not say whether a regular file is beneath a directory.
+
+**Attempt.** The gateway listed each directory up to its first regular file, and the script held. In three requests each on a loaded
+machine, a page of 990 directories then took 391 to 476 ms instead of 23 to 41 ms, and one directory of 100,000 links 195 to 202 ms instead
+of 17 to 19 ms. That time grows with the links beneath the page, without a bound. The inner listings were not even linearizable, so after
+a failover they could omit a directory that has files.
+
+**Status: open.** An extra empty prefix is less harmful. A bounded fix needs a count of regular files for each directory of the index.
+
+**Test.** `test/reproductions/other/s3_lists_prefix_without_objects.py`, an expected failure.
