@@ -1,7 +1,6 @@
 package commandorder
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -299,13 +298,12 @@ func getCopyUpdateKeys(call Call, request *pb.UpdateCopiesRequest) Keys {
 	return addTransferFence(keys, request.Collection)
 }
 
+// getNarrowingKeys omits the region, since narrowings to any two regions change or exclude each other's rules.
 func getNarrowingKeys(_ Call, request *pb.NarrowRegionRequest) Keys {
-	selected := subtrees{fmt.Sprint(request.CollectionId, " ", request.Region), request.Paths}
+	selected := subtrees{request.CollectionId, request.Paths}
 	switch request.Step {
-	case pb.NarrowingStep_NARROWING_STEP_BEGIN:
-		return Keys{Marked: selected.listMarkedKeys("narrow"), Checked: selected.listCheckedKeys("cancel narrowing")}
-	case pb.NarrowingStep_NARROWING_STEP_CANCEL:
-		return Keys{Marked: selected.listMarkedKeys("cancel narrowing"), Checked: selected.listCheckedKeys("narrow")}
+	case pb.NarrowingStep_NARROWING_STEP_BEGIN, pb.NarrowingStep_NARROWING_STEP_CANCEL:
+		return Keys{Marked: selected.listMarkedKeys("narrow"), Checked: selected.listCheckedKeys("narrow")}
 	default:
 		return Keys{} // A confirmation names the version of the rules that it has checked.
 	}

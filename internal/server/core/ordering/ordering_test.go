@@ -42,6 +42,12 @@ func makeCopyUpdate(action pb.CopyAction, path string) call {
 	return call{"UpdateCopies", &pb.UpdateCopiesRequest{Action: action, Path: []byte(path)}}
 }
 
+func makeNarrowing(region, path string) call {
+	return call{"NarrowRegion", &pb.NarrowRegionRequest{
+		Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, Region: region, Paths: [][]byte{[]byte(path)},
+	}}
+}
+
 func makeProjectCommit(path string) call {
 	return call{"CommitStripe", &pb.CommitStripeRequest{
 		Items:   []*pb.PackItem{{File: &pb.FileVersion{Path: []byte(path)}}},
@@ -95,6 +101,8 @@ var opposedCalls = [][2]call{
 	{{"RemoveItems", makeItemRequest("a")}, {"UpdateItems", &pb.ProjectRequest{Project: "study"}}},
 	{{"RemoveItems", makeItemRequest("a")}, {"StreamUpdateItems", &pb.ProjectRequest{Project: "study"}}},
 	{prune, {"CommitSnapshot", &pb.CommitSnapshotRequest{}}}, {prune, undo}, {undo, prune},
+	{makeNarrowing("south", ""), makeNarrowing("north", "")},
+	{makeNarrowing("south", "run1"), makeNarrowing("north", "run1/a")},
 	{
 		{"NarrowRegion", &pb.NarrowRegionRequest{Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, Paths: [][]byte{nil}}},
 		{"NarrowRegion", &pb.NarrowRegionRequest{Step: pb.NarrowingStep_NARROWING_STEP_CANCEL, Paths: [][]byte{nil}}},
