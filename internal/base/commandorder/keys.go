@@ -29,7 +29,7 @@ type Keys struct {
 	// has been stale MaxStaleCount times.
 	MarkedAbsences, CheckedAbsences []uint64
 	// MarkedInDurability are marked there after a call of access has ended a right. Only a proposer checks rights for
-	// durability, so its late proposal would still apply.
+	// durability, so its late proposal would still apply. A completed release marks them against its earlier attempts.
 	MarkedInDurability []uint64
 	// MarkedInAccess and CheckedInAccess are committed there before the first proposal of a call of durability, so
 	// that a late transfer cannot apply between its authorization and that proposal.

@@ -71,7 +71,7 @@ var rules = map[string]*Rule{
 	pb.Tags_DeleteTag_FullMethodName:                      newRule(access, 0, getTagDeletionKeys),
 	pb.StorageMaintenance_ChangeDisk_FullMethodName:       newRule(durability, AppliedOnce, getDiskKeys),
 	pb.StorageMaintenance_DeclareStoreLost_FullMethodName: newRule(durability, AppliedOnce, getNodeKeys),
-	pb.StorageMaintenance_UpdateCopies_FullMethodName:     newRule(durability, 0, getCopyUpdateKeys),
+	pb.StorageMaintenance_UpdateCopies_FullMethodName:     newRule(durability, 0, getCopyAttemptKeys),
 	pb.Durability_ExtendRetention_FullMethodName:          newRule(durability, 0, getRetentionKeys),
 	pb.Durability_MarkProtectedPaths_FullMethodName:       newRule(durability, 0, getProtectedPathKeys),
 	pb.Blobs_LinkCopies_FullMethodName:                    newRule(durability, 0, getLinkKeys),

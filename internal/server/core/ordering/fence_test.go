@@ -39,3 +39,23 @@ func TestDelayedPinFollowsAProjectProtectOnlyIfItsProposerRepeatsIt(t *testing.T
 		require.Equal(t, expectedCount+1, f.getCommandCount(), pin.name)
 	}
 }
+
+func TestEarlierAttemptOfAReleaseDoesNotApplyAfterItsRetry(t *testing.T) {
+	f := newFixture(t)
+	ctx := f.beginCommand()
+	keys := commandorder.GetRule(f.fullNames[unprotect.name]).GetKeys(commandorder.Call{}, unprotect.request)
+	delayed := consensus.Proposal{Group: raftgroup.Durability, Command: []byte("release"), Order: &pb.CommandOrder{
+		CallId: []byte("release"), FenceKeys: keys.Fences, ProposerIndex: f.replica.GetAppliedIndex(raftgroup.Durability),
+	}}
+	f.swapHandler(func(propose func() error) error {
+		err := propose()
+		_, _ = f.replica.Propose(t.Context(), delayed) // The command count shows its result.
+		return err
+	})
+	require.NoError(t, f.sendCall(ctx, f.direct, unprotect))
+	require.Equal(t, 1, f.getCommandCount(), "an earlier attempt applied during the retry")
+
+	require.True(t, commandorder.IsStale(f.sendCall(ctx, f.direct, unprotect)), "an attempt applied after the retry")
+	require.Equal(t, 1, f.getCommandCount())
+	require.NoError(t, f.sendCall(ctx, f.direct, unprotect), "a client that lost the reply continues")
+}
