@@ -21,5 +21,9 @@ case. A failed command would delete a copy that its owner has last asked to keep
 [three](outage_keeps_protect_from_cancelling_release.md) [separate](absent_link_keeps_protect_from_cancelling_release.md)
 [times](missing_root_keeps_protect_from_cancelling_release.md).
 
+**Failed attempt.** The client listed the released copies first, and released them again if the protect failed without a snapshot. The
+expected failure then held, but `outage_keeps_protect_from_cancelling_release.py` broke: a protect exited 4, and the only copy of its file was
+deleted. The scripts of the other two reports still held.
+
 **Test.** `TestFailedProtectCancelsReleasesAndSetsNoRetention`, `TestStagedRetentionRefusesAReleaseOnlyAfterTheCommit`.
 `test/reproductions/other/failed_protect_keeps_its_claims.py` is an expected failure for the release.
