@@ -38,7 +38,8 @@ func (c diskChecker) CheckDisks(ctx context.Context, request *pb.CheckDisksReque
 }
 
 // requestProbes wakes the monitors of the working disks among diskIDs. It returns, by disk ID, a channel that is closed
-// after the next probe. Concurrent requests share that probe.
+// after the next probe. Concurrent requests share that probe. The channel of a slow disk is closed already, because its
+// probe can outlast every request without counting as failed.
 func (s *diskSet) requestProbes(diskIDs []uint64) map[uint64]<-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -50,6 +51,11 @@ func (s *diskSet) requestProbes(diskIDs []uint64) map[uint64]<-chan struct{} {
 				notifyChannel(target.monitorWakeup)
 			}
 			probes[target.id] = target.requestedProbe
+			if target.latency.isSlow {
+				closed := make(chan struct{})
+				close(closed)
+				probes[target.id] = closed
+			}
 		}
 	}
 	return probes

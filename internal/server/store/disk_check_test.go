@@ -36,3 +36,16 @@ func TestDiskCheckOmitsADiskThatHasJustFailed(t *testing.T) {
 		delete(expected, diskID)
 	}
 }
+
+func TestDiskCheckDoesNotWaitForASlowDisk(t *testing.T) {
+	disks := &diskSet{disks: []*disk{{id: 1}, {id: 2, latency: latencyMonitor{isSlow: true}}}}
+	var finishedIDs []uint64
+	for diskID, finished := range disks.requestProbes([]uint64{1, 2}) {
+		select {
+		case <-finished:
+			finishedIDs = append(finishedIDs, diskID)
+		default:
+		}
+	}
+	require.Equal(t, []uint64{2}, finishedIDs)
+}

@@ -140,7 +140,7 @@ func (s *diskSet) probeDisk(target *disk, labelError error) {
 	wasUsable, wasSlow := target.getFailure() == nil, target.latency.isSlow
 	target.probeFailure = err
 	// Requested probes can follow each other at once, and must not make one burst of load count several times.
-	if start.Sub(target.lastSampleEnd) >= diskCheckInterval {
+	if start.Sub(target.lastSampleEnd) >= diskCheckInterval || latency > maxProbeLatency {
 		target.lastSampleEnd = time.Now()
 		target.latency.addProbe(latency, others)
 	}
