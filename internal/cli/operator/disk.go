@@ -408,7 +408,7 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	case configPath != "":
 		err = s.unconfigureDisk(ctx, diskID, configPath)
 		if err == nil && emptied.isFound {
-			err = timing.Sleep(ctx, resealingDelay) // The running nodes notice the marks.
+			err = waitWhileNodesReseal(ctx, func() error { return s.refuseHungNodes(ctx, diskID, configPath) })
 		}
 	case emptied.isFound && !isErased:
 		err = s.waitForResealing(ctx, diskID, emptied.store)

@@ -2,6 +2,8 @@ package operator
 
 import (
 	"context"
+	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/config"
@@ -32,7 +35,7 @@ func (s session) waitForResealing(ctx context.Context, diskID uint64, store *pb.
 	}
 	site := membership.FindSite(directory, s.Principal.Site)
 	storeTarget := transport.GetStoreTarget(&pb.Group{Site: s.Principal.Site, Store: store.Name, StoreAddress: store.Address})
-	requireAnswers := func() error {
+	return waitWhileNodesReseal(ctx, func() error {
 		for _, target := range append([]transport.Target{storeTarget, transport.GetCoreTarget(site)}, transport.GetGatewayTargets(site)...) {
 			if !s.isNodeRunning(ctx, target) {
 				return errcode.New(errcode.Unavailable, "disk %d holds no fragment, but do not erase it yet: %s does not answer, "+
@@ -41,7 +44,11 @@ func (s session) waitForResealing(ctx context.Context, diskID uint64, store *pb.
 			}
 		}
 		return nil
-	}
+	})
+}
+
+// waitWhileNodesReseal waits until running nodes have noticed the marks. It calls requireAnswers before and afterwards.
+func waitWhileNodesReseal(ctx context.Context, requireAnswers func() error) error {
 	if err := requireAnswers(); err != nil {
 		return err
 	}
@@ -49,6 +56,33 @@ func (s session) waitForResealing(ctx context.Context, diskID uint64, store *pb.
 		return err
 	}
 	return requireAnswers()
+}
+
+// refuseHungNodes fails for a node beside configPath that has its port but does not answer. Neither that node nor this
+// process can replace its sealing key.
+func (s session) refuseHungNodes(ctx context.Context, diskID uint64, configPath string) error {
+	store, err := s.loadStoreConfig(configPath)
+	if err != nil {
+		return err
+	}
+	nodes, err := store.ListSiteNodes()
+	for _, node := range nodes {
+		target := transport.Target{Address: node.AdvertiseAddress, Peer: principal.Principal{Site: node.Site, Role: node.Role}}
+		// A concurrent removal holds the port of a stopped node for a moment.
+		if len(node.SpareDirectories) > 0 && isListening(node) && !s.isNodeRunning(ctx, target) && isListening(node) {
+			return errcode.New(errcode.Unavailable, "disk %d holds no fragment, but do not erase it yet: %s runs but does not "+
+				"answer, so the site's keys may still rely on it; resume or stop that node, and repeat this command", diskID, target)
+		}
+	}
+	return err
+}
+
+func isListening(node *config.Node) bool {
+	connection, err := net.DialTimeout("tcp", node.ListenAddress, nodeAnswerTimeout)
+	if err == nil {
+		defer connection.Close()
+	}
+	return err == nil || os.IsTimeout(err) // The backlog of a paused process fills up.
 }
 
 func (s session) isNodeRunning(ctx context.Context, target transport.Target) bool {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
+	"github.com/fedstore/fedstore/internal/network/config"
 )
 
 // removalCore accepts every change of a disk.
@@ -84,4 +86,23 @@ func TestDiskWithAMatchingUnerasableShareMustBeDestroyed(t *testing.T) {
 	require.NoError(t, admin.removeDisk(t.Context(), 1, "", true))
 	require.NoError(t, os.RemoveAll(store.RemovedDisks[0].Path))
 	require.NoError(t, admin.removeDisk(t.Context(), 2, "", false))
+}
+
+func TestLastDiskCannotBeErasedWhileANodeIsPaused(t *testing.T) {
+	t.Parallel()
+	admin := startRemovalCore(transporttest.NewFederation(t, storeSite),
+		&pb.StorageStore{Name: "store", RemovedDisks: []*pb.StorageDisk{{Id: 1}}})
+	pausedListener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer pausedListener.Close()
+	disk, address := t.TempDir(), pausedListener.Addr().String()
+	store := &config.Node{
+		Role: principal.RoleStore, Site: storeSite, Name: "store", ListenAddress: address, AdvertiseAddress: address,
+		Disks: []string{disk}, StateDirectories: []string{t.TempDir()}, SpareDirectories: []string{filepath.Join(disk, "store")},
+	}
+	configPath := filepath.Join(t.TempDir(), "store.toml")
+	require.NoError(t, store.Save(configPath))
+	err = admin.removeDisk(t.Context(), 1, configPath, false)
+	require.Equal(t, errcode.Unavailable, errcode.Get(err))
+	require.ErrorContains(t, err, address+" runs but does not answer")
 }
