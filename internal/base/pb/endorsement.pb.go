@@ -28,8 +28,10 @@ type Endorsement struct {
 	Authorities     []byte `protobuf:"bytes,1,opt,name=authorities,proto3" json:"authorities,omitempty"`
 	CoreCertificate []byte `protobuf:"bytes,2,opt,name=core_certificate,json=coreCertificate,proto3" json:"core_certificate,omitempty"`
 	Signature       []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The issuer of core_certificate, which the directory lacks once the site has replaced it.
+	CaCertificate []byte `protobuf:"bytes,4,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Endorsement) Reset() {
@@ -79,6 +81,13 @@ func (x *Endorsement) GetCoreCertificate() []byte {
 func (x *Endorsement) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *Endorsement) GetCaCertificate() []byte {
+	if x != nil {
+		return x.CaCertificate
 	}
 	return nil
 }
@@ -184,11 +193,12 @@ var File_fedstore_v1_endorsement_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_endorsement_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfedstore/v1/endorsement.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"x\n" +
+	"\x1dfedstore/v1/endorsement.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"\x9f\x01\n" +
 	"\vEndorsement\x12 \n" +
 	"\vauthorities\x18\x01 \x01(\fR\vauthorities\x12)\n" +
 	"\x10core_certificate\x18\x02 \x01(\fR\x0fcoreCertificate\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"O\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12%\n" +
+	"\x0eca_certificate\x18\x04 \x01(\fR\rcaCertificate\"O\n" +
 	"\x0fEndorsementList\x12<\n" +
 	"\fendorsements\x18\x01 \x03(\v2\x18.fedstore.v1.EndorsementR\fendorsements\"\x84\x01\n" +
 	"\x0eDirectoryOffer\x124\n" +

@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 const endorsementContext = "fedstore endorsement v1 "
@@ -37,7 +38,8 @@ func signEndorsement(credentials *identity.Credentials, directory *pb.Directory)
 	encoded, err := proto.Marshal(extractAuthorities(directory))
 	return &pb.Endorsement{
 		Authorities: encoded, CoreCertificate: credentials.GetCertificate().Raw,
-		Signature: credentials.Sign(append([]byte(endorsementContext), encoded...)),
+		Signature:     credentials.Sign(append([]byte(endorsementContext), encoded...)),
+		CaCertificate: membership.FindSite(directory, credentials.GetCertificate().Principal.Site).GetCaCertificate(),
 	}, err
 }
 

@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -18,8 +19,8 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
-// Every site that an absent site knows may be gone when it returns. So during an absence the cores collect each
-// other's endorsements, with which the later sites can authenticate themselves to it.
+// Every site that an absent site knows may be gone, or have another authority, when it returns. So during an absence
+// the cores collect each other's endorsements, with which the later sites can authenticate themselves to it.
 const (
 	endorsementsFile    = "endorsements"
 	endorsementInterval = 2 * time.Second
@@ -35,12 +36,12 @@ type endorsementService struct {
 
 	saveMutex sync.Mutex // orders the writes of endorsementsFile
 	mutex     sync.Mutex
-	// newestBySite also has the sites that have left.
-	newestBySite map[string]endorsement
+	// newestByAuthority is keyed by the issuer's certificate. It keeps sites that have left, and replaced authorities.
+	newestByAuthority map[string]endorsement
 }
 
 func registerEndorsementService(runtime *node.Runtime, isReplicaStale func() bool) *endorsementService {
-	s := &endorsementService{runtime: runtime, isReplicaStale: isReplicaStale, newestBySite: map[string]endorsement{}}
+	s := &endorsementService{runtime: runtime, isReplicaStale: isReplicaStale, newestByAuthority: map[string]endorsement{}}
 	stored := &pb.EndorsementList{}
 	// The other cores have what an unreadable file had.
 	if encoded, err := runtime.State.Read(endorsementsFile); err == nil && proto.Unmarshal(encoded, stored) == nil {
@@ -56,17 +57,24 @@ func (s *endorsementService) addEndorsements(messages []*pb.Endorsement) (hasCha
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, added := range parseEndorsements(messages, directory) {
-		site := added.signer.Principal.Site
-		if added.authorities.Version > s.getAuthorities(site, directory).GetVersion() && isCoreOfAny(added.signer, directory.Sites) {
-			s.newestBySite[site], hasChanged = added, true
+		site := &pb.Site{Name: added.signer.Principal.Site, CaCertificate: added.message.CaCertificate}
+		// A peer can name any number of authorities that the directory lacks.
+		isAllowed := hasAuthority(directory, site.CaCertificate) || len(s.newestByAuthority) < maxEndorsementCount/2
+		isNewer := added.authorities.Version > s.getAuthorities(site, directory).GetVersion()
+		if isAllowed && isNewer && isCoreOfAny(added.signer, []*pb.Site{site}) {
+			s.newestByAuthority[string(site.CaCertificate)], hasChanged = added, true
 		}
 	}
 	return hasChanged
 }
 
+func hasAuthority(directory *pb.Directory, certificate []byte) bool {
+	return slices.ContainsFunc(directory.GetSites(), func(site *pb.Site) bool { return bytes.Equal(site.CaCertificate, certificate) })
+}
+
 // getAuthorities returns what site has last endorsed in the history of directory, or nil. It requires s.mutex.
-func (s *endorsementService) getAuthorities(site string, directory *pb.Directory) *pb.Directory {
-	authorities := s.newestBySite[site].authorities
+func (s *endorsementService) getAuthorities(site *pb.Site, directory *pb.Directory) *pb.Directory {
+	authorities := s.newestByAuthority[string(site.CaCertificate)].authorities
 	if !raftgroup.IsSameHistory(authorities.GetVersion(), directory.GetVersion()) {
 		return nil
 	}
@@ -76,13 +84,13 @@ func (s *endorsementService) getAuthorities(site string, directory *pb.Directory
 func (s *endorsementService) listMessages() (messages []*pb.Endorsement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, newest := range s.newestBySite {
+	for _, newest := range s.newestByAuthority {
 		messages = append(messages, newest.message)
 	}
 	return messages
 }
 
-func (s *endorsementService) hasEndorsement(site string, authorities *pb.Directory) bool {
+func (s *endorsementService) hasEndorsement(site *pb.Site, authorities *pb.Directory) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	newest := s.getAuthorities(site, authorities)
@@ -130,13 +138,16 @@ func (s *endorsementService) runPass(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	authorities := extractAuthorities(directory)
+	hasReplacedAuthority := slices.ContainsFunc(s.listMessages(), func(message *pb.Endorsement) bool {
+		return !hasAuthority(directory, message.CaCertificate)
+	})
 	hasEarlierMember := false // A site knows those that precede it in the directory.
 	for _, site := range directory.Sites {
 		switch {
 		case site.Name == s.runtime.Principal.Site:
-		case isAbsent(site) && !hasEarlierMember:
+		case isAbsent(site) && (!hasEarlierMember || hasReplacedAuthority):
 			calls.Go(func() { s.offerDirectory(ctx, site, directory) })
-		case isPresent(site) && !s.hasEndorsement(site.Name, authorities):
+		case isPresent(site) && !s.hasEndorsement(site, authorities):
 			calls.Go(func() { s.collectEndorsements(ctx, site) })
 		}
 		hasEarlierMember = hasEarlierMember || isPresent(site)

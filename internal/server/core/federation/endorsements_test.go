@@ -89,3 +89,43 @@ func TestAbsentSiteGetsTheDirectoryFromASiteThatItDoesNotKnow(t *testing.T) {
 		return servers["absent"].Runtime.Trust.GetSite("later") != nil
 	}, time.Minute, 10*time.Millisecond)
 }
+
+func TestAbsentSiteGetsTheDirectoryAfterEveryAuthorityIsReplaced(t *testing.T) {
+	federation := transporttest.NewFederation(t, "first", "second", "absent")
+	otherAuthorities := transporttest.NewFederation(t, "first", "second")
+	servers := map[string]*transporttest.Server{}
+	services := map[string]*endorsementService{}
+	for _, site := range []string{"first", "second", "absent"} {
+		servers[site] = federation.NewServer(newCorePrincipal(site))
+		if site == "absent" {
+			known := selectSites(federation, 1, "first", "second", "absent")
+			known.Sites[0].CaCertificate = otherAuthorities.GetSite("first").CaCertificate
+			servers[site].Runtime.Trust = identity.NewTrust(known)
+		}
+		services[site] = registerEndorsementService(servers[site].Runtime, func() bool { return site == "absent" })
+		servers[site].Start()
+	}
+	federation.UpdateSite("absent", func(site *pb.Site) { site.State = lost })
+	require.Eventually(t, func() bool {
+		services["first"].runPass(t.Context())
+		return len(services["first"].listMessages()) > 0
+	}, time.Minute, 10*time.Millisecond)
+	genuine := services["first"].listMessages()[0]
+	servers["second"].Stop()
+	federation.UpdateSite("second", func(site *pb.Site) { site.CaCertificate = otherAuthorities.GetSite("second").CaCertificate })
+
+	restarted := federation.NewServer(newCorePrincipal("first")).Runtime
+	restarted.State = servers["first"].Runtime.State
+	service := registerEndorsementService(restarted, func() bool { return false })
+	successor, err := signEndorsement(otherAuthorities.NewCredentials(newCorePrincipal("second")), federation.Trust.GetDirectory())
+	require.NoError(t, err)
+	require.True(t, service.addEndorsements([]*pb.Endorsement{successor}))
+	forged := proto.CloneOf(genuine)
+	forged.Authorities, forged.CoreCertificate, forged.Signature = successor.Authorities, successor.CoreCertificate, successor.Signature
+	require.False(t, service.addEndorsements([]*pb.Endorsement{forged}), "the replaced authority has not certified its signer")
+	require.Len(t, service.listMessages(), 2)
+	require.Eventually(t, func() bool {
+		service.runPass(t.Context())
+		return servers["absent"].Runtime.Trust.GetDirectory().Version == federation.Trust.GetDirectory().Version
+	}, time.Minute, 10*time.Millisecond)
+}
