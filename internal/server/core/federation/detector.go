@@ -118,12 +118,17 @@ func (o observation) planState(site *pb.Site, gracePeriod time.Duration) pb.Site
 // and fills the set with the nearest sites that are up. A voter that is away or has been silent
 // stays only while no site can replace it; a leaving site votes only while too few others do.
 func (o observation) planVoters(directory *pb.Directory) []string {
-	var voters, candidates, absentVoters []string
+	var voters, candidates, absentVoters, absentLeavingVoters []string
 	awayCount := 0
 	for _, site := range directory.Sites {
 		isUp := site.State == pb.SiteState_SITE_STATE_UP
 		switch {
 		case site.Leaving:
+			isAbsent := site.State == pb.SiteState_SITE_STATE_AWAY ||
+				site.State == pb.SiteState_SITE_STATE_UNREACHABLE && !o.isBrieflySilent(site)
+			if isAbsent && site.ExpulsionIndex == 0 && slices.Contains(directory.Voters, site.Name) {
+				absentLeavingVoters = append(absentLeavingVoters, site.Name)
+			}
 		case !slices.Contains(directory.Voters, site.Name):
 			if isUp && o.canReplicateTo(site) {
 				candidates = append(candidates, site.Name)
@@ -143,6 +148,8 @@ func (o observation) planVoters(directory *pb.Directory) []string {
 	candidates = append(candidates, o.selectLeavingVoters(directory, max(missingCount, 0))...)
 	presentCount := len(voters) + len(candidates)
 	voters = slices.Concat(voters, candidates, absentVoters)
+	vacancyCount := max(membership.GetMinRemainingCount(directory)-len(voters), 0)
+	voters = append(voters, absentLeavingVoters[:min(len(absentLeavingVoters), vacancyCount)]...)
 	voters = voters[:min(len(voters), membership.MaxVoterCount)]
 	if 2*presentCount <= len(voters) {
 		return directory.Voters // The new set would have no working majority.

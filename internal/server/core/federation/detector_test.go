@@ -108,7 +108,7 @@ func TestPlanStateWhenLogTimeIsAhead(t *testing.T) {
 
 func TestPlanVoters(t *testing.T) {
 	// Each character is one site, named by its index: up, briefly silent, silent, away, draining,
-	// lost or being expelled. B and S are leaving as well as silent, and c is up with a cut link to the leader.
+	// lost or being expelled. A, B and S are leaving as well, and c is up with a cut link to the leader.
 	// Later sites are nearer to the leader.
 	for _, test := range []struct{ sites, voters, expected string }{
 		{"uuuuuuuuu", "0123456", "0123456"},
@@ -128,14 +128,17 @@ func TestPlanVoters(t *testing.T) {
 		{"uduuus", "02345", "012345"},
 		{"udduuul", "02345", "02345"},
 		{"uBuuul", "01234", "01234"},
-		{"uSuuul", "01234", "0234"},
+		{"uSuuul", "01234", "01234"},
+		{"uAuuul", "01234", "01234"},
+		{"uSuuuu", "012345", "02345"},
+		{"uSuuul", "0234", "0234"},
 		{"ulluuuuuu", "03456", "0345678"},
 		{"dds", "012", "012"},
 	} {
 		current := observation{now: testTime, unixNanos: testTime.UnixNano(), ownSite: "0", peers: make(map[string]consensus.PeerStatus), stateStarts: make(map[string]stateStart)}
 		directory := &pb.Directory{}
 		for i, kind := range test.sites {
-			site := &pb.Site{Name: string(rune('0' + i)), Leaving: strings.ContainsRune("deBS", kind)}
+			site := &pb.Site{Name: string(rune('0' + i)), Leaving: strings.ContainsRune("deABS", kind)}
 			kind = unicode.ToLower(kind)
 			site.State = map[rune]pb.SiteState{'u': up, 'b': unreachable, 's': unreachable, 'a': away, 'd': draining, 'e': draining, 'l': lost}[kind]
 			if kind == 'b' {
