@@ -122,6 +122,8 @@ type restoration struct {
 	backupIndexes backup.Indexes
 	// isResetReplica is set if the source is no backup file, and so may end with uncommitted entries.
 	isResetReplica bool
+	// resetAccessTerm is the term of such a source's last access entry, or 0.
+	resetAccessTerm uint64
 	// stores has the address of each store that was asked for its stripes.
 	stores []*pb.Group
 	// The access group leaves these for the later groups.
@@ -225,9 +227,9 @@ func (r *restoration) listLaterReplicas(group raftgroup.ID) (replicas []*replica
 	return replicas
 }
 
-// listLaterStates returns the extracts of group of listLaterReplicas.
-func (r *restoration) listLaterStates(group raftgroup.ID) (states []kv.Reader) {
-	for _, later := range r.listLaterReplicas(group) {
+// listStates returns the extracts of group of replicas.
+func listStates(replicas []*replica, group raftgroup.ID) (states []kv.Reader) {
+	for _, later := range replicas {
 		states = append(states, later.extracts[group])
 	}
 	return states
@@ -240,15 +242,18 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 	}
 	var directories []*pb.Directory
 	for _, w := range r.witnesses {
-		directories = append(directories, w.directory)
+		if !r.isSuperseded(w.replica) {
+			directories = append(directories, w.directory)
+		}
 	}
-	laterStates := r.listLaterStates(raftgroup.Access)
+	laterReplicas := slices.DeleteFunc(r.listLaterReplicas(raftgroup.Access), r.isSuperseded)
+	laterStates := listStates(laterReplicas, raftgroup.Access)
 	changes, err := membership.CarryOver(tx, directories, laterStates)
 	if err != nil {
 		return err
 	}
 	r.CarriedOver = append(r.CarriedOver, changes...)
-	sharedIndex := r.backupIndexes[raftgroup.Access]
+	sharedIndex := r.getLowestSharedIndex()
 	if isUnknownHistory {
 		sharedIndex = 0 // The backup may lack any entry of the continued history.
 		if changes, err = membership.CarryOverOtherHistory(tx, entry, r.core.Trust.GetDirectory()); err != nil {
@@ -256,8 +261,9 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 		}
 		r.CarriedOver = append(r.CarriedOver, changes...)
 	}
-	for _, later := range laterStates {
-		carried, err := sharing.CarryOver(tx, r.backupIndexes[raftgroup.Access], later)
+	for _, later := range laterReplicas {
+		extract := later.extracts[raftgroup.Access]
+		carried, err := sharing.CarryOver(tx, r.getSharedIndex(extract.Index, extract.Term), extract)
 		if err != nil {
 			return err
 		}
@@ -345,7 +351,8 @@ func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry k
 		return err
 	}
 	// This comes last, because a store that was declared lost has no address at which to ask it.
-	changes, err := durability.CarryOverStores(tx, entry, r.listLaterStates(raftgroup.Durability))
+	laterStates := listStates(r.listLaterReplicas(raftgroup.Durability), raftgroup.Durability)
+	changes, err := durability.CarryOverStores(tx, entry, laterStates)
 	r.CarriedOver = append(r.CarriedOver, changes...)
 	return err
 }
