@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -44,8 +45,10 @@ func (l *accessLog) cloneLog() *accessLog { return &accessLog{l.t, l.state.Clone
 
 func (l *accessLog) applyCommand(name string, command *pb.SharingCommand) *pb.SharingResult {
 	l.index, command.User, command.Name = l.index+1, "ada@a", name
-	result, err := sharing.Apply(l.state, kv.LogEntry{Index: l.index, Version: version.Fenced}, command)
+	encoded, err := sharing.Apply(l.state, kv.LogEntry{Index: l.index, Version: version.Fenced}, command)
 	require.NoError(l.t, err)
+	result := &pb.SharingResult{}
+	require.NoError(l.t, proto.Unmarshal(encoded, result))
 	return result
 }
 

@@ -260,6 +260,10 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 			return err
 		}
 		r.CarriedOver = append(r.CarriedOver, changes...)
+		if changes, err = sharing.CarryOverOtherNameChanges(tx, entry, r.core.Trust.GetDirectory()); err != nil {
+			return err
+		}
+		r.CarriedOver = append(r.CarriedOver, changes...)
 	}
 	for _, later := range laterReplicas {
 		extract := later.extracts[raftgroup.Access]

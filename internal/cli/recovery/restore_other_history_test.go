@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,31 @@ func TestBackupOfAnUndoneRestoreTakesALaterUnpublication(t *testing.T) {
 	}
 	require.NoError(t, r.adaptAccess(undone, kv.LogEntry{Index: 1 << 41, Version: version.Fenced}))
 	require.Equal(t, []string{"collection draft is unpublished"}, r.CarriedOver)
+}
+
+func TestChangeOfAnUndoneHistoryHidesNoneOfTheContinuedOne(t *testing.T) {
+	continued := newAccessLog(t)
+	continued.unpublishCollection()
+	continued.publishCollection()
+	undone := continued.restoreLog(continued.newRestoration(), 1<<40)
+	undone.unpublishCollection()
+	incarnation := undone.publishCollection().Incarnation
+	undone.transferProject("bob@a")
+	r := continued.newRestoration()
+	undone.restoreLog(r, 2<<40)
+	require.Empty(t, r.CarriedOver, "both histories have the first unpublication")
+
+	continued.unpublishCollection()
+	continued.transferProject("eve@a")
+	for _, firstIndex := range []uint64{2 << 40, 3 << 40} {
+		r = continued.newRestoration(&witness{directory: continued.getDirectory()})
+		continued = undone.restoreLog(r, firstIndex)
+		slices.Sort(r.CarriedOver)
+		require.Equal(t, []string{"collection draft is unpublished", "study belongs to eve@a"}, slices.Compact(r.CarriedOver))
+		require.Greater(t, r.collections[0].Incarnation, incarnation)
+	}
+	continued.publishCollection()
+	r = continued.newRestoration()
+	continued.restoreLog(r, 4<<40)
+	require.Empty(t, r.CarriedOver)
 }

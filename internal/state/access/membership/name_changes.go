@@ -27,6 +27,17 @@ func RecordNameChange(tx kv.Writer, entry kv.LogEntry, actorSite string, change 
 	return err
 }
 
+// RecordRestoredNameChange adds change to the directory as one that the restore at entry has made.
+func RecordRestoredNameChange(tx kv.Writer, entry kv.LogEntry, change *pb.NameChange) error {
+	directory, err := GetDirectory(tx)
+	if err != nil {
+		return err
+	}
+	change.LogIndex = entry.Index
+	addNameChanges(directory, change)
+	return kv.SetMessage(tx, []byte(directoryKey), directory)
+}
+
 // addNameChanges keeps the last transfer and the last unpublication of each name.
 func addNameChanges(directory *pb.Directory, added ...*pb.NameChange) {
 	type changeKey struct {

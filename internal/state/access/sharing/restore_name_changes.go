@@ -1,12 +1,16 @@
 package sharing
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -25,25 +29,43 @@ func CarryOverNameChanges(tx kv.Writer, entry kv.LogEntry, backupIndex uint64) (
 	}
 	c := &carryOver{tx: tx}
 	for _, change := range slices.Backward(directory.NameChanges) {
-		if isApplied, err := isNameChangeApplied(tx, change); err != nil {
-			return nil, err
-		} else if isApplied || change.LogIndex <= backupIndex {
-			continue
+		appliedIndex, err := findNameChangeIndex(tx, change)
+		if err == nil && appliedIndex == 0 && change.LogIndex > backupIndex {
+			err = c.repeatNameChange(entry, change)
 		}
-		// The history gets the change under its original index, but without its user and its time.
-		m := &mutation{
-			tx: tx, entry: kv.LogEntry{Index: change.LogIndex, TimeNanos: entry.TimeNanos}, command: &pb.SharingCommand{},
-		}
-		if err := errors.Join(c.repeatCollectionChange(m, change), c.repeatProjectTransfer(m, change)); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
 	return c.Descriptions, nil
 }
 
-// isNameChangeApplied reports whether the name's history has change, or a later one of its kind. The index of a replica
-// does not tell: it may stem from a backup that lacked the name.
-func isNameChangeApplied(reader kv.Reader, change *pb.NameChange) (isApplied bool, _ error) {
+// CarryOverOtherNameChanges repeats the changes of other, a directory that does not continue the history of tx, that
+// CarryOverNameChanges omits for a change of that history. The indexes of the two histories have no order.
+func CarryOverOtherNameChanges(tx kv.Writer, entry kv.LogEntry, other *pb.Directory) (descriptions []string, _ error) {
+	c := &carryOver{tx: tx}
+	for _, change := range slices.Backward(other.GetNameChanges()) {
+		if appliedIndex, err := findNameChangeIndex(tx, change); err != nil {
+			return nil, err
+		} else if !raftgroup.IsLaterHistory(appliedIndex, change.LogIndex) {
+			continue
+		}
+		change, collection := proto.CloneOf(change), &pb.Collection{}
+		_, err := kv.GetMessage(tx, makeKey(tableCollection, change.NameId), collection)
+		if change.NewOwner == "" && !collection.Unpublished {
+			change.Incarnation = max(change.Incarnation, collection.Incarnation+1)
+		}
+		err = errors.Join(err, c.repeatNameChange(entry, change), membership.RecordRestoredNameChange(tx, entry, change))
+		if err != nil {
+			return nil, err
+		}
+	}
+	return c.Descriptions, nil
+}
+
+// findNameChangeIndex returns the index of change in the name's history, or that of the next one of its kind, or 0. The
+// index of a replica does not tell: it may stem from a backup that lacked the name.
+func findNameChangeIndex(reader kv.Reader, change *pb.NameChange) (index uint64, _ error) {
 	action := "unpublish"
 	if change.NewOwner != "" {
 		action = "transfer"
@@ -52,10 +74,20 @@ func isNameChangeApplied(reader kv.Reader, change *pb.NameChange) (isApplied boo
 	err := kv.ScanRange(reader, lower, upper, func(key, value []byte) error {
 		record := &pb.AuditRecord{}
 		err := decodeValue(key, value, record)
-		isApplied = isApplied || record.Action == action
+		if index == 0 && record.Action == action {
+			index = binary.BigEndian.Uint64(key[len(upper):])
+		}
 		return err
 	})
-	return isApplied, err
+	return index, err
+}
+
+// repeatNameChange gives the history change under its original index, but without its user and its time.
+func (c *carryOver) repeatNameChange(entry kv.LogEntry, change *pb.NameChange) error {
+	m := &mutation{
+		tx: c.tx, entry: kv.LogEntry{Index: change.LogIndex, TimeNanos: entry.TimeNanos}, command: &pb.SharingCommand{},
+	}
+	return errors.Join(c.repeatCollectionChange(m, change), c.repeatProjectTransfer(m, change))
 }
 
 func (c *carryOver) repeatCollectionChange(m *mutation, change *pb.NameChange) (err error) {
