@@ -240,6 +240,10 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 	if err != nil {
 		return err
 	}
+	hasUncommittedChange, err := r.checkUncommittedChanges(tx)
+	if err != nil {
+		return err
+	}
 	var directories []*pb.Directory
 	for _, w := range r.witnesses {
 		if !r.isSuperseded(w.replica) {
@@ -293,7 +297,7 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
 	}
 	backupIndex := r.backupIndexes[raftgroup.Access]
 	r.hasUnknownRestrictions, err = membership.RecordUnknownEntries(
-		tx, entry, backupIndex, laterStates, !isUnknownHistory && hasCurrentReplica(r.witnesses))
+		tx, entry, backupIndex, laterStates, !isUnknownHistory && !hasUncommittedChange && hasCurrentReplica(r.witnesses))
 	if err != nil {
 		return err
 	}

@@ -70,3 +70,21 @@ func TestUncommittedRemovalDoesNotHideACommittedOne(t *testing.T) {
 	running := current.newWitness(3, "")
 	require.Equal(t, listRestoredPairs(running), listRestoredPairs(deposed.newWitness(2, "reset"), running))
 }
+
+func TestRestoreRefusesAReplicaWithAnUncommittedRemoval(t *testing.T) {
+	current := newAccessLog(t)
+	deposed := current.cloneLog()
+	current.createProject("later")
+	current.removePath("patients")
+	r := current.newRestoration(current.newWitness(3, ""))
+	r.isResetReplica, r.options.allowsUnknownRestrictions = true, false
+	deposed.createProject("other")
+	deposed.restoreLog(r, 1<<40)
+	require.False(t, r.hasUnknownRestrictions)
+
+	deposed.removePath("notes")
+	require.ErrorContains(t, r.adaptAccess(deposed.state, kv.LogEntry{Index: 1 << 40}), "never committed")
+	r.options.allowsUnknownRestrictions = true
+	deposed.restoreLog(r, 1<<40)
+	require.True(t, r.hasUnknownRestrictions)
+}

@@ -3,8 +3,11 @@ package recovery
 import (
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
 // The log of a deposed leader can end with entries that never committed. Their indexes then pass those of commands
@@ -87,4 +90,23 @@ func (r *restoration) isSuperseded(source *replica) bool {
 		extract := source.extracts[raftgroup.Access]
 		return w.replica != nil && isLaterTerm(index, term, extract.Index, extract.Term)
 	})
+}
+
+// checkUncommittedChanges reports whether a running core shows that source, the unadapted access state, has changes
+// that can hide committed ones. It refuses those without --allow-unknown-restrictions.
+func (r *restoration) checkUncommittedChanges(source kv.Reader) (hasChange bool, err error) {
+	for _, w := range r.witnesses {
+		index, term := w.getCommittedEntry(raftgroup.Access)
+		if w.replica == nil || !isLaterTerm(index, term, r.backupIndexes[raftgroup.Access], r.resetAccessTerm) {
+			continue
+		}
+		hasChange, err = sharing.HasUncommittedChange(source, w.replica.extracts[raftgroup.Access])
+		if err == nil && hasChange && !r.options.allowsUnknownRestrictions {
+			err = errcode.New(errcode.Conflict, "the replica was not restored: it has changes that never committed, which "+
+				"can hide later removals and transfers; restore the running core of %s instead ('fedstore core backup "+
+				"--allow-stale' copies it), or pass --allow-data-loss --allow-unknown-restrictions", w.site)
+		}
+		break
+	}
+	return hasChange, err
 }
