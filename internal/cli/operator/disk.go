@@ -405,11 +405,10 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	emptied, err := s.findEmptiedStore(ctx, diskID)
 	switch {
 	case err != nil:
+	case configPath != "" && emptied.isFound:
+		err = s.unconfigureLastDisk(ctx, diskID, configPath)
 	case configPath != "":
 		err = s.unconfigureDisk(ctx, diskID, configPath)
-		if err == nil && emptied.isFound {
-			err = waitWhileNodesReseal(ctx, func() error { return s.refuseHungNodes(ctx, diskID, configPath) })
-		}
 	case emptied.isFound && !isErased:
 		err = s.waitForResealing(ctx, diskID, emptied.store)
 	case emptied.isOnline:
@@ -419,6 +418,19 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 		return err
 	}
 	return s.refuseMatchingShares(ctx, diskID, configPath)
+}
+
+// unconfigureLastDisk is unconfigureDisk for a store's last working disk, and waits for the running nodes to reseal.
+func (s session) unconfigureLastDisk(ctx context.Context, diskID uint64, configPath string) error {
+	requireAnswers := func() error { return s.refuseHungNodes(ctx, diskID, configPath) }
+	// A repetition reseals a stopped node only while its configuration still has the disk.
+	if err := requireAnswers(); err != nil {
+		return err
+	}
+	if err := s.unconfigureDisk(ctx, diskID, configPath); err != nil {
+		return err
+	}
+	return waitWhileNodesReseal(ctx, requireAnswers)
 }
 
 // unconfigureDisk ends the use of a removed disk by the nodes beside configPath.

@@ -90,19 +90,24 @@ func TestDiskWithAMatchingUnerasableShareMustBeDestroyed(t *testing.T) {
 
 func TestLastDiskCannotBeErasedWhileANodeIsPaused(t *testing.T) {
 	t.Parallel()
+	disk, failedDisk := t.TempDir(), t.TempDir()
 	admin := startRemovalCore(transporttest.NewFederation(t, storeSite),
-		&pb.StorageStore{Name: "store", RemovedDisks: []*pb.StorageDisk{{Id: 1}}})
+		&pb.StorageStore{Name: "store", RemovedDisks: []*pb.StorageDisk{{Id: 1, Path: disk}}})
 	pausedListener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer pausedListener.Close()
-	disk, address := t.TempDir(), pausedListener.Addr().String()
+	address := pausedListener.Addr().String()
 	store := &config.Node{
 		Role: principal.RoleStore, Site: storeSite, Name: "store", ListenAddress: address, AdvertiseAddress: address,
-		Disks: []string{disk}, StateDirectories: []string{t.TempDir()}, SpareDirectories: []string{filepath.Join(disk, "store")},
+		Disks: []string{disk, failedDisk}, StateDirectories: []string{t.TempDir()},
+		SpareDirectories: []string{filepath.Join(disk, "store")},
 	}
 	configPath := filepath.Join(t.TempDir(), "store.toml")
 	require.NoError(t, store.Save(configPath))
 	err = admin.removeDisk(t.Context(), 1, configPath, false)
 	require.Equal(t, errcode.Unavailable, errcode.Get(err))
 	require.ErrorContains(t, err, address+" runs but does not answer")
+	current, err := config.LoadNode(configPath)
+	require.NoError(t, err)
+	require.Equal(t, store.SpareDirectories, current.SpareDirectories, "a repetition reseals only nodes with a spare on disk")
 }
