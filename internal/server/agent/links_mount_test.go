@@ -39,6 +39,21 @@ func TestLinkTargetOnAMissingMountFailsTheScan(t *testing.T) {
 	require.ErrorContains(t, f.scanPath(collectionID, "results"), "no longer mounted")
 }
 
+func TestPublishOfAnotherRootForgetsTheFormerMounts(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	mountTmpfs(t, f.root)
+	f.writeFile("table", []byte("x"))
+	f.requirePublish()
+	f.root = filepath.Join(f.publishRoot, "archive")
+	f.writeFile("table", []byte("x"))
+	_, err := f.callPublish(f.alice, f.newRequest())
+	require.ErrorContains(t, err, "unpublish it first")
+	_, err = pb.NewCatalogClient(f.alice.Core).UnpublishCollection(t.Context(), &pb.ChangeNameRequest{Name: collectionName})
+	require.NoError(t, err)
+	f.requirePublish()
+}
+
 func TestFileOnAMissingMountIsUnavailable(t *testing.T) {
 	t.Parallel()
 	for _, mountPoint := range []string{"a", "."} {

@@ -74,9 +74,10 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	if monitor := a.getMonitor(request.Name); monitor != nil {
 		monitor.interruptRound()
 	}
-	// The recorded mounts of an unpublished collection say nothing about another root.
+	// The recorded mounts say nothing about another root. The registration accepts one only after an unpublication,
+	// which previous may predate.
 	previous := a.findCollection(request.Name)
-	confirmsDeletions := request.ConfirmDeletions || previous.GetUnpublished() && string(previous.Root) != root
+	confirmsDeletions := request.ConfirmDeletions || previous != nil && string(previous.Root) != root
 	err = updater.runExclusive(ctx, func(current *epoch) error {
 		// A core before federation version 3 would apply a queued batch to the index of the next incarnation.
 		if _, err := current.session.Flush(ctx); err != nil {
