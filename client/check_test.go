@@ -87,6 +87,17 @@ func TestFetchPlanFailsADeletedCopy(t *testing.T) {
 	require.Equal(t, FetchResult{FileCount: 1, TotalBytes: 2, FailedCount: 1}, result)
 }
 
+func TestFetchPlanFailsADeletedCopyOfADirectory(t *testing.T) {
+	c := &Client{options: Options{Timeout: time.Minute}, positions: newPositionStore("")}
+	c.catalog = fixedCatalog{entries: []*pb.Entry{{
+		Path: []byte("empty"), File: &pb.FileVersion{Type: pb.EntryType_ENTRY_TYPE_DIRECTORY},
+		Failure: errcode.ToFailure(errcode.New(errcode.NotFound, "deleted")),
+	}}}
+	result, err := c.PlanFetch(t.Context(), Target{Name: "data"}, FetchOptions{}, func(Entry) error { return nil })
+	require.Equal(t, errcode.NotFound, errcode.Get(err))
+	require.Equal(t, FetchResult{FailedCount: 1}, result)
+}
+
 func TestExactCheckRefusesAFileAtThePathOfAnotherType(t *testing.T) {
 	for _, entryType := range []pb.EntryType{pb.EntryType_ENTRY_TYPE_SYMLINK, pb.EntryType_ENTRY_TYPE_DIRECTORY} {
 		directory, entry := t.TempDir(), &pb.Entry{Path: []byte("data/a"), File: &pb.FileVersion{Type: entryType}}

@@ -180,7 +180,7 @@ func (c *Client) PlanFetch(
 			Path: []byte(entry.Path), IsDirectory: isDirectory, IsMissing: entry.Missing,
 			HasAttributes: entry.Mode != 0 || toNanos(entry.ModificationTime) != 0,
 		}
-		if err == nil && filter.SelectPath(listed) && (!isDirectory || entry.Missing) {
+		if err == nil && filter.SelectPath(listed) && (!isDirectory || entry.Missing || entry.isCopyDeleted) {
 			if entry.Missing || entry.Withdrawn || entry.isCopyDeleted {
 				failures.addFailure([]byte(entry.Path),
 					errcode.New(errcode.NotFound, "its content is missing, deleted or withdrawn"))
