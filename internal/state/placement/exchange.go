@@ -43,8 +43,17 @@ func (p *Planner) IsDeletionImminent(stripe *pb.Stripe) bool {
 	isRestricted := p.listRestrictedSites(stripe)
 	return slices.ContainsFunc(listPlacements(stripe, p.Table), func(placement groupPlacement) bool {
 		site := p.Table.GetSite(placement.group.Site)
-		return placement.retired && !isRestricted[site.Name] && IsStoreOnline(site, getStore(site, placement.group.Store))
+		return placement.retired && !isRestricted[site.Name] && IsStoreOnline(site, getStore(site, placement.group.Store)) &&
+			!p.isDeletionPostponed(stripe, placement)
 	})
+}
+
+// isDeletionPostponed reports whether the store of retired keeps its fragments, because the current group is at
+// another store and is unavailable or unconfirmed.
+func (p *Planner) isDeletionPostponed(stripe *pb.Stripe, retired groupPlacement) bool {
+	current := stripe.Groups[retired.groupIndex]
+	isSameStore := current.Site == retired.group.Site && current.Store == retired.group.Store
+	return !isSameStore && (!p.Table.IsReadable(current) || !p.Table.IsConfirmed(current, stripe.Id))
 }
 
 // findExchange returns an exchange in which mayUseSite accepts the new sites of both groups.

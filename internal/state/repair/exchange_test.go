@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -116,6 +117,25 @@ func TestNoSecondExchangeWhileTheFreedSiteDeletes(t *testing.T) {
 	}
 	f.setHolderState(f.getGroup(4), lost)
 	require.Len(t, f.repairAll(), 1)
+}
+
+func TestKeptFragmentDoesNotBlockAnExchange(t *testing.T) {
+	f, former := newRestrictedFixture(t)
+	stripe, err := durability.GetStripe(f.Reader, 1)
+	require.NoError(t, err)
+	retiredIndex := slices.IndexFunc(stripe.RetiredGroups, func(retired *pb.GroupPlacement) bool { return retired.GroupIndex == 1 })
+	kept, freedSite := stripe.RetiredGroups[retiredIndex].Group, f.getGroup(0).Site
+	// The site of kept is no target, and confirms no deletion while group 1 is unavailable.
+	f.Directory.Sites[f.loadTable().GetSite(kept.Site).Id-1].PledgeBytes = 1
+	f.setHolderState(kept, pb.SiteState_SITE_STATE_UP)
+	f.setHolderState(f.getGroup(1), lost)
+	require.Len(t, f.repairAll(), 1)
+	require.Equal(t, former.Site, f.getGroup(0).Site)
+
+	f.confirmDeletions(freedSite)
+	f.now += time.Hour
+	require.Len(t, f.repairAll(), 1)
+	require.Equal(t, freedSite, f.getGroup(1).Site)
 }
 
 func TestNoExchangeLeavesAFragmentOnAFailedDisk(t *testing.T) {
