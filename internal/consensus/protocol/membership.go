@@ -19,7 +19,7 @@ const (
 	caughtUpHeartbeats = 4
 	// transferTimeoutHeartbeats bounds the time for which a leader transfer holds commands back.
 	transferTimeoutHeartbeats = 3
-	// maxSubstitutionTicks is how long a former voter that is not needed fills in for a silent target voter.
+	// maxSubstitutionTicks is how long a leaving voter that is not needed fills in for a silent target voter.
 	maxSubstitutionTicks = 60 * heartbeatTicks
 	// toleratedFailureCount is the number of site losses that a durable copy survives.
 	toleratedFailureCount = 2
@@ -149,7 +149,7 @@ func (g *group) chooseVoters() []uint64 {
 			substitutes = append(substitutes, id)
 		}
 	}
-	voters = append(voters, substitutes[:min(len(substitutes), g.countNeededSubstitutes(voters))]...)
+	voters = append(voters, substitutes[:min(len(substitutes), g.countNeededSubstitutes(voters, substitutes))]...)
 	if r.countActiveMembers(voters) < getMajority(len(voters)) {
 		return current
 	}
@@ -167,11 +167,12 @@ func (r *Replica) countActiveMembers(raftIDs []uint64) (activeCount int) {
 }
 
 // countNeededSubstitutes returns the number of target voters that are not among readyVoters. If readyVoters tolerate
-// toleratedFailureCount more failures, it omits those that have long been silent, since a substitute cannot leave the
-// federation, and only this leader may lack the link.
-func (g *group) countNeededSubstitutes(readyVoters []uint64) int {
+// toleratedFailureCount more failures and one of substitutes is leaving, it omits those that have long been silent,
+// since a substitute cannot leave the federation, and only this leader may lack the link.
+func (g *group) countNeededSubstitutes(readyVoters, substitutes []uint64) int {
 	r := g.replica
-	mayShrink := g.leadership.stableHeartbeats*heartbeatTicks >= maxSubstitutionTicks &&
+	isSubstituteLeaving := slices.ContainsFunc(substitutes, func(id uint64) bool { return slices.Contains(r.leavingSiteIDs, GetSiteID(id)) })
+	mayShrink := isSubstituteLeaving && g.leadership.stableHeartbeats*heartbeatTicks >= maxSubstitutionTicks &&
 		r.countActiveMembers(readyVoters) >= getMajority(len(readyVoters))+toleratedFailureCount
 	neededCount := 0
 	for _, siteID := range r.targetVoters {

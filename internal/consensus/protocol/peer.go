@@ -75,13 +75,16 @@ func (r *Replica) tickPeer(p *peer) {
 // SetDirectory sets the peers and the target voters.
 func (r *Replica) SetDirectory(directory *pb.Directory) {
 	var peers []*peer
-	r.targetVoters, r.directoryVersion = nil, directory.GetVersion()
+	r.targetVoters, r.leavingSiteIDs, r.directoryVersion = nil, nil, directory.GetVersion()
 	lowBandwidthRate := getLowBandwidthRate(directory)
 	for _, site := range directory.GetSites() {
 		isLowBandwidth := site.GetLinkBytesPerSecond() != 0 && site.GetLinkBytesPerSecond() < lowBandwidthRate
 		isLost := site.GetState() == pb.SiteState_SITE_STATE_LOST
 		if !isLost && slices.Contains(directory.GetVoters(), site.GetName()) {
 			r.targetVoters = append(r.targetVoters, site.GetId())
+		}
+		if site.GetLeaving() {
+			r.leavingSiteIDs = append(r.leavingSiteIDs, site.GetId())
 		}
 		if site.GetId() == r.siteID {
 			r.isLost, r.isLowBandwidth = isLost, isLowBandwidth

@@ -71,6 +71,7 @@ type Replica struct {
 	peers                       []*peer // sites that are not lost, by ascending site ID
 	directoryVersion            uint64
 	targetVoters                []uint32
+	leavingSiteIDs              []uint32
 	hasDirectory                bool // SetDirectory has been called
 	isLost                      bool // the directory lists this site as lost
 	isLowBandwidth              bool

@@ -13,7 +13,15 @@ import (
 
 func TestFormerVoterStaysForAnUnreachableSuccessorOnlyIfItIsNeeded(t *testing.T) {
 	t.Parallel()
-	for voterCount, isNeeded := range map[uint32]bool{7: false, 5: true} {
+	for _, testCase := range []struct {
+		voterCount          uint32
+		isLeaving, isNeeded bool
+	}{
+		{voterCount: 7, isLeaving: true},
+		{voterCount: 5, isLeaving: true, isNeeded: true},
+		{voterCount: 7, isNeeded: true},
+	} {
+		voterCount := testCase.voterCount
 		options := makeOptions(int(voterCount)+1, 1, 2*time.Millisecond)
 		options.VoterCount = int(voterCount)
 		w := simulation.NewWorld(t, options)
@@ -24,11 +32,14 @@ func TestFormerVoterStaysForAnUnreachableSuccessorOnlyIfItIsNeeded(t *testing.T)
 		w.CutLink(leader, successor)
 		w.CutLink(successor, leader)
 		w.RunFor(3 * time.Second)
+		if testCase.isLeaving {
+			w.MarkLeaving(formerVoter)
+		}
 		w.SetVoters(append(targets, successor)...)
 		w.RunFor(3 * time.Second)
 		require.Contains(t, getVoterSites(w, leader), formerVoter, "a short silence changes nothing")
 		w.RunFor(20 * time.Second)
-		require.Equal(t, isNeeded, slices.Contains(getVoterSites(w, leader), formerVoter))
+		require.Equal(t, testCase.isNeeded, slices.Contains(getVoterSites(w, leader), formerVoter), "%+v", testCase)
 		w.HealLinks()
 		w.RunFor(10 * time.Second)
 		require.ElementsMatch(t, append(targets, successor), getVoterSites(w, leader))

@@ -109,6 +109,14 @@ func (w *World) SetVoters(siteIDs ...uint32) {
 	}
 }
 
+// MarkLeaving lists siteID as leaving in the directory that the next SetVoters publishes.
+func (w *World) MarkLeaving(siteID uint32) {
+	w.directory = proto.CloneOf(w.directory)
+	for _, site := range w.directory.Sites {
+		site.Leaving = site.Leaving || site.Id == siteID
+	}
+}
+
 // isRepaired reports whether the last damaged site has recovered, on disk.
 func (w *World) isRepaired() bool {
 	if w.damaged != nil && w.HasConverged() && w.damaged.core.unwrittenCount == 0 {
