@@ -88,3 +88,18 @@ func TestRestoreRefusesAReplicaWithAnUncommittedRemoval(t *testing.T) {
 	deposed.restoreLog(r, 1<<40)
 	require.True(t, r.hasUnknownRestrictions)
 }
+
+func TestUncommittedWithdrawalDoesNotHideASealedOne(t *testing.T) {
+	source := newAccessLog(t)
+	source.transferProject("bob@a")
+	deposed, current := source.cloneLog(), source.cloneLog()
+	deposed.removePath("notes")
+	current.index++ // The election's entry.
+	current.removePath("patients")
+	r := current.newRestoration(deposed.newWitness(2, "reset"), &witness{directory: current.getDirectory()})
+	source.restoreLog(r, 1<<40)
+	alone := current.newRestoration(deposed.newWitness(2, "reset"))
+	source.restoreLog(alone, 1<<40)
+	require.NotEmpty(t, alone.CarriedOver)
+	require.Len(t, r.CarriedOver, 2*len(alone.CarriedOver))
+}

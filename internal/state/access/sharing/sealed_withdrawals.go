@@ -125,6 +125,14 @@ func (c *carryOver) repeatWithdrawal(sealed *pb.SealedWithdrawal) error {
 		return err
 	}
 	record, later := details.Record, kv.NewMemory()
+	// An uncommitted change of a deposed leader, or one of another history, may have the withdrawal's version.
+	for _, table := range []byte{tableItemChange, tableWithdrawal} {
+		if _, isTaken, err := c.tx.Get(makeKey(table, project.Id, record.ProjectVersion)); err != nil {
+			return err
+		} else if isTaken {
+			record.ProjectVersion = project.Version + 1
+		}
+	}
 	for _, removal := range details.Withdrawal.Removals {
 		collection := &pb.Collection{}
 		found, err := kv.GetMessage(c.tx, makeKey(tableCollection, removal.CollectionId), collection)
