@@ -10,9 +10,8 @@ just then, that takes 20 s. `ListStoredStripes` went by file names, so two such 
 
 **Fix.** A store omits a locked stripe whose files are all unfinished. In doubt it lists the stripe, as before.
 
-**Limit.** It reads no header of an unlocked stripe, which can take half an hour on a full disk. By the code, the files
-of a store that was itself killed during a rebuild might therefore count until it reconciles them. In one run of
-that case, the restore was refused.
+That missed a store that was [killed during a rebuild](restore_counts_abandoned_fragments.md), although one run of that
+case was refused.
 
 **Test.** `TestStoredStripesOmitOneWithOnlyUnfinishedFragments`, and
 `test/reproductions/wrong/restore_counts_unfinished_fragments.py`.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -15,6 +16,9 @@ import (
 
 // maxStoredStripeCount keeps a pb.StoredStripes below 80 KiB.
 const maxStoredStripeCount = 4096
+
+// maxStoredStripesInterval is well below the time for which a restore waits for each message.
+const maxStoredStripesInterval = 10 * time.Second
 
 // stripeWitness implements pb.StripeWitnessServer.
 type stripeWitness struct {
@@ -29,20 +33,20 @@ func (w stripeWitness) ListStoredStripes(_ *pb.Empty, stream pb.StripeWitness_Li
 	}
 	var listError error
 	diskIDs, message := slices.Sorted(maps.Keys(w.server.disks.listWritable())), &pb.StoredStripes{}
+	lastSendTime := time.Now()
 	hasManifestCopy := w.server.findManifestCopies(ctx)
 	for entry := range w.server.listFiles(ctx, 0, func(err error) { listError = err }) {
-		if w.server.hasOnlyUnfinishedFiles(ctx, entry) {
-			continue
+		if !w.server.hasOnlyUnfinishedFiles(ctx, entry) {
+			message.StripeIds = append(message.StripeIds, entry.stripeID)
+			if hasManifestCopy[entry.stripeID] {
+				message.ManifestStripeIds = append(message.ManifestStripeIds, entry.stripeID)
+			}
 		}
-		message.StripeIds = append(message.StripeIds, entry.stripeID)
-		if hasManifestCopy[entry.stripeID] {
-			message.ManifestStripeIds = append(message.ManifestStripeIds, entry.stripeID)
-		}
-		if len(message.StripeIds) == maxStoredStripeCount {
+		if len(message.StripeIds) == maxStoredStripeCount || time.Since(lastSendTime) > maxStoredStripesInterval {
 			if err := stream.Send(message); err != nil {
 				return err
 			}
-			message = &pb.StoredStripes{}
+			message, lastSendTime = &pb.StoredStripes{}, time.Now()
 		}
 	}
 	if err := cmp.Or(listError, ctx.Err()); err != nil {
@@ -53,7 +57,8 @@ func (w stripeWitness) ListStoredStripes(_ *pb.Empty, stream pb.StripeWitness_Li
 	return stream.Send(message)
 }
 
-// hasOnlyUnfinishedFiles reports whether the stripe is being written, and is known to have no complete fragment.
+// hasOnlyUnfinishedFiles reports whether the stripe is known to have no complete fragment. It reads headers only during
+// a write, or until the first reconciliation has dealt with the files of the previous process.
 func (s *server) hasOnlyUnfinishedFiles(ctx context.Context, entry *inventoryEntry) bool {
 	mayBeComplete := func(diskID uint64) bool {
 		source, err := s.disks.getReadable(diskID)
@@ -66,5 +71,6 @@ func (s *server) hasOnlyUnfinishedFiles(ctx context.Context, entry *inventoryEnt
 		})
 		return isComplete || err != nil && !errors.Is(err, fs.ErrNotExist)
 	}
-	return s.locks.getHolder(entry.stripeID) != nil && !slices.ContainsFunc(entry.diskIDs, mayBeComplete)
+	mayBeUnfinished := s.locks.getHolder(entry.stripeID) != nil || s.reconciliations.getLastEnd().IsZero()
+	return mayBeUnfinished && !slices.ContainsFunc(entry.diskIDs, mayBeComplete)
 }

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"context"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +15,7 @@ import (
 
 func TestStoredStripesOmitOneWithOnlyUnfinishedFragments(t *testing.T) {
 	f := newMaintenanceFixture(t)
-	dialer := f.federation.NewDialer(principal.Principal{Site: testSite, Role: principal.RoleCore, Name: "core"})
+	f.server.reconciliations.recordPass(time.Now(), time.Hour)
 	damaged, deleted := f.commitStripe(5000, false), f.commitStripe(5000, false)
 	f.damage.blockedReports = make(chan struct{})
 	for stripe, deletedCount := range map[*pb.Stripe]int{damaged: 2, deleted: 4} {
@@ -26,11 +28,36 @@ func TestStoredStripesOmitOneWithOnlyUnfinishedFragments(t *testing.T) {
 		require.FileExists(t, f.getFragmentPath(stripe, 0))
 	}
 
-	connection, err := dialer.GetConnection(transport.GetStoreTarget(damaged.Groups[0]), "")
+	require.Equal(t, []uint64{damaged.Id}, listStoredStripeIDs(t, f, damaged.Groups[0]))
+}
+
+func TestStoredStripesOmitUnfinishedFragmentsFromBeforeARestart(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	intact, deleted := f.commitStripe(5000, false), f.commitStripe(5000, false)
+	f.damage.blockedReports = make(chan struct{})
+	for diskIndex := range 4 {
+		require.NoError(t, os.Remove(f.getFragmentPath(deleted, diskIndex)))
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { _ = f.server.correctStripe(ctx, deleted.Id, correctAll) }()
+	<-f.damage.blockedReports
+	unfinished, err := os.ReadFile(f.getFragmentPath(deleted, 0))
+	cancel()
+	require.NoError(t, err)
+	f.waitUntilUnlocked(deleted)
+	require.NoError(t, os.WriteFile(f.getFragmentPath(deleted, 0), unfinished, 0o600))
+	f.server.reconciliations.recordPass(time.Time{}, time.Hour)
+
+	require.Equal(t, []uint64{intact.Id}, listStoredStripeIDs(t, f, intact.Groups[0]))
+}
+
+func listStoredStripeIDs(t *testing.T, f *maintenanceFixture, group *pb.Group) []uint64 {
+	dialer := f.federation.NewDialer(principal.Principal{Site: testSite, Role: principal.RoleCore, Name: "core"})
+	connection, err := dialer.GetConnection(transport.GetStoreTarget(group), "")
 	require.NoError(t, err)
 	stream, err := pb.NewStripeWitnessClient(connection).ListStoredStripes(t.Context(), &pb.Empty{})
 	require.NoError(t, err)
 	stored, err := stream.Recv()
 	require.NoError(t, err)
-	require.Equal(t, []uint64{damaged.Id}, stored.StripeIds)
+	return stored.StripeIds
 }
