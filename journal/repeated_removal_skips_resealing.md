@@ -8,7 +8,7 @@ disk, the site's authority was lost.
 
 **Cause.** The refused run had already deleted the disk's spares from the configurations, and only a node with such a spare is resealed.
 
-**Fix.** The command also checks for hung nodes before it changes a configuration. That does not cover a node that begins to hang in the
-seconds after this check and is then stopped, which was not reproduced.
+**Fix.** The command also checks for hung nodes before it changes a configuration. A node that
+[hangs after that check](pause_during_removal_skips_resealing.md) needed another fix.
 
 **Tests.** `TestLastDiskCannotBeErasedWhileANodeIsPaused`, and the script `repeated_removal_skips_resealing`.

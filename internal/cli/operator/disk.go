@@ -423,14 +423,21 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 // unconfigureLastDisk is unconfigureDisk for a store's last working disk, and waits for the running nodes to reseal.
 func (s session) unconfigureLastDisk(ctx context.Context, diskID uint64, configPath string) error {
 	requireAnswers := func() error { return s.refuseHungNodes(ctx, diskID, configPath) }
-	// A repetition reseals a stopped node only while its configuration still has the disk.
+	// A repetition can read the disk's share of a stopped node only while the configuration has the disk.
 	if err := requireAnswers(); err != nil {
 		return err
 	}
 	if err := s.unconfigureDisk(ctx, diskID, configPath); err != nil {
 		return err
 	}
-	return waitWhileNodesReseal(ctx, requireAnswers)
+	if err := waitWhileNodesReseal(ctx, requireAnswers); err != nil {
+		return err
+	}
+	node, err := s.loadStoreConfig(configPath)
+	if err != nil {
+		return err
+	}
+	return node.SealAllStoppedNodes() // A node may have stopped before it resealed, also in an earlier run.
 }
 
 // unconfigureDisk ends the use of a removed disk by the nodes beside configPath.

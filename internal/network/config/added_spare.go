@@ -92,6 +92,18 @@ func (n *Node) SealStoppedNodes(diskPath string) error {
 	return n.resealWithoutDisk(diskPath, func(*Node) error { return nil })
 }
 
+// SealAllStoppedNodes makes the sealing keys of the stopped nodes among ListSiteNodes independent of the spares that
+// left their configurations while they ran.
+func (n *Node) SealAllStoppedNodes() error {
+	nodes, err := n.ListSiteNodes()
+	for _, node := range nodes {
+		if len(node.SpareDirectories) > 0 {
+			err = errors.Join(err, sealIfStopped(node.Path, node.OpenState()))
+		}
+	}
+	return err
+}
+
 // resealWithoutDisk calls removeSpare and then sealIfStopped for each of ListSiteNodes that has a spare on diskPath.
 func (n *Node) resealWithoutDisk(diskPath string, removeSpare func(*Node) error) error {
 	nodes, err := n.ListSiteNodes()

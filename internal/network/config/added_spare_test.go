@@ -192,3 +192,17 @@ func TestStoppedGatewayDoesNotDependOnTheLastDiskOfAStore(t *testing.T) {
 		require.Equal(t, "secret", string(actual))
 	}
 }
+
+func TestNodeThatStoppedAfterItsSparesWereRemovedIsResealed(t *testing.T) {
+	gateway := createSealedGateway(t)
+	removedSpares := gateway.SpareDirectories
+	gateway.SpareDirectories = []string{filepath.Join(t.TempDir(), "failed", "gateway")}
+	require.NoError(t, gateway.Save(gateway.Path))
+	require.NoError(t, gateway.SealAllStoppedNodes())
+	for _, directory := range append(removedSpares, gateway.StateDirectories[0]) {
+		require.NoError(t, os.RemoveAll(directory))
+	}
+	actual, err := statedir.New(gateway.StateDirectories[1]).Read("authority")
+	require.NoError(t, err)
+	require.Equal(t, "secret", string(actual))
+}
