@@ -10,6 +10,6 @@ its uncommitted removal, and was skipped.
 
 **Fix.** A withdrawal that the project's history lacks, and whose version another change has, gets the project's next version.
 
-**Not covered** (from reading the code). An uncommitted change of that project with the withdrawal's very log index still hides it.
+An uncommitted change with [the withdrawal's log index](uncommitted_entry_shares_index_of_withdrawal.md) needed another fix.
 
 **Tests.** `TestUncommittedWithdrawalDoesNotHideASealedOne`, `test/reproductions/access/uncommitted_withdrawal_hides_committed_one.py`.

@@ -24,11 +24,13 @@ type accessLog struct {
 	t     *testing.T
 	state *kv.Memory
 	index uint64
+	// timeNanos is the time of the next entries.
+	timeNanos int64
 }
 
 // newAccessLog returns a log in which ada@a has added the collection draft to the project study.
 func newAccessLog(t *testing.T) *accessLog {
-	l := &accessLog{t, kv.NewMemory(), 1000}
+	l := &accessLog{t, kv.NewMemory(), 1000, 0}
 	members := membershiptest.NewBuilder(t, l.state)
 	members.CreateFederation(1, &pb.Site{Name: "a", Regions: []string{"valley"}})
 	for _, user := range []string{"ada", "bob", "eve"} {
@@ -41,11 +43,13 @@ func newAccessLog(t *testing.T) *accessLog {
 	return l
 }
 
-func (l *accessLog) cloneLog() *accessLog { return &accessLog{l.t, l.state.Clone(), l.index} }
+func (l *accessLog) cloneLog() *accessLog {
+	return &accessLog{l.t, l.state.Clone(), l.index, l.timeNanos}
+}
 
 func (l *accessLog) applyCommand(name string, command *pb.SharingCommand) *pb.SharingResult {
 	l.index, command.User, command.Name = l.index+1, "ada@a", name
-	encoded, err := sharing.Apply(l.state, kv.LogEntry{Index: l.index, Version: version.Fenced}, command)
+	encoded, err := sharing.Apply(l.state, kv.LogEntry{Index: l.index, TimeNanos: l.timeNanos, Version: version.Fenced}, command)
 	require.NoError(l.t, err)
 	result := &pb.SharingResult{}
 	require.NoError(l.t, proto.Unmarshal(encoded, result))
@@ -97,7 +101,7 @@ func (l *accessLog) newRestoration(witnesses ...*witness) *restoration {
 
 // restoreLog returns the history that r starts at firstIndex from l, whose last entry has term 2.
 func (l *accessLog) restoreLog(r *restoration, firstIndex uint64) *accessLog {
-	restored := &accessLog{l.t, l.state.Clone(), firstIndex}
+	restored := &accessLog{l.t, l.state.Clone(), firstIndex, 0}
 	r.setBackupIndex(raftgroup.Access, &pb.RaftAppliedState{Index: l.index, Term: 2})
 	require.NoError(l.t, r.adaptAccess(restored.state, kv.LogEntry{Index: firstIndex, Version: version.Fenced}))
 	return restored

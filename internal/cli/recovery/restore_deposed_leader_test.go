@@ -103,3 +103,19 @@ func TestUncommittedWithdrawalDoesNotHideASealedOne(t *testing.T) {
 	require.NotEmpty(t, alone.CarriedOver)
 	require.Len(t, r.CarriedOver, 2*len(alone.CarriedOver))
 }
+
+func TestUncommittedEntryAtItsIndexDoesNotHideASealedWithdrawal(t *testing.T) {
+	source := newAccessLog(t)
+	source.transferProject("bob@a")
+	deposed, current := source.cloneLog(), source.cloneLog()
+	deposed.timeNanos, current.timeNanos = 1, 2
+	deposed.removePath("notes")
+	current.removePath("patients")
+	countChanges := func(reset *accessLog) int {
+		r := current.newRestoration(reset.newWitness(2, "reset"), &witness{directory: current.getDirectory()})
+		source.restoreLog(r, 1<<40)
+		return len(r.CarriedOver)
+	}
+	require.Positive(t, countChanges(current))
+	require.Equal(t, 2*countChanges(current), countChanges(deposed))
+}

@@ -30,8 +30,12 @@ func RecordWithdrawal(tx kv.Writer, entry kv.LogEntry, actorSite string, sealed 
 // addSealedWithdrawals keeps the newest withdrawals within maxSealedTotalBytes.
 func addSealedWithdrawals(directory *pb.Directory, added ...*pb.SealedWithdrawal) {
 	all := slices.Concat(directory.SealedWithdrawals, added)
-	slices.SortStableFunc(all, func(a, b *pb.SealedWithdrawal) int { return cmp.Compare(b.LogIndex, a.LogIndex) })
-	all = slices.CompactFunc(all, func(a, b *pb.SealedWithdrawal) bool { return a.LogIndex == b.LogIndex })
+	// An uncommitted withdrawal of a deposed leader can have the index of a committed one.
+	compareWithdrawals := func(a, b *pb.SealedWithdrawal) int {
+		return cmp.Or(cmp.Compare(b.LogIndex, a.LogIndex), slices.Compare(a.Ciphertext, b.Ciphertext))
+	}
+	slices.SortFunc(all, compareWithdrawals)
+	all = slices.CompactFunc(all, func(a, b *pb.SealedWithdrawal) bool { return compareWithdrawals(a, b) == 0 })
 	directory.SealedWithdrawals = nil
 	totalBytes := 0
 	for _, sealed := range all {

@@ -103,18 +103,17 @@ func CarryOverWithdrawals(tx kv.Writer, backupIndex uint64) (descriptions []stri
 	}
 	c := &carryOver{tx: tx, backupIndex: backupIndex}
 	for _, sealed := range directory.SealedWithdrawals {
-		_, isApplied, err := tx.Get(makeKey(tableHistory, sealed.ProjectId, sealed.LogIndex))
-		if err == nil && !isApplied && sealed.LogIndex > backupIndex {
-			err = c.repeatWithdrawal(sealed)
+		if sealed.LogIndex <= backupIndex {
+			continue
 		}
-		if err != nil {
+		if err := c.repeatWithdrawal(sealed); err != nil {
 			return nil, err
 		}
 	}
 	return c.Descriptions, nil
 }
 
-// repeatWithdrawal replaces c.later with the records that a replica would have of sealed.
+// repeatWithdrawal replaces c.later with the records that a replica would have of sealed, unless c.tx has them.
 func (c *carryOver) repeatWithdrawal(sealed *pb.SealedWithdrawal) error {
 	project, err := FindProject(c.tx, sealed.ProjectId)
 	if project == nil {
@@ -124,7 +123,12 @@ func (c *carryOver) repeatWithdrawal(sealed *pb.SealedWithdrawal) error {
 	if details == nil || err != nil {
 		return err
 	}
-	record, later := details.Record, kv.NewMemory()
+	record, later, existing := details.Record, kv.NewMemory(), &pb.AuditRecord{}
+	// An uncommitted entry with the same index has the time of another leader.
+	isFound, err := kv.GetMessage(c.tx, makeKey(tableHistory, sealed.ProjectId, sealed.LogIndex), existing)
+	if err != nil || isFound && existing.TimeNs == record.TimeNs {
+		return err
+	}
 	// An uncommitted change of a deposed leader, or one of another history, may have the withdrawal's version.
 	for _, table := range []byte{tableItemChange, tableWithdrawal} {
 		if _, isTaken, err := c.tx.Get(makeKey(table, project.Id, record.ProjectVersion)); err != nil {
