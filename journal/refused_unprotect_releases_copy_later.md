@@ -17,8 +17,8 @@ The retry's first proposal also fences those of a dead core, which covers the ti
 A mark for each deletion of a tag would not cover the end of a retention, which is no command.
 `snapshot prune` has a request ID, so its refusal is remembered.
 
-**Cost.** It needs federation version 3, and one more commit for each `unprotect`. An `unprotect` starts again if another of
-the same path completes meanwhile.
+**Cost.** It needs federation version 3, and one more commit for each `unprotect`. A mark that named only the path made
+[concurrent commands restart](parallel_unprotects_restart_each_other.md).
 
 **Test.** `TestEarlierAttemptOfAReleaseDoesNotApplyAfterItsRetry` and
 `test/reproductions/loss/refused_unprotect_releases_copy_later.py`.

@@ -11,6 +11,8 @@ import (
 // Call is what a core knows of a call besides its request.
 type Call struct {
 	CallerSite, CallerName string
+	// CommandID is equal in all attempts of a command, until it starts again.
+	CommandID []byte
 	// AgentCollection is the collection that an agent's call changes, or nil.
 	AgentCollection *pb.Collection
 	// CollectionID is that of the collection which the request names in its field "collection".

@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,4 +59,17 @@ func TestEarlierAttemptOfAReleaseDoesNotApplyAfterItsRetry(t *testing.T) {
 	require.True(t, commandorder.IsStale(f.sendCall(ctx, f.direct, unprotect)), "an attempt applied after the retry")
 	require.Equal(t, 1, f.getCommandCount())
 	require.NoError(t, f.sendCall(ctx, f.direct, unprotect), "a client that lost the reply continues")
+}
+
+func TestCompletedReleaseDoesNotMakeAnotherCommandStale(t *testing.T) {
+	f := newFixture(t)
+	var contexts []context.Context
+	for _, id := range []string{"first", "second"} {
+		header := commandorder.GetCommand(f.beginCommand()).GetHeader()
+		header.Id = []byte(id)
+		contexts = append(contexts, commandorder.ReceiveCommand(t.Context(), header))
+	}
+	for _, ctx := range contexts {
+		require.NoError(t, f.sendCall(ctx, f.direct, unprotect))
+	}
 }
