@@ -71,7 +71,7 @@ func (c *Client) SetGrant(ctx context.Context, project string, grant Grant) (Gra
 	if err := validateText("user", grant.User); err != nil {
 		return Grant{}, err
 	}
-	if c.profile.Trust.GetDirectory().GetFederationVersion() >= version.Hashed {
+	if c.profile.Trust.GetDirectory().GetFederationVersion() >= version.V2 {
 		reply, err := c.changeProject(ctx, c.guardCall(ctx, project, c.catalog.AddGrant), request)
 		return toGrant(reply.GetGrant()), err
 	}

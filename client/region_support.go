@@ -20,7 +20,7 @@ func (c *Client) checkRegionSupport(ctx context.Context, agent pb.AgentClient) e
 	if !errcode.IsUnimplemented(err) {
 		return ignoreNotFound(err)
 	}
-	if activeVersion, err := c.getFederationVersion(ctx); err != nil || activeVersion < version.Hashed {
+	if activeVersion, err := c.getFederationVersion(ctx); err != nil || activeVersion < version.V2 {
 		return err
 	}
 	return errOldAgentRegion

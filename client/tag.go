@@ -54,9 +54,9 @@ func (c *Client) getFederationVersion(ctx context.Context) (uint32, error) {
 // requireActivation returns KindUnavailable, naming feature, while federation version 1 is active.
 func (c *Client) requireActivation(ctx context.Context, feature string) error {
 	active, err := c.getFederationVersion(ctx)
-	if err == nil && active < version.Hashed {
+	if err == nil && active < version.V2 {
 		return errcode.New(errcode.Unavailable, "%s needs federation version %d, which is activated once every site "+
-			"has upgraded; version %d is active", feature, version.Hashed, active)
+			"has upgraded; version %d is active", feature, version.V2, active)
 	}
 	return err
 }
@@ -114,7 +114,7 @@ func (c *Client) FreezeProject(ctx context.Context, project string, options Hold
 	if err != nil {
 		return err
 	}
-	if active >= version.Hashed {
+	if active >= version.V2 {
 		_, err := c.holdProject(ctx, project, "", options)
 		return err
 	}
@@ -127,7 +127,7 @@ func (c *Client) FreezeProject(ctx context.Context, project string, options Hold
 	return err
 }
 
-// checkProtected makes the check of a freeze that the cores make from version.Hashed on.
+// checkProtected makes the check of a freeze that the cores make from version.V2 on.
 func (c *Client) checkProtected(ctx context.Context, name string, options HoldOptions) error {
 	if _, err := c.GetProject(ctx, name); err != nil {
 		return err

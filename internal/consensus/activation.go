@@ -57,7 +57,7 @@ func (g *groupState) followActivation(ctx context.Context) error {
 		switch accessVersion := n.GetVersion(raftgroup.Access); {
 		case protocol.GetVersion(state) < accessVersion:
 			proposal.activatedVersion = accessVersion
-		case protocol.GetVersion(state) >= version.Hashed && state.GetDigestEndIndex() == 0:
+		case protocol.GetVersion(state) >= version.V2 && state.GetDigestEndIndex() == 0:
 			proposal.continuesDigest = true
 		case protocol.GetVersion(state) == version.Supported:
 			return nil

@@ -27,9 +27,9 @@ func (n *Node) loadMismatches() (err error) {
 	return err
 }
 
-// saveMismatches requires the comparison's mutex. The format of version.Initial has no mismatches.
+// saveMismatches requires the comparison's mutex. The format of version.V1 has no mismatches.
 func (n *Node) saveMismatches() {
-	if n.GetRollbackVersion() < version.Hashed {
+	if n.GetRollbackVersion() < version.V2 {
 		return
 	}
 	if err := n.store.SaveMismatches(n.comparison.mismatches); err != nil {
@@ -100,7 +100,7 @@ func (n *Node) CheckNotDissenting() error {
 func (n *Node) WaitMajorityAgreement(ctx context.Context, group raftgroup.ID, index uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
 	defer cancel()
-	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.Hashed {
+	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.V2 {
 		return err
 	}
 	d := &demand{group: group, index: index, sites: n.GetStatus(group).Voters}
@@ -110,7 +110,7 @@ func (n *Node) WaitMajorityAgreement(ctx context.Context, group raftgroup.ID, in
 // WaitReadAgreement is WaitMajorityAgreement for a read. If the voters have diverged and no side is a majority, it
 // also returns once every reachable voter has been compared and this replica is no dissenter.
 func (n *Node) WaitReadAgreement(ctx context.Context, group raftgroup.ID, index uint64) error {
-	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.Hashed {
+	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.V2 {
 		return err
 	}
 	d := &demand{group: group, index: index, sites: n.GetStatus(group).Voters}
@@ -145,7 +145,7 @@ func (n *Node) areSidesKnown(d *demand) (hasMismatch bool) {
 func (n *Node) WaitFullAgreement(ctx context.Context, group raftgroup.ID, index uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
 	defer cancel()
-	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.Hashed {
+	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.V2 {
 		return err
 	}
 	state := n.groups[group].publishedState.Load()

@@ -24,7 +24,7 @@ const (
 func (n *Node) listAnnouncedHashes() (hashes []*pb.RaftHash) {
 	n.comparison.mutex.Lock()
 	defer n.comparison.mutex.Unlock()
-	if n.GetRollbackVersion() < version.Hashed || len(n.comparison.mismatches) > 0 {
+	if n.GetRollbackVersion() < version.V2 || len(n.comparison.mismatches) > 0 {
 		return nil
 	}
 	for _, g := range n.groups {
@@ -34,7 +34,7 @@ func (n *Node) listAnnouncedHashes() (hashes []*pb.RaftHash) {
 }
 
 func (n *Node) compareAnnouncedHashes(site string, hashes []*pb.RaftHash) {
-	if n.GetRollbackVersion() < version.Hashed || len(hashes) != len(n.groups) {
+	if n.GetRollbackVersion() < version.V2 || len(hashes) != len(n.groups) {
 		return
 	}
 	n.updateComparison(func() {

@@ -22,7 +22,7 @@ func TestRestoreAdaptsLaterGroupsUnderTheRestoredVersion(t *testing.T) {
 	config := Config{
 		Site: "north", SiteID: 1, Directories: []string{t.TempDir()}, Logger: slog.New(slog.DiscardHandler),
 		Machines:            []kv.ApplyFunc{machine, machine, machine},
-		PlanRestoredVersion: func(kv.Reader) (uint32, []byte, error) { return version.Fenced, nil, nil },
+		PlanRestoredVersion: func(kv.Reader) (uint32, []byte, error) { return version.V3, nil, nil },
 	}
 	var chunkCount uint32
 	receive := func() (*pb.RaftSnapshotChunk, error) {
@@ -35,6 +35,6 @@ func TestRestoreAdaptsLaterGroupsUnderTheRestoredVersion(t *testing.T) {
 		versions = append(versions, entry.Version)
 		return nil
 	}))
-	require.Equal(t, []uint32{version.Initial, version.Fenced, version.Fenced}, versions)
+	require.Equal(t, []uint32{version.V1, version.V3, version.V3}, versions)
 	require.Equal(t, len(config.Machines), activationCount)
 }

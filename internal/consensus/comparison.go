@@ -56,7 +56,7 @@ func (n *Node) compareHashes(ctx context.Context, siteID uint32, connection grpc
 	client := pb.NewRaftClient(connection)
 	for ctx.Err() == nil {
 		delay := activationCheckInterval
-		if n.GetRollbackVersion() >= version.Hashed && n.compareOnce(ctx, client, n.getSiteName(siteID)) {
+		if n.GetRollbackVersion() >= version.V2 && n.compareOnce(ctx, client, n.getSiteName(siteID)) {
 			delay = minComparisonInterval
 		}
 		_ = timing.Sleep(ctx, delay)

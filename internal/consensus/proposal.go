@@ -22,7 +22,7 @@ type Proposal struct {
 	Message proto.Message
 	// Command is an encoded command, for a proposal without Message.
 	Command []byte
-	// Order needs version.Fenced, and must not be modified. With it, the proposal may have no command.
+	// Order needs version.V3, and must not be modified. With it, the proposal may have no command.
 	Order *pb.CommandOrder
 
 	activatedVersion uint32

@@ -33,7 +33,7 @@ func (n *Node) ListReplicationWarnings() (warnings []*pb.Warning) {
 		if status.Conflict != (protocol.Conflict{}) {
 			addWarning("committed_entries_lost", true, n.describeConflict(g.id, status.Conflict))
 		}
-		if protocol.GetVersion(state) < version.Hashed && voterTime.IsLogAhead(state.GetTimeNs()) {
+		if protocol.GetVersion(state) < version.V2 && voterTime.IsLogAhead(state.GetTimeNs()) {
 			addWarning("log_time_ahead", true, fmt.Sprintf(
 				"a wrong clock has moved the time of %s to %s; upgrade every site to correct it",
 				raftgroup.Format(g.id), time.Unix(0, state.GetTimeNs()).UTC().Format(time.RFC3339)))

@@ -146,7 +146,7 @@ func TestApplyReportsAFailureOfAnyOperation(t *testing.T) {
 			faultCount += count
 		}
 	}
-	for logVersion := version.Initial; logVersion <= version.Supported; logVersion++ {
+	for logVersion := version.V1; logVersion <= version.Supported; logVersion++ {
 		for _, log := range readLogs(t, logVersion) {
 			r := newReplica(t, log)
 			for _, entry := range log.Entries {

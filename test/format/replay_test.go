@@ -31,7 +31,7 @@ import (
 )
 
 // lastReleasedVersion is the highest federation version whose log and digests are final.
-const lastReleasedVersion = version.Hashed
+const lastReleasedVersion = version.V2
 
 var updatesDigests = flag.Bool("update-digests", false, "rewrite the digests of unreleased federation versions")
 
@@ -336,7 +336,7 @@ func readLogs(t *testing.T, logVersion uint32) (logs []*recordedLog) {
 
 func TestReplayGivesTheRecordedDigests(t *testing.T) {
 	acceptedKinds := map[string]bool{}
-	for logVersion := version.Initial; logVersion <= version.Supported; logVersion++ {
+	for logVersion := version.V1; logVersion <= version.Supported; logVersion++ {
 		actual := replayLogs(t, readLogs(t, logVersion), acceptedKinds)
 		advice := "tie the change of Apply to a later federation version"
 		if logVersion > lastReleasedVersion {

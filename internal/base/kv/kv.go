@@ -58,7 +58,7 @@ func IsFutureTime(sinceNanos, nowNanos int64) bool {
 type LogEntry struct {
 	Index uint64
 	// TimeNanos is a Unix time within MaxClockSkew of the voters' clocks. It decreases only from
-	// version.Hashed on, and only if it was ahead of most of them by more than twice that.
+	// version.V2 on, and only if it was ahead of most of them by more than twice that.
 	TimeNanos int64
 	// Version is the group's active federation version. Whatever a machine writes or rejects may
 	// depend on it, and never on the build.

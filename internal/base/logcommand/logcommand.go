@@ -28,16 +28,16 @@ func Encode(command proto.Message, activeVersion uint32) ([]byte, error) {
 	return encoded, nil
 }
 
-// Decode decodes entry.Command. From version.Hashed on, a command that is not fully understood gives
+// Decode decodes entry.Command. From version.V2 on, a command that is not fully understood gives
 // an error without a code, which stops the replica. Before that, later fields become unknown ones,
-// as they are to the release of version.Initial.
+// as they are to the release of version.V1.
 func Decode(entry kv.LogEntry, command proto.Message) error {
 	err := proto.Unmarshal(entry.Command, command)
 	switch {
-	case entry.Version < version.Hashed && err != nil:
+	case entry.Version < version.V2 && err != nil:
 		return errcode.New(errcode.Invalid, "decode the command at index %d: %w", entry.Index, err)
-	case entry.Version < version.Hashed:
-		return visitLaterFields(command.ProtoReflect(), version.Initial, hideField)
+	case entry.Version < version.V2:
+		return visitLaterFields(command.ProtoReflect(), version.V1, hideField)
 	case err == nil:
 		err = checkFields(command, entry.Version)
 	}
@@ -59,7 +59,7 @@ func describeField(message protoreflect.Message, field protoreflect.FieldDescrip
 }
 
 func hideField(message protoreflect.Message, field protoreflect.FieldDescriptor) error {
-	if field == nil || getSinceVersion(field) <= version.Initial {
+	if field == nil || getSinceVersion(field) <= version.V1 {
 		return nil
 	}
 	holder := message.New()

@@ -4,18 +4,18 @@ import "github.com/fedstore/fedstore/internal/base/errcode"
 
 // A federation version fixes the log commands, the behaviour of every Apply, and the stored formats.
 const (
-	// Initial is the version of a peer or a record that declares none.
-	Initial uint32 = 1
-	// Hashed adds activation entries, the running hash and declared versions.
-	Hashed uint32 = 2
-	// Fenced rejects late commands, and checks the conditions of each irreversible step in Apply.
-	Fenced uint32 = 3
+	// V1 is the version of a peer or a record that declares none.
+	V1 uint32 = 1
+	// V2 adds activation entries, the running hash and declared versions.
+	V2 uint32 = 2
+	// V3 rejects late commands, and checks the conditions of each irreversible step in Apply.
+	V3 uint32 = 3
 	// Supported is the highest version that this build supports. It runs beside every earlier one.
-	Supported = Fenced
+	Supported = V3
 )
 
-// Decode returns the version that a field stands for, which is Initial if it is absent.
-func Decode(field uint32) uint32 { return max(field, Initial) }
+// Decode returns the version that a field stands for, which is V1 if it is absent.
+func Decode(field uint32) uint32 { return max(field, V1) }
 
 // NewUpgradeError refuses a site that has declared a version below the active one.
 func NewUpgradeError(code errcode.Code, site string, declaredVersion, activeVersion uint32) error {

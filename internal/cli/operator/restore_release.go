@@ -87,9 +87,9 @@ func runApproveRelease(ctx context.Context, s session, arguments []string) error
 	if err != nil {
 		return err
 	}
-	if active := version.Decode(status.FederationVersion); active < version.Hashed {
+	if active := version.Decode(status.FederationVersion); active < version.V2 {
 		return errcode.New(errcode.Unavailable, "a release needs federation version %d, and version %d is active",
-			version.Hashed, active)
+			version.V2, active)
 	}
 	ctx, cancel := s.WithTimeout(ctx)
 	defer cancel()

@@ -49,7 +49,7 @@ func (l *accessLog) cloneLog() *accessLog {
 
 func (l *accessLog) applyCommand(name string, command *pb.SharingCommand) *pb.SharingResult {
 	l.index, command.User, command.Name = l.index+1, "ada@a", name
-	encoded, err := sharing.Apply(l.state, kv.LogEntry{Index: l.index, TimeNanos: l.timeNanos, Version: version.Fenced}, command)
+	encoded, err := sharing.Apply(l.state, kv.LogEntry{Index: l.index, TimeNanos: l.timeNanos, Version: version.V3}, command)
 	require.NoError(l.t, err)
 	result := &pb.SharingResult{}
 	require.NoError(l.t, proto.Unmarshal(encoded, result))
@@ -103,6 +103,6 @@ func (l *accessLog) newRestoration(witnesses ...*witness) *restoration {
 func (l *accessLog) restoreLog(r *restoration, firstIndex uint64) *accessLog {
 	restored := &accessLog{l.t, l.state.Clone(), firstIndex, 0}
 	r.setBackupIndex(raftgroup.Access, &pb.RaftAppliedState{Index: l.index, Term: 2})
-	require.NoError(l.t, r.adaptAccess(restored.state, kv.LogEntry{Index: firstIndex, Version: version.Fenced}))
+	require.NoError(l.t, r.adaptAccess(restored.state, kv.LogEntry{Index: firstIndex, Version: version.V3}))
 	return restored
 }

@@ -341,7 +341,7 @@ func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry k
 	}
 	// The backup predates the record of its own export.
 	export, err := durability.NewExportCommand(tx, entry.Index, r.core.Trust.GetDirectory().GetRetentionPeriodNs())
-	if err == nil && entry.Version >= version.Fenced {
+	if err == nil && entry.Version >= version.V3 {
 		_, err = durability.ApplyCommands(tx, entry, export)
 	}
 	if err := errors.Join(err, durability.PrepareRestore(tx, entry, r.backupIndexes[raftgroup.Durability])); err != nil {

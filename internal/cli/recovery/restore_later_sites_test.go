@@ -28,7 +28,7 @@ func (s manifestServer) GetManifestCopy(context.Context, *pb.GetManifestCopyRequ
 
 // compactToLaterSites returns a backup with the sources, and the manifest of their target, whose sites the backup lacks.
 func compactToLaterSites(t *testing.T) (backup *kv.Memory, sources []*pb.Stripe, _ *pb.ManifestCopy) {
-	state, entry := kv.NewMemory(), kv.LogEntry{Version: version.Fenced}
+	state, entry := kv.NewMemory(), kv.LogEntry{Version: version.V3}
 	driver := durabilitytest.NewDriver(state, func(command []byte) ([]byte, error) {
 		entry.Index, entry.TimeNanos, entry.Command = entry.Index+1, entry.TimeNanos+1e9, command
 		return durability.Apply(state, entry)
@@ -89,7 +89,7 @@ func TestRestoreTakesATargetAtLaterSitesOnlyForUndecodableSources(t *testing.T) 
 		for _, group := range target.Groups {
 			inventories[getStoreAddress(group)] = &pb.StoredStripes{StripeIds: targetIDs, ManifestStripeIds: targetIDs}
 		}
-		state, entry := backup.Clone(), kv.LogEntry{Version: version.Fenced, Index: 1 << 40}
+		state, entry := backup.Clone(), kv.LogEntry{Version: version.V3, Index: 1 << 40}
 		require.NoError(t, durability.PrepareRestore(state, entry, target.Id-1))
 		require.NoError(t, stoppedCore{Runtime: core.Runtime}.
 			recoverTargets(t.Context(), state, entry, slices.Concat(sources[0].Groups, target.Groups), inventories, directory))

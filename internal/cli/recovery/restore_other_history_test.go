@@ -19,7 +19,7 @@ import (
 )
 
 func TestBackupOfAnUndoneRestoreTakesALaterUnpublication(t *testing.T) {
-	state, entry := kv.NewMemory(), kv.LogEntry{Index: 1000, Version: version.Fenced}
+	state, entry := kv.NewMemory(), kv.LogEntry{Index: 1000, Version: version.V3}
 	members := membershiptest.NewBuilder(t, state)
 	members.CreateFederation(1, &pb.Site{Name: "a", Regions: []string{"valley"}})
 	members.AddUser("a", "ada")
@@ -42,7 +42,7 @@ func TestBackupOfAnUndoneRestoreTakesALaterUnpublication(t *testing.T) {
 		options:       restoreOptions{allowsDataLoss: true, allowsUnknownRestrictions: true},
 		backupIndexes: backup.Indexes{1 << 40},
 	}
-	require.NoError(t, r.adaptAccess(undone, kv.LogEntry{Index: 1 << 41, Version: version.Fenced}))
+	require.NoError(t, r.adaptAccess(undone, kv.LogEntry{Index: 1 << 41, Version: version.V3}))
 	require.Equal(t, []string{"collection draft is unpublished"}, r.CarriedOver)
 }
 

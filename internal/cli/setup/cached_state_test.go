@@ -48,5 +48,5 @@ func TestEnrolledAgentCachesADirectoryForThePreviousRelease(t *testing.T) {
 		issueTestCredentials(t, node.Role), &pb.Directory{FederationVersion: version.Supported}))
 	trust, err := identity.LoadTrust(node.OpenState())
 	require.NoError(t, err)
-	require.Equal(t, version.Hashed, trust.GetDirectory().GetFederationVersion())
+	require.Equal(t, version.V2, trust.GetDirectory().GetFederationVersion())
 }

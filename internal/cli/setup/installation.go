@@ -192,7 +192,7 @@ func installNode(configPath string, node *config.Node, credentials *identity.Cre
 		return err
 	}
 	if node.Role == principal.RoleAgent { // It may go back to an earlier release.
-		directory = transport.AdaptDirectory(directory, version.Hashed)
+		directory = transport.AdaptDirectory(directory, version.V2)
 	}
 	state := node.OpenState()
 	if err := errors.Join(credentials.Save(state), identity.SaveDirectory(state, directory), node.Save(configPath)); err != nil {

@@ -63,7 +63,7 @@ func newUserAddCommand(environment *command.Environment) *cobra.Command {
 			case err == nil && !isExisting && !allowsSignIn:
 				return cmp.Or(membership.VerifyEnabled(user), membership.NewUserExistsError(user))
 			case errcode.Get(err) == errcode.NotFound && !isExisting:
-				request.RequiresNewUser = admin.Trust.GetDirectory().GetFederationVersion() >= version.Hashed
+				request.RequiresNewUser = admin.Trust.GetDirectory().GetFederationVersion() >= version.V2
 			case err != nil:
 				return err
 			}

@@ -15,7 +15,7 @@ import (
 )
 
 // activationPrefix precedes the RaftCommand of an activation entry. No protobuf message starts with
-// it, so a core of version.Initial stops at the entry. It would skip an unknown command, and fork.
+// it, so a core of version.V1 stops at the entry. It would skip an unknown command, and fork.
 var activationPrefix = []byte{0}
 
 // GetVersion returns the federation version that is active in state, which may be nil.
@@ -55,18 +55,18 @@ func decodeCommand(data []byte, activeVersion uint32) (*pb.RaftCommand, error) {
 	if err := proto.Unmarshal(data, command); err != nil {
 		return nil, err
 	}
-	// A leader of version.Initial passes on these fields without knowing them, and ignores them.
+	// A leader of version.V1 passes on these fields without knowing them, and ignores them.
 	if !isActivation {
 		command.ActivatedVersion = 0
 	}
-	if activeVersion < version.Hashed {
+	if activeVersion < version.V2 {
 		command.ContinuesDigest, command.CorrectsTime = false, false
 	}
 	if command.GetActivatedVersion() > version.Supported {
 		return nil, fmt.Errorf("it activates federation version %d, and this release supports up to %d; upgrade it",
 			command.GetActivatedVersion(), version.Supported)
 	}
-	if activeVersion >= version.Hashed && len(command.ProtoReflect().GetUnknown()) > 0 {
+	if activeVersion >= version.V2 && len(command.ProtoReflect().GetUnknown()) > 0 {
 		return nil, errors.New("it has a field that this release does not know; upgrade it")
 	}
 	return command, nil

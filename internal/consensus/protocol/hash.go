@@ -12,7 +12,7 @@ import (
 
 // The running hash detects replicas that have diverged. It chains one term for each entry that
 // writes, and for each step of a digest of the state that existed at the activation. Its definition
-// is part of version.Hashed.
+// is part of version.V2.
 
 // digestStepBytes bounds the keys and values that one entry digests, to about 10 ms of work.
 const digestStepBytes = 2 << 20
@@ -68,7 +68,7 @@ func (w *hashingWriter) DeleteRange(lower, upper []byte) error {
 
 // runHashed runs the machine, and adds its writes to the running hash.
 func (a *Applier) runHashed(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
-	if entry.Version < version.Hashed {
+	if entry.Version < version.V2 {
 		return a.machine(tx, entry)
 	}
 	writer := &hashingWriter{Writer: tx}

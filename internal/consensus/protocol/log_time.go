@@ -15,7 +15,7 @@ const maxSkewNanos = int64(kv.MaxClockSkew)
 // this site's clock does not change it, and it stays valid while the peer is silent.
 type peerClock struct {
 	isKnown bool
-	// isOmitted states that the peer runs version.Initial, which reports no time.
+	// isOmitted states that the peer runs version.V1, which reports no time.
 	isOmitted bool
 	// baseNanos is the reading minus the monotonic time of its arrival.
 	baseNanos int64
@@ -84,7 +84,7 @@ func (r *Replica) isClockWrong() bool {
 func (g *group) stampCommand(command *pb.RaftCommand) bool {
 	t := g.getVoterTime()
 	command.TimeNs = t.CorrectTime(g.replica.unixNanos)
-	command.CorrectsTime = GetVersion(g.applied) >= version.Hashed && t.IsLogAhead(g.applied.GetTimeNs())
+	command.CorrectsTime = GetVersion(g.applied) >= version.V2 && t.IsLogAhead(g.applied.GetTimeNs())
 	return t.Lower != 0
 }
 
@@ -94,7 +94,7 @@ func (a *Applier) advanceTime(command *pb.RaftCommand) {
 		// expireRequests drops the records of the wrong time, after their full retention.
 		a.state.TimeNs, a.state.RequestExpiryNs = command.GetTimeNs(), command.GetTimeNs()+int64(RequestRetention)
 	}
-	if GetVersion(a.state) >= version.Hashed && command.GetTimeNs() < a.state.GetTimeNs() {
+	if GetVersion(a.state) >= version.V2 && command.GetTimeNs() < a.state.GetTimeNs() {
 		// A durable version is selected by its time, so the time must advance while the leader's clock is behind it.
 		a.state.TimeNs++
 	}

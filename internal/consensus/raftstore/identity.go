@@ -15,7 +15,7 @@ import (
 // identity record has the highest that the store may contain, and an older release refuses to open it.
 
 func (s *Store) loadIdentity() error {
-	s.formatVersion.Store(version.Initial)
+	s.formatVersion.Store(version.V1)
 	value, found, err := getValue(s.log, identityKey)
 	if !found {
 		return err

@@ -146,7 +146,7 @@ func (n *Node) OpenState() *statedir.Store {
 // CanSealState reports whether directory rules out a return of the node to a release that needs whole keys.
 func (n *Node) CanSealState(directory *pb.Directory) bool {
 	active := version.Decode(directory.GetFederationVersion())
-	return n.Role == principal.RoleGateway && active >= version.Hashed || n.Role.IsSiteNode() && active >= version.Fenced
+	return n.Role == principal.RoleGateway && active >= version.V2 || n.Role.IsSiteNode() && active >= version.V3
 }
 
 // GetBackupInterval returns BackupInterval, or the default if that is empty.

@@ -178,7 +178,7 @@ func (t *Trust) Verify(ctx context.Context, certificate *Certificate) error {
 	}
 	if err := certificate.VerifyTime(t.Clock.GetTime()); err != nil && !t.ignoresTime {
 		// Without the voters' time, which version 1 does not supply, the fault may be this machine's.
-		if t.Clock.reference.Load() == nil && version.Decode(t.GetDirectory().GetFederationVersion()) >= version.Hashed {
+		if t.Clock.reference.Load() == nil && version.Decode(t.GetDirectory().GetFederationVersion()) >= version.V2 {
 			return errcode.New(errcode.Unavailable, "%s, by a clock that the voters have not confirmed", err.Error())
 		}
 		return err

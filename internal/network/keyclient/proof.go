@@ -52,7 +52,7 @@ func (c *Client) VerifyShares(ctx context.Context, site string, knownChangeCount
 		Challenge: challenge[:], KnownChangeCount: knownChangeCount, DialledAddress: listed.GatewayAddresses[0],
 	}
 	response, err := holder.ProveShares(ctx, request, grpc.Peer(&remote))
-	if status.Code(err) == codes.Unimplemented && transport.GetSharedVersion(&remote) == version.Initial {
+	if status.Code(err) == codes.Unimplemented && transport.GetSharedVersion(&remote) == version.V1 {
 		return ProvedShares{}, nil
 	}
 	if err != nil {

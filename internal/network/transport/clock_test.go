@@ -16,7 +16,7 @@ import (
 func TestOnlyAConfirmedClockDeniesACertificate(t *testing.T) {
 	federation := transporttest.NewFederation(t, "site01", "site02")
 	directory := proto.CloneOf(federation.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, version.Hashed
+	directory.Version, directory.FederationVersion = directory.Version+1, version.V2
 	federation.Trust.Update(directory)
 	credentials, err := federation.GetAuthority(alice.Site).IssueCredentials(alice, -100*time.Hour)
 	require.NoError(t, err)

@@ -21,7 +21,7 @@ const versionSeparator = ";fedstore="
 
 // declareVersions returns each of protocols for every version, the highest first.
 func declareVersions(protocols ...string) (declared []string) {
-	for number := version.Supported; number > version.Initial; number-- {
+	for number := version.Supported; number > version.V1; number-- {
 		for _, protocol := range protocols {
 			declared = append(declared, fmt.Sprint(protocol, versionSeparator, number))
 		}
@@ -50,10 +50,10 @@ func GetSharedVersion(remote *peer.Peer) uint32 {
 // GetCallerVersion is GetSharedVersion for a handler.
 func GetCallerVersion(ctx context.Context) uint32 { return getCaller(ctx).sharedVersion }
 
-// AdaptDirectory returns directory as an agent that supports agentVersion must see it. An agent of version.Hashed
+// AdaptDirectory returns directory as an agent that supports agentVersion must see it. An agent of version.V2
 // refuses every node of a site once its directory has a later version.
 func AdaptDirectory(directory *pb.Directory, agentVersion uint32) *pb.Directory {
-	if agentVersion == version.Hashed && directory.GetFederationVersion() > agentVersion {
+	if agentVersion == version.V2 && directory.GetFederationVersion() > agentVersion {
 		directory = proto.CloneOf(directory)
 		directory.FederationVersion = agentVersion
 	}

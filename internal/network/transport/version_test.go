@@ -50,8 +50,8 @@ func TestAgentServesNodesAfterALaterActivation(t *testing.T) {
 	current := &caller{trust: identity.NewTrust(directory), sharedVersion: version.Supported}
 	require.NoError(t, current.verifyVersion(core))
 
-	trust := identity.NewTrust(AdaptDirectory(directory, version.Hashed))
-	require.Equal(t, version.Hashed, trust.GetDirectory().GetFederationVersion())
+	trust := identity.NewTrust(AdaptDirectory(directory, version.V2))
+	require.Equal(t, version.V2, trust.GetDirectory().GetFederationVersion())
 	trust.Update(AdaptDirectory(directory, version.Supported))
 	require.Equal(t, version.Supported+1, trust.GetDirectory().GetFederationVersion(), "after the agent's upgrade")
 }

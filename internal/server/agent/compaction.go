@@ -85,7 +85,7 @@ func (f failureFilter) recordResult(collectionID uint64, err error) (isNewFailur
 func (a *agent) runCompactions(ctx context.Context) {
 	failures := failureFilter{}
 	for timing.Sleep(ctx, compactiontime.GetPollInterval(a.runtime.Trust.GetDirectory())) == nil {
-		if version.Decode(a.runtime.Trust.GetDirectory().GetFederationVersion()) < version.Hashed {
+		if version.Decode(a.runtime.Trust.GetDirectory().GetFederationVersion()) < version.V2 {
 			continue
 		}
 		a.mutex.Lock()

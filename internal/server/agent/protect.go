@@ -32,7 +32,7 @@ type protectTarget struct {
 	links *linkRegions
 	// linked is set for a path of a project that has symbolic links.
 	linked *linkedItems
-	// unverified is set for a project from version.Fenced on. It has the files that this pass must verify and retain.
+	// unverified is set for a project from version.V3 on. It has the files that this pass must verify and retain.
 	unverified *fileQueue
 	// isOvertaken is protect.Job.IsOvertaken.
 	isOvertaken func(*pb.FileVersion) bool
@@ -59,7 +59,7 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 	}
 	defer job.source.closeRoots()
 	ctx = protect.WithAttemptObserver(ctx, job.reporter.recordAttempt)
-	if request.Name != targets[0].collection.Name && job.federationVersion >= version.Hashed {
+	if request.Name != targets[0].collection.Name && job.federationVersion >= version.V2 {
 		return job.saveProject(ctx, targets)
 	}
 	return job.visitTargets(ctx, targets, job.saveTarget)
@@ -108,7 +108,7 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 		return err
 	}
 	regions.reportPosition = j.reporter.addPosition
-	switch hasSnapshots := j.federationVersion >= version.Hashed; {
+	switch hasSnapshots := j.federationVersion >= version.V2; {
 	case isProject && hasSnapshots:
 		regions.linkErr = j.bindProjectLinks(ctx, regions)
 		err = cmp.Or(regions.linkErr, j.saveListedFiles(ctx, target, regions, pb.SessionPurpose_SESSION_PURPOSE_PROJECT))

@@ -53,7 +53,7 @@ func TestProjectPathIsClaimedBeforeItsLinksAreRead(t *testing.T) {
 	job := &protectJob{
 		agent:   &agent{runtime: f.agent.Runtime, cache: closedCache, bulkCatalog: catalog, updaters: map[string]*updater{}},
 		request: &pb.ProtectRequest{Name: "study"}, reporter: newProtectReporter(discardingProtectStream{}),
-		federationVersion: version.Fenced,
+		federationVersion: version.V3,
 	}
 	target := &protectTarget{collection: &pb.Collection{Name: collectionName}, path: []byte(collectionName + "/d")}
 	require.ErrorContains(t, job.saveProject(t.Context(), []*protectTarget{target}), "the stat cache is closed")

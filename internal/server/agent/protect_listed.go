@@ -151,7 +151,7 @@ func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget
 			if !entry.Durable {
 				kind = pb.PinKind_PIN_KIND_DEGRADED
 			}
-			if j.federationVersion < version.Fenced {
+			if j.federationVersion < version.V3 {
 				j.reporter.addExistingCopy(entry) // A pin has no kind, so it saves the copy.
 			}
 			releasedByKind[kind] = append(releasedByKind[kind], entry.File)

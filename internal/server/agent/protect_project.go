@@ -41,7 +41,7 @@ func (j *protectJob) saveProject(ctx context.Context, targets []*protectTarget) 
 func (j *protectJob) runProjectPass(
 	ctx context.Context, targets []*protectTarget, isLast bool,
 ) (degradedTargets []*protectTarget, _ error) {
-	if j.federationVersion < version.Fenced {
+	if j.federationVersion < version.V3 {
 		return nil, j.visitTargets(ctx, targets, j.saveTarget)
 	}
 	for _, target := range targets {

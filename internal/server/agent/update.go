@@ -137,7 +137,7 @@ func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.
 	if err != nil {
 		return job, nil, err
 	}
-	job.IndexesParents = version.Decode(a.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed
+	job.IndexesParents = version.Decode(a.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.V2
 	job.Cache, job.WorkCount = database.GetCollection(update.collection.Id), &u.workCount
 	if err = u.reconcileCache(ctx, update, job.Cache); err == nil {
 		job.FileCalls = &u.fileCalls

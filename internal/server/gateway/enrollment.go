@@ -103,10 +103,10 @@ func (e *enrollment) registerNode(
 ) (generation uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 	defer cancel()
-	if version.Decode(e.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed {
+	if version.Decode(e.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.V2 {
 		record, err := pb.NewInstancesClient(e.runtime.Core).RegisterNode(ctx, &pb.RegisterNodeRequest{
 			Role: request.Role, Name: request.Name, PublicKey: request.PublicKey, Owner: transport.ToSubject(caller),
-			Replace: request.Replace, ReplaceIfRevoked: transport.GetCallerVersion(ctx) == version.Initial,
+			Replace: request.Replace, ReplaceIfRevoked: transport.GetCallerVersion(ctx) == version.V1,
 		})
 		return record.GetGeneration(), err
 	}

@@ -115,7 +115,7 @@ func (c *claimant) GetInstance(ctx context.Context, _ *pb.Empty) (*pb.Instance, 
 }
 
 func (c *claimant) isEpochRequired() bool {
-	return version.Decode(c.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed
+	return version.Decode(c.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.V2
 }
 
 // waitForEpoch returns 0 while the federation's version has no epochs.

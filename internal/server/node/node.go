@@ -87,7 +87,7 @@ func Open(configuration *config.Node, logger *slog.Logger) (*Runtime, error) {
 	if configuration.Role == principal.RoleAgent {
 		// An agent may go back to an earlier release, which reads the cache.
 		trust.AdaptCachedDirectory = func(directory *pb.Directory) *pb.Directory {
-			return transport.AdaptDirectory(directory, version.Hashed)
+			return transport.AdaptDirectory(directory, version.V2)
 		}
 	}
 	runtime, err := NewRuntime(configuration, credentials, trust, logger)

@@ -139,7 +139,7 @@ func (s *server) adoptMisplacedGroup(ctx context.Context, view *stripeView) (isA
 				return false, err
 			}
 		}
-		if version.Decode(s.trust.GetDirectory().GetFederationVersion()) < version.Hashed ||
+		if version.Decode(s.trust.GetDirectory().GetFederationVersion()) < version.V2 ||
 			!isOwn && !view.stripe.GetGroups()[groupIndex].GetUnavailable() {
 			continue
 		}
@@ -196,7 +196,7 @@ func (s *server) adoptGroup(ctx context.Context, view *stripeView, groupIndex in
 	request := &pb.AdoptGroupRequest{
 		StripeId: view.stripeID, GroupIndex: uint32(groupIndex), Generation: placed.GetGeneration(), DiskIds: diskIDs,
 	}
-	if version.Decode(s.trust.GetDirectory().GetFederationVersion()) >= version.Fenced {
+	if version.Decode(s.trust.GetDirectory().GetFederationVersion()) >= version.V3 {
 		request.ViewLogIndex = view.logIndex
 	}
 	_, err := s.repair.AdoptGroup(ctx, request)

@@ -74,7 +74,7 @@ func (s *server) updateLabel(target *disk, id uint64) error {
 		return err
 	case !label.IsBound():
 		return disklabel.Bind(target.path, label, s.disks.owner)
-	case version.Decode(s.trust.GetDirectory().GetFederationVersion()) >= version.Hashed:
+	case version.Decode(s.trust.GetDirectory().GetFederationVersion()) >= version.V2:
 		return disklabel.Upgrade(target.path, label)
 	}
 	return nil

@@ -59,7 +59,7 @@ func (r *deletionRound) skipIfRecentlyChecked(deletion *pb.FragmentDeletion) (is
 // keepsRetiredFragment reports whether target still has a fragment of the group of deletion, because that group is
 // unavailable or unconfirmed at its new store.
 func (s *server) keepsRetiredFragment(view *stripeView, target *disk, deletion *pb.FragmentDeletion) bool {
-	if view.isReferenced(deletion.DiskId) || version.Decode(s.trust.GetDirectory().GetFederationVersion()) < version.Fenced {
+	if view.isReferenced(deletion.DiskId) || version.Decode(s.trust.GetDirectory().GetFederationVersion()) < version.V3 {
 		return false
 	}
 	header, err := readHeaderPrefix(s.disks.files, target.getFragmentPath(view.stripeID))

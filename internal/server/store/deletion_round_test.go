@@ -14,7 +14,7 @@ import (
 func TestDeletionOfAKeptFragmentStaysQueued(t *testing.T) {
 	f := newFixture(t)
 	directory := proto.CloneOf(f.federation.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, version.Fenced
+	directory.Version, directory.FederationVersion = directory.Version+1, version.V3
 	f.federation.Trust.Update(directory)
 
 	moved, stream := f.reserveStripe(5000)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestEveryActivationThatEndsVersion1SummarizesItsStripes(t *testing.T) {
-	for previous := version.Initial; previous < version.Supported; previous++ {
+	for previous := version.V1; previous < version.Supported; previous++ {
 		for activated := previous + 1; activated <= version.Supported; activated++ {
 			f := newRegionFixture(t, previous)
 			require.NoError(t, f.saveInRegion(wideRegion, newFile("wide", 1)))
@@ -19,7 +19,7 @@ func TestEveryActivationThatEndsVersion1SummarizesItsStripes(t *testing.T) {
 			require.NoError(t, err)
 			needsSummaries, err := durability.NeedsSummaries(f.state)
 			require.NoError(t, err)
-			require.Equal(t, previous == version.Initial, needsSummaries, "from version %d to %d", previous, activated)
+			require.Equal(t, previous == version.V1, needsSummaries, "from version %d to %d", previous, activated)
 		}
 	}
 }

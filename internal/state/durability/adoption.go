@@ -65,7 +65,7 @@ func (t *transaction) adoptGroup(command *pb.AdoptGroupCommand) error {
 
 // recordReturn follows an event that may have made groups at site readable again.
 func (t *transaction) recordReturn(site *pb.StorageSite) {
-	if t.entry.Version >= version.Fenced {
+	if t.entry.Version >= version.V3 {
 		site.ReturnLogIndex = t.entry.Index
 	}
 }

@@ -25,7 +25,7 @@ func TestAdoptionsKeepTheStateConsistent(t *testing.T) {
 		logIndex := uint64(1000)
 		f.Propose = func(command []byte) ([]byte, error) {
 			logIndex++
-			return durability.Apply(f.state, kv.LogEntry{Index: logIndex, Version: version.Hashed, Command: command})
+			return durability.Apply(f.state, kv.LogEntry{Index: logIndex, Version: version.V2, Command: command})
 		}
 		for range 100 {
 			before, digest, table := f.getStripe(saved.Id), dumpState(f.state), f.loadTable()
@@ -78,7 +78,7 @@ func TestAdoptionRespectsTheRegion(t *testing.T) {
 			for _, disk := range store.Disks[:len(stripe.Groups[0].Fragments)] {
 				request.DiskIds = append(request.DiskIds, disk.Id)
 			}
-			_, err = durability.ApplyCommands(f.state, kv.LogEntry{Index: 1000, Version: version.Hashed},
+			_, err = durability.ApplyCommands(f.state, kv.LogEntry{Index: 1000, Version: version.V2},
 				&pb.DurabilityCommand{Command: &pb.DurabilityCommand_AdoptGroup{
 					AdoptGroup: &pb.AdoptGroupCommand{Site: site.Name, Store: store.Name, Group: request},
 				}})

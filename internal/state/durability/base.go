@@ -31,7 +31,7 @@ func hasMetadata(file *pb.FileVersion) bool { return file.Mode != 0 || file.Mtim
 // pinCopy makes a project's protect refer to durableCopy as the content of file. The caller then saves it.
 func (t *transaction) pinCopy(durableCopy *pb.DurableCopy, file *pb.FileVersion, kind pb.PinKind) error {
 	durableCopy.IsPinned = true
-	if t.entry.Version < version.Fenced {
+	if t.entry.Version < version.V3 {
 		return nil
 	}
 	laterNanos, err := t.findLaterPin(file)

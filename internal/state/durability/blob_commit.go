@@ -140,7 +140,7 @@ func (w *copyWriter) planRanges(plan *blobPlan, stripe *pb.Stripe, item *pb.Pack
 	plan.ranges = []*pb.BlobRange{plan.record}
 	dropped := slices.Clone(record.DroppedRanges)
 	for _, part := range plan.parts {
-		// Before version.Fenced, a part of the session counts as fully redundant, as it was when it committed.
+		// Before version.V3, a part of the session counts as fully redundant, as it was when it committed.
 		needsFullRedundancy := w.judge.checksRedundancy || part.SessionId != w.sessionID
 		canReuse, err := w.judge.CanReuse(part.Extent.StripeId, stripe.Region, needsFullRedundancy)
 		if !canReuse || !bytes.Equal(part.Record.BaseHash, record.BaseHash) {

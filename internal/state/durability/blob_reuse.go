@@ -20,7 +20,7 @@ type ReuseJudge struct {
 	losses *LossDetector
 	// canHaveUnreadable is false if every stripe is readable.
 	canHaveUnreadable bool
-	// checksRedundancy is false if every stripe is fully redundant, and before version.Fenced.
+	// checksRedundancy is false if every stripe is fully redundant, and before version.V3.
 	checksRedundancy bool
 	statusByStripe   map[uint64]stripeStatus
 }
@@ -40,7 +40,7 @@ func NewReuseJudge(reader kv.Reader, table *SiteTable, collectionID uint64) (*Re
 	return &ReuseJudge{
 		RegionRules: rules, losses: &LossDetector{Reader: reader, Table: table},
 		canHaveUnreadable: CanHaveUnreadableCopies(table), statusByStripe: map[uint64]stripeStatus{},
-		checksRedundancy: header.GetFormatVersion() >= GetFormatVersion(version.Fenced),
+		checksRedundancy: header.GetFormatVersion() >= GetFormatVersion(version.V3),
 	}, err
 }
 

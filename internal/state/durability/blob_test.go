@@ -24,7 +24,7 @@ const projectPurpose = pb.SessionPurpose_SESSION_PURPOSE_PROJECT
 type blobFixture struct{ *regionFixture }
 
 func newBlobFixture(t *testing.T) blobFixture {
-	return blobFixture{newRegionFixture(t, version.Hashed)}
+	return blobFixture{newRegionFixture(t, version.V2)}
 }
 
 func renameFile(file *pb.FileVersion, path string) *pb.FileVersion {
@@ -297,7 +297,7 @@ func TestPartsLetAnUploadResumeForSevenDays(t *testing.T) {
 }
 
 func TestVersionOneRefusesBlobs(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Initial)}
+	f := blobFixture{newRegionFixture(t, version.V1)}
 	command := f.planUpload(wideRegion, newFile("a", 1))
 	command.GetReserveStripes().Stripes[0].FormatVersion = blob.FormatVersion
 	_, err := f.Execute(command)

@@ -60,7 +60,7 @@ func (t *transaction) indexOriginalStripe(stripe *pb.Stripe, itemCount int) erro
 }
 
 func (t *transaction) indexForCompaction(stripe *pb.Stripe, itemCount int, hasGarbage bool) error {
-	if t.entry.Version < version.Hashed {
+	if t.entry.Version < version.V2 {
 		return nil
 	}
 	if hasGarbage {
@@ -90,7 +90,7 @@ func (t *transaction) unindexForCompaction(stripe *pb.Stripe) error {
 
 // markGarbage records that a committed stripe has lost a reference.
 func (t *transaction) markGarbage(collectionID, stripeID uint64) error {
-	if t.entry.Version < version.Hashed || t.markedStripeIDs[stripeID] {
+	if t.entry.Version < version.V2 || t.markedStripeIDs[stripeID] {
 		return nil
 	}
 	if t.markedStripeIDs == nil {

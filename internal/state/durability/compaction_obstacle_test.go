@@ -12,7 +12,7 @@ import (
 )
 
 func TestPartOfAnEndedSessionYieldsToACompaction(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	f := blobFixture{newRegionFixture(t, version.V3)}
 	large, kept, released := newFile("large", largeSize), newFile("m", 10), newFile("z", 10)
 	items := []*pb.PackItem{
 		newPartItem(large, 0), durabilitytest.NewBlobItem(kept, 10), durabilitytest.NewBlobItem(released, 10),
@@ -32,7 +32,7 @@ func TestPartOfAnEndedSessionYieldsToACompaction(t *testing.T) {
 }
 
 func TestOneCompactionAtATimeUsesTheRepairRoom(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	f := blobFixture{newRegionFixture(t, version.V3)}
 	for _, directory := range []string{"a", "b"} {
 		released := newFile(directory+"/released", 10<<20)
 		require.NoError(t, f.saveInRegion(wideRegion, newFile(directory+"/kept", 1<<20), released))

@@ -62,7 +62,7 @@ func (t *transaction) deleteReplacedUpTo(logIndex uint64, maxCount uint32) error
 		}
 		t.result.AcceptedCount++
 		stripe, _, err := loadCommittedStripe(t.tx, replaced.StripeId)
-		if err == nil && t.entry.Version >= version.Fenced {
+		if err == nil && t.entry.Version >= version.V3 {
 			err = t.deleteKey(encodeKey(prefixSuperseded, stripe.Id))
 		}
 		if err != nil {

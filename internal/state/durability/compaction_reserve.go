@@ -12,7 +12,7 @@ import (
 
 // MayUseRepairRoom reports whether a compaction of the collection may do so: only if no earlier one still does.
 func MayUseRepairRoom(reader kv.Reader, collectionID uint64, activeVersion uint32) (bool, error) {
-	isPermitted := activeVersion >= version.Fenced
+	isPermitted := activeVersion >= version.V3
 	err := ScanReplacedStripes(reader, func(_ uint64, replaced *pb.ReplacedStripe) error {
 		if isPermitted = isPermitted && replaced.CollectionId != collectionID; !isPermitted {
 			return kv.ErrStopScan

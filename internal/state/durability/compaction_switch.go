@@ -181,7 +181,7 @@ func (s *stripeSwitch) saveSwitch(command *pb.SwitchStripesCommand) error {
 			IsResaved: mark.IsResaved, HasManifestCopies: command.HasManifestCopies,
 		}
 		for _, target := range s.targets {
-			if s.entry.Version >= version.Fenced {
+			if s.entry.Version >= version.V3 {
 				replacements[i].TargetStripeIds = append(replacements[i].TargetStripeIds, target.Id)
 			}
 			if target.Region != source.Region {

@@ -276,13 +276,13 @@ func TestNarrowLayoutIsWidenedOnce(t *testing.T) {
 }
 
 func TestGarbageOfVersion1IsFoundAfterTheActivation(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Initial)}
+	f := blobFixture{newRegionFixture(t, version.V1)}
 	kept, released := newFile("a", 10), newFile("b", 10)
 	f.saveInFormat(1, kept, released)
 	f.deleteCopies(released)
 	require.Zero(t, f.countKeys('D')+f.countKeys('V'))
-	f.entry.Version = version.Hashed
-	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.Hashed, IsActivation: true})
+	f.entry.Version = version.V2
+	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.V2, IsActivation: true})
 	require.NoError(t, err)
 	f.requireApplied(durability.NewSummarizeCommand())
 	require.Len(t, f.planRequested().Targets[0].Records, 1)

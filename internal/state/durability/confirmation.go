@@ -15,7 +15,7 @@ import (
 
 // requireConfirmation makes the fragments on disk of the stripes up to lastStripeID unconfirmed.
 func (t *transaction) requireConfirmation(disk *pb.StorageDisk, lastStripeID uint64) {
-	if t.entry.Version >= version.Hashed && disk.UsedBytes > 0 {
+	if t.entry.Version >= version.V2 && disk.UsedBytes > 0 {
 		disk.UnconfirmedLogIndex, disk.UnconfirmedStripeId = t.entry.Index, max(disk.UnconfirmedStripeId, lastStripeID)
 	}
 }

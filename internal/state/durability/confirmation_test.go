@@ -39,7 +39,7 @@ func newConfirmationFixture(t *testing.T) *confirmationFixture {
 
 func (f *confirmationFixture) getNextEntry(command []byte) kv.LogEntry {
 	f.logIndex++
-	return kv.LogEntry{Index: f.logIndex, TimeNanos: int64(f.logIndex), Version: version.Hashed, Command: command}
+	return kv.LogEntry{Index: f.logIndex, TimeNanos: int64(f.logIndex), Version: version.V2, Command: command}
 }
 
 func restartStore(store *pb.StorageStore) {

@@ -59,7 +59,7 @@ func (t *transaction) applyReferenceChanges(references referenceChanges) error {
 // complete, and stores the stripe.
 func (w *copyWriter) saveItems(stripe *pb.Stripe, items []*pb.PackItem, plans []*blobPlan) error {
 	t, references, areAllNew := w.transaction, w.blobs.references, w.areAllCopiesNew(items)
-	if t.entry.Version >= version.Fenced {
+	if t.entry.Version >= version.V3 {
 		t.savedStripe = stripe
 		// A generation is the log index of the reservation, at which the writer began to send these versions.
 		for _, group := range stripe.Groups {
@@ -89,7 +89,7 @@ func (w *copyWriter) saveItems(stripe *pb.Stripe, items []*pb.PackItem, plans []
 	delete(references, stripe.Id)
 	maps.DeleteFunc(references, func(_ uint64, change int64) bool { return change == 0 })
 	isSuperseding := slices.ContainsFunc(slices.Collect(maps.Values(references)), func(change int64) bool { return change < 0 })
-	t.result.SupersedesStripes = t.entry.Version >= version.Fenced && (isSuperseding || w.resavesPart)
+	t.result.SupersedesStripes = t.entry.Version >= version.V3 && (isSuperseding || w.resavesPart)
 	stripe.SupersedesStripes = t.result.SupersedesStripes
 	if err := errors.Join(t.indexOriginalStripe(stripe, len(items)), t.saveStripe(stripe)); err != nil {
 		return err

@@ -267,7 +267,7 @@ func TestBaseIsATree(t *testing.T) {
 }
 
 func TestDegradedContentIsUploadedForEachNewSave(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	f := blobFixture{newRegionFixture(t, version.V3)}
 	kept, released := newFile("a", 10), newFile("b", 10)
 	duplicate := renameFile(kept, "c")
 	unverified := newFile("e", 10)
@@ -341,7 +341,7 @@ func TestRestorableSnapshotHasACopyOfThePath(t *testing.T) {
 }
 
 func TestRootIsRefusedIfAPartOfItsOwnSessionIsDegraded(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	f := blobFixture{newRegionFixture(t, version.V3)}
 	file := newFile("a", largeSize)
 	degraded, intact, replacement := newPartItem(file, 0), newPartItem(file, 1), newPartItem(file, 0)
 	require.True(t, f.saveRecord(sessionID, wideRegion, degraded))

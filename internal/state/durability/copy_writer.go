@@ -31,7 +31,7 @@ type copyContent struct {
 
 // checkPurpose refuses copies for the base of a collection that has a snapshot, since no restore would find them.
 func (t *transaction) checkPurpose(purpose pb.SessionPurpose, collectionID uint64) error {
-	if t.entry.Version < version.Hashed || purpose != pb.SessionPurpose_SESSION_PURPOSE_BASE {
+	if t.entry.Version < version.V2 || purpose != pb.SessionPurpose_SESSION_PURPOSE_BASE {
 		return nil
 	}
 	state, err := GetSnapshotState(t.tx, collectionID)
@@ -66,7 +66,7 @@ func (w *copyWriter) Close() {
 
 // saveActivity stores the collection's state, and overtakes the unprotects of what a session has pinned.
 func (w *copyWriter) saveActivity() error {
-	if w.entry.Version < version.Hashed {
+	if w.entry.Version < version.V2 {
 		return nil
 	}
 	if stage := w.state.OpenStage; stage != nil {
@@ -120,7 +120,7 @@ func (w *copyWriter) addCopy(file *pb.FileVersion, saved copyContent, isNew bool
 		if err := w.pinCopy(durableCopy, file, pb.PinKind_PIN_KIND_CURRENT); err != nil {
 			return err
 		}
-		if w.entry.Version >= version.Fenced {
+		if w.entry.Version >= version.V3 {
 			durableCopy.UnverifiedIndex = w.entry.Index
 		}
 	default:
@@ -137,7 +137,7 @@ func (w *copyWriter) canKeepContent(existing *pb.DurableCopy, file *pb.FileVersi
 		return true, nil
 	}
 	health, err := w.judge.losses.GetHealth(existing)
-	isUsable := health == CopyReadable || health == CopyOffline && w.entry.Version < version.Hashed
+	isUsable := health == CopyReadable || health == CopyOffline && w.entry.Version < version.V2
 	if isUsable && err == nil {
 		isUsable, err = w.judge.HasRequiredRedundancy(w.state, existing)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestListingOfDeletionsResumesAfterEachDisksCursor(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	f := blobFixture{newRegionFixture(t, version.V3)}
 	stripe := f.getStripe(f.saveBlobs(wideRegion, newFile("a", 10)))
 	group := stripe.Groups[0]
 	f.setSiteState(group.Site, pb.SiteState_SITE_STATE_UNREACHABLE)

@@ -31,7 +31,7 @@ func (f blobFixture) planAdoption(stripe *pb.Stripe) *pb.DurabilityCommand {
 
 func TestAdoptionIsRefusedAfterTheHolderHasReturned(t *testing.T) {
 	for _, isStoreOutage := range []bool{false, true} {
-		f := blobFixture{newRegionFixture(t, version.Fenced)}
+		f := blobFixture{newRegionFixture(t, version.V3)}
 		stripe := f.getStripe(f.saveBlobs(wideRegion, newFile("a", 10)))
 		holder := stripe.Groups[0]
 		setState := func(state pb.SiteState) {
@@ -54,7 +54,7 @@ func TestAdoptionIsRefusedAfterTheHolderHasReturned(t *testing.T) {
 
 func TestDeletionsFollowAMovedDisk(t *testing.T) {
 	for _, returnsFirst := range []bool{false, true} {
-		f := blobFixture{newRegionFixture(t, version.Fenced)}
+		f := blobFixture{newRegionFixture(t, version.V3)}
 		stripe := f.getStripe(f.saveBlobs(wideRegion, newFile("a", 10)))
 		siteName := stripe.Groups[0].Site
 		first := f.loadTable().GetSite(siteName).Stores[0]

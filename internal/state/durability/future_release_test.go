@@ -13,7 +13,7 @@ import (
 
 func TestPrunedSnapshotIsDueAfterTheClockIsCorrected(t *testing.T) {
 	const clockError = int64(365 * 24 * time.Hour)
-	m := newVersionedModel(t, 1, version.Fenced)
+	m := newVersionedModel(t, 1, version.V3)
 	for _, number := range []int{1, 2} {
 		p := m.beginProtect(modelTree{"a": number})
 		m.saveFile(p, "a")
@@ -54,7 +54,7 @@ func TestPrunedSnapshotIsDueAfterTheClockIsCorrected(t *testing.T) {
 
 func TestCopyWithAFutureReleaseOutlivesItsHoldByTheRetentionPeriod(t *testing.T) {
 	const clockError = int64(365 * 24 * time.Hour)
-	m := newVersionedModel(t, 1, version.Fenced)
+	m := newVersionedModel(t, 1, version.V3)
 	p := m.beginProtect(modelTree{"a": 1})
 	m.saveFile(p, "a")
 	m.stageEntry(p, "a")

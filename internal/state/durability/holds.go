@@ -193,8 +193,8 @@ func (t *transaction) removeHolds(set *pb.HoldSet, removal *pb.HoldRemoval) erro
 	}
 	for _, file := range removal.Files {
 		durableCopy, err := GetCopy(t.tx, file.CollectionId, file.Path, file.Hash)
-		if durableCopy.GetIsAfterBase() || durableCopy.GetDeleteAfterNs() != 0 && t.entry.Version >= version.Fenced {
-			if t.entry.Version < version.Fenced {
+		if durableCopy.GetIsAfterBase() || durableCopy.GetDeleteAfterNs() != 0 && t.entry.Version >= version.V3 {
+			if t.entry.Version < version.V3 {
 				durableCopy.KeepUntilNs = 0
 			}
 			durableCopy.KeepUntilNs = max(durableCopy.KeepUntilNs, t.getDeletionTime(removal.RetentionPeriodNs))
@@ -203,7 +203,7 @@ func (t *transaction) removeHolds(set *pb.HoldSet, removal *pb.HoldRemoval) erro
 		// A release that preceded the hold is still pending.
 		dueNanos := durableCopy.GetDeleteAfterNs()
 		isEarly := dueNanos != 0 && dueNanos < t.getDeletionTime(removal.RetentionPeriodNs)
-		if isEarly && err == nil && t.entry.Version >= version.Fenced {
+		if isEarly && err == nil && t.entry.Version >= version.V3 {
 			err = cmp.Or(t.cancelRelease(durableCopy), t.releaseCopy(durableCopy, removal.RetentionPeriodNs))
 		}
 		if err := cmp.Or(err, t.deleteKey(encodeHoldKey(set.ProjectId, file.CollectionId, file.Path, file.Hash))); err != nil {

@@ -16,7 +16,7 @@ func TestNothingExpiresAfterARestoreUntilTheHoldsAreComplete(t *testing.T) {
 	_, err := f.SaveFiles(file)
 	require.NoError(t, err)
 	f.updateCopies(pb.CopyAction_COPY_ACTION_RELEASE, file)
-	entry := kv.LogEntry{Index: 1 << 47, TimeNanos: 1e18, Version: version.Hashed}
+	entry := kv.LogEntry{Index: 1 << 47, TimeNanos: 1e18, Version: version.V2}
 	require.NoError(t, durability.PrepareRestore(f.state, entry, 100))
 	f.Propose = func(command []byte) ([]byte, error) {
 		entry.Index, entry.TimeNanos, entry.Command = entry.Index+1, entry.TimeNanos+1e9, command

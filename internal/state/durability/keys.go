@@ -62,7 +62,7 @@ const (
 	prefixReplaced = 'W' // LOG_INDEX STRIPE → ReplacedStripe
 )
 
-// The keys that keep replaced stripes, from version.Fenced on.
+// The keys that keep replaced stripes, from version.V3 on.
 const (
 	prefixSuperseded = 'X' // STRIPE → the ID, if any, of the stripe in which a protect last saved its content again
 	prefixExport     = 'E' // alone → ExportedBackup; COLLECTION → log index of the last recordErasure

@@ -12,7 +12,7 @@ import (
 )
 
 func TestLateReportDoesNotUndoTheLossOfAStore(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	f := blobFixture{newRegionFixture(t, version.V3)}
 	site := f.loadTable().Sites[0]
 	store := site.Stores[0]
 	store.Address = "store.invalid:7402"

@@ -20,7 +20,7 @@ func (t *transaction) addLayoutUsage(stripe *pb.Stripe, sign int) error {
 	return err
 }
 
-// countEarlierStripes adds the next stripes that predate version.Fenced to header.LayoutUsages.
+// countEarlierStripes adds the next stripes that predate version.V3 to header.LayoutUsages.
 func countEarlierStripes(reader kv.Reader, header *pb.DurabilityHeader) error {
 	if header.LastCountedStripeId == header.LastUncountedStripeId {
 		return nil

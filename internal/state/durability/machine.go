@@ -47,8 +47,8 @@ func stampHeader(tx kv.Writer, entry kv.LogEntry) error {
 		return err
 	}
 	// An activation can skip versions, so the previous format selects the migrations.
-	needsHashedMigration := header.FormatVersion < GetFormatVersion(version.Hashed)
-	needsFencedMigration := header.FormatVersion < GetFormatVersion(version.Fenced) && entry.Version >= version.Fenced
+	needsHashedMigration := header.FormatVersion < GetFormatVersion(version.V2)
+	needsFencedMigration := header.FormatVersion < GetFormatVersion(version.V3) && entry.Version >= version.V3
 	if needsFencedMigration {
 		header.LastUncountedStripeId = header.LastStripeId
 		if err := countEarlierStripes(tx, header); err != nil {
@@ -156,7 +156,7 @@ type transaction struct {
 	changedSites map[string]bool
 	// markedStripeIDs have got their garbage mark from this entry.
 	markedStripeIDs map[uint64]bool
-	// savedStripe is the stripe that a protect commits with this entry, from version.Fenced on.
+	// savedStripe is the stripe that a protect commits with this entry, from version.V3 on.
 	savedStripe *pb.Stripe
 	// keepsFragments suppresses the deletion of retired fragments.
 	keepsFragments bool
@@ -173,7 +173,7 @@ func beginTransaction(tx kv.Writer, entry kv.LogEntry) (*transaction, error) {
 	if err != nil {
 		return nil, err
 	}
-	table.IsFenced, table.Usages = entry.Version >= version.Fenced, header.LayoutUsages
+	table.IsFenced, table.Usages = entry.Version >= version.V3, header.LayoutUsages
 	return &transaction{tx: tx, entry: entry, header: header, table: table, changedSites: map[string]bool{}, result: &pb.DurabilityResult{}}, nil
 }
 

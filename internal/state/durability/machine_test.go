@@ -412,7 +412,7 @@ func BenchmarkCommitSmallFiles(b *testing.B) {
 }
 
 func benchmarkCommit(b *testing.B, hasBlobs bool) {
-	f := newRegionFixture(b, version.Hashed)
+	f := newRegionFixture(b, version.V2)
 	files := make([]*pb.FileVersion, pack.MaxItemCount)
 	for i := range files {
 		files[i] = newFile(fmt.Sprintf("experiment/run-%03d/sample-%05d.csv", i/100, i), 8<<10)
@@ -430,7 +430,7 @@ func benchmarkCommit(b *testing.B, hasBlobs bool) {
 	encoded, err := proto.Marshal(commit)
 	require.NoError(b, err)
 	for b.Loop() {
-		if _, err := durability.Apply(f.state.Clone(), kv.LogEntry{Index: 1000, Version: version.Hashed, Command: encoded}); err != nil {
+		if _, err := durability.Apply(f.state.Clone(), kv.LogEntry{Index: 1000, Version: version.V2, Command: encoded}); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // forgetMovedDisks drops a disk from its former store once no fragment is placed there, and another
 // store of site has it working.
 func (t *transaction) forgetMovedDisks(site *pb.StorageSite) error {
-	if len(site.Stores) < 2 || t.entry.Version < version.Hashed {
+	if len(site.Stores) < 2 || t.entry.Version < version.V2 {
 		return nil
 	}
 	isWorking := func(store *pb.StorageStore, diskID uint64) bool {
@@ -38,10 +38,10 @@ func (t *transaction) forgetMovedDisks(site *pb.StorageSite) error {
 	return nil
 }
 
-// dropDeletionsBeforeFenced follows the departure of disk from store. From version.Fenced on, its deletions stay
+// dropDeletionsBeforeFenced follows the departure of disk from store. From version.V3 on, its deletions stay
 // queued until the store that has the disk confirms them, or an administrator attests its erasure.
 func (t *transaction) dropDeletionsBeforeFenced(store *pb.StorageStore, disk *pb.StorageDisk) error {
-	if t.entry.Version >= version.Fenced {
+	if t.entry.Version >= version.V3 {
 		return nil
 	}
 	prefix := encodeKey(prefixDeletion, uint64(store.Id), disk.Id)
@@ -90,7 +90,7 @@ func ListStoreDeletionsAfter(
 // longer have.
 func (t *transaction) confirmFormerDeletions(command *pb.ConfirmDeletionsCommand) error {
 	for _, store := range t.table.GetSite(command.Site).Stores {
-		if store.Name == command.Store || t.entry.Version < version.Fenced {
+		if store.Name == command.Store || t.entry.Version < version.V3 {
 			continue
 		}
 		deletions := slices.DeleteFunc(slices.Clone(command.Deletions), func(deletion *pb.FragmentDeletion) bool {

@@ -18,7 +18,7 @@ func TestFormerStoreForgetsMovedDisksOnceTheyAreEmpty(t *testing.T) {
 	require.NoError(t, err)
 	group := f.getStripe(saved.Id).Groups[0]
 	countFormerDisks := func() int { return len(f.loadTable().GetStore(group.Site, group.Store).Disks) }
-	entry := kv.LogEntry{Index: 1000, Version: version.Hashed - 1}
+	entry := kv.LogEntry{Index: 1000, Version: version.V2 - 1}
 	f.Propose = func(command []byte) ([]byte, error) {
 		entry.Index, entry.Command = entry.Index+1, command
 		return durability.Apply(f.state, entry)
@@ -29,7 +29,7 @@ func TestFormerStoreForgetsMovedDisksOnceTheyAreEmpty(t *testing.T) {
 	require.NoError(t, f.UpdateStore(group.Site, second))
 	require.Equal(t, 4, countFormerDisks(), "version 1 keeps every record")
 
-	entry.Version = version.Hashed
+	entry.Version = version.V2
 	require.NoError(t, f.UpdateStore(group.Site, second))
 	require.Equal(t, len(group.Fragments), countFormerDisks())
 	request := &pb.AdoptGroupRequest{StripeId: saved.Id, Generation: group.Generation}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestReleaseDropsThePartsOfEndedSessionsWithinItsPath(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	f := blobFixture{newRegionFixture(t, version.V3)}
 	stripeIDByPath := map[string]uint64{}
 	for i, path := range []string{"raw/interrupted", "rawer", "raw/running"} {
 		sessionID, item := uint64(i+1), newPartItem(newFile(path, 1<<31+uint64(i)), 0)

@@ -37,7 +37,7 @@ func TestWorkingDiskIsRemovedOnlyAfterTheReleaseOfARestore(t *testing.T) {
 func (f *confirmationFixture) useFencedVersion() {
 	f.Driver = durabilitytest.NewDriver(f.state, func(command []byte) ([]byte, error) {
 		entry := f.getNextEntry(command)
-		entry.Version = version.Fenced
+		entry.Version = version.V3
 		return durability.Apply(f.state, entry)
 	})
 }

@@ -17,7 +17,7 @@ func (t *transaction) setStoreDown(site *pb.StorageSite, store *pb.StorageStore,
 	isAnnounced := t.table.IsFenced && site.State == pb.SiteState_SITE_STATE_AWAY
 	if isDown && !store.Down {
 		store.DownSinceNs = t.entry.TimeNanos
-	} else if !isDown && store.Down && t.entry.Version >= version.Hashed && !isAnnounced {
+	} else if !isDown && store.Down && t.entry.Version >= version.V2 && !isAnnounced {
 		t.recordStoreOutage(store)
 	}
 	store.Down = isDown

@@ -44,7 +44,7 @@ func LoadSiteTable(reader kv.Reader) (*SiteTable, error) {
 		}
 	}
 	table := placement.NewTable(sites)
-	table.IsFenced, table.Usages = header.FormatVersion >= GetFormatVersion(version.Fenced), header.LayoutUsages
+	table.IsFenced, table.Usages = header.FormatVersion >= GetFormatVersion(version.V3), header.LayoutUsages
 	return table, nil
 }
 

@@ -184,7 +184,7 @@ func (r *RegionRules) isLegal(stripeRegion string, path, hash []byte) (bool, err
 // checkItemRegions refuses a stripe whose recorded region is not legal for one of its items.
 func (t *transaction) checkItemRegions(stripe *pb.Stripe, items []*pb.PackItem) error {
 	// The region of a compaction's stripe is inside that of the stripes which it replaces.
-	if t.entry.Version < version.Hashed || stripe.IsCompacted {
+	if t.entry.Version < version.V2 || stripe.IsCompacted {
 		return nil
 	}
 	rules, err := LoadRegionRules(t.tx, t.table, stripe.CollectionId)

@@ -45,7 +45,7 @@ func (f blobFixture) abortWideStripe(path string) *pb.Group {
 }
 
 func TestNarrowingWaitsForTheErasureOfARemovedDisk(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	f := blobFixture{newRegionFixture(t, version.V3)}
 	diskID := f.abortWideStripe("m").Fragments[0].DiskId
 	f.setDiskFailed(outsideSite, diskID, true)
 	planErasure := func() (*pb.DurabilityCommand, error) {
@@ -70,10 +70,10 @@ func TestNarrowingWaitsForTheErasureOfARemovedDisk(t *testing.T) {
 }
 
 func TestNarrowingWaitsForTheDeletionsOfVersion1(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Initial)}
+	f := blobFixture{newRegionFixture(t, version.V1)}
 	f.abortWideStripe("m")
-	f.entry.Version = version.Fenced
-	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.Fenced, IsActivation: true})
+	f.entry.Version = version.V3
+	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.V3, IsActivation: true})
 	require.NoError(t, err)
 	f.requireApplied(durability.NewSummarizeCommand())
 
@@ -86,7 +86,7 @@ func TestNarrowingWaitsForTheDeletionsOfVersion1(t *testing.T) {
 }
 
 func TestErasureEmptiesAnEvacuatedDiskOnlyWhileItsStoreIsOffline(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	f := blobFixture{newRegionFixture(t, version.V3)}
 	diskID := f.abortWideStripe("m").Fragments[0].DiskId
 	f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{
 		ChangeDisk: &pb.ChangeDiskCommand{Site: outsideSite, DiskId: diskID, Action: pb.DiskAction_DISK_ACTION_EVACUATE},

@@ -17,7 +17,7 @@ import (
 
 // addRegionExclusions precedes the addition of site to the table.
 func (t *transaction) addRegionExclusions(site *pb.StorageSite) error {
-	if t.entry.Version < version.Fenced {
+	if t.entry.Version < version.V3 {
 		return nil
 	}
 	return scanCollectionRegions(t.tx, func(collectionID uint64, regions []string) error {
@@ -70,7 +70,7 @@ func getLastCollectionRegion(reader kv.Reader, collectionID uint64, stripeRegion
 	return summary.CollectionRegion, errors.Join(err, iterator.Close())
 }
 
-// excludeEarlierSites follows the activation of version.Fenced. Of the containments that earlier joins have ended, it
+// excludeEarlierSites follows the activation of version.V3. Of the containments that earlier joins have ended, it
 // restores those that stripes record, since the collection could otherwise save nothing.
 func excludeEarlierSites(tx kv.Writer, entry kv.LogEntry) error {
 	t, err := beginTransaction(tx, entry)

@@ -48,7 +48,7 @@ func (f blobFixture) joinInnerRegion(outerPath string) *pb.DurabilityCommand {
 
 func TestJoinPreservesTheContainmentsOfACollection(t *testing.T) {
 	for _, outerPath := range []string{"d", "d/north/a"} {
-		f := blobFixture{newRegionFixture(t, version.Fenced)}
+		f := blobFixture{newRegionFixture(t, version.V3)}
 		_, err := f.Execute(f.joinInnerRegion(outerPath))
 		require.ErrorContains(t, err, "outside its region", outerPath)
 		require.False(t, f.loadTable().IsInside(collectionID+1, narrowRegion, outerRegion), "others may use the site")
@@ -73,7 +73,7 @@ func TestCheckReportsAFragmentOutsideAConfirmedRegion(t *testing.T) {
 }
 
 func TestJoinPreservesTheContainmentInACollectionRegionWithoutStripes(t *testing.T) {
-	for _, joinVersion := range []uint32{version.Hashed, version.Fenced} {
+	for _, joinVersion := range []uint32{version.V2, version.V3} {
 		f := newRegionFixture(t, joinVersion)
 		_, err := durability.Apply(f.state, kv.LogEntry{Version: joinVersion, IsActivation: true})
 		require.NoError(t, err)
@@ -85,11 +85,11 @@ func TestJoinPreservesTheContainmentInACollectionRegionWithoutStripes(t *testing
 		f.Directory.Sites = append(f.Directory.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{narrowRegion}})
 		require.NoError(t, f.SyncSites())
 
-		if joinVersion < version.Fenced {
+		if joinVersion < version.V3 {
 			publish := &pb.NarrowRegionRequest{Step: confirmStep, Paths: [][]byte{nil}, Region: narrowRegion, IsForPublish: true}
 			_, _, err = f.loadRules().PlanNarrowing(publish, wideRegion, func(string) bool { return false })
 			assert.ErrorContains(t, err, "never widens")
-			_, err = durability.Apply(f.state, kv.LogEntry{Version: version.Fenced, IsActivation: true})
+			_, err = durability.Apply(f.state, kv.LogEntry{Version: version.V3, IsActivation: true})
 			require.NoError(t, err)
 		}
 		resolved, err := f.loadRules().ResolveRegion(wideRegion, []byte("b"), nil)
@@ -126,15 +126,15 @@ func joinRegionWithoutStripes(t *testing.T, joinVersion uint32) *regionFixture {
 }
 
 func TestJoinPreservesTheContainmentOfARuleWithoutStripes(t *testing.T) {
-	resolved, err := joinRegionWithoutStripes(t, version.Fenced).loadRules().ResolveRegion(wideRegion, []byte("b"), nil)
+	resolved, err := joinRegionWithoutStripes(t, version.V3).loadRules().ResolveRegion(wideRegion, []byte("b"), nil)
 	require.NoError(t, err)
 	require.Equal(t, outerRegion, resolved)
 }
 
 // An expected failure: see journal/site_join_blocks_rule_without_stripes.md.
 func TestActivationRestoresTheContainmentOfARuleWithoutStripes(t *testing.T) {
-	f := joinRegionWithoutStripes(t, version.Hashed)
-	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.Fenced, IsActivation: true})
+	f := joinRegionWithoutStripes(t, version.V2)
+	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.V3, IsActivation: true})
 	require.NoError(t, err)
 	_, err = f.loadRules().ResolveRegion(wideRegion, []byte("b"), nil)
 	require.ErrorContains(t, err, "neither inside", "the expected failure is absent; update the known issues")
@@ -142,7 +142,7 @@ func TestActivationRestoresTheContainmentOfARuleWithoutStripes(t *testing.T) {
 }
 
 func TestRestoreRecoversATargetInAnInnerRegionAtAnUnknownSite(t *testing.T) {
-	f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("d/a", 10)
+	f, file := blobFixture{newRegionFixture(t, version.V3)}, newFile("d/a", 10)
 	sourceID := f.saveBlobs(wideRegion, file)
 	f.requireStep("other", confirmStep)
 	backup := f.state.Clone()

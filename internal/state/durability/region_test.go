@@ -57,7 +57,7 @@ func (f *regionFixture) planUpload(stripeRegion string, files ...*pb.FileVersion
 	command := &pb.ReserveStripesCommand{
 		Stripes: []*pb.Stripe{{FormatVersion: 1, CollectionId: collectionID, Region: stripeRegion, PayloadSize: payloadSize}},
 	}
-	if f.entry.Version >= version.Hashed {
+	if f.entry.Version >= version.V2 {
 		command.RegionVersion, command.Paths = f.loadRules().Version, &pb.PathRange{}
 		for _, file := range files {
 			region.ExtendRange(command.Paths, file.Path)
@@ -87,7 +87,7 @@ func (f *regionFixture) requireStep(path string, step pb.NarrowingStep) (unconfi
 }
 
 func TestReservationOfAnOlderRegionVersionIsRefused(t *testing.T) {
-	f := newRegionFixture(t, version.Hashed)
+	f := newRegionFixture(t, version.V2)
 	reservation := f.planUpload(wideRegion, newFile("d/a", 1))
 	require.Empty(t, f.requireStep("d", confirmStep))
 	_, err := f.Execute(reservation)
@@ -95,7 +95,7 @@ func TestReservationOfAnOlderRegionVersionIsRefused(t *testing.T) {
 }
 
 func TestCommitFollowsRulesAndExistingCopies(t *testing.T) {
-	f := newRegionFixture(t, version.Hashed)
+	f := newRegionFixture(t, version.V2)
 	f.requireStep("d", beginStep)
 	require.NoError(t, f.saveInRegion(narrowRegion, newFile("copy", 1)))
 	for _, path := range []string{"d", "d/e/a", "copy"} {
@@ -107,7 +107,7 @@ func TestCommitFollowsRulesAndExistingCopies(t *testing.T) {
 }
 
 func TestWiderStripeAtLegalSitesIsIllegal(t *testing.T) {
-	f := newRegionFixture(t, version.Hashed)
+	f := newRegionFixture(t, version.V2)
 	file := newFile("a", 1)
 	reservation := f.planUpload(narrowRegion, file)
 	reservation.GetReserveStripes().Stripes[0].Region = wideRegion
@@ -117,7 +117,7 @@ func TestWiderStripeAtLegalSitesIsIllegal(t *testing.T) {
 }
 
 func TestNarrowingWaitsForEachSiteThatIsNotExpelled(t *testing.T) {
-	f := newRegionFixture(t, version.Hashed)
+	f := newRegionFixture(t, version.V2)
 	var sites []string
 	for _, group := range f.requireApplied(f.planUpload(wideRegion, newFile("d/a", 1))).Stripes[0].Groups {
 		sites = append(sites, group.Site)
@@ -137,14 +137,14 @@ func TestNarrowingWaitsForEachSiteThatIsNotExpelled(t *testing.T) {
 }
 
 func TestStripesOfVersion1KeepTheirRegions(t *testing.T) {
-	f := newRegionFixture(t, version.Initial)
+	f := newRegionFixture(t, version.V1)
 	narrow := newFile("narrow", 1)
 	require.NoError(t, f.saveInRegion(narrowRegion, narrow))
 	for i := range 4100 {
 		require.NoError(t, f.saveInRegion(wideRegion, newFile(fmt.Sprint("wide", i), 1)))
 	}
-	f.entry.Version = version.Hashed
-	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.Hashed, IsActivation: true})
+	f.entry.Version = version.V2
+	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.V2, IsActivation: true})
 	require.NoError(t, err)
 	for _, expected := range []bool{true, true, false} {
 		needsSummaries, err := durability.NeedsSummaries(f.state)
@@ -262,7 +262,7 @@ func (m *narrowingModel) runStep() {
 func TestNoWiderStripeHoldsAConfirmedPath(t *testing.T) {
 	counts := map[string]int{}
 	for seed := range uint64(150) {
-		m := &narrowingModel{newRegionFixture(t, version.Hashed), nil, map[modelGroup][]string{}, map[string]bool{}, counts}
+		m := &narrowingModel{newRegionFixture(t, version.V2), nil, map[modelGroup][]string{}, map[string]bool{}, counts}
 		m.Random = rand.New(rand.NewPCG(seed, 0))
 		for step := range 150 {
 			m.runStep()

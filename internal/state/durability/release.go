@@ -122,7 +122,7 @@ func (t *transaction) keepCopy(
 	state *pb.SnapshotState, durableCopy *pb.DurableCopy, file *pb.FileVersion, command *pb.UpdateCopiesCommand,
 ) error {
 	durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, command.RetainUntilNs)
-	if command.PinsCopies && !IsSaved(state, durableCopy) && t.entry.Version >= version.Fenced {
+	if command.PinsCopies && !IsSaved(state, durableCopy) && t.entry.Version >= version.V3 {
 		durableCopy.UnverifiedIndex = t.entry.Index
 	}
 	// A degraded pin only keeps the copy, so it does not replace the pin of a concurrent protect.
@@ -135,7 +135,7 @@ func (t *transaction) keepCopy(
 			return err
 		}
 	}
-	if command.Action == pb.CopyAction_COPY_ACTION_RESTORE && t.entry.Version >= version.Fenced {
+	if command.Action == pb.CopyAction_COPY_ACTION_RESTORE && t.entry.Version >= version.V3 {
 		durableCopy.IsPinned = durableCopy.IsPinned || durableCopy.PinRestorableUntilNs > t.entry.TimeNanos
 		durableCopy.PinRestorableUntilNs = 0
 		// The sweep that followed the end of its last reference may have skipped it as released.
@@ -152,7 +152,7 @@ func (t *transaction) keepCopy(
 func (t *transaction) deleteCopy(durableCopy *pb.DurableCopy) error {
 	file := durableCopy.File
 	err := t.deleteKey(encodeCopyKey(file.CollectionId, file.Path, file.Hash))
-	if err != nil || t.entry.Version < version.Fenced {
+	if err != nil || t.entry.Version < version.V3 {
 		return err
 	}
 	return t.saveTombstone(durableCopy)

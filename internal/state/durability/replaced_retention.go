@@ -14,14 +14,14 @@ import (
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// From version.Fenced on, a stripe whose content a protect has saved again is replaced too, and a replaced
+// From version.V3 on, a stripe whose content a protect has saved again is replaced too, and a replaced
 // stripe also stays for the last exported backup, and while its successor has no margin.
 
 // markSuperseded records the stripes that lose references because their content is now in targetIDs. Earlier
 // backups need such a stripe even if a release takes its last reference.
 func (t *transaction) markSuperseded(references referenceChanges, targetIDs ...uint64) (err error) {
 	for _, stripeID := range slices.Sorted(maps.Keys(references)) {
-		if references[stripeID] < 0 && t.entry.Version >= version.Fenced {
+		if references[stripeID] < 0 && t.entry.Version >= version.V3 {
 			err = errors.Join(err, t.setValue(encodeKey(prefixSuperseded, stripeID), appendNumbers(nil, targetIDs...)))
 		}
 	}
@@ -77,7 +77,7 @@ func (s *stripeSwitch) checkTargetMargins() error {
 	for _, target := range s.targets {
 		margin := getSiteMargin(s.table, target)
 		isBetter := func(source *pb.Stripe) bool { return getSiteMargin(s.table, source) > margin }
-		if s.entry.Version >= version.Fenced && slices.ContainsFunc(s.sources, isBetter) {
+		if s.entry.Version >= version.V3 && slices.ContainsFunc(s.sources, isBetter) {
 			return errcode.New(errcode.Conflict, "stripe %d has margin %d, less than a stripe that it would replace",
 				target.Id, margin)
 		}
@@ -87,7 +87,7 @@ func (s *stripeSwitch) checkTargetMargins() error {
 
 // recordErasure states that the collection's replaced stripes may hold bytes that must now leave their sites.
 func (t *transaction) recordErasure(collectionID uint64) error {
-	if t.entry.Version < version.Fenced {
+	if t.entry.Version < version.V3 {
 		return nil
 	}
 	return t.setValue(encodeKey(prefixExport, collectionID), appendNumbers(nil, t.entry.Index))

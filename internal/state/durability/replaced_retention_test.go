@@ -14,7 +14,7 @@ import (
 
 func TestStripeOfAReplacedBlobWaitsForBackups(t *testing.T) {
 	for _, neighbours := range [][]*pb.FileVersion{nil, {newFile("z", 20)}} {
-		f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
+		f, file := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 10)
 		sourceID := f.saveBlobs(wideRegion, append([]*pb.FileVersion{file}, neighbours...)...)
 		require.Equal(t, []uint64{f.saveBlobs(narrowRegion, renameFile(file, "b"))}, f.listStripeIDs(file))
 		f.deleteCopies(neighbours...)
@@ -30,7 +30,7 @@ func TestStripeOfAReplacedBlobWaitsForBackups(t *testing.T) {
 
 func TestSourcesStayWhileTheirTargetLacksMargin(t *testing.T) {
 	for _, isDamagedBeforeSwitch := range []bool{true, false} {
-		f := blobFixture{newRegionFixture(t, version.Fenced)}
+		f := blobFixture{newRegionFixture(t, version.V3)}
 		sourceID := f.saveBlobs(wideRegion, newFile("a", 10))
 		f.saveBlobs(wideRegion, newFile("b", 20))
 		command := f.prepareSwitch(f.planRequested())
@@ -60,7 +60,7 @@ func TestSourcesStayForTheLastExportedBackup(t *testing.T) {
 		"erasure":     func(f blobFixture) { f.deleteCopies(file) },
 		"narrowing":   func(f blobFixture) { f.runCompaction(newNarrowingRequest("a")) },
 	} {
-		f := blobFixture{newRegionFixture(t, version.Fenced)}
+		f := blobFixture{newRegionFixture(t, version.V3)}
 		exportedID := f.saveBlobs(wideRegion, file)
 		exportBackup(f)
 		laterID := f.saveBlobs(wideRegion, newFile("b", 20))
@@ -77,7 +77,7 @@ func TestSourcesStayForTheLastExportedBackup(t *testing.T) {
 
 func TestResavedStripeStaysForTheLastExportedBackup(t *testing.T) {
 	for _, scenario := range []string{"alone", "compacted", "neighbour deleted"} {
-		f, files := blobFixture{newRegionFixture(t, version.Fenced)}, []*pb.FileVersion{newFile("a", 10)}
+		f, files := blobFixture{newRegionFixture(t, version.V3)}, []*pb.FileVersion{newFile("a", 10)}
 		if scenario != "alone" {
 			files = append(files, newFile("z", 20))
 		}

@@ -12,7 +12,7 @@ import (
 
 // getMaxStripeFormat does not use a constant of package erasure, because a rejection must not depend on the build.
 func getMaxStripeFormat(federationVersion uint32) uint32 {
-	if federationVersion < version.Hashed {
+	if federationVersion < version.V2 {
 		return 1
 	}
 	return 2
@@ -118,7 +118,7 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 			return err
 		}
 		err := placement.ReserveStripe(t.table, stripes[i])
-		if err == nil && t.entry.Version >= version.Hashed {
+		if err == nil && t.entry.Version >= version.V2 {
 			err = placement.CheckRepairRoom(t.table, stripes[i])
 		}
 		if err == nil {

@@ -17,7 +17,7 @@ import (
 
 // Two writers plan from one view, in which the two small sites have room to repair one stripe.
 func TestConcurrentReservationsKeepRoomAtLegalSites(t *testing.T) {
-	for logVersion, expected := range map[uint32]errcode.Code{version.Initial: errcode.OK, version.Hashed: errcode.Placement} {
+	for logVersion, expected := range map[uint32]errcode.Code{version.V1: errcode.OK, version.V2: errcode.Placement} {
 		f := newFixture(t, 6, 4)
 		for i, pledgeMiB := range []uint64{100, 100, 100, 100, 25, 25} {
 			f.Directory.Sites[i].PledgeBytes = pledgeMiB << 20
@@ -33,14 +33,14 @@ func TestConcurrentReservationsKeepRoomAtLegalSites(t *testing.T) {
 }
 
 func TestStripesKeepTheirChargeAcrossTheActivation(t *testing.T) {
-	f := newRegionFixture(t, version.Initial)
+	f := newRegionFixture(t, version.V1)
 	oldFile, newerFile := newFile("old", 1000), newFile("new", 1000)
 	_, err := f.SaveFiles(oldFile)
 	require.NoError(t, err)
 	oldBytes := f.getUsedBytes()
 	require.Less(t, oldBytes, uint64(8*1000))
 
-	f.entry.Version = version.Hashed
+	f.entry.Version = version.V2
 	items, payloadSize := durabilitytest.NewItems(newerFile)
 	command, err := f.PlanReservation(f.state, sessionID, collectionID, payloadSize)
 	require.NoError(t, err)

@@ -48,7 +48,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error {
 	t.keepsFragments = true
 	t.header.Restores = append(t.header.Restores, &pb.MetadataRestore{BackupLogIndex: backupIndex, LogIndex: entry.Index, BackupLastStripeId: t.header.LastStripeId})
 	t.header.LastStripeId, t.header.FormatVersion = entry.Index, GetFormatVersion(entry.Version)
-	t.header.AreHoldsIncomplete = entry.Version >= version.Hashed
+	t.header.AreHoldsIncomplete = entry.Version >= version.V2
 	err = ScanSessions(tx, func(sessionID uint64, session *pb.ProtectSession) error {
 		return t.endSession(sessionCaller{sessionID, session.PublisherId}, &pb.EndSessionCommand{})
 	})

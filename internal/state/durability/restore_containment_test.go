@@ -13,7 +13,7 @@ import (
 
 func TestJoinPreservesTheContainmentOfARestoredRuleWithoutStripes(t *testing.T) {
 	for _, collections := range [][]*pb.Collection{nil, {{Id: collectionID, Region: wideRegion}}} {
-		f, later := newRegionFixture(t, version.Fenced), newRegionFixture(t, version.Fenced)
+		f, later := newRegionFixture(t, version.V3), newRegionFixture(t, version.V3)
 		later.requireStep("patients", confirmStep)
 		_, err := durability.CarryOverRegions(f.state, f.entry, later.state)
 		require.NoError(t, errors.Join(err, durability.RecordCollectionRegions(f.state, collections)))

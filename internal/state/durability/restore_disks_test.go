@@ -39,7 +39,7 @@ func TestRestoreKeepsLaterRemovalsOfDisksAndLossesOfStores(t *testing.T) {
 	for _, prefix := range durability.ListExtractedKeyPrefixes() {
 		require.NoError(t, kv.ScanPrefix(f.state, prefix, extract.Set))
 	}
-	entry, extractOfEarlierRelease := kv.LogEntry{Index: 1 << 40, Version: version.Fenced}, kv.NewMemory()
+	entry, extractOfEarlierRelease := kv.LogEntry{Index: 1 << 40, Version: version.V3}, kv.NewMemory()
 	for _, expectedCount := range []int{6, 0} {
 		changes, err := durability.CarryOverStores(backup, entry, []kv.Reader{extract, extractOfEarlierRelease})
 		require.NoError(t, err)
@@ -64,7 +64,7 @@ func TestOnlyAHistoryThatHadARemovalOfADiskCancelsIt(t *testing.T) {
 	f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{ChangeDisk: change}})
 	const backupIndex = 100
 	for firstBackupIndex, expected := range map[uint64]bool{backupIndex - 1: true, backupIndex: false} {
-		later, backup, entry := withoutRemoval.Clone(), f.state.Clone(), kv.LogEntry{Index: 1 << 40, Version: version.Fenced}
+		later, backup, entry := withoutRemoval.Clone(), f.state.Clone(), kv.LogEntry{Index: 1 << 40, Version: version.V3}
 		require.NoError(t, durability.PrepareRestore(later, entry, firstBackupIndex))
 		entry.Index = 1 << 42
 		require.NoError(t, durability.PrepareRestore(backup, entry, backupIndex))

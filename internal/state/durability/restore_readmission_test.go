@@ -15,7 +15,7 @@ import (
 
 func TestGroupAtASiteThatIsReadmittedOutsideItsRegionIsRebuiltElsewhere(t *testing.T) {
 	const laterSite = "site07"
-	f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
+	f, file := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 10)
 	sourceIDs := []uint64{f.saveBlobs(wideRegion, file), f.saveBlobs(wideRegion, newFile("b", 20))}
 	backup := f.state.Clone()
 	require.NoError(t, f.AddSites(1, 2))

@@ -39,9 +39,9 @@ func TestRestoreTakesRegionRulesFromALaterReplica(t *testing.T) {
 }
 
 func TestRestoreTakesTheRuleOfARegionWithEqualSites(t *testing.T) {
-	later := blobFixture{newRegionFixture(t, version.Fenced)}
+	later := blobFixture{newRegionFixture(t, version.V3)}
 	require.Empty(t, later.requireStep("patients", confirmStep))
-	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	f := blobFixture{newRegionFixture(t, version.V3)}
 	for _, site := range f.Directory.Sites {
 		if slices.Contains(site.Regions, narrowRegion) {
 			site.Regions = append(site.Regions, "summit")
@@ -87,7 +87,7 @@ func TestRegionThatMayHaveBeenWiderWaitsForPreservedFragments(t *testing.T) {
 }
 
 func TestRestoreKeepsPrunedSnapshotsAndSkipsLostIDs(t *testing.T) {
-	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	f := blobFixture{newRegionFixture(t, version.V3)}
 	commitSnapshot := func(path string) uint64 {
 		file := newFile(path, 10)
 		f.saveBlobs(wideRegion, file)

@@ -12,9 +12,9 @@ import (
 )
 
 func TestRestoredRuleBindsTheStripeOfADuplicate(t *testing.T) {
-	later := blobFixture{newRegionFixture(t, version.Fenced)}
+	later := blobFixture{newRegionFixture(t, version.V3)}
 	require.Empty(t, later.requireStep("patients", confirmStep))
-	f, original := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("public/a", 10)
+	f, original := blobFixture{newRegionFixture(t, version.V3)}, newFile("public/a", 10)
 	sharedID, unrelatedID := f.saveBlobs(wideRegion, original), f.saveBlobs(wideRegion, newFile("public/b", 20))
 	duplicate := proto.CloneOf(original)
 	duplicate.Path = []byte("patients/a")
@@ -36,9 +36,9 @@ func TestRestoredRuleBindsTheStripeOfADuplicate(t *testing.T) {
 func TestRestoredRuleOutlastsACancelledNarrowing(t *testing.T) {
 	const otherRegion = "summit"
 	for _, region := range []string{narrowRegion, otherRegion} {
-		later := blobFixture{newRegionFixture(t, version.Fenced)}
+		later := blobFixture{newRegionFixture(t, version.V3)}
 		require.Empty(t, later.requireStep("patients", confirmStep))
-		f := blobFixture{newRegionFixture(t, version.Fenced)}
+		f := blobFixture{newRegionFixture(t, version.V3)}
 		for _, site := range f.Directory.Sites[:4] {
 			site.Regions = append(site.Regions, otherRegion)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestRepeatedPublishReplacesARestoredRuleOfAnUnrelatedRegion(t *testing.T) {
-	f := newRegionFixture(t, version.Fenced)
+	f := newRegionFixture(t, version.V3)
 	f.requireStep("", confirmStep)
 	f.Directory.Sites = append(f.Directory.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{"south"}})
 	require.NoError(t, f.SyncSites())
@@ -28,7 +28,7 @@ func TestRepeatedPublishReplacesARestoredRuleOfAnUnrelatedRegion(t *testing.T) {
 }
 
 func TestRestoreKeepsARuleThatIsNarrowerThanThatOfAnotherHistory(t *testing.T) {
-	f, later := newRegionFixture(t, version.Fenced), newRegionFixture(t, version.Fenced)
+	f, later := newRegionFixture(t, version.V3), newRegionFixture(t, version.V3)
 	f.requireStep("", confirmStep)
 	request := &pb.NarrowRegionRequest{Step: confirmStep, Paths: [][]byte{nil}, Region: wideRegion}
 	for range 2 {

@@ -87,7 +87,7 @@ func (r *TargetRecovery) findLostContent(item *pb.PackItem, target *laterStripe)
 	if lost.blob, err = GetBlob(r.tx, file.CollectionId, file.Hash); lost.blob != nil && lost.blob.Size == file.Size {
 		lost.region = lost.blob.Region
 		stripeIDs, err = lost.blob.ListStripeIDs(r.tx)
-	} else if lost.blob == nil && err == nil && r.entry.Version >= version.Hashed { // Version 1 has no blobs.
+	} else if lost.blob == nil && err == nil && r.entry.Version >= version.V2 { // Version 1 has no blobs.
 		lost.durableCopy, err = GetCopy(r.tx, file.CollectionId, file.Path, file.Hash)
 		if lost.durableCopy != nil && lost.durableCopy.File.Size == file.Size {
 			lost.region = lost.durableCopy.Region

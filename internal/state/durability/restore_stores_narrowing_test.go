@@ -10,7 +10,7 @@ import (
 )
 
 func TestNarrowingWaitsForARecoveredSiteOnlyOnceItIsAdmitted(t *testing.T) {
-	f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
+	f, file := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 10)
 	sourceIDs := []uint64{f.saveBlobs(wideRegion, file), f.saveBlobs(wideRegion, newFile("b", 20))}
 	backup := f.state.Clone()
 	require.NoError(t, f.AddSites(2, 2))

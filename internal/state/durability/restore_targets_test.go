@@ -40,7 +40,7 @@ func (f blobFixture) restoreWithTargets(backup kv.Reader, deletedIDs ...uint64) 
 }
 
 func TestRestoreFollowsSuccessiveCompactions(t *testing.T) {
-	for _, federationVersion := range []uint32{version.Hashed, version.Fenced} {
+	for _, federationVersion := range []uint32{version.V2, version.V3} {
 		for _, formatVersion := range []int{1, 2} {
 			f := blobFixture{newRegionFixture(t, federationVersion)}
 			narrowed, erased, merged := newFile("a", 10), newFile("b", 20), newFile("c", 30)
@@ -63,7 +63,7 @@ func TestRestoreFollowsSuccessiveCompactions(t *testing.T) {
 
 func TestCopiedManifestsEndTheRetentionOfSources(t *testing.T) {
 	for _, scenario := range []string{"copied", "later store", "moved store", "resaved target"} {
-		f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
+		f, file := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 10)
 		replacedID := f.saveBlobs(wideRegion, file)
 		f.saveBlobs(wideRegion, newFile("b", 20))
 		export, err := durability.NewExportCommand(f.state, f.entry.Index, int64(time.Hour))
@@ -100,7 +100,7 @@ func TestCopiedManifestsEndTheRetentionOfSources(t *testing.T) {
 
 func TestRecoveredTargetIsPreservedOnlyForLaterContent(t *testing.T) {
 	for _, hasLaterContent := range []bool{false, true} {
-		f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
+		f, file := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 10)
 		sourceIDs := []uint64{f.saveBlobs(wideRegion, file), f.saveBlobs(wideRegion, newFile("b", 20))}
 		backup := f.state.Clone()
 		if hasLaterContent {
@@ -117,7 +117,7 @@ func TestRecoveredTargetIsPreservedOnlyForLaterContent(t *testing.T) {
 
 func TestRecoveredTargetIsPreservedForGarbageThatWasSavedAgain(t *testing.T) {
 	for _, formatVersion := range []int{1, 2} {
-		f, kept, reverted := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10), newFile("b", 20)
+		f, kept, reverted := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 10), newFile("b", 20)
 		sourceID := f.saveInFormat(formatVersion, kept, reverted)
 		f.deleteCopies(reverted)
 		backup := f.state.Clone()
@@ -134,7 +134,7 @@ func TestRecoveredTargetIsPreservedForGarbageThatWasSavedAgain(t *testing.T) {
 }
 
 func TestRecoveredTargetIsPreservedForAPartlyUsedRecord(t *testing.T) {
-	f, first, second := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 1<<31), newFile("a", 1<<30)
+	f, first, second := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 1<<31), newFile("a", 1<<30)
 	sourceID := f.saveBlobs(wideRegion, first)
 	backup := f.state.Clone()
 	f.deleteCopies(first)
@@ -151,7 +151,7 @@ func TestRecoveredTargetIsPreservedForAPartlyUsedRecord(t *testing.T) {
 }
 
 func TestRestoreRecoversATargetAtLaterSitesAndStores(t *testing.T) {
-	f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
+	f, file := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 10)
 	sourceIDs := []uint64{f.saveBlobs(wideRegion, file), f.saveBlobs(wideRegion, newFile("b", 20))}
 	backup := f.state.Clone()
 	// Only site01, with a later store, site02 and two later sites have room for the target.
@@ -211,7 +211,7 @@ func (f blobFixture) confirmAllDisks() {
 
 func TestPreservedTargetStaysReplacedUntilItsRelease(t *testing.T) {
 	for _, keepsFile := range []bool{false, true} {
-		f, kept, erased := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10), newFile("b", 20)
+		f, kept, erased := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 10), newFile("b", 20)
 		sourceIDs := []uint64{f.saveBlobs(wideRegion, kept), f.saveBlobs(wideRegion, erased)}
 		backup, backupIndex := f.state.Clone(), f.entry.Index
 		f.saveBlobs(wideRegion, newFile("later", 40))
@@ -253,7 +253,7 @@ func TestRestoreFindsContentThatWasSavedAgain(t *testing.T) {
 }
 
 func checkResavedContent(t *testing.T, shape string, isCompacted bool) {
-	f, file, base := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 1<<31), newFile("b", 1<<30)
+	f, file, base := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 1<<31), newFile("b", 1<<30)
 	deletedIDs := []uint64{f.saveBlobs(wideRegion, file), f.saveBlobs(wideRegion, base)}
 	backup := f.state.Clone()
 	f.damageGroups(deletedIDs[0], 1)
@@ -293,7 +293,7 @@ func checkResavedContent(t *testing.T, shape string, isCompacted bool) {
 }
 
 func TestRestoreFindsACopyOfFormat1ThatWasSavedAgain(t *testing.T) {
-	f, file := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 10)
+	f, file := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 10)
 	sourceID := f.saveInFormat(1, file)
 	backup := f.state.Clone()
 	f.damageGroups(sourceID, 3)
@@ -306,7 +306,7 @@ func TestRestoreFindsACopyOfFormat1ThatWasSavedAgain(t *testing.T) {
 
 // An expected failure: see journal/exported_backup_loses_files_after_erasure.md.
 func TestRestoreFindsContentThatWasSavedAgainOnALaterBase(t *testing.T) {
-	f, file, base := blobFixture{newRegionFixture(t, version.Fenced)}, newFile("a", 1<<31), newFile("a", 1<<30)
+	f, file, base := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 1<<31), newFile("a", 1<<30)
 	sourceID := f.saveBlobs(wideRegion, file)
 	backup := f.state.Clone()
 	f.saveBlobs(wideRegion, base)

@@ -109,7 +109,7 @@ func (t *transaction) endSession(caller sessionCaller, command *pb.EndSessionCom
 		}
 	}
 	var endTime []byte
-	if t.entry.Version >= version.Hashed {
+	if t.entry.Version >= version.V2 {
 		endTime = appendNumbers(nil, uint64(t.entry.TimeNanos))
 	}
 	return t.setValue(encodeKey(prefixEndedSession, caller.sessionID), endTime)

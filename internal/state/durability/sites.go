@@ -107,7 +107,7 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 	if t.table.IsFenced && !update.Down && placement.IsStoreLost(update) && !store.Down && store.Address != "" {
 		return errcode.New(errcode.Conflict, "store %s@%s reports again, so it cannot be declared lost", store.Name, site.Name)
 	}
-	if t.entry.Version >= version.Fenced {
+	if t.entry.Version >= version.V3 {
 		// A dead store sends no further report that would correct a delayed one. An index beyond this entry is of another history.
 		if update.Address != "" && t.proposerIndex != 0 && t.proposerIndex < store.UpdateLogIndex && store.UpdateLogIndex < t.entry.Index {
 			return errcode.New(errcode.Unavailable, "store %s@%s changed at log index %d, after proposer_index %d of its report",
@@ -121,7 +121,7 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 	if update.Down {
 		return nil
 	}
-	if t.entry.Version >= version.Fenced && update.Address != "" && update.Address != store.Address {
+	if t.entry.Version >= version.V3 && update.Address != "" && update.Address != store.Address {
 		if err := t.removeStoreFromExport(store.Id); err != nil {
 			return err
 		}
@@ -197,7 +197,7 @@ func (t *transaction) changeDisk(command *pb.ChangeDiskCommand) error {
 		if !isEmpty || !disk.Evacuating {
 			continue
 		}
-		if t.entry.Version >= version.Fenced && !disk.Failed {
+		if t.entry.Version >= version.V3 && !disk.Failed {
 			if err := CheckRestoreReleased(t.tx); err != nil {
 				return err
 			}

@@ -10,7 +10,7 @@ import (
 )
 
 // SelectPrunedSnapshots returns those of snapshots, which ascend by ID, that rules release at nowNanos.
-// The rules select among the complete snapshots, and from version.Fenced on also among all: one file that
+// The rules select among the complete snapshots, and from version.V3 on also among all: one file that
 // stays unreadable makes every snapshot incomplete. The last snapshot and the retained ones are always kept.
 func SelectPrunedSnapshots(snapshots []*pb.Snapshot, rules *pb.PruneRules, nowNanos int64, activeVersion uint32) ([]*pb.Snapshot, error) {
 	// Each rule keeps the last snapshot of its remainingCount latest periods.
@@ -28,7 +28,7 @@ func SelectPrunedSnapshots(snapshots []*pb.Snapshot, rules *pb.PruneRules, nowNa
 	if !slices.ContainsFunc(keepers, func(r *rule) bool { return r.remainingCount > 0 }) {
 		return nil, errcode.New(errcode.Invalid, "a prune needs a rule that keeps at least one snapshot")
 	}
-	if activeVersion >= version.Fenced {
+	if activeVersion >= version.V3 {
 		for _, keeper := range slices.Clone(keepers) {
 			keepers = append(keepers, &rule{remainingCount: keeper.remainingCount, layout: keeper.layout, countsIncomplete: true})
 		}

@@ -64,7 +64,7 @@ func (u *collectionUpdate) overtakeReleases(isOverlapping func(path []byte) bool
 // overtakeEnclosingReleases makes the unprotects of claimedPaths start again, and returns the log index of their
 // last batch. The opening of a stage does that only for its own path, and not for the targets of its links.
 func (w *copyWriter) overtakeEnclosingReleases() (lastBatchIndex uint64, _ error) {
-	if len(w.claimedPaths) == 0 || w.entry.Version < version.Fenced {
+	if len(w.claimedPaths) == 0 || w.entry.Version < version.V3 {
 		return 0, nil
 	}
 	isEnclosing := map[string]bool{}
@@ -123,7 +123,7 @@ func (t *transaction) orderCopyUpdate(command *pb.UpdateCopiesCommand) error {
 	if err == nil && (!found || release.IsOvertaken) {
 		return errReleaseOvertaken
 	}
-	if err != nil || t.entry.Version < version.Fenced {
+	if err != nil || t.entry.Version < version.V3 {
 		return err
 	}
 	release.LastBatchIndex = t.entry.Index

@@ -67,7 +67,7 @@ func (u *collectionUpdate) closeStage() (hadEntries bool, err error) {
 
 func (u *collectionUpdate) abortStage() error {
 	stageID := u.state.OpenStage.GetId()
-	hadRetention := u.state.OpenStage.GetRetainUntilNs() != 0 && u.entry.Version >= version.Fenced
+	hadRetention := u.state.OpenStage.GetRetainUntilNs() != 0 && u.entry.Version >= version.V3
 	if hadEntries, err := u.closeStage(); err != nil || !hadEntries && !hadRetention {
 		return err
 	}
@@ -163,7 +163,7 @@ func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, collectionRegion s
 	if isSaved && (durableCopy == nil || GetRetainUntil(u.state, durableCopy) >= stage.RetainUntilNs) {
 		return false, nil
 	}
-	if needsCopy && w.entry.Version >= version.Fenced {
+	if needsCopy && w.entry.Version >= version.V3 {
 		w.claimedPaths = append(w.claimedPaths, bytes.Clone(path))
 	}
 	if isSaved {
@@ -245,13 +245,13 @@ func (u *collectionUpdate) claimCopy(durableCopy *pb.DurableCopy) error {
 	// A copy without a reference is not kept before the commit anyway.
 	isUnverified := IsReferenced(u.state, durableCopy) && !IsSaved(u.state, durableCopy)
 	durableCopy.UnverifiedIndex = 0
-	if isUnverified && u.entry.Version >= version.Fenced {
+	if isUnverified && u.entry.Version >= version.V3 {
 		durableCopy.UnverifiedIndex = stage.Id
 	}
 	durableCopy.WasInSnapshot = durableCopy.WasInSnapshot || isStageCommitted(u.state, durableCopy.StageId)
 	durableCopy.StageId = stage.Id
 	u.stageRetention(durableCopy)
-	if durableCopy.DeleteAfterNs != 0 && u.entry.Version >= version.Fenced {
+	if durableCopy.DeleteAfterNs != 0 && u.entry.Version >= version.V3 {
 		// The release can be undone until then, also if this stage never commits.
 		durableCopy.KeepUntilNs = max(durableCopy.KeepUntilNs, durableCopy.DeleteAfterNs)
 		if durableCopy.IsPinned {
@@ -324,7 +324,7 @@ func (u *collectionUpdate) commitStage(stageID uint64) error {
 
 // getNextSnapshotID skips the IDs that the entries which a restore has lost may have given out.
 func (u *collectionUpdate) getNextSnapshotID() uint64 {
-	if u.entry.Version < version.Fenced {
+	if u.entry.Version < version.V3 {
 		return u.state.LastSnapshotId + 1
 	}
 	return max(u.state.LastSnapshotId, GetRestoreLogIndex(u.header.Restores)) + 1

@@ -60,7 +60,7 @@ func newSnapshotModel(t *testing.T, seed uint64) *snapshotModel {
 
 // runSnapshotVersions runs check as a subtest for each federation version that has snapshots.
 func runSnapshotVersions(t *testing.T, check func(t *testing.T, federationVersion uint32)) {
-	for federationVersion := version.Hashed; federationVersion <= version.Supported; federationVersion++ {
+	for federationVersion := version.V2; federationVersion <= version.Supported; federationVersion++ {
 		t.Run(fmt.Sprint("version ", federationVersion), func(t *testing.T) { check(t, federationVersion) })
 	}
 }
@@ -471,12 +471,12 @@ func TestKeepRulesCountOnlyCompleteSnapshots(t *testing.T) {
 	for rules, expectedIDs := range map[*pb.PruneRules][]uint64{
 		{KeepLastCount: 2}: {1, 2, 4, 7}, {KeepDailyCount: 4}: {1, 4, 7}, {KeepMonthlyCount: 2}: {1, 4, 5, 7},
 	} {
-		require.Equal(t, expectedIDs, selectPrunedIDs(t, snapshots, rules, version.Hashed), "%v", rules)
+		require.Equal(t, expectedIDs, selectPrunedIDs(t, snapshots, rules, version.V2), "%v", rules)
 	}
-	require.Equal(t, []uint64{1, 2, 4}, selectPrunedIDs(t, snapshots, &pb.PruneRules{KeepLastCount: 2}, version.Fenced))
-	require.Equal(t, []uint64{1, 4, 7}, selectPrunedIDs(t, snapshots, &pb.PruneRules{KeepDailyCount: 4}, version.Fenced))
-	require.Equal(t, []uint64{1, 4, 5, 7}, selectPrunedIDs(t, snapshots, &pb.PruneRules{KeepMonthlyCount: 2}, version.Fenced))
-	_, err := durability.SelectPrunedSnapshots(snapshots, &pb.PruneRules{}, 1, version.Fenced)
+	require.Equal(t, []uint64{1, 2, 4}, selectPrunedIDs(t, snapshots, &pb.PruneRules{KeepLastCount: 2}, version.V3))
+	require.Equal(t, []uint64{1, 4, 7}, selectPrunedIDs(t, snapshots, &pb.PruneRules{KeepDailyCount: 4}, version.V3))
+	require.Equal(t, []uint64{1, 4, 5, 7}, selectPrunedIDs(t, snapshots, &pb.PruneRules{KeepMonthlyCount: 2}, version.V3))
+	_, err := durability.SelectPrunedSnapshots(snapshots, &pb.PruneRules{}, 1, version.V3)
 	require.Equal(t, errcode.Invalid, errcode.Get(err))
 }
 
@@ -489,7 +489,7 @@ func TestKeepRulesKeepRecentIncompleteSnapshots(t *testing.T) {
 	}
 	snapshots[0].Counts.MissingCount = 0
 	for _, rules := range []*pb.PruneRules{{KeepLastCount: 3}, {KeepDailyCount: 3}} {
-		require.Equal(t, []uint64{2, 3}, selectPrunedIDs(t, snapshots, rules, version.Fenced), "%v", rules)
+		require.Equal(t, []uint64{2, 3}, selectPrunedIDs(t, snapshots, rules, version.V3), "%v", rules)
 	}
 }
 
@@ -509,7 +509,7 @@ func FuzzStagedEntries(f *testing.F) {
 	batch.AddEntry([]byte("b"), nil)
 	f.Add(batch.Packed)
 	f.Fuzz(func(t *testing.T, packed []byte) {
-		for _, federationVersion := range []uint32{version.Hashed, version.Supported} {
+		for _, federationVersion := range []uint32{version.V2, version.Supported} {
 			m := newVersionedModel(t, 1, federationVersion)
 			entries := &pb.StageEntriesCommand{StageId: m.beginProtect(nil).stageID, PackedEntries: packed}
 			command := &pb.SnapshotCommand{CollectionId: modelCollectionID, Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}}

@@ -18,13 +18,13 @@ func GetRetainUntil(state *pb.SnapshotState, durableCopy *pb.DurableCopy) (timeN
 }
 
 // stageRetention gives durableCopy, which the caller then saves, the retention of the open stage. From
-// version.Fenced on, that binds the sweeps at once, but the owner only if the stage commits.
+// version.V3 on, that binds the sweeps at once, but the owner only if the stage commits.
 func (u *collectionUpdate) stageRetention(durableCopy *pb.DurableCopy) {
 	stage := u.state.OpenStage
 	durableCopy.RetainUntilNs = GetRetainUntil(u.state, durableCopy)
 	switch {
 	case stage.RetainUntilNs <= durableCopy.RetainUntilNs:
-	case u.entry.Version < version.Fenced:
+	case u.entry.Version < version.V3:
 		durableCopy.RetainUntilNs = stage.RetainUntilNs
 	default:
 		durableCopy.StagedRetainUntilNs, durableCopy.RetentionStageId = stage.RetainUntilNs, stage.Id

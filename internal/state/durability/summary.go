@@ -37,7 +37,7 @@ func getItemRange(items []*pb.PackItem) *pb.PathRange {
 
 // saveSummary records that stripe may hold paths.
 func (t *transaction) saveSummary(stripe *pb.Stripe, paths *pb.PathRange) error {
-	if t.entry.Version < version.Hashed {
+	if t.entry.Version < version.V2 {
 		return nil
 	}
 	rules, err := LoadRegionRules(t.tx, t.table, stripe.CollectionId)
@@ -116,7 +116,7 @@ func (t *transaction) summarizeStripes() error {
 
 // saveDeletedStripe keeps the summary and the items of stripe, whose deletions have just been queued.
 func (t *transaction) saveDeletedStripe(stripe *pb.Stripe) error {
-	if t.entry.Version < version.Hashed {
+	if t.entry.Version < version.V2 {
 		return nil
 	}
 	if _, err := t.addMissingSummary(stripe); err != nil {

@@ -13,13 +13,13 @@ import (
 // No migration can add the tombstones that version 2 omitted: see journal/copy_deleted_before_tombstones.md.
 func TestVersion2StateDoesNotShowWhetherASnapshotHadADeletedCopy(t *testing.T) {
 	runHistory := func(isDeletedAfterSnapshot bool) []string {
-		f := blobFixture{newRegionFixture(t, version.Initial)}
+		f := blobFixture{newRegionFixture(t, version.V1)}
 		earlier, later, other := newFile("table", 10), newFile("table", 20), newFile("other", 30)
 		for _, file := range []*pb.FileVersion{earlier, later, other} {
 			_, err := f.SaveFiles(file)
 			require.NoError(t, err)
 		}
-		f.entry.Version = version.Hashed
+		f.entry.Version = version.V2
 		beginStep := func(logIndex uint64) { f.entry.Index, f.entry.TimeNanos = logIndex, int64(logIndex)*1e9 }
 		unprotectCollection := func(isDeleted bool) {
 			files := []*pb.FileVersion{other}

@@ -56,7 +56,7 @@ func (t *transaction) saveHolderTraces(blob *Blob, path []byte, stripeIDs []uint
 	for _, stripeID := range append(stripeIDs, tracedIDs...) {
 		// A sweep that is deleting the hash trace of a stripe that is gone would miss this trace, and none follows it.
 		isGone := false
-		if err == nil && t.entry.Version >= version.Fenced {
+		if err == nil && t.entry.Version >= version.V3 {
 			isGone, err = isStripeGone(t.tx, stripeID)
 		}
 		if err == nil && !isGone {

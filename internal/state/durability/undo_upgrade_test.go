@@ -14,7 +14,7 @@ import (
 func TestVersion2KeepsNoRecordOfAClearedPin(t *testing.T) {
 	var states [2]map[string]string
 	for i := range states {
-		m := newVersionedModel(t, 1, version.Hashed)
+		m := newVersionedModel(t, 1, version.V2)
 		m.protectTree(modelTree{"a": 1})
 		command := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_RETAIN, PinsCopies: i == 1}
 		require.NoError(t, m.updateCopy("a", 1, command))

@@ -42,7 +42,7 @@ func (s *widerSearch) isLeftToOtherPaths(stripe *pb.Stripe, item *pb.PackItem) (
 // leaveSharedBlob detaches durableCopy if its blob has other copies and a region that is unrelated to that of saved.
 // Its path gets no trace of the blob's present stripes.
 func (w *copyWriter) leaveSharedBlob(durableCopy *pb.DurableCopy, saved copyContent) error {
-	if w.entry.Version < version.Fenced || !durableCopy.IsBlob || saved.blob != nil {
+	if w.entry.Version < version.V3 || !durableCopy.IsBlob || saved.blob != nil {
 		return nil
 	}
 	blob, err := w.blobs.findBlob(w.collectionID, durableCopy.File.Hash)

@@ -43,7 +43,7 @@ func validateFile(file *pb.FileVersion, federationVersion uint32) error {
 		}
 	}
 	maxType := pb.EntryType_ENTRY_TYPE_SYMLINK
-	if federationVersion >= version.Hashed {
+	if federationVersion >= version.V2 {
 		maxType = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
 	}
 	switch {

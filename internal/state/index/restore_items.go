@@ -53,7 +53,7 @@ func HideSupersededItems(
 	}
 	hiddenCount = len(stage.RemovedPaths) + len(stage.Files)
 	// Version 1 has no tombstones, and no tags that could need the items.
-	if entry.Version < version.Hashed {
+	if entry.Version < version.V2 {
 		for _, path := range stage.RemovedPaths {
 			key := append(makeKey(prefixItem, projectID, stage.CollectionId), path...)
 			if err := tx.DeleteRange(key, names.AppendSuccessor(nil, key)); err != nil {

@@ -24,7 +24,7 @@ func TestRestoreUnderVersion1DropsAnItemWithoutATombstone(t *testing.T) {
 	later, err := NewItemCursor(laterShard.state, testProjectID, testCollectionID, nil, stagesUpTo(2))
 	require.NoError(t, err)
 
-	entry := kv.LogEntry{Index: ^uint64(3), Version: version.Initial}
+	entry := kv.LogEntry{Index: ^uint64(3), Version: version.V1}
 	hiddenCount, _, err := HideSupersededItems(shard.state, entry, testProjectID, restored, later, func([]byte, uint64) bool { return true })
 	require.NoError(t, err)
 	require.Equal(t, 1, hiddenCount)

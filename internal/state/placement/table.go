@@ -18,7 +18,7 @@ type Table struct {
 	sitesByName map[string]*pb.StorageSite
 	// MayUseRepairRoom admits stripes that leave too little room to repair the loss of two sites.
 	MayUseRepairRoom bool
-	// IsFenced selects the rules of version.Fenced.
+	// IsFenced selects the rules of version.V3.
 	IsFenced bool
 	// Usages is pb.DurabilityHeader.LayoutUsages.
 	Usages []*pb.LayoutUsage

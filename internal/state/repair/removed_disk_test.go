@@ -29,7 +29,7 @@ func (f *timedFixture) removeDetachedDisk(group *pb.Group) {
 // newRemovedDiskFixture returns one stripe with spareCount spare sites. One of them is site, which has a fragment of
 // group 0 on a removed disk.
 func newRemovedDiskFixture(t *testing.T, spareCount int) (f *timedFixture, site string) {
-	f = newTimedFixture(t, version.Fenced, slices.Repeat([]int{4}, 7)...)
+	f = newTimedFixture(t, version.V3, slices.Repeat([]int{4}, 7)...)
 	require.Equal(t, 1, f.saveStripes(durabilitytest.Region, 1))
 	if spareCount == 1 {
 		f.setHolderState(f.getGroup(4), lost)

@@ -16,7 +16,7 @@ import (
 func TestRepairKeepsToARegionThatARestoreHasCarriedOver(t *testing.T) {
 	const narrowSiteCount = 4
 	newFixture := func() *timedFixture {
-		f := newTimedFixture(t, version.Fenced, slices.Repeat([]int{4}, 9)...)
+		f := newTimedFixture(t, version.V3, slices.Repeat([]int{4}, 9)...)
 		f.addNarrowRegion(narrowSiteCount)
 		return f
 	}
@@ -32,7 +32,7 @@ func TestRepairKeepsToARegionThatARestoreHasCarriedOver(t *testing.T) {
 		require.Equal(t, 1, f.saveStripes(durabilitytest.Region, 1))
 		backupIndex := f.entry.Index
 		f.entry.Index += 100
-		entry := kv.LogEntry{Index: f.entry.Index, TimeNanos: int64(f.now), Version: version.Fenced}
+		entry := kv.LogEntry{Index: f.entry.Index, TimeNanos: int64(f.now), Version: version.V3}
 		require.NoError(t, durability.PrepareRestore(f.state, entry, backupIndex))
 		if isCarriedOver {
 			ruleCount, err := durability.CarryOverRegions(f.state, entry, later.Reader)
@@ -51,7 +51,7 @@ func TestRepairKeepsToARegionThatARestoreHasCarriedOver(t *testing.T) {
 }
 
 func TestGroupOutsideItsRegionMovesOnceATargetHasRoom(t *testing.T) {
-	f := newTimedFixture(t, version.Fenced, slices.Repeat([]int{4}, 9)...)
+	f := newTimedFixture(t, version.V3, slices.Repeat([]int{4}, 9)...)
 	require.Equal(t, 1, f.saveStripes(durabilitytest.Region, 1))
 	holder, pledgeBytes := f.getGroup(0).Site, f.Directory.Sites[0].PledgeBytes
 	for _, site := range f.Directory.Sites {

@@ -76,7 +76,7 @@ func newRandomFixture(t *testing.T, random *rand.Rand) *timedFixture {
 	for i := range diskCounts {
 		diskCounts[i] = []int{2, 4, 4, 6, 10, 10, 10}[random.IntN(7)]
 	}
-	f := newTimedFixture(t, version.Fenced, diskCounts...)
+	f := newTimedFixture(t, version.V3, diskCounts...)
 	f.isPublished = random.IntN(2) == 0
 	for _, site := range f.Directory.Sites {
 		site.PledgeBytes = uint64(16+random.IntN(16)) << 20

@@ -141,7 +141,7 @@ func (f *timedFixture) requireRepaired() {
 
 // newFourSiteFixture returns one stripe in a region without a spare site, and its first group.
 func newFourSiteFixture(t *testing.T, diskCount int) (*timedFixture, *pb.Group) {
-	f := newTimedFixture(t, version.Fenced, slices.Repeat([]int{diskCount}, 5)...)
+	f := newTimedFixture(t, version.V3, slices.Repeat([]int{diskCount}, 5)...)
 	f.addNarrowRegion(4)
 	require.Equal(t, 1, f.saveStripes(durabilitytest.NarrowRegion, 1))
 	return f, f.getGroup(0)
@@ -149,13 +149,13 @@ func newFourSiteFixture(t *testing.T, diskCount int) (*timedFixture, *pb.Group) 
 
 // newOneStripeFixture returns one stripe with two spare sites, and its first group.
 func newOneStripeFixture(t *testing.T) (*timedFixture, *pb.Group) {
-	f := newTimedFixture(t, version.Fenced, slices.Repeat([]int{4}, 7)...)
+	f := newTimedFixture(t, version.V3, slices.Repeat([]int{4}, 7)...)
 	require.Equal(t, 1, f.saveStripes(durabilitytest.Region, 1))
 	return f, f.getGroup(0)
 }
 
 func TestUnequalDiskCountsLeaveTargets(t *testing.T) {
-	f := newTimedFixture(t, version.Fenced, 10, 10, 10, 10, 4, 4, 4)
+	f := newTimedFixture(t, version.V3, 10, 10, 10, 10, 4, 4, 4)
 	f.saveStripes(durabilitytest.Region, 5)
 	f.setState(1, lost)
 	f.setState(2, lost)
@@ -298,7 +298,7 @@ func TestLateDeclarationDoesNotLoseAStoreThatReportsAgain(t *testing.T) {
 }
 
 func TestLostStoreIsNoRoomForRepair(t *testing.T) {
-	f := newTimedFixture(t, version.Fenced, slices.Repeat([]int{4}, 8)...)
+	f := newTimedFixture(t, version.V3, slices.Repeat([]int{4}, 8)...)
 	f.declareStoreLost("site08")
 	f.saveStripes(durabilitytest.Region, 1000)
 	f.setState(1, lost)
@@ -307,13 +307,13 @@ func TestLostStoreIsNoRoomForRepair(t *testing.T) {
 }
 
 func TestWideRegionLeavesTheRoomOfARegionInsideIt(t *testing.T) {
-	for _, firstVersion := range []uint32{version.Hashed, version.Fenced} {
+	for _, firstVersion := range []uint32{version.V2, version.V3} {
 		for _, siteCount := range []int{8, 14} {
 			f := newTimedFixture(t, firstVersion, slices.Repeat([]int{4}, siteCount)...)
 			f.addNarrowRegion(6)
 			f.saveStripes(durabilitytest.NarrowRegion, 1000)
-			f.entry.Version = version.Fenced
-			_, err := durability.Apply(f.state, kv.LogEntry{Version: version.Fenced, IsActivation: true})
+			f.entry.Version = version.V3
+			_, err := durability.Apply(f.state, kv.LogEntry{Version: version.V3, IsActivation: true})
 			require.NoError(t, err)
 			wideCount := f.saveStripes(durabilitytest.Region, 1000)
 			require.Equal(t, siteCount == 14, wideCount > 50, "%d stripes outside the narrow region", wideCount)

@@ -41,7 +41,7 @@ func newPartnerPacers(job Compaction) (readPacer, writePacer *partnerPacer) {
 			isReading: isReading,
 			getBudget: func(site string) uint64 { return placement.GetRepairBudget(runtime.Trust.GetSite(site)) },
 			waitForShare: func(ctx context.Context, site string, byteCount uint64) error {
-				if site == runtime.Principal.Site || runtime.Trust.GetDirectory().GetFederationVersion() < version.Fenced {
+				if site == runtime.Principal.Site || runtime.Trust.GetDirectory().GetFederationVersion() < version.V3 {
 					return nil
 				}
 				limiter, _ := limiters.LoadOrStore(site, bandwidth.NewLimiter(runtime.Core.WithSite(site)))

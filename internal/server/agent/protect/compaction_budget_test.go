@@ -39,7 +39,7 @@ func TestCompactionAcquiresBandwidthFromThePartnersCore(t *testing.T) {
 		core.Start()
 	}
 	directory := proto.CloneOf(federation.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, version.Fenced
+	directory.Version, directory.FederationVersion = directory.Version+1, version.V3
 	federation.Trust.Update(directory)
 	agent := federation.NewServer(principal.Principal{Site: "owner", Role: principal.RoleAgent, Name: "agent"})
 

@@ -92,7 +92,7 @@ func (s *service) RecordExport(ctx context.Context, position *pb.Position) (*pb.
 	}
 	logIndex := min(position.Index, s.replica.GetAppliedIndex(raftgroup.Durability))
 	activeVersion := s.replica.GetVersion(raftgroup.Durability)
-	if activeVersion < version.Fenced {
+	if activeVersion < version.V3 {
 		return &pb.Empty{}, nil
 	}
 	command, err := durability.NewExportCommand(s.replica.GetReader(raftgroup.Durability), logIndex,

@@ -53,7 +53,7 @@ func (r *request) addItems(ctx context.Context, message *pb.ProjectRequest) (*pb
 		return response, err
 	}
 	// From version 2 on, the publication refuses a stage that was computed from a stale project.
-	if r.replica.GetVersion(raftgroup.Access) < version.Hashed {
+	if r.replica.GetVersion(raftgroup.Access) < version.V2 {
 		if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
 			return nil, err
 		}

@@ -79,7 +79,7 @@ func (r *request) recordAddition(project string, staged *pb.ProjectStage) error 
 		return nil
 	}
 	omitted := staged.Paths[sharing.MaxHistoryPathCount:]
-	if r.replica.GetVersion(raftgroup.Access) < version.Hashed {
+	if r.replica.GetVersion(raftgroup.Access) < version.V2 {
 		staged.Paths, staged.OmittedPathCount = staged.Paths[:sharing.MaxHistoryPathCount], uint64(len(omitted))
 	}
 	return r.auditLog.Append(&pb.AuditRecord{

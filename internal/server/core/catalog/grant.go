@@ -28,7 +28,7 @@ func (s *server) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.
 		}
 	}
 	// The state machine of version 1 does not check the delegation.
-	if grant.Role == pb.GrantRole_GRANT_ROLE_MANAGER && s.replica.GetVersion(raftgroup.Access) < version.Hashed {
+	if grant.Role == pb.GrantRole_GRANT_ROLE_MANAGER && s.replica.GetVersion(raftgroup.Access) < version.V2 {
 		if err := r.checkDelegation(ctx, message.Project, grant); err != nil {
 			return nil, err
 		}

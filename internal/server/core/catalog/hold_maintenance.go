@@ -21,7 +21,7 @@ const holdInterval = 2 * time.Second
 
 // hasHolds reports whether the groups that holds and tags need have been activated.
 func (s *server) hasHolds() bool {
-	return min(s.replica.GetVersion(raftgroup.Access), s.replica.GetVersion(raftgroup.Durability)) >= version.Hashed
+	return min(s.replica.GetVersion(raftgroup.Access), s.replica.GetVersion(raftgroup.Durability)) >= version.V2
 }
 
 // maintainHolds makes the holds equal to the items of frozen projects and tags, if this core leads

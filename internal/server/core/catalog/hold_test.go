@@ -244,7 +244,7 @@ func TestNothingExpiresUntilEarlierFreezesHaveTheirHolds(t *testing.T) {
 	for group, apply := range machines {
 		machines[group] = func(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 			if isInitialVersion.Load() {
-				entry.Version = version.Initial
+				entry.Version = version.V1
 			}
 			entry.IsActivation = group == int(raftgroup.Durability) && isActivation.Swap(false)
 			return apply(tx, entry)

@@ -162,8 +162,8 @@ func (c *itemChange) openSource(ctx context.Context, collection *pb.Collection) 
 	c.sources[collection.Name] = &itemSource{
 		itemChange: c, collection: collection, view: view, entries: entries,
 		pathRules:     c.rules.GetPathRules(collection.Id),
-		hasTombstones: c.replica.GetVersion(group) >= version.Hashed, directories: map[string]bool{},
-		recordsLinks: c.replica.GetVersion(raftgroup.Access) >= version.Fenced,
+		hasTombstones: c.replica.GetVersion(group) >= version.V2, directories: map[string]bool{},
+		recordsLinks: c.replica.GetVersion(raftgroup.Access) >= version.V3,
 		linkGraph:    c.rules.GetLinkGraph(collection.Id),
 	}
 	return c.sources[collection.Name], nil
@@ -290,7 +290,7 @@ func (c *itemChange) publishStage(ctx context.Context) (*pb.ProjectResponse, err
 	if err := c.recordAddition(c.message.Project, staged); err != nil {
 		return nil, err
 	}
-	if c.replica.GetVersion(raftgroup.Access) >= version.Hashed {
+	if c.replica.GetVersion(raftgroup.Access) >= version.V2 {
 		staged.Mirroring = c.mirroring
 	}
 	command := &pb.SharingCommand{Command: &pb.SharingCommand_PublishStage{PublishStage: staged}}

@@ -68,7 +68,7 @@ func (l *linkChecker) findUnpinnedDirectory(path []byte) (_ *pb.FileVersion, err
 func (l *linkChecker) recordChainLink(path []byte, isNewItem bool) {
 	l.chainLinks[string(path)] = true
 	kind, _, _ := l.pathRules.GetRule(path)
-	if isNewItem && kind == pb.PathRuleKind_PATH_RULE_KIND_NAMED && l.replica.GetVersion(raftgroup.Access) >= version.Fenced {
+	if isNewItem && kind == pb.PathRuleKind_PATH_RULE_KIND_NAMED && l.replica.GetVersion(raftgroup.Access) >= version.V3 {
 		l.addRule(path, pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK, 0)
 	}
 }

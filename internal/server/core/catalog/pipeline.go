@@ -134,10 +134,10 @@ func (r *request) prepareBatch(ctx context.Context, message *pb.ChangeBatch) (co
 		return consensus.Proposal{}, err
 	}
 	// A shard activates a version shortly after the directory shows it, and the publisher sends the batch again.
-	if r.replica.GetVersion(raftgroup.GetIndexID(shard)) < version.Hashed && slices.ContainsFunc(message.Files, isParent) {
+	if r.replica.GetVersion(raftgroup.GetIndexID(shard)) < version.V2 && slices.ContainsFunc(message.Files, isParent) {
 		return consensus.Proposal{}, errcode.New(errcode.Unavailable,
 			"batch %d has a parent directory, which needs federation version %d in shard %d",
-			message.Sequence, version.Hashed, shard)
+			message.Sequence, version.V2, shard)
 	}
 	return newIndexProposal(shard, &pb.IndexCommand{Command: &pb.IndexCommand_ApplyChanges{ApplyChanges: changes}}), nil
 }

@@ -52,13 +52,13 @@ func (s *server) getHoldPosition() *pb.Position {
 	return &pb.Position{Group: raftgroup.Durability, Index: s.replica.GetAppliedIndex(raftgroup.Durability)}
 }
 
-// FreezeProject serves version.Initial, and clients that have no option for unprotected files.
+// FreezeProject serves version.V1, and clients that have no option for unprotected files.
 func (s *server) FreezeProject(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
 	r, err := s.beginTagRequest(ctx, message.Project)
 	if err != nil {
 		return nil, err
 	}
-	if s.replica.GetVersion(raftgroup.Access) < version.Hashed {
+	if s.replica.GetVersion(raftgroup.Access) < version.V2 {
 		freeze := &pb.SharingCommand_FreezeProject{FreezeProject: &pb.Empty{}}
 		return s.changeProject(ctx, message, &pb.SharingCommand{Command: freeze})
 	}

@@ -60,7 +60,7 @@ func (r *request) finishWithdrawal(
 		for _, selected := range uncounted {
 			for _, collection := range resolved.selectCollections([]byte(selected.collectionName)) {
 				if !sharing.MayWithdraw(r.caller.GetAddress(), project, collection) &&
-					r.replica.GetVersion(raftgroup.Access) >= version.Fenced {
+					r.replica.GetVersion(raftgroup.Access) >= version.V3 {
 					continue
 				}
 				if err := r.countWithdrawnItems(project, collection, visibility, selected); err != nil {

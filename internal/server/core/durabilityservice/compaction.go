@@ -63,7 +63,7 @@ func (s *service) planCompaction(
 	}
 	defer state.Close()
 	if rules == nil {
-		return nil, nil, errcode.New(errcode.Unavailable, "compaction needs federation version %d", version.Hashed)
+		return nil, nil, errcode.New(errcode.Unavailable, "compaction needs federation version %d", version.V2)
 	}
 	planner := &durability.CompactionPlanner{
 		RegionRules: rules, Request: request,
@@ -77,7 +77,7 @@ func (s *service) planCompaction(
 		command.Command = &pb.DurabilityCommand_ClearGarbageMarks{ClearGarbageMarks: &pb.ClearGarbageMarksCommand{
 			CollectionId: collection.Id, StripeIds: planner.CleanStripeIDs, LogIndex: state.AppliedIndex,
 		}}
-	case planner.PartSweep != nil && s.replica.GetVersion(raftgroup.Durability) >= version.Fenced:
+	case planner.PartSweep != nil && s.replica.GetVersion(raftgroup.Durability) >= version.V3:
 		command.Command = &pb.DurabilityCommand_Snapshot{Snapshot: &pb.SnapshotCommand{
 			CollectionId: collection.Id, Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: planner.PartSweep},
 		}}
@@ -110,7 +110,7 @@ func (s *service) SwitchStripes(ctx context.Context, request *pb.SwitchStripesRe
 		return nil, err
 	}
 	if request.Command != nil {
-		request.Command.HasManifestCopies = areCopied && s.replica.GetVersion(raftgroup.Durability) >= version.Fenced
+		request.Command.HasManifestCopies = areCopied && s.replica.GetVersion(raftgroup.Durability) >= version.V3
 	}
 	logIndex, err := s.proposeForSession(ctx, request.SessionId, &pb.DurabilityCommand{
 		Command: &pb.DurabilityCommand_SwitchStripes{SwitchStripes: request.Command},

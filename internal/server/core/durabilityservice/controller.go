@@ -107,7 +107,7 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 // completeOverdueDepartures stands in for a leader whose replica of some group is stale behind a broken link. Only
 // from version 3 does the log reject the second of two departures that were checked against one directory.
 func (c *controller) completeOverdueDepartures(ctx context.Context, state snapshot, now time.Time) error {
-	if c.replica.GetVersion(raftgroup.Access) < version.Fenced || now.Sub(c.lastDepartureCheck) < leaderSyncTimeout {
+	if c.replica.GetVersion(raftgroup.Access) < version.V3 || now.Sub(c.lastDepartureCheck) < leaderSyncTimeout {
 		return nil
 	}
 	for group := range c.replica.GetGroupCount() {

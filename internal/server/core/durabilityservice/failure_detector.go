@@ -90,7 +90,7 @@ func (s *service) listHolders(scanCopies copyScanner) (holderDisks, error) {
 func (s *service) waitForStores(
 	ctx context.Context, wait func(context.Context, *pb.Site, *pb.StorageSite, *pb.StorageStore) error,
 ) error {
-	if s.replica.GetVersion(raftgroup.Durability) < version.Fenced {
+	if s.replica.GetVersion(raftgroup.Durability) < version.V3 {
 		return nil
 	}
 	table, err := s.loadSiteTable()

@@ -29,7 +29,7 @@ func (s *service) runFutureReleases(ctx context.Context) {
 func (s *service) expireFutureReleases(
 	ctx context.Context, firstSeen map[int64]time.Time, now time.Time, retentionPeriod time.Duration,
 ) error {
-	if s.replica.GetVersion(raftgroup.Durability) < version.Fenced || retentionPeriod <= 0 {
+	if s.replica.GetVersion(raftgroup.Durability) < version.V3 || retentionPeriod <= 0 {
 		return nil
 	}
 	err := durability.ScanFutureReleases(s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos(), retentionPeriod,

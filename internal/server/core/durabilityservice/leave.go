@@ -45,7 +45,7 @@ func (c *controller) completeLeave(ctx context.Context, state snapshot, site str
 	command := &pb.MembershipCommand{
 		ActorSite: c.site, Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site}},
 	}
-	if c.replica.GetVersion(raftgroup.Access) >= version.Fenced {
+	if c.replica.GetVersion(raftgroup.Access) >= version.V3 {
 		command.CheckedDirectoryVersion = header.DirectoryVersion
 	}
 	proposal := consensus.Proposal{Group: raftgroup.Access, Message: membership.WrapCommand(command)}
@@ -91,10 +91,10 @@ func (s *service) checkLeave(ctx context.Context, state snapshot, leavingSite st
 }
 
 // hasCheckedDeparture reports whether a core has passed checkLeave for siteName and recorded its departure. Before
-// version.Fenced, and in an expulsion, a lost site counts as departed without that.
+// version.V3, and in an expulsion, a lost site counts as departed without that.
 func hasCheckedDeparture(directory *pb.Directory, siteName string) bool {
 	site := membership.FindSite(directory, siteName)
-	return directory.GetFederationVersion() >= version.Fenced && membership.HasLeft(site) && site.ExpulsionIndex == 0
+	return directory.GetFederationVersion() >= version.V3 && membership.HasLeft(site) && site.ExpulsionIndex == 0
 }
 
 // checkKeyHolders returns the error with which the access group would reject the departure of site.

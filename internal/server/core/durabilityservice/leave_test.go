@@ -43,11 +43,11 @@ func TestOnlyACheckedDepartureOverridesLocalVotersAndProofs(t *testing.T) {
 		isRetired, isLeavePending, isBlocked bool
 		expulsionIndex                       uint64
 	}{
-		"draining":                   {activeVersion: version.Fenced, isBlocked: true},
-		"declared lost":              {activeVersion: version.Fenced, isRetired: true, isLeavePending: true, isBlocked: true},
-		"departed before version 3":  {activeVersion: version.Hashed, isRetired: true, isBlocked: true},
-		"declared lost and expelled": {activeVersion: version.Fenced, isRetired: true, expulsionIndex: 1, isBlocked: true},
-		"departed":                   {activeVersion: version.Fenced, isRetired: true},
+		"draining":                   {activeVersion: version.V3, isBlocked: true},
+		"declared lost":              {activeVersion: version.V3, isRetired: true, isLeavePending: true, isBlocked: true},
+		"departed before version 3":  {activeVersion: version.V2, isRetired: true, isBlocked: true},
+		"declared lost and expelled": {activeVersion: version.V3, isRetired: true, expulsionIndex: 1, isBlocked: true},
+		"departed":                   {activeVersion: version.V3, isRetired: true},
 	} {
 		directory := proto.CloneOf(f.trust.GetDirectory())
 		directory.Version++

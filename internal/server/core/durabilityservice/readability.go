@@ -108,7 +108,7 @@ func (s *service) runTally(ctx context.Context) error {
 	start := time.Now()
 	tally := s.collectProbeResults(ctx, table)
 	s.drainTargets.recordTally(table, tally, start)
-	if s.replica.GetVersion(raftgroup.Durability) < version.Hashed {
+	if s.replica.GetVersion(raftgroup.Durability) < version.V2 {
 		return nil
 	}
 	return s.applyTally(ctx, table, tally)

@@ -57,7 +57,7 @@ func (s *service) requireOwnCollection(
 // openRules returns the rules of a collection, and their snapshot, which the caller must close unless
 // there is an error. The rules are nil until version 2 is active and every stripe has a summary.
 func (s *service) openRules(collectionID uint64) (snapshot, *durability.RegionRules, error) {
-	isActive := s.replica.GetVersion(raftgroup.Durability) >= version.Hashed
+	isActive := s.replica.GetVersion(raftgroup.Durability) >= version.V2
 	state, err := s.openSnapshot()
 	if err != nil || !isActive {
 		return state, nil, err
@@ -160,7 +160,7 @@ func (s *service) NarrowRegion(ctx context.Context, request *pb.NarrowRegionRequ
 		return nil, err
 	}
 	request.Paths = slices.CompactFunc(slices.SortedFunc(slices.Values(request.Paths), slices.Compare), slices.Equal)
-	if s.replica.GetVersion(raftgroup.Durability) < version.Fenced {
+	if s.replica.GetVersion(raftgroup.Durability) < version.V3 {
 		request.CanSaveSharedFiles = false
 	}
 	for range maxPlanAttempts {
@@ -191,7 +191,7 @@ func (s *service) planNarrowing(
 	}
 	defer state.Close()
 	if rules == nil {
-		return nil, nil, errcode.New(errcode.Unavailable, "region rules need federation version %d", version.Hashed)
+		return nil, nil, errcode.New(errcode.Unavailable, "region rules need federation version %d", version.V2)
 	}
 	if request.Region == "" {
 		wider, err := rules.FindWiderData(request.Paths, collection.Region, math.MaxUint64)

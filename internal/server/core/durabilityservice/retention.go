@@ -88,7 +88,7 @@ func (s *service) updateAllCopies(
 			ReleaseIndex: releaseIndex,
 		}
 		isRelease := request.Action == pb.CopyAction_COPY_ACTION_RELEASE
-		if isRelease && releaseIndex == 0 && s.replica.GetVersion(raftgroup.Durability) >= version.Hashed {
+		if isRelease && releaseIndex == 0 && s.replica.GetVersion(raftgroup.Durability) >= version.V2 {
 			command.BegunRelease = &pb.PathRelease{Path: request.Path}
 		}
 		// An unprotect that releases nothing must not supersede a running protect.
@@ -120,7 +120,7 @@ func (s *service) updateAllCopies(
 // releaseParts drops the parts of the interrupted uploads that request releases, and reports whether there were any.
 // They are no saved data, so they have no retention period.
 func (s *service) releaseParts(ctx context.Context, collectionID uint64, request *pb.UpdateCopiesRequest) (bool, error) {
-	if request.Action != pb.CopyAction_COPY_ACTION_RELEASE || s.replica.GetVersion(raftgroup.Durability) < version.Fenced {
+	if request.Action != pb.CopyAction_COPY_ACTION_RELEASE || s.replica.GetVersion(raftgroup.Durability) < version.V3 {
 		return false, nil
 	}
 	view := s.replica.OpenView(raftgroup.Durability)
@@ -206,10 +206,10 @@ func (s *service) ExtendRetention(
 	if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
 		return nil, err
 	}
-	if s.replica.GetVersion(raftgroup.Durability) >= version.Fenced {
+	if s.replica.GetVersion(raftgroup.Durability) >= version.V3 {
 		command.PinKind, command.VerifiesCopies = request.PinKind, request.VerifiesCopies
 	} else if request.VerifiesCopies {
-		return nil, errcode.New(errcode.Unavailable, "the manifests have yet to activate version %d", version.Fenced)
+		return nil, errcode.New(errcode.Unavailable, "the manifests have yet to activate version %d", version.V3)
 	}
 	var paths [][]byte
 	for _, file := range request.Files {
@@ -390,7 +390,7 @@ func newUpdateCopiesCommand(command *pb.UpdateCopiesCommand) *pb.DurabilityComma
 // belong to one collection. Once the holds are complete it returns none, and Apply decides.
 func (s *service) findFrozenFiles(ctx context.Context, files []*pb.FileVersion) (map[*pb.FileVersion]string, error) {
 	// The version is read first, so that a header from before the activation is never taken as complete.
-	isActivated := s.replica.GetVersion(raftgroup.Durability) >= version.Hashed
+	isActivated := s.replica.GetVersion(raftgroup.Durability) >= version.V2
 	header, err := durability.GetHeader(s.replica.GetReader(raftgroup.Durability))
 	if err != nil || isActivated && !header.AreHoldsIncomplete {
 		return nil, err

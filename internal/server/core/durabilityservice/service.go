@@ -117,7 +117,7 @@ func (s *service) proposeRequest(ctx context.Context, requestID []byte, command 
 	activeVersion := s.replica.GetVersion(raftgroup.Durability)
 	command.FormatVersion = durability.GetFormatVersion(activeVersion)
 	canPin := command.GetCommitStripe() != nil || command.GetLinkCopies() != nil || command.GetUpdateCopies().GetPinsCopies()
-	if canPin && activeVersion >= version.Fenced {
+	if canPin && activeVersion >= version.V3 {
 		command.ProposerIndex = s.replica.GetAppliedIndex(raftgroup.Durability)
 	}
 	outcome, err := s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: command, RequestID: requestID})

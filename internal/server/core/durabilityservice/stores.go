@@ -50,7 +50,7 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 	}
 	s.prober.heartbeats.recordHeartbeat(known.GetId(), time.Now())
 	update := newStoreUpdate(caller.Name, known, request)
-	if s.replica.GetVersion(raftgroup.Durability) >= version.Hashed {
+	if s.replica.GetVersion(raftgroup.Durability) >= version.V2 {
 		update.InstanceEpoch = transport.GetInstanceEpoch(ctx)
 	} else {
 		for _, disk := range update.Disks {
@@ -123,7 +123,7 @@ func (s *service) updateStore(ctx context.Context, site string, store *pb.Storag
 	command := &pb.DurabilityCommand{
 		Command: &pb.DurabilityCommand_UpdateStore{UpdateStore: &pb.UpdateStoreCommand{Site: site, Store: store}},
 	}
-	if s.replica.GetVersion(raftgroup.Durability) >= version.Fenced {
+	if s.replica.GetVersion(raftgroup.Durability) >= version.V3 {
 		command.ProposerIndex = s.replica.GetAppliedIndex(raftgroup.Durability)
 	}
 	return s.proposeAndApply(ctx, command)

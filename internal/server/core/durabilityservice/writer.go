@@ -75,9 +75,9 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 	if count := len(request.PayloadSizes); count == 0 || count > durability.MaxStripesPerReservation {
 		return nil, errcode.New(errcode.Invalid, "payload_sizes has %d elements; expected 1 to %d", count, durability.MaxStripesPerReservation)
 	}
-	if request.FormatVersion == blob.FormatVersion && s.replica.GetVersion(raftgroup.Durability) < version.Hashed {
+	if request.FormatVersion == blob.FormatVersion && s.replica.GetVersion(raftgroup.Durability) < version.V2 {
 		return nil, errcode.New(errcode.Unavailable, "stripes of format %d need federation version %d",
-			blob.FormatVersion, version.Hashed)
+			blob.FormatVersion, version.V2)
 	}
 	paths := request.Paths
 	if err := cmp.Or(names.ValidatePrefix(paths.GetFirstPath()), names.ValidatePrefix(paths.GetLastPath())); err != nil {
@@ -93,7 +93,7 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 		if err != nil {
 			return nil, err
 		}
-		if activeVersion >= version.Hashed {
+		if activeVersion >= version.V2 {
 			reservation := command.GetReserveStripes()
 			reservation.RegionVersion, reservation.Paths = request.RegionVersion, request.Paths
 		}
@@ -148,7 +148,7 @@ func planReservation(
 		stripe := &pb.Stripe{
 			FormatVersion: cmp.Or(request.FormatVersion, erasure.FormatVersion),
 			CollectionId:  collection.Id, Region: cmp.Or(request.Region, collectionRegion), PayloadSize: payloadSize,
-			CountsAllocatedBytes: activeVersion >= version.Hashed,
+			CountsAllocatedBytes: activeVersion >= version.V2,
 		}
 		if stripe.Region != collectionRegion {
 			stripe.CollectionRegion = collectionRegion

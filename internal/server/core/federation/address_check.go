@@ -27,7 +27,7 @@ func (s *service) checkNewAddresses(ctx context.Context, site *pb.Site, request 
 	// `site add-node` appends a gateway before that can start; in version 1 it does not say so. Peers
 	// skip a further gateway that does not answer.
 	gateways := request.GatewayAddresses
-	mayAdd := request.IsAddingGateway || transport.GetCallerVersion(ctx) == version.Initial
+	mayAdd := request.IsAddingGateway || transport.GetCallerVersion(ctx) == version.V1
 	if mayAdd && len(gateways) > 0 && slices.Equal(gateways[:len(gateways)-1], site.GatewayAddresses) {
 		gateways = nil
 	}

@@ -63,7 +63,7 @@ func registerInstanceService(core *service) {
 // verifyCallerEpoch refuses a fenced instance. A node needs a core for all that it acknowledges, deletes
 // or serves, so that holds even before the instance learns of it. Agents of version 1 have no epoch.
 func (s *instanceService) verifyCallerEpoch(ctx context.Context, caller principal.Principal, method string) error {
-	if !caller.Role.HasInstanceEpoch() || transport.GetCallerVersion(ctx) < version.Hashed ||
+	if !caller.Role.HasInstanceEpoch() || transport.GetCallerVersion(ctx) < version.V2 ||
 		method == pb.Histories_CheckHistory_FullMethodName ||
 		method == pb.Instances_ClaimEpoch_FullMethodName {
 		return nil

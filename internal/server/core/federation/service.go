@@ -38,7 +38,7 @@ func proposeCommand[T proto.Message](ctx context.Context, s *service, command *p
 	if size := proto.Size(command); size > maxCommandSize {
 		return none, errcode.New(errcode.Invalid, "the request has %d bytes, expected at most %d", size, maxCommandSize)
 	}
-	if s.replica.GetVersion(raftgroup.Access) >= version.Hashed {
+	if s.replica.GetVersion(raftgroup.Access) >= version.V2 {
 		command.DeclaredVersion = transport.GetCallerVersion(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
@@ -209,7 +209,7 @@ func (s *service) InviteSite(ctx context.Context, request *pb.InviteSiteRequest)
 
 func (s *service) ApproveSite(ctx context.Context, request *pb.ApproveSiteRequest) (*pb.SiteAdmission, error) {
 	if change, isChange := membership.ParseChange(request.RequestId); isChange {
-		err := s.requireVersion(ctx, version.Hashed)
+		err := s.requireVersion(ctx, version.V2)
 		if err == nil && change.Kind == membership.ChangeAuthority {
 			err = identity.VerifyAuthorityCertificate(change.Site, change.Certificate)
 		}
@@ -262,7 +262,7 @@ func (s *service) DeclareSiteLost(ctx context.Context, request *pb.SiteRequest) 
 		}
 		site := s.runtime.Trust.GetSite(request.Site)
 		isPresent := site.GetState() == pb.SiteState_SITE_STATE_UP || site.GetState() == pb.SiteState_SITE_STATE_DRAINING
-		isAway := site.GetState() == pb.SiteState_SITE_STATE_AWAY && s.replica.GetVersion(raftgroup.Access) >= version.Fenced
+		isAway := site.GetState() == pb.SiteState_SITE_STATE_AWAY && s.replica.GetVersion(raftgroup.Access) >= version.V3
 		if site == nil || !isPresent && !isAway || site.Name == s.runtime.Principal.Site ||
 			s.replica.GetPeers()[site.Name].LastAnswered.After(start) {
 			break
@@ -302,7 +302,7 @@ func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest)
 
 func (s *service) BookAbsence(ctx context.Context, request *pb.BookAbsenceRequest) (*pb.Directory, error) {
 	command := &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{BookAbsence: request}}
-	if s.replica.GetVersion(raftgroup.Access) >= version.Fenced {
+	if s.replica.GetVersion(raftgroup.Access) >= version.V3 {
 		table, err := s.getCurrentSiteTable(ctx)
 		if err != nil {
 			return nil, err
@@ -358,7 +358,7 @@ func (s *service) checkNodeRevocation(ctx context.Context, request *pb.RevokeCre
 	if err != nil {
 		return err
 	}
-	if err := s.requireVersion(ctx, version.Hashed); err != nil || request.AllowUnknownNode {
+	if err := s.requireVersion(ctx, version.V2); err != nil || request.AllowUnknownNode {
 		return err
 	}
 	state, err := s.getCurrentState(ctx)

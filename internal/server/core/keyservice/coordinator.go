@@ -79,7 +79,7 @@ func (c *coordinator) runPass(ctx context.Context) error {
 		c.stateVersion, c.stateSince = state.GetVersion(), now
 	}
 	logNanos := c.replica.GetUnixNanos()
-	if c.replica.GetVersion(raftgroup.Access) < version.Hashed {
+	if c.replica.GetVersion(raftgroup.Access) < version.V2 {
 		logNanos = max(logNanos, state.GetCurrent().GetActivatedNs()) // A log that is ahead stays so.
 	}
 	observed := observation{
@@ -155,13 +155,13 @@ type task struct {
 // answer, until that holder is silent; a version 1 log cannot express that, or another source.
 func (o observation) planTask(keyID uint64) (task, bool) {
 	keys, eligibleSites := keyepoch.ListKeys(o.state), keyepoch.GetEligibleSites(o.directory)
-	current, isHashed := keys.Find(keyID), o.getVersion() >= version.Hashed
+	current, isHashed := keys.Find(keyID), o.getVersion() >= version.V2
 	planned := task{keyID: keyID, isNewKey: current == nil}
 	leavingSites := keyepoch.ListLeavingSites(o.directory)
 	absentSites := o.listAbsentSites(eligibleSites)
 	hasShare := func(site string) bool { return keyepoch.HasShare(current, site) }
 	if keyepoch.NeedsLeavingSites(keys, keyID, keyepoch.RemoveSites(eligibleSites, absentSites)) {
-		if o.getVersion() < version.Fenced && slices.ContainsFunc(leavingSites, hasShare) {
+		if o.getVersion() < version.V3 && slices.ContainsFunc(leavingSites, hasShare) {
 			return task{}, false // The log would drop those holders.
 		}
 		absentSites = append(absentSites, o.listAbsentSites(leavingSites)...)
@@ -222,7 +222,7 @@ func chooseCommand(o observation) *pb.KeyCommand {
 	}
 	abandon := &pb.KeyCommand{Epoch: attempt.GetEpoch(), Step: &pb.KeyCommand_Abandon{Abandon: new(pb.Empty)}}
 	if attempt.GetPhase() != pb.KeyPhase_KEY_PHASE_JOIN {
-		if o.getVersion() >= version.Fenced {
+		if o.getVersion() >= version.V3 {
 			eligibleSites = append(eligibleSites, keyepoch.ListLeavingSites(o.directory)...)
 		}
 		isLost := func(participant *pb.KeyParticipant) bool {

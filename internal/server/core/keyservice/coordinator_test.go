@@ -99,12 +99,12 @@ func TestChooseCommand(t *testing.T) {
 		"participant is lost": {state: newState(deal, all), sites: "bcdefg", expected: "abandon"},
 	} {
 		o := observation{
-			state: scenario.state, directory: &pb.Directory{FederationVersion: version.Hashed},
+			state: scenario.state, directory: &pb.Directory{FederationVersion: version.V2},
 			evidence:    keyepoch.Evidence{},
 			silentSites: strings.Split(scenario.silent, ""), now: testTime, idleTime: scenario.idleTime,
 		}
 		if scenario.isInitialVersion {
-			o.directory.FederationVersion = version.Initial
+			o.directory.FederationVersion = version.V1
 		}
 		for site := range strings.SplitSeq(scenario.sites, "") {
 			o.directory.Sites = append(o.directory.Sites, &pb.Site{Name: site})

@@ -18,11 +18,11 @@ func TestLeavingSitesStayHoldersWhileTheKeyNeedsThem(t *testing.T) {
 		sites, leaving, expectedHolders string
 		activeVersion                   uint32
 	}{
-		"no replacement":             {"abcdefg", "fg", "", version.Fenced},
-		"one replacement":            {"abcdefgh", "fg", "abcdefgh", version.Fenced},
-		"one replacement, version 2": {"abcdefgh", "fg", "", version.Hashed},
-		"two replacements":           {"abcdefghi", "fg", "abcdehi", version.Fenced},
-		"too few other dealers":      {"abcdefghij", "efg", "abcdefghij", version.Fenced},
+		"no replacement":             {"abcdefg", "fg", "", version.V3},
+		"one replacement":            {"abcdefgh", "fg", "abcdefgh", version.V3},
+		"one replacement, version 2": {"abcdefgh", "fg", "", version.V2},
+		"two replacements":           {"abcdefghi", "fg", "abcdehi", version.V3},
+		"too few other dealers":      {"abcdefghij", "efg", "abcdefghij", version.V3},
 	} {
 		attempt := &pb.KeyAttempt{Epoch: 3}
 		o := observation{

@@ -92,7 +92,7 @@ func (s *service) orderCall(
 
 func (a *attempt) markInDurability(ctx context.Context) error {
 	keys := a.durabilityKeys.Load()
-	if keys == nil || a.replica.GetVersion(raftgroup.Durability) < version.Fenced {
+	if keys == nil || a.replica.GetVersion(raftgroup.Durability) < version.V3 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, markTimeout)
@@ -103,7 +103,7 @@ func (a *attempt) markInDurability(ctx context.Context) error {
 }
 
 func (a *attempt) markInAccess(ctx context.Context, keys commandorder.Keys) error {
-	if len(keys.MarkedInAccess) == 0 || a.hasProposed.Load() || a.replica.GetVersion(raftgroup.Access) < version.Fenced {
+	if len(keys.MarkedInAccess) == 0 || a.hasProposed.Load() || a.replica.GetVersion(raftgroup.Access) < version.V3 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, markTimeout)
@@ -232,7 +232,7 @@ func (a *attempt) addOrder(ctx context.Context, keys commandorder.Keys, proposal
 		!a.hasProposed.Load() {
 		proposal.RequestID = digest[:16]
 	}
-	if a.replica.GetVersion(proposal.Group) >= version.Fenced {
+	if a.replica.GetVersion(proposal.Group) >= version.V3 {
 		proposal.Order = &pb.CommandOrder{
 			CallId: digest[:16], ReadIndex: header.ReadIndexes[proposal.Group],
 			MarkedKeys: slices.Concat(keys.Marked, keys.MarkedByAttempt), AbsenceKeys: keys.MarkedAbsences,

@@ -276,7 +276,7 @@ func TestHoldersReleaseOnlyWhatIsGranted(t *testing.T) {
 	f.catalog.omitsPermits.Store(true)
 	f.requireKeys(epoch, granted)
 	directory := proto.CloneOf(f.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, version.Hashed
+	directory.Version, directory.FederationVersion = directory.Version+1, version.V2
 	f.Trust.Update(directory)
 	_, err = client.GetFileKeys(t.Context(), epoch, projectName, []keyclient.FileCapsule{granted})
 	require.ErrorContains(t, err, "neither permitted nor refused")

@@ -59,7 +59,7 @@ func (s *service) authorizeRead(ctx context.Context, check *pb.AuthorizeRequest)
 	defer cancel()
 	response, err := s.catalog.Authorize(ctx, check)
 	// A core of version 1 lists only its refusals.
-	if err == nil && version.Decode(s.trust.GetDirectory().GetFederationVersion()) < version.Hashed &&
+	if err == nil && version.Decode(s.trust.GetDirectory().GetFederationVersion()) < version.V2 &&
 		len(response.PermittedFiles) == 0 {
 		for i := range uint32(len(check.GetFiles())) {
 			response.PermittedFiles = append(response.PermittedFiles, i)

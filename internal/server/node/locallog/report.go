@@ -34,7 +34,7 @@ type report struct {
 // sites may run a release that keeps no sizes.
 func (w *Witnesses) isAcknowledgementRequired() bool {
 	directory := w.runtime.Trust.GetDirectory()
-	return len(directory.GetVoters()) > 1 && version.Decode(directory.GetFederationVersion()) >= version.Fenced
+	return len(directory.GetVoters()) > 1 && version.Decode(directory.GetFederationVersion()) >= version.V3
 }
 
 // ReportAppend is called after a record is durable. The record must not take effect unless it returns nil.

@@ -52,7 +52,7 @@ func startWitnesses(t *testing.T, log Log, voterCount int, holders [2]*sizeHolde
 	sites := []string{"site01", "site02", "site03"}
 	federation := transporttest.NewFederation(t, sites...)
 	directory := proto.CloneOf(federation.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion, directory.Voters = 2, version.Fenced, sites[:voterCount]
+	directory.Version, directory.FederationVersion, directory.Voters = 2, version.V3, sites[:voterCount]
 	federation.Trust.Update(directory)
 	newCore := func(site string) *transporttest.Server {
 		return federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"})

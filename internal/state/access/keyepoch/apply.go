@@ -115,7 +115,7 @@ func startDealing(state *pb.KeyState, directory *pb.Directory, excludedSites []s
 	if err != nil {
 		return err
 	}
-	if entry.Version >= version.Hashed {
+	if entry.Version >= version.V2 {
 		plan.LowestThreshold, plan.ExpulsionIndex = plan.GetThreshold(), membership.GetLastExpulsionIndex(directory)
 		if current := getAttemptKey(state); current != nil {
 			plan.LowestThreshold, plan.ExpulsionIndex = GetLowestThreshold(current), current.GetExpulsionIndex()

@@ -221,14 +221,14 @@ func TestRisenThresholdNeedsNewKeyAfterUpgrade(t *testing.T) {
 		return keyepoch.GetNewKeyReason(keyepoch.ListKeys(m.getState()),
 			&pb.Directory{FederationVersion: activeVersion})
 	}
-	require.Empty(t, getReason(version.Hashed))
+	require.Empty(t, getReason(version.V2))
 	m.applyCommand(errcode.OK, "", newOpen(2))
 	m.joinSites(getSites(1, 7), 1)
 	completeAttempt(5, "key", "a", "b")
-	require.Empty(t, getReason(version.Initial))
-	require.Equal(t, "the threshold is 3, but 2 old shares open key 0", getReason(version.Hashed))
+	require.Empty(t, getReason(version.V1))
+	require.Equal(t, "the threshold is 3, but 2 old shares open key 0", getReason(version.V2))
 
-	m.version = version.Hashed
+	m.version = version.V2
 	open := newOpen(3)
 	open.KeyId = 2
 	m.applyCommand(errcode.Conflict, "", open)
@@ -238,7 +238,7 @@ func TestRisenThresholdNeedsNewKeyAfterUpgrade(t *testing.T) {
 	m.applyCommand(errcode.Conflict, "", startDealing) // would not survive two losses
 	m.joinSites(getSites(5, 7), 0)
 	completeAttempt(7, "second key", "c", "d")
-	require.Empty(t, getReason(version.Hashed))
+	require.Empty(t, getReason(version.V2))
 
 	keys, err := keyepoch.GetKeys(m.tx)
 	require.NoError(t, err)

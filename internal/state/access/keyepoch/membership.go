@@ -18,7 +18,7 @@ func ApplyMembership(tx kv.Writer, entry kv.LogEntry, command *pb.MembershipComm
 	change, _ := membership.ParseChange(command.GetApproveSite().GetRequestId())
 	revokesGateway := command.GetRevokeCredentials().GetNodeRole() == string(principal.RoleGateway)
 	concernsKeys := revokesGateway || change.Kind == membership.ChangeAuthority || command.GetCompleteLeave() != nil
-	if entry.Version < version.Fenced || !concernsKeys {
+	if entry.Version < version.V3 || !concernsKeys {
 		return membership.Apply(tx, entry, command)
 	}
 	state, stateErr := GetState(tx)

@@ -51,7 +51,7 @@ func (m *machine) reshareKey(dealers []string, newHolders ...string) {
 
 func TestHolderLeavesOnlyAfterAResharing(t *testing.T) {
 	m := newMachine(t, 6)
-	m.version = version.Fenced
+	m.version = version.V3
 	m.generateKey()
 	leave := &pb.MembershipCommand_LeaveSite{LeaveSite: &pb.SiteRequest{Site: "site05"}}
 	require.NoError(t, m.applyMembership("site05", &pb.MembershipCommand{Command: leave}))
@@ -62,7 +62,7 @@ func TestHolderLeavesOnlyAfterAResharing(t *testing.T) {
 
 func TestExpulsionKeepsTheMarginOfTheKey(t *testing.T) {
 	m := newMachine(t, 5)
-	m.version = version.Fenced
+	m.version = version.V3
 	m.generateKey()
 	for _, site := range getSites(4, 5) {
 		m.approveChange(membership.Change{Site: site, Kind: membership.ChangeExpulsion})
@@ -85,7 +85,7 @@ func TestKeyIsResharedAfterAGatewayMayHaveBeenStolen(t *testing.T) {
 		},
 	} {
 		m := newMachine(t, 5)
-		m.version = version.Fenced
+		m.version = version.V3
 		m.generateKey()
 		revoke(m)
 		require.True(t, keyepoch.IsAttemptNeeded(keyepoch.ListKeys(m.getState()), 0, getSites(1, 5), 0), name)

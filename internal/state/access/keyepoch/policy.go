@@ -57,12 +57,12 @@ func NeedsLeavingSites(keys Keys, keyID uint64, eligibleSites []string) bool {
 }
 
 // ListNextHolders returns the sites that should hold the next epoch of the key with keyID, without excludedSites.
-// From version.Fenced on, that includes the leaving sites while the key needs them.
+// From version.V3 on, that includes the leaving sites while the key needs them.
 func ListNextHolders(
 	keys Keys, keyID uint64, directory *pb.Directory, excludedSites []string, activeVersion uint32,
 ) []string {
 	sites := RemoveSites(GetEligibleSites(directory), excludedSites)
-	if activeVersion >= version.Fenced && NeedsLeavingSites(keys, keyID, sites) {
+	if activeVersion >= version.V3 && NeedsLeavingSites(keys, keyID, sites) {
 		sites = append(sites, RemoveSites(ListLeavingSites(directory), excludedSites)...)
 	}
 	return sites
@@ -90,7 +90,7 @@ func GetLowestThreshold(key *pb.KeyEpoch) uint32 {
 func GetNewKeyReason(keys Keys, directory *pb.Directory) string {
 	key := keys.GetWriteKey()
 	switch {
-	case key == nil || version.Decode(directory.GetFederationVersion()) < version.Hashed:
+	case key == nil || version.Decode(directory.GetFederationVersion()) < version.V2:
 		return ""
 	case key.GetExpulsionIndex() < membership.GetLastExpulsionIndex(directory):
 		return fmt.Sprintf("an expelled site may have kept a share of key %d", key.GetKeyId())

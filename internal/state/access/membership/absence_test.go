@@ -17,7 +17,7 @@ func (f *approvalFixture) bookHour(site string, unrepairedSites ...string) errco
 
 func TestAbsentSiteCanBeDeclaredLostOnlyIfItIsSilent(t *testing.T) {
 	f := newApprovalFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	require.Zero(t, f.bookHour("g"))
 	declaration := &pb.MembershipCommand_DeclareSiteLost{DeclareSiteLost: &pb.SiteRequest{Site: "g"}}
 	require.Equal(t, errcode.Conflict, f.applyCommand("a", &pb.MembershipCommand{Command: declaration}))
@@ -28,7 +28,7 @@ func TestAbsentSiteCanBeDeclaredLostOnlyIfItIsSilent(t *testing.T) {
 
 func TestUnrepairedSitesCountAsAbsent(t *testing.T) {
 	f := newApprovalFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	require.Equal(t, errcode.Conflict, f.bookHour("g", "e", "f"))
 	require.Zero(t, f.bookHour("g", "f", "g"))
 	require.Equal(t, errcode.Conflict, f.bookHour("e", "f"))

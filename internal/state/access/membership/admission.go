@@ -220,7 +220,7 @@ func (t *transaction) approveSite(request *pb.ApproveSiteRequest) (*pb.SiteAdmis
 	if err := t.requireActorIsMember(); err != nil {
 		return nil, err
 	}
-	if change, isChange := ParseChange(request.RequestId); isChange && t.entry.Version >= version.Hashed {
+	if change, isChange := ParseChange(request.RequestId); isChange && t.entry.Version >= version.V2 {
 		return t.approveChange(change)
 	}
 	admission, err := GetAdmission(t, request.RequestId[:max(0, strings.LastIndex(request.RequestId, "-"))])

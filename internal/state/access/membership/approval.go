@@ -203,7 +203,7 @@ func (t *transaction) voidApprovals(site *pb.Site) error {
 	for _, key := range staleKeys {
 		err = errors.Join(err, t.Delete(key))
 	}
-	if err != nil || t.entry.Version < version.Fenced {
+	if err != nil || t.entry.Version < version.V3 {
 		return err
 	}
 	site.AdminRevocationIndex = t.entry.Index // Transfers and releases keep their approvals elsewhere.

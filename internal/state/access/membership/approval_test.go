@@ -21,7 +21,7 @@ type approvalFixture struct {
 }
 
 func newApprovalFixture(t *testing.T) *approvalFixture {
-	f := &approvalFixture{t, kv.NewMemory(), kv.LogEntry{Index: 100, TimeNanos: 100, Version: version.Hashed}}
+	f := &approvalFixture{t, kv.NewMemory(), kv.LogEntry{Index: 100, TimeNanos: 100, Version: version.V2}}
 	var sites []*pb.Site
 	for _, name := range "abcdefg" {
 		sites = append(sites, &pb.Site{Name: string(name)})
@@ -78,7 +78,7 @@ func TestApprovalsOfAReturnExpireAndWorkOnce(t *testing.T) {
 	f.leaveSite("g")
 	require.Equal(t, errcode.Denied, f.resumeSite("g"))
 
-	f.entry.Version = version.Initial
+	f.entry.Version = version.V1
 	require.Equal(t, errcode.NotFound, f.approveRequest("g-expel", "a"))
 	require.Zero(t, f.resumeSite("g"))
 }

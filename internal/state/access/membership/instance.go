@@ -89,7 +89,7 @@ func (t *transaction) selectInstance(request *pb.SelectInstanceRequest) (*pb.Nod
 	if err != nil {
 		return nil, err
 	}
-	if record.Holder == nil && (t.entry.Version < version.Fenced || record.Epoch == 0) {
+	if record.Holder == nil && (t.entry.Version < version.V3 || record.Epoch == 0) {
 		return nil, errcode.New(errcode.NotFound, "no instance of %s holds an epoch", node)
 	}
 	record.SelectedCopyId = request.CopyId
@@ -136,7 +136,7 @@ func (t *transaction) registerNode(request *pb.RegisterNodeRequest) (*pb.NodeRec
 		record.Generation = t.entry.Index
 	}
 	// A restore may have lost an earlier agent with this name, whose certificate would act for the new owner.
-	mayBeLost := t.entry.Version >= version.Fenced && raftgroup.IsLaterHistory(t.entry.Index, 0)
+	mayBeLost := t.entry.Version >= version.V3 && raftgroup.IsLaterHistory(t.entry.Index, 0)
 	if isAgent && (isInUse || mayBeLost) {
 		t.addRevocation(principal.RoleAgent, node.Name)
 		if _, err := t.saveDirectory(); err != nil {

@@ -22,7 +22,7 @@ func (f *approvalFixture) completeLeave(site string, checkedVersion uint64) errc
 
 func TestResumeCancelsALeaveAndKeepsALaterWindow(t *testing.T) {
 	f := newApprovalFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	require.Zero(t, f.applyCommand("g", &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{
 		BookAbsence: &pb.BookAbsenceRequest{Site: "g", StartNs: hourNanos, DurationNs: hourNanos},
 	}}))
@@ -36,7 +36,7 @@ func TestResumeCancelsALeaveAndKeepsALaterWindow(t *testing.T) {
 
 func TestResumeCancelsALeaveDuringAWindow(t *testing.T) {
 	f := newApprovalFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	require.Zero(t, f.applyCommand("g", &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{
 		BookAbsence: &pb.BookAbsenceRequest{Site: "g", DurationNs: hourNanos},
 	}}))
@@ -47,7 +47,7 @@ func TestResumeCancelsALeaveDuringAWindow(t *testing.T) {
 
 func TestLostSiteThatLeavesCanReturnUntilItsLeaveIsComplete(t *testing.T) {
 	f := newApprovalFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	setState := func(state pb.SiteState) {
 		site := f.getSite("g")
 		require.Zero(t, f.applyCommand("a", &pb.MembershipCommand{Command: &pb.MembershipCommand_SetSiteState{
@@ -68,14 +68,14 @@ func TestLostSiteThatLeavesCanReturnUntilItsLeaveIsComplete(t *testing.T) {
 
 func TestVoterIsNotExpelled(t *testing.T) {
 	f := newApprovalFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	require.Zero(t, f.approveRequest("a-expel", "b", "c", "d"))
 	require.Equal(t, errcode.Conflict, f.completeLeave("a", 0))
 }
 
 func TestBookingDoesNotDropAnotherWindow(t *testing.T) {
 	f := newApprovalFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	bookAbsence := func(startHour, hourCount int64) errcode.Code {
 		return f.applyCommand("g", &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{
 			BookAbsence: &pb.BookAbsenceRequest{Site: "g", StartNs: startHour * hourNanos, DurationNs: hourCount * hourNanos},
@@ -94,7 +94,7 @@ func TestBookingDoesNotDropAnotherWindow(t *testing.T) {
 func TestLeaveOfASiteThatWasDeclaredLostIsCancelledUntilItIsComplete(t *testing.T) {
 	for _, leavesFirst := range []bool{false, true} {
 		f := newApprovalFixture(t)
-		f.entry.Version = version.Fenced
+		f.entry.Version = version.V3
 		site := f.getSite("g")
 		require.Zero(t, f.applyCommand("a", &pb.MembershipCommand{Command: &pb.MembershipCommand_SetSiteState{
 			SetSiteState: &pb.SetSiteStateCommand{
@@ -124,7 +124,7 @@ func TestLeaveOfASiteThatWasDeclaredLostIsCancelledUntilItIsComplete(t *testing.
 
 func TestOnlyATopologyChangeInvalidatesACheckedDeparture(t *testing.T) {
 	f := newApprovalFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	require.Zero(t, f.approveRequest("f-expel", "a", "b", "c"))
 	require.Zero(t, f.approveRequest("g-expel", "a", "b", "c"))
 	changeOwnSite := func() {

@@ -166,7 +166,7 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 	case *pb.MembershipCommand_RegisterPublisher:
 		return t.registerPublisher(command.RegisterPublisher)
 	case *pb.MembershipCommand_RevokeCredentials:
-		if request := command.RevokeCredentials; request.GetNodeRole() != "" && t.entry.Version >= version.Hashed {
+		if request := command.RevokeCredentials; request.GetNodeRole() != "" && t.entry.Version >= version.V2 {
 			return t.revokeNode(principal.Role(request.NodeRole), request.Name)
 		}
 		return t.revokeCredentials(command.RevokeCredentials.GetName())
@@ -177,7 +177,7 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 
 func (t *transaction) saveDirectory() (*pb.Directory, error) {
 	t.directory.Version = t.entry.Index
-	if t.entry.Version >= version.Hashed {
+	if t.entry.Version >= version.V2 {
 		t.directory.FederationVersion = t.entry.Version
 	}
 	t.directory.PeakSiteCount = max(t.directory.PeakSiteCount, uint32(countSites(t.directory, isMember)))

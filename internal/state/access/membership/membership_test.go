@@ -390,7 +390,7 @@ func TestLeavesKeepFiveSites(t *testing.T) {
 
 func TestLeavesDoNotCountUnreachableSites(t *testing.T) {
 	m := newMachine(t, 6)
-	m.entry.Version = version.Hashed
+	m.entry.Version = version.V2
 	require.Equal(t, errcode.OK, m.setState("site04", unreachable))
 	require.Equal(t, errcode.Conflict, m.leaveSite("site06", "site06"))
 	require.Equal(t, errcode.OK, m.setState("site04", up))
@@ -402,7 +402,7 @@ func TestLeavesDoNotCountUnreachableSites(t *testing.T) {
 }
 
 func TestOutagesAreRecordedFromVersion2(t *testing.T) {
-	for federationVersion, expectedCount := range map[uint32]int{version.Initial: 0, version.Hashed: 1} {
+	for federationVersion, expectedCount := range map[uint32]int{version.V1: 0, version.V2: 1} {
 		m := newMachine(t, 5)
 		m.entry.Version = federationVersion
 		require.Equal(t, errcode.OK, m.setState("site04", unreachable))

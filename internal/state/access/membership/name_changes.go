@@ -14,7 +14,7 @@ const maxNameChangeCount = 1024
 
 // RecordNameChange adds change, which entry makes for a user of actorSite, to the directory.
 func RecordNameChange(tx kv.Writer, entry kv.LogEntry, actorSite string, change *pb.NameChange) error {
-	if entry.Version < version.Fenced {
+	if entry.Version < version.V3 {
 		return nil
 	}
 	directory, err := GetDirectory(tx)

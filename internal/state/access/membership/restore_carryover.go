@@ -168,7 +168,7 @@ func (c *carryOver) disableUsers(site, later *pb.Site) error {
 // recordDisabledUser keeps Site.disabled_users equal to the state of a user of the actor's site.
 func (t *transaction) recordDisabledUser(name string, isDisabled bool) error {
 	site := FindSite(t.directory, t.actorSite)
-	if t.entry.Version < version.Fenced || slices.Contains(site.DisabledUsers, name) == isDisabled {
+	if t.entry.Version < version.V3 || slices.Contains(site.DisabledUsers, name) == isDisabled {
 		return nil
 	}
 	site.DisabledUsers = slices.DeleteFunc(site.DisabledUsers, func(other string) bool { return other == name })

@@ -36,7 +36,7 @@ func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
 			&pb.CredentialRevocation{Role: "store", Name: "stolen", MinGeneration: math.MaxUint64})
 	}
 	newest := proto.CloneOf(older)
-	newest.Version, newest.FederationVersion = older.Version+1, version.Fenced
+	newest.Version, newest.FederationVersion = older.Version+1, version.V3
 	replaced, expelled, departed := newest.Sites[1], newest.Sites[2], newest.Sites[3]
 	replaced.CaCertificate, replaced.CoreAddress, replaced.Revocations = []byte("new"), "moved:7400", nil
 	expelled.ExpulsionIndex, expelled.Expelled = newest.Version, true
@@ -59,7 +59,7 @@ func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
 	}
 	restored, err := membership.GetDirectory(backup)
 	require.NoError(t, err)
-	require.Equal(t, version.Fenced, restored.LostFederationVersion)
+	require.Equal(t, version.V3, restored.LostFederationVersion)
 	require.Equal(t, "new", string(restored.Sites[1].CaCertificate))
 	require.Equal(t, "moved:7400", restored.Sites[1].CoreAddress)
 	require.True(t, membership.HasLeft(restored.Sites[3]))
@@ -106,7 +106,7 @@ func TestReadmittedSiteKeepsItsRevocations(t *testing.T) {
 	admission := &pb.SiteAdmission{}
 	_, err = kv.GetMessage(m.state, []byte("malater"), admission)
 	require.NoError(t, err)
-	m.entry.Version, admission.DeclaredVersion = version.Fenced, version.Fenced
+	m.entry.Version, admission.DeclaredVersion = version.V3, version.V3
 	require.NoError(t, kv.SetMessage(m.state, []byte("malater"), admission))
 	require.Zero(t, m.approveSite("site02", "later"))
 	for role, name := range map[principal.Role]string{principal.RoleAdmin: "admin", principal.RoleUser: "ada"} {
@@ -129,7 +129,7 @@ func TestRestoreDoesNotRepeatACancelledLeave(t *testing.T) {
 
 func TestRestoreRevivesNoPermissionToSignIn(t *testing.T) {
 	state := kv.NewMemory()
-	entry := kv.LogEntry{Version: version.Fenced}
+	entry := kv.LogEntry{Version: version.V3}
 	builder := &membershiptest.Builder{T: t, Execute: func(command *pb.MembershipCommand) ([]byte, error) {
 		entry.Index++
 		return membership.Apply(state, entry, command)

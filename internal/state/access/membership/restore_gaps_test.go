@@ -30,7 +30,7 @@ func TestUnknownEntriesOutliveTheirRestore(t *testing.T) {
 
 func TestRestoreOfAnyVersionSkipsTheGenerationsOfAnUndoneRestore(t *testing.T) {
 	m, undone := newMachine(t, 1), principal.Principal{Generation: 1 << 40}
-	entry := kv.LogEntry{Index: 1 << 42, Version: version.Hashed}
+	entry := kv.LogEntry{Index: 1 << 42, Version: version.V2}
 	require.NoError(t, membership.RecordSkippedIndexes(m.state, entry, m.entry.Index, 0, nil))
 	require.NoError(t, membership.PrepareRestore(m.state, entry, "site01"))
 	require.Zero(t, principal.ClearUndoneGeneration(undone, m.getDirectory()).Generation)

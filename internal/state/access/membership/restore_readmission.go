@@ -79,7 +79,7 @@ func ListSitesLostInRestores(reader kv.Reader, sinceNanos int64) (names []string
 func (t *transaction) restoreRevocations(site *pb.Site) error {
 	earlier := &pb.Site{}
 	found, err := kv.GetMessage(t, []byte(laterSitePrefix+site.Name), earlier)
-	if found && t.entry.Version >= version.Fenced && bytes.Equal(earlier.CaCertificate, site.CaCertificate) {
+	if found && t.entry.Version >= version.V3 && bytes.Equal(earlier.CaCertificate, site.CaCertificate) {
 		site.Revocations = earlier.Revocations
 	}
 	return err

@@ -92,7 +92,7 @@ func TestRestoreDoesNotReadmitASiteThatHasLeft(t *testing.T) {
 
 func TestEnrolmentRevokesAnAgentThatARestoreHasLost(t *testing.T) {
 	m := newMachine(t, 1)
-	m.entry.Version = version.Fenced
+	m.entry.Version = version.V3
 	m.AddUser("site01", "alice")
 	enrollAgent := func(key string) principal.Principal {
 		request := &pb.RegisterNodeRequest{

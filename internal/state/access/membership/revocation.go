@@ -45,7 +45,7 @@ func (t *transaction) revokeCredentials(name string) (_ *pb.Directory, err error
 		t.addRevocation(principal.RoleAdmin, name)
 		tokenPrefix := getMemberKey(userTokenPrefix, t.actorSite, "")
 		err = t.DeleteRange(tokenPrefix, kv.GetPrefixEnd(tokenPrefix))
-		if err == nil && t.entry.Version >= version.Fenced {
+		if err == nil && t.entry.Version >= version.V3 {
 			err = t.voidApprovals(FindSite(t.directory, t.actorSite))
 		}
 	} else {
@@ -78,7 +78,7 @@ func (t *transaction) revokeUser(name string) error {
 	if err != nil {
 		return err
 	}
-	if t.entry.Version >= version.Fenced {
+	if t.entry.Version >= version.V3 {
 		user.MayBindAccount = false
 		if user.Disabled {
 			user.AccountDigest = nil // `user enable` may give the name to another person.

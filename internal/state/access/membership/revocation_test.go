@@ -25,7 +25,7 @@ func TestRevocationEndsPendingPermissions(t *testing.T) {
 		"authority":      func(f *approvalFixture) { f.approveRequest(authority.FormatRequestID(), "a", "b", "c") },
 	} {
 		f := newApprovalFixture(t)
-		f.entry.Version = version.Fenced
+		f.entry.Version = version.V3
 		require.Zero(t, f.applyCommand("g", &pb.MembershipCommand{Command: &pb.MembershipCommand_AddUser{
 			AddUser: &pb.AddUserRequest{Name: "alice", TokenPublicKey: make([]byte, 32), LifetimeNs: 1, AllowsSignIn: true},
 		}}))

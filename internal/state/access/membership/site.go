@@ -74,7 +74,7 @@ func (t *transaction) changeState(site *pb.Site, state pb.SiteState) (*pb.Direct
 
 // recordOutage adds the state of site, which ends now, to its downtime.
 func (t *transaction) recordOutage(site *pb.Site) {
-	if t.entry.Version >= version.Hashed && (site.State == pb.SiteState_SITE_STATE_UNREACHABLE || !isMember(site)) {
+	if t.entry.Version >= version.V2 && (site.State == pb.SiteState_SITE_STATE_UNREACHABLE || !isMember(site)) {
 		gracePeriod := time.Duration(t.directory.RepairGracePeriodNs)
 		site.Outages = downtime.RecordOutage(site.Outages, site.StateSinceNs, t.entry.TimeNanos, gracePeriod)
 	}
@@ -141,7 +141,7 @@ func (t *transaction) bookAbsence(request *pb.BookAbsenceRequest, unrepairedSite
 	// A site has one window. A booking may change it, but not drop it or end it now.
 	isRunning := GetPresentState(site, t.entry.TimeNanos) == pb.SiteState_SITE_STATE_AWAY
 	dropsWindow := start >= site.AwayEndNs || end <= site.AwayStartNs || isRunning && start > t.entry.TimeNanos
-	if t.entry.Version >= version.Fenced && site.AwayEndNs > t.entry.TimeNanos && dropsWindow {
+	if t.entry.Version >= version.V3 && site.AwayEndNs > t.entry.TimeNanos && dropsWindow {
 		return nil, errcode.New(errcode.Conflict, "site %s already has a window from %s to %s; "+
 			"book the next one after it, or cancel it with 'fedstore site resume %[1]s'",
 			site.Name, formatTime(site.AwayStartNs), formatTime(site.AwayEndNs))
@@ -181,7 +181,7 @@ func (t *transaction) resumeSite(name string) (*pb.Directory, error) {
 			return nil, err
 		}
 	}
-	if HasLeft(site) && t.entry.Version >= version.Hashed {
+	if HasLeft(site) && t.entry.Version >= version.V2 {
 		err = t.consumeReturnApprovals(site)
 	} else {
 		err = requireNotExpelled(site)
@@ -191,9 +191,9 @@ func (t *transaction) resumeSite(name string) (*pb.Directory, error) {
 	}
 	// Before version 3, ending an absence does not also cancel a request to leave. A site whose expulsion waits for its
 	// fragments returns only to drain.
-	isWindowLater := t.entry.Version >= version.Fenced && site.AwayStartNs > t.entry.TimeNanos
+	isWindowLater := t.entry.Version >= version.V3 && site.AwayStartNs > t.entry.TimeNanos
 	cancelsLeave := site.Leaving && site.ExpulsionIndex == 0 &&
-		(site.AwayEndNs <= t.entry.TimeNanos || t.entry.Version >= version.Fenced)
+		(site.AwayEndNs <= t.entry.TimeNanos || t.entry.Version >= version.V3)
 	if !cancelsLeave || !isWindowLater {
 		site.AwayStartNs, site.AwayEndNs = 0, 0
 	}
@@ -211,16 +211,16 @@ func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !isMember(site) && t.entry.Version >= version.Fenced {
+	if !isMember(site) && t.entry.Version >= version.V3 {
 		site.IsLeavePending = site.Retired && !site.Expelled && !HasLeft(site)
 		site.Leaving = true // Until completeLeave, it can return with its fragments and key shares.
 		return t.saveDirectory()
 	}
 	if !isMember(site) {
-		site.Retired, site.Leaving = true, site.Leaving || t.entry.Version >= version.Hashed
+		site.Retired, site.Leaving = true, site.Leaving || t.entry.Version >= version.V2
 		return t.saveDirectory()
 	}
-	if !site.Leaving && t.entry.Version >= version.Hashed {
+	if !site.Leaving && t.entry.Version >= version.V2 {
 		if err := CheckRemainingSites(t.directory, name); err != nil {
 			return nil, err
 		}
@@ -283,14 +283,14 @@ func (t *transaction) completeLeave(name string, checkedVersion uint64) (*pb.Dir
 		return nil, errcode.New(errcode.Conflict, "the departure of site %s was checked at directory version %d, not %d",
 			name, checkedVersion, t.directory.Version)
 	}
-	if t.entry.Version >= version.Fenced && slices.Contains(t.directory.Voters, name) {
+	if t.entry.Version >= version.V3 && slices.Contains(t.directory.Voters, name) {
 		return nil, errcode.New(errcode.Conflict, "site %s is still a voter", name)
 	}
 	if site.ExpulsionIndex != 0 {
 		site.Retired, site.Expelled = true, true
 		return t.changeState(site, pb.SiteState_SITE_STATE_LOST)
 	}
-	if t.entry.Version >= version.Hashed {
+	if t.entry.Version >= version.V2 {
 		if err := CheckRemainingSites(t.directory, name); err != nil {
 			return nil, err
 		}
@@ -311,7 +311,7 @@ func (t *transaction) declareSiteLost(name string, isSilent bool) (*pb.Directory
 	if site.State != pb.SiteState_SITE_STATE_UNREACHABLE && !isAwayAndSilent && isMember(site) {
 		return nil, errcode.New(errcode.Conflict, "site %s is %s; only an unreachable site can be declared lost", name, FormatState(site.State))
 	}
-	if t.entry.Version >= version.Fenced {
+	if t.entry.Version >= version.V3 {
 		site.IsLeavePending = site.Leaving && site.ExpulsionIndex == 0 && !HasLeft(site)
 	}
 	site.Retired = true

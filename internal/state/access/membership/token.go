@@ -50,7 +50,7 @@ func (t *transaction) useToken(token *pb.TokenRecord, message, signature []byte)
 		return errcode.New(errcode.Denied, "the token has already been used; ask for a new one")
 	case t.entry.TimeNanos >= token.ExpiresNs:
 		return errcode.New(errcode.Denied, "the token expired at %s; ask for a new one", formatTime(token.ExpiresNs))
-	case t.entry.Version >= version.Hashed &&
+	case t.entry.Version >= version.V2 &&
 		kv.IsFutureTime(token.ExpiresNs-int64(MaxTokenLifetime), t.entry.TimeNanos):
 		return errcode.New(errcode.Denied, "a wrong clock gave the token the expiry %s; ask for a new one",
 			formatTime(token.ExpiresNs))

@@ -25,7 +25,7 @@ func (t *transaction) hasTopologyOf(checkedVersion uint64) bool {
 // earlier directory or no actor, and always begin a new topology.
 func (t *transaction) updateTopologyVersion() error {
 	t.directory.TopologyVersion = 0
-	if t.entry.Version < version.Fenced || t.actorSite == "" {
+	if t.entry.Version < version.V3 || t.actorSite == "" {
 		return nil
 	}
 	stored := &pb.Directory{}

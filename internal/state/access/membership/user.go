@@ -105,7 +105,7 @@ func (t *transaction) addUser(request *pb.AddUserRequest) (*pb.User, error) {
 	user, err := t.getEnabledUser(request.Name)
 	isNew := errcode.Get(err) == errcode.NotFound
 	if isNew {
-		user = &pb.User{Address: request.Name + "@" + t.actorSite, MayBindAccount: t.entry.Version >= version.Hashed}
+		user = &pb.User{Address: request.Name + "@" + t.actorSite, MayBindAccount: t.entry.Version >= version.V2}
 		user, err = t.saveUser(request.Name, user)
 	}
 	if err != nil {
@@ -159,7 +159,7 @@ func (t *transaction) setUserDisabled(request *pb.SetUserDisabledRequest) (*pb.U
 	}
 	if user.Disabled = request.Disabled; user.Disabled {
 		user.MayBindAccount = false
-		if t.entry.Version < version.Hashed {
+		if t.entry.Version < version.V2 {
 			user.AccountDigest = nil
 		}
 		if err := t.Delete(getMemberKey(userTokenPrefix, t.actorSite, request.Name)); err != nil {
@@ -214,7 +214,7 @@ func (t *transaction) signInUser(request *pb.SignInUserRequest) (*pb.User, error
 	switch {
 	case err != nil:
 		return nil, err
-	case len(user.AccountDigest) == 0 && !user.MayBindAccount && t.entry.Version >= version.Hashed:
+	case len(user.AccountDigest) == 0 && !user.MayBindAccount && t.entry.Version >= version.V2:
 		return nil, errcode.New(errcode.Denied, "user %s exists without an account at the identity provider; if it is yours, "+
 			"ask the site's administrator to run 'fedstore user add %s --allow-sign-in'", user.Address, request.Name)
 	case len(user.AccountDigest) == 0:
@@ -229,7 +229,7 @@ func (t *transaction) signInUser(request *pb.SignInUserRequest) (*pb.User, error
 	return t.saveSession(request, user)
 }
 
-// saveSession stores the session of request, which has one only from version.Fenced on. It keeps user.Version.
+// saveSession stores the session of request, which has one only from version.V3 on. It keeps user.Version.
 func (t *transaction) saveSession(request *pb.SignInUserRequest, user *pb.User) (*pb.User, error) {
 	if len(request.SealedSession) == 0 {
 		return user, nil

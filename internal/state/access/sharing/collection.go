@@ -99,7 +99,7 @@ func selectRegion(reader kv.Reader, siteName, region string) (string, error) {
 func (m *mutation) unpublishCollection() (*pb.SharingResult, error) {
 	collection, err := GetOwnedCollection(m.tx, m.command.User, m.command.Name)
 	// A restore can leave a collection unpublished for its agent to publish again. A higher incarnation prevents that.
-	if err != nil || collection.Unpublished && m.entry.Version < version.Fenced {
+	if err != nil || collection.Unpublished && m.entry.Version < version.V3 {
 		return &pb.SharingResult{Collection: collection}, err
 	}
 	collection.Unpublished = true

@@ -25,7 +25,7 @@ func (m *mutation) saveRevocation(project *pb.Project, record *pb.AuditRecord) (
 // saveUserRevocation is saveProject for a change that takes access away from record.TargetUser. It fences
 // the earlier requests by and for that user.
 func (m *mutation) saveUserRevocation(project *pb.Project, record *pb.AuditRecord) (*pb.SharingResult, error) {
-	if m.entry.Version < version.Hashed {
+	if m.entry.Version < version.V2 {
 		return m.saveRevocation(project, record)
 	}
 	value := binary.BigEndian.AppendUint64(nil, project.Version+1)
@@ -38,7 +38,7 @@ func (m *mutation) saveUserRevocation(project *pb.Project, record *pb.AuditRecor
 // saveRemoval is saveProject after appendItemChange has stored removals. It fences the earlier additions
 // of overlapping paths.
 func (m *mutation) saveRemoval(project *pb.Project, record *pb.AuditRecord) (*pb.SharingResult, error) {
-	if m.entry.Version < version.Hashed {
+	if m.entry.Version < version.V2 {
 		return m.saveRevocation(project, record)
 	}
 	project.RemovalVersion = project.Version + 1

@@ -15,7 +15,7 @@ const readerRole, managerRole = pb.GrantRole_GRANT_ROLE_READER, pb.GrantRole_GRA
 
 func newActivatedFixture(t *testing.T) *fixture {
 	f := newFixture(t)
-	f.entry.Version = version.Hashed
+	f.entry.Version = version.V2
 	return f
 }
 
@@ -59,7 +59,7 @@ func TestRevocationOfVersion1FencesAfterActivation(t *testing.T) {
 	grant := newGrant(reader, readerRole, 0)
 	grant.ReadVersion = f.project.Version
 	f.requireCode(errcode.OK, owner, "study", newRevocation(reader))
-	f.entry.Version = version.Hashed
+	f.entry.Version = version.V2
 	f.requireCode(errcode.Conflict, owner, "study", grant)
 }
 
@@ -85,7 +85,7 @@ func TestHistoryHasEveryRemovedPath(t *testing.T) {
 				f.requireCode(errcode.OK, owner, "study", freezeCommand)
 			}
 			if i == 3 {
-				f.entry.Version = version.Hashed
+				f.entry.Version = version.V2
 			}
 			removal := &pb.ProjectRemoval{}
 			for range pathCount {

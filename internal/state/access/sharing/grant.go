@@ -67,7 +67,7 @@ func (m *mutation) addGrant(grant *pb.Grant) (*pb.SharingResult, error) {
 			return nil, err
 		}
 	}
-	if m.entry.Version >= version.Hashed {
+	if m.entry.Version >= version.V2 {
 		if err := CheckDelegation(m.tx, project, m.command.User, grant); err != nil {
 			return nil, err
 		}
@@ -91,7 +91,7 @@ func (m *mutation) addGrant(grant *pb.Grant) (*pb.SharingResult, error) {
 	if previous != nil && isNarrower(grant, previous) {
 		save = m.saveUserRevocation
 	}
-	if m.entry.Version < version.Hashed {
+	if m.entry.Version < version.V2 {
 		return save(project, record)
 	}
 	record.ExpiresNs = grant.ExpiresNs

@@ -30,7 +30,7 @@ func (f *fixture) publishLinkEvents(rules []*pb.PathRule, events ...*pb.LinkEven
 
 func TestRemovalStoresNothingForItsOrphans(t *testing.T) {
 	f := newFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	var events []*pb.LinkEvent
 	for number := range 1000 {
 		target := fmt.Sprint("objects/", number)

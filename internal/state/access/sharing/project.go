@@ -104,7 +104,7 @@ func (m *mutation) publishStage(stage *pb.ProjectStage) (*pb.SharingResult, erro
 
 func (m *mutation) newAdditionRecord(stage *pb.ProjectStage) *pb.AuditRecord {
 	record := &pb.AuditRecord{Action: "add", Paths: stage.Paths, OmittedPathCount: stage.OmittedPathCount}
-	if m.entry.Version >= version.Hashed {
+	if m.entry.Version >= version.V2 {
 		record.StageId, record.Paths = stage.Id, stage.Paths[:min(len(stage.Paths), MaxHistoryPathCount)]
 		record.OmittedPathCount += uint64(len(stage.Paths) - len(record.Paths))
 	}
@@ -168,13 +168,13 @@ func (m *mutation) removeItems(paths []*pb.ProjectPath, tagName string) (*pb.Sha
 	var withdrawals []*pb.ProjectItemChange_Removal
 	for _, path := range paths {
 		collection := collectionsByName[path.Collection]
-		mayWithdraw := MayWithdraw(access.User, project, collection) || m.entry.Version < version.Fenced
+		mayWithdraw := MayWithdraw(access.User, project, collection) || m.entry.Version < version.V3
 		switch isOwner := collection.GetOwner() == access.User; {
 		case !isOwner && access.Role == RoleNone:
 			return nil, hiddenErr
 		case !isOwner && access.Role < RoleManager:
 			return nil, access.RequireRole(RoleManager)
-		case !isOwner && collection != nil && project.Frozen && m.entry.Version >= version.Hashed:
+		case !isOwner && collection != nil && project.Frozen && m.entry.Version >= version.V2:
 			return nil, errcode.New(errcode.Denied, "project %q is frozen, so only the owner of collection %q withdraws its files",
 				project.Name, collection.Name)
 		case collection == nil:
@@ -196,7 +196,7 @@ func (m *mutation) removeItems(paths []*pb.ProjectPath, tagName string) (*pb.Sha
 		}
 	}
 	record.OmittedPathCount = uint64(len(paths) - len(record.Paths))
-	if m.entry.Version < version.Hashed && project.Frozen {
+	if m.entry.Version < version.V2 && project.Frozen {
 		return nil, CheckUnfrozen(project)
 	}
 	if err := m.withdrawItems(project, tagName, withdrawals); err != nil {
@@ -225,7 +225,7 @@ func (m *mutation) appendItemChange(project *pb.Project, change *pb.ProjectItemC
 func (m *mutation) saveProject(project *pb.Project, record *pb.AuditRecord) (*pb.SharingResult, error) {
 	project.Version++
 	record.Name, record.IsProject = project.Name, true
-	if m.entry.Version >= version.Hashed {
+	if m.entry.Version >= version.V2 {
 		record.ProjectVersion = project.Version
 	}
 	err := m.appendHistory(project.Id, record)

@@ -36,7 +36,7 @@ func TestRestoreKeepsLaterRemovals(t *testing.T) {
 	for _, scenario := range []string{"open", "frozen", "frozen later", "tagged", "tag deleted later"} {
 		t.Run(scenario, func(t *testing.T) {
 			f := newFixture(t)
-			f.entry.Version = version.Hashed
+			f.entry.Version = version.V2
 			var tag *pb.Tag
 			switch scenario {
 			case "frozen":

@@ -12,7 +12,7 @@ import (
 
 func TestSecondRestoreComparesWhatAnotherHistoryMirrored(t *testing.T) {
 	f := newFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	addDirectories := func(paths ...string) (*pb.Project, *pb.Collection) {
 		f.requireCode(errcode.OK, owner, "paper", newCreation())
 		collection := f.requireCode(errcode.OK, owner, "survey", newRegistration("owner-agent", "/survey", "")).Collection

@@ -14,7 +14,7 @@ import (
 
 func TestRestoreTakesTransfersAndUnpublicationsFromACachedDirectory(t *testing.T) {
 	f := newFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	backup, backupIndex := f.state.Clone(), f.entry.Index
 	f.requireCode(errcode.OK, owner, "data", unpublishCommand)
 	earlier, err := membership.GetDirectory(f.state)
@@ -40,7 +40,7 @@ func TestRestoreTakesTransfersAndUnpublicationsFromACachedDirectory(t *testing.T
 }
 
 func TestUnpublishOfAnUnpublishedCollectionSupersedesTheAgentsRecord(t *testing.T) {
-	for federationVersion, expected := range map[uint32]uint64{version.Hashed: 1, version.Fenced: 2} {
+	for federationVersion, expected := range map[uint32]uint64{version.V2: 1, version.V3: 2} {
 		f := newFixture(t)
 		f.entry.Version = federationVersion
 		f.requireCode(errcode.OK, owner, "data", unpublishCommand)
@@ -50,7 +50,7 @@ func TestUnpublishOfAnUnpublishedCollectionSupersedesTheAgentsRecord(t *testing.
 
 func TestRestoreRepeatsOnlyTheNameChangesThatNoReplicaHasSuperseded(t *testing.T) {
 	f := newFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	backup, backupIndex := f.state.Clone(), f.entry.Index
 	f.requireCode(errcode.OK, owner, "data", newTransfer(manager))
 	f.requireCode(errcode.OK, owner, "study", newTransfer(reader))

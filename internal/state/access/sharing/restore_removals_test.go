@@ -19,7 +19,7 @@ func TestSecondRestoreKeepsARemovalFromAnotherHistory(t *testing.T) {
 func checkRemovalBetweenRestores(t *testing.T, scenario string) {
 	const stageID = 2
 	f := newFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	registerCollection := func(user string) uint64 {
 		return f.requireCode(errcode.OK, user, "survey", newRegistration("owner-agent", "/survey", "")).Collection.Id
 	}

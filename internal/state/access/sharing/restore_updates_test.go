@@ -11,7 +11,7 @@ import (
 
 func TestRestoreForgetsTheLinksThatItHides(t *testing.T) {
 	f := newFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	collectionID := f.project.CollectionIds[0]
 	const link, target = pb.LinkEventKind_LINK_EVENT_KIND_LINK, pb.LinkEventKind_LINK_EVENT_KIND_TARGET
 	file, tree := []byte("file"), []byte("tree")

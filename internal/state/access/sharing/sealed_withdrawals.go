@@ -55,7 +55,7 @@ func newWithdrawalCipher(key []byte) (cipher.AEAD, error) {
 
 // sealWithdrawal records in the directory the withdrawal, if any, that has made the current version of project.
 func (m *mutation) sealWithdrawal(project *pb.Project, record *pb.AuditRecord) error {
-	if m.entry.Version < version.Fenced || m.command.User == project.Owner {
+	if m.entry.Version < version.V3 || m.command.User == project.Owner {
 		return nil
 	}
 	details := &pb.WithdrawalDetails{Record: proto.CloneOf(record), Withdrawal: &pb.ProjectWithdrawal{}}

@@ -17,7 +17,7 @@ import (
 // newContributorFixture has a tagged project of the manager, with the owner's collection.
 func newContributorFixture(t *testing.T) (*fixture, *pb.Tag) {
 	f := newFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	tag := f.holdProject("v1")
 	f.requireCode(errcode.OK, owner, "study", newTransfer(manager))
 	return f, tag
@@ -82,11 +82,11 @@ func TestRestoreTakesAWithdrawalFromACachedDirectory(t *testing.T) {
 func TestSealedWithdrawalsAreBoundedAndNeedTheFirstStage(t *testing.T) {
 	f, _ := newContributorFixture(t)
 	f.requireCode(errcode.OK, manager, "study", newRemoval("data", "by-project-owner"))
-	f.entry.Version = version.Hashed
+	f.entry.Version = version.V2
 	f.requireCode(errcode.OK, owner, "study", newRemoval("data", "under-version-2"))
 	require.Empty(t, f.getDirectory().SealedWithdrawals)
 
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	for range 100 {
 		f.requireCode(errcode.OK, owner, "study", newRemoval("data", strings.Repeat("directory/", 100)+"file"))
 	}

@@ -118,9 +118,9 @@ func (m *mutation) acceptHold(held *pb.HeldVersion) (*pb.SharingResult, error) {
 	return result, err
 }
 
-// freezeWithoutHold is the freeze of version.Initial, whose projects get their holds after the activation.
+// freezeWithoutHold is the freeze of version.V1, whose projects get their holds after the activation.
 func (m *mutation) freezeWithoutHold() (*pb.SharingResult, error) {
-	if m.entry.Version >= version.Hashed {
+	if m.entry.Version >= version.V2 {
 		return nil, errcode.New(errcode.Conflict, "federation version %d was activated during the freeze: run it again",
 			m.entry.Version)
 	}

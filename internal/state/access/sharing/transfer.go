@@ -73,7 +73,7 @@ func GetAbandonedName(reader kv.Reader, directory *pb.Directory, adminSite, name
 		return nil, cmp.Or(err, refusal)
 	}
 	owner, ownerErr := membership.GetUser(reader, access.getOwner())
-	if errcode.Get(ownerErr) == errcode.NotFound && directory.FederationVersion >= version.Fenced {
+	if errcode.Get(ownerErr) == errcode.NotFound && directory.FederationVersion >= version.V3 {
 		ownerErr = nil // A restore keeps the transfer to a user whom the backup lacks.
 	}
 	if err = cmp.Or(err, ownerErr); err != nil {
@@ -111,7 +111,7 @@ func (m *mutation) approveTransfer(approval *pb.TransferApproval) (*pb.SharingRe
 		var other pb.TransferApproval
 		err := decodeValue(key, value, &other)
 		isExpired := m.entry.TimeNanos-other.TimeNs >= int64(membership.ApprovalLifetime) ||
-			m.entry.Version >= version.Hashed && kv.IsFutureTime(other.TimeNs, m.entry.TimeNanos)
+			m.entry.Version >= version.V2 && kv.IsFutureTime(other.TimeNs, m.entry.TimeNanos)
 		isVoid := other.AdminRevocationIndex != membership.FindSite(directory, other.Site).GetAdminRevocationIndex()
 		if other.NewOwner == approval.NewOwner && !isExpired && !isVoid && isApprover(directory, other.Site) {
 			missingCount--

@@ -14,7 +14,7 @@ import (
 
 func TestTransferApprovalOfRevokedAdministratorsIsVoid(t *testing.T) {
 	f := newFixture(t)
-	f.entry.Version = version.Fenced
+	f.entry.Version = version.V3
 	approveTransfer := func(site string) (missingCount uint32) {
 		approval := &pb.SharingCommand_ApproveTransfer{ApproveTransfer: &pb.TransferApproval{Site: site, NewOwner: reader}}
 		return f.requireCode(errcode.OK, "admin@"+site, "study", &pb.SharingCommand{Command: approval}).MissingApprovalCount
@@ -43,7 +43,7 @@ func TestAdministratorsTransferANameWhoseOwnerARestoreHasLost(t *testing.T) {
 		directory.Sites = append(directory.Sites, &pb.Site{Name: "lost", State: pb.SiteState_SITE_STATE_LOST})
 		_, err = GetAbandonedName(f.state, directory, "site01", "data")
 		require.Equal(t, errcode.NotFound, errcode.Get(err), "released versions keep their result")
-		directory.FederationVersion = version.Fenced
+		directory.FederationVersion = version.V3
 		_, err = GetAbandonedName(f.state, directory, "site01", "data")
 		require.Equal(t, expectedCode, errcode.Get(err), lostOwner)
 	}

@@ -33,7 +33,7 @@ func (m *mutation) withdrawItems(project *pb.Project, tagName string, paths []*p
 		withdrawal.TagId = tag.Id
 	}
 	// Without holds, the record serves the restore of a backup from another history, which may have tags.
-	if len(paths) == 0 || !NeedsHolds(project) && m.entry.Version < version.Fenced {
+	if len(paths) == 0 || !NeedsHolds(project) && m.entry.Version < version.V3 {
 		return nil
 	}
 	if NeedsHolds(project) {

@@ -94,7 +94,7 @@ func runSchedule(seed uint64, federationVersion uint32) (map[string]int, error) 
 	random := rand.New(rand.NewPCG(seed, 0))
 	log := &lossyLog{random: random, isLossy: true, state: kv.NewMemory(), views: []View{{Reader: kv.NewMemory()}}}
 	newWorkload := NewWorkload
-	if federationVersion >= version.Hashed {
+	if federationVersion >= version.V2 {
 		log.version, newWorkload = federationVersion, NewBlobWorkload
 	}
 	workload := newWorkload(log, random)
@@ -169,8 +169,8 @@ func TestSchedulesOnLossyLog(t *testing.T) {
 }
 
 func TestBlobSchedulesOnLossyLog(t *testing.T) {
-	t.Run("version 2", func(t *testing.T) { runBlobSchedules(t, version.Hashed) })
-	t.Run("version 3", func(t *testing.T) { runBlobSchedules(t, version.Fenced) })
+	t.Run("version 2", func(t *testing.T) { runBlobSchedules(t, version.V2) })
+	t.Run("version 3", func(t *testing.T) { runBlobSchedules(t, version.V3) })
 }
 
 func runBlobSchedules(t *testing.T, federationVersion uint32) {
@@ -184,7 +184,7 @@ func runBlobSchedules(t *testing.T, federationVersion uint32) {
 }
 
 func TestSeedDeterminesSchedule(t *testing.T) {
-	for _, federationVersion := range []uint32{1, version.Hashed, version.Fenced} {
+	for _, federationVersion := range []uint32{1, version.V2, version.V3} {
 		expected, err := runSchedule(7, federationVersion)
 		require.NoError(t, err)
 		actual, err := runSchedule(7, federationVersion)
