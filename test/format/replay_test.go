@@ -31,7 +31,7 @@ import (
 )
 
 // lastReleasedVersion is the highest federation version whose log and digests are final.
-const lastReleasedVersion = version.V2
+const lastReleasedVersion = version.V3
 
 var updatesDigests = flag.Bool("update-digests", false, "rewrite the digests of unreleased federation versions")
 
@@ -334,30 +334,37 @@ func readLogs(t *testing.T, logVersion uint32) (logs []*recordedLog) {
 	return logs
 }
 
+// requireDigests replays the log of logVersion, and adds the kinds of its accepted commands to acceptedKinds.
+func requireDigests(t *testing.T, logVersion uint32, acceptedKinds map[string]bool) {
+	actual := replayLogs(t, readLogs(t, logVersion), acceptedKinds)
+	advice := "tie the change of Apply to a later federation version"
+	if logVersion > lastReleasedVersion {
+		advice = "if the change of Apply is intended, run this test with -update-digests"
+		if *updatesDigests {
+			require.NoError(t, os.WriteFile(getLogPath(logVersion, "digests"), []byte(actual), 0o644))
+		}
+	}
+	expected, err := os.ReadFile(getLogPath(logVersion, "digests"))
+	require.NoError(t, err)
+	if string(expected) != actual {
+		expectedLines := strings.Split(string(expected), "\n")
+		isExpected := func(line string) bool { return slices.Contains(expectedLines, line) }
+		newLines := slices.DeleteFunc(strings.Split(actual, "\n"), isExpected)
+		t.Errorf("the log of version %d gives other digests; %s. These lines are not in %s:\n%s",
+			logVersion, advice, getLogPath(logVersion, "digests"), strings.Join(newLines, "\n"))
+	}
+}
+
 func TestReplayGivesTheRecordedDigests(t *testing.T) {
 	acceptedKinds := map[string]bool{}
 	for logVersion := version.V1; logVersion <= version.Supported; logVersion++ {
-		actual := replayLogs(t, readLogs(t, logVersion), acceptedKinds)
-		advice := "tie the change of Apply to a later federation version"
-		if logVersion > lastReleasedVersion {
-			advice = "if the change of Apply is intended, run this test with -update-digests"
-			if *updatesDigests {
-				require.NoError(t, os.WriteFile(getLogPath(logVersion, "digests"), []byte(actual), 0o644))
+		t.Run(fmt.Sprint("v", logVersion), func(t *testing.T) { requireDigests(t, logVersion, acceptedKinds) })
+	}
+	t.Run("every kind of command", func(t *testing.T) {
+		for _, group := range []raftgroup.ID{raftgroup.Access, raftgroup.Durability, raftgroup.Durability + 1} {
+			for _, kind := range listKinds(newCommand(group).Descriptor()) {
+				assert.True(t, acceptedKinds[kind], "no log has an accepted %s; run TestRecordLog with -record-log", kind)
 			}
 		}
-		expected, err := os.ReadFile(getLogPath(logVersion, "digests"))
-		require.NoError(t, err)
-		if string(expected) != actual {
-			expectedLines := strings.Split(string(expected), "\n")
-			isExpected := func(line string) bool { return slices.Contains(expectedLines, line) }
-			newLines := slices.DeleteFunc(strings.Split(actual, "\n"), isExpected)
-			t.Errorf("the log of version %d gives other digests; %s. These lines are not in %s:\n%s",
-				logVersion, advice, getLogPath(logVersion, "digests"), strings.Join(newLines, "\n"))
-		}
-	}
-	for _, group := range []raftgroup.ID{raftgroup.Access, raftgroup.Durability, raftgroup.Durability + 1} {
-		for _, kind := range listKinds(newCommand(group).Descriptor()) {
-			assert.True(t, acceptedKinds[kind], "no log has an accepted %s; run TestRecordLog with -record-log", kind)
-		}
-	}
+	})
 }

@@ -10,8 +10,10 @@ const (
 	V2 uint32 = 2
 	// V3 rejects late commands, and checks the conditions of each irreversible step in Apply.
 	V3 uint32 = 3
-	// Supported is the highest version that this build supports. It runs beside every earlier one.
-	Supported = V3
+	// V4 suspends access after a restore, indexes link targets, and adds parity to each fragment file.
+	V4 uint32 = 4
+	// Supported is the highest version that this build supports.
+	Supported = V4
 )
 
 // Decode returns the version that a field stands for, which is V1 if it is absent.
