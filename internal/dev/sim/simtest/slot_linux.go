@@ -11,7 +11,7 @@ import (
 )
 
 // coresPerFederation keeps concurrent federations from starving each other of CPU.
-const coresPerFederation = 4
+const coresPerFederation = 2
 
 // AcquireSlot blocks until the test may run a federation, and holds the slot until the test ends.
 // A slot is an abstract Unix socket named after a CPU, so the limit covers all test processes with
