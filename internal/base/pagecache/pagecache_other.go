@@ -1,0 +1,9 @@
+//go:build !linux
+
+package pagecache
+
+// EvictPages does nothing on this platform.
+func EvictPages(File) error { return nil }
+
+// DisableReadAhead does nothing on this platform.
+func DisableReadAhead(File) {}
