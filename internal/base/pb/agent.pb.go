@@ -39,7 +39,11 @@ type PublishRequest struct {
 	// If set, an agent with another key refuses: root is a path on the machine of that enrolment.
 	ExpectedPublicKey []byte `protobuf:"bytes,40,opt,name=expected_public_key,json=expectedPublicKey,proto3" json:"expected_public_key,omitempty"`
 	// The directory that the root's path names on the caller's machine. An agent that has another there refuses.
-	CallerRoot    *DirectoryIdentity `protobuf:"bytes,41,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
+	CallerRoot *DirectoryIdentity `protobuf:"bytes,41,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
+	// Hashes every file, also one whose attributes are unchanged. Needs Agent.Republish.
+	Rehash bool `protobuf:"varint,80,opt,name=rehash,proto3" json:"rehash,omitempty"`
+	// Binds an existing collection to this agent and root. Needs Agent.Republish.
+	Move          bool `protobuf:"varint,81,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +146,20 @@ func (x *PublishRequest) GetCallerRoot() *DirectoryIdentity {
 		return x.CallerRoot
 	}
 	return nil
+}
+
+func (x *PublishRequest) GetRehash() bool {
+	if x != nil {
+		return x.Rehash
+	}
+	return false
+}
+
+func (x *PublishRequest) GetMove() bool {
+	if x != nil {
+		return x.Move
+	}
+	return false
 }
 
 // PublishProgress has cumulative counts. failures, warnings and positions are new since the last
@@ -742,7 +760,7 @@ var File_fedstore_v1_agent_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1afedstore/v1/scanning.proto\"\xfd\x02\n" +
+	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1afedstore/v1/scanning.proto\"\xa9\x03\n" +
 	"\x0ePublishRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
@@ -754,7 +772,9 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x11confirm_deletions\x18\x06 \x01(\bR\x10confirmDeletions\x12.\n" +
 	"\x13expected_public_key\x18( \x01(\fR\x11expectedPublicKey\x12?\n" +
 	"\vcaller_root\x18) \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
-	"callerRoot\"\xb6\x04\n" +
+	"callerRoot\x12\x16\n" +
+	"\x06rehash\x18P \x01(\bR\x06rehash\x12\x12\n" +
+	"\x04move\x18Q \x01(\bR\x04move\"\xb6\x04\n" +
 	"\x0fPublishProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -816,9 +836,10 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x12BlockedReadRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
 	"\vBlockedRead\x12 \n" +
-	"\vdescription\x18\x01 \x01(\tR\vdescription2\xac\x02\n" +
+	"\vdescription\x18\x01 \x01(\tR\vdescription2\xf6\x02\n" +
 	"\x05Agent\x12F\n" +
-	"\aPublish\x12\x1b.fedstore.v1.PublishRequest\x1a\x1c.fedstore.v1.PublishProgress0\x01\x12F\n" +
+	"\aPublish\x12\x1b.fedstore.v1.PublishRequest\x1a\x1c.fedstore.v1.PublishProgress0\x01\x12H\n" +
+	"\tRepublish\x12\x1b.fedstore.v1.PublishRequest\x1a\x1c.fedstore.v1.PublishProgress0\x01\x12F\n" +
 	"\aProtect\x12\x1b.fedstore.v1.ProtectRequest\x1a\x1c.fedstore.v1.ProtectProgress0\x01\x12F\n" +
 	"\aCompact\x12\x1b.fedstore.v1.CompactRequest\x1a\x1c.fedstore.v1.CompactProgress0\x01\x12K\n" +
 	"\x0eGetBlockedRead\x12\x1f.fedstore.v1.BlockedReadRequest\x1a\x18.fedstore.v1.BlockedReadB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
@@ -867,15 +888,17 @@ var file_fedstore_v1_agent_proto_depIdxs = []int32{
 	12, // 10: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
 	4,  // 11: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
 	0,  // 12: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
-	2,  // 13: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
-	13, // 14: fedstore.v1.Agent.Compact:input_type -> fedstore.v1.CompactRequest
-	6,  // 15: fedstore.v1.Agent.GetBlockedRead:input_type -> fedstore.v1.BlockedReadRequest
-	1,  // 16: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
-	3,  // 17: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
-	14, // 18: fedstore.v1.Agent.Compact:output_type -> fedstore.v1.CompactProgress
-	7,  // 19: fedstore.v1.Agent.GetBlockedRead:output_type -> fedstore.v1.BlockedRead
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
+	0,  // 13: fedstore.v1.Agent.Republish:input_type -> fedstore.v1.PublishRequest
+	2,  // 14: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
+	13, // 15: fedstore.v1.Agent.Compact:input_type -> fedstore.v1.CompactRequest
+	6,  // 16: fedstore.v1.Agent.GetBlockedRead:input_type -> fedstore.v1.BlockedReadRequest
+	1,  // 17: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
+	1,  // 18: fedstore.v1.Agent.Republish:output_type -> fedstore.v1.PublishProgress
+	3,  // 19: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
+	14, // 20: fedstore.v1.Agent.Compact:output_type -> fedstore.v1.CompactProgress
+	7,  // 21: fedstore.v1.Agent.GetBlockedRead:output_type -> fedstore.v1.BlockedRead
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Agent_Publish_FullMethodName        = "/fedstore.v1.Agent/Publish"
+	Agent_Republish_FullMethodName      = "/fedstore.v1.Agent/Republish"
 	Agent_Protect_FullMethodName        = "/fedstore.v1.Agent/Protect"
 	Agent_Compact_FullMethodName        = "/fedstore.v1.Agent/Compact"
 	Agent_GetBlockedRead_FullMethodName = "/fedstore.v1.Agent/GetBlockedRead"
@@ -32,6 +33,8 @@ const (
 // Agent is served by an agent, through its gateway's relay, to its owner.
 type AgentClient interface {
 	Publish(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PublishProgress], error)
+	// Republish is Publish for a request with rehash or move, which an agent before federation version 4 would ignore.
+	Republish(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PublishProgress], error)
 	Protect(ctx context.Context, in *ProtectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProtectProgress], error)
 	Compact(ctx context.Context, in *CompactRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CompactProgress], error)
 	// GetBlockedRead explains why a call makes no progress.
@@ -65,9 +68,28 @@ func (c *agentClient) Publish(ctx context.Context, in *PublishRequest, opts ...g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Agent_PublishClient = grpc.ServerStreamingClient[PublishProgress]
 
+func (c *agentClient) Republish(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PublishProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[1], Agent_Republish_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[PublishRequest, PublishProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Agent_RepublishClient = grpc.ServerStreamingClient[PublishProgress]
+
 func (c *agentClient) Protect(ctx context.Context, in *ProtectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProtectProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[1], Agent_Protect_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[2], Agent_Protect_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +108,7 @@ type Agent_ProtectClient = grpc.ServerStreamingClient[ProtectProgress]
 
 func (c *agentClient) Compact(ctx context.Context, in *CompactRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CompactProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[2], Agent_Compact_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[3], Agent_Compact_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -120,6 +142,8 @@ func (c *agentClient) GetBlockedRead(ctx context.Context, in *BlockedReadRequest
 // Agent is served by an agent, through its gateway's relay, to its owner.
 type AgentServer interface {
 	Publish(*PublishRequest, grpc.ServerStreamingServer[PublishProgress]) error
+	// Republish is Publish for a request with rehash or move, which an agent before federation version 4 would ignore.
+	Republish(*PublishRequest, grpc.ServerStreamingServer[PublishProgress]) error
 	Protect(*ProtectRequest, grpc.ServerStreamingServer[ProtectProgress]) error
 	Compact(*CompactRequest, grpc.ServerStreamingServer[CompactProgress]) error
 	// GetBlockedRead explains why a call makes no progress.
@@ -136,6 +160,9 @@ type UnimplementedAgentServer struct{}
 
 func (UnimplementedAgentServer) Publish(*PublishRequest, grpc.ServerStreamingServer[PublishProgress]) error {
 	return status.Error(codes.Unimplemented, "method Publish not implemented")
+}
+func (UnimplementedAgentServer) Republish(*PublishRequest, grpc.ServerStreamingServer[PublishProgress]) error {
+	return status.Error(codes.Unimplemented, "method Republish not implemented")
 }
 func (UnimplementedAgentServer) Protect(*ProtectRequest, grpc.ServerStreamingServer[ProtectProgress]) error {
 	return status.Error(codes.Unimplemented, "method Protect not implemented")
@@ -177,6 +204,17 @@ func _Agent_Publish_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Agent_PublishServer = grpc.ServerStreamingServer[PublishProgress]
+
+func _Agent_Republish_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(PublishRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AgentServer).Republish(m, &grpc.GenericServerStream[PublishRequest, PublishProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Agent_RepublishServer = grpc.ServerStreamingServer[PublishProgress]
 
 func _Agent_Protect_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ProtectRequest)
@@ -234,6 +272,11 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Publish",
 			Handler:       _Agent_Publish_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Republish",
+			Handler:       _Agent_Republish_Handler,
 			ServerStreams: true,
 		},
 		{

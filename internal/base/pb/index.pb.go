@@ -228,6 +228,7 @@ type IndexIncarnation struct {
 	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	PublisherId   uint64                 `protobuf:"varint,3,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
+	MoveCount     uint64                 `protobuf:"varint,4,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +284,13 @@ func (x *IndexIncarnation) GetPublisherId() uint64 {
 	return 0
 }
 
+func (x *IndexIncarnation) GetMoveCount() uint64 {
+	if x != nil {
+		return x.MoveCount
+	}
+	return 0
+}
+
 type IndexChanges struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	PublisherId  uint64                 `protobuf:"varint,1,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
@@ -292,6 +300,7 @@ type IndexChanges struct {
 	Incarnation  uint64                 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Package index defines the encoding.
 	PackedChanges []byte `protobuf:"bytes,6,opt,name=packed_changes,json=packedChanges,proto3" json:"packed_changes,omitempty"`
+	MoveCount     uint64 `protobuf:"varint,40,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +375,13 @@ func (x *IndexChanges) GetPackedChanges() []byte {
 		return x.PackedChanges
 	}
 	return nil
+}
+
+func (x *IndexChanges) GetMoveCount() uint64 {
+	if x != nil {
+		return x.MoveCount
+	}
+	return 0
 }
 
 // IndexRun selects the entries within prefix whose paths are in [start, end).
@@ -859,18 +875,22 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\fincarnations\x18\x04 \x03(\v22.fedstore.v1.IndexPublisherState.IncarnationsEntryR\fincarnations\x1a?\n" +
 	"\x11IncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"|\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x01\n" +
 	"\x10IndexIncarnation\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
-	"\fpublisher_id\x18\x03 \x01(\x04R\vpublisherId\"\xd1\x01\n" +
+	"\fpublisher_id\x18\x03 \x01(\x04R\vpublisherId\x12#\n" +
+	"\n" +
+	"move_count\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"\xf6\x01\n" +
 	"\fIndexChanges\x12!\n" +
 	"\fpublisher_id\x18\x01 \x01(\x04R\vpublisherId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
 	"\rcollection_id\x18\x04 \x01(\x04R\fcollectionId\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12%\n" +
-	"\x0epacked_changes\x18\x06 \x01(\fR\rpackedChanges\"x\n" +
+	"\x0epacked_changes\x18\x06 \x01(\fR\rpackedChanges\x12#\n" +
+	"\n" +
+	"move_count\x18( \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"x\n" +
 	"\bIndexRun\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

@@ -32,8 +32,10 @@ type RegisterCollectionRequest struct {
 	Region string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	// The patterns or the region differ from those that the agent knows.
 	ChangesOptions bool `protobuf:"varint,70,opt,name=changes_options,json=changesOptions,proto3" json:"changes_options,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See CollectionOptions.moves.
+	Moves         bool `protobuf:"varint,80,opt,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterCollectionRequest) Reset() {
@@ -101,6 +103,13 @@ func (x *RegisterCollectionRequest) GetChangesOptions() bool {
 	return false
 }
 
+func (x *RegisterCollectionRequest) GetMoves() bool {
+	if x != nil {
+		return x.Moves
+	}
+	return false
+}
+
 type RegisterCollectionResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection *Collection            `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -163,8 +172,10 @@ func (x *RegisterCollectionResponse) GetCreated() bool {
 }
 
 type BeginEpochRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The default is the publisher's. A publisher has separate epochs in the shard of each collection that has moved to it.
+	Shard         *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +215,13 @@ func (x *BeginEpochRequest) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *BeginEpochRequest) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
 }
 
 type BeginEpochResponse struct {
@@ -316,7 +334,9 @@ type ChangeBatch struct {
 	Files []*FileVersion `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
 	// The incarnation of the collection whose index the scan assumed. The core refuses any other. Agents before
 	// federation version 3 omit it.
-	Incarnation   *uint64 `protobuf:"varint,6,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	Incarnation *uint64 `protobuf:"varint,6,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	// The Collection.move_count that the scan assumed. The core refuses any other.
+	MoveCount     uint64 `protobuf:"varint,40,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +413,13 @@ func (x *ChangeBatch) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *ChangeBatch) GetMoveCount() uint64 {
+	if x != nil {
+		return x.MoveCount
+	}
+	return 0
+}
+
 type ChangeAcknowledgement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -449,22 +476,25 @@ var File_fedstore_v1_publishing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/publishing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x19fedstore/v1/sharing.proto\"\xa0\x01\n" +
+	"\x1cfedstore/v1/publishing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x19fedstore/v1/sharing.proto\"\xb6\x01\n" +
 	"\x19RegisterCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
 	"\bexcludes\x18\x03 \x03(\tR\bexcludes\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12'\n" +
-	"\x0fchanges_options\x18F \x01(\bR\x0echangesOptions\"\xa2\x01\n" +
+	"\x0fchanges_options\x18F \x01(\bR\x0echangesOptions\x12\x14\n" +
+	"\x05moves\x18P \x01(\bR\x05moves\"\xa2\x01\n" +
 	"\x1aRegisterCollectionResponse\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.fedstore.v1.CollectionR\n" +
 	"collection\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12\x18\n" +
-	"\acreated\x18\x03 \x01(\bR\acreated\"2\n" +
+	"\acreated\x18\x03 \x01(\bR\acreated\"W\n" +
 	"\x11BeginEpochRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\fR\trequestId\"\xcd\x03\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
+	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard\"\xcd\x03\n" +
 	"\x12BeginEpochResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12(\n" +
@@ -475,14 +505,16 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\x14registration_indexes\x18\a \x03(\v28.fedstore.v1.BeginEpochResponse.RegistrationIndexesEntryR\x13registrationIndexes\x1aF\n" +
 	"\x18RegistrationIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf0\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8f\x02\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
 	"\rcollection_id\x18\x03 \x01(\x04R\fcollectionId\x12#\n" +
 	"\rdeleted_paths\x18\x04 \x03(\fR\fdeletedPaths\x12.\n" +
 	"\x05files\x18\x05 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12%\n" +
-	"\vincarnation\x18\x06 \x01(\x04H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
+	"\vincarnation\x18\x06 \x01(\x04H\x00R\vincarnation\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"move_count\x18( \x01(\x04R\tmoveCountB\x0e\n" +
 	"\f_incarnation\"f\n" +
 	"\x15ChangeAcknowledgement\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x121\n" +
@@ -549,6 +581,7 @@ func file_fedstore_v1_publishing_proto_init() {
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_sharing_proto_init()
+	file_fedstore_v1_publishing_proto_msgTypes[2].OneofWrappers = []any{}
 	file_fedstore_v1_publishing_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

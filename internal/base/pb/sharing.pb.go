@@ -585,12 +585,14 @@ func (x *TransferApproval) GetAdminRevocationIndex() uint64 {
 }
 
 type CollectionOptions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AgentSite     string                 `protobuf:"bytes,1,opt,name=agent_site,json=agentSite,proto3" json:"agent_site,omitempty"`
-	AgentName     string                 `protobuf:"bytes,2,opt,name=agent_name,json=agentName,proto3" json:"agent_name,omitempty"`
-	Root          []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
-	Excludes      []string               `protobuf:"bytes,4,rep,name=excludes,proto3" json:"excludes,omitempty"`
-	Region        string                 `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AgentSite string                 `protobuf:"bytes,1,opt,name=agent_site,json=agentSite,proto3" json:"agent_site,omitempty"`
+	AgentName string                 `protobuf:"bytes,2,opt,name=agent_name,json=agentName,proto3" json:"agent_name,omitempty"`
+	Root      []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Excludes  []string               `protobuf:"bytes,4,rep,name=excludes,proto3" json:"excludes,omitempty"`
+	Region    string                 `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
+	// Binds an existing collection to this agent and root. excludes are added to its patterns, and its region stays.
+	Moves         bool `protobuf:"varint,6,opt,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +660,13 @@ func (x *CollectionOptions) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *CollectionOptions) GetMoves() bool {
+	if x != nil {
+		return x.Moves
+	}
+	return false
 }
 
 type ProjectPath struct {
@@ -1204,7 +1213,9 @@ type Collection struct {
 	Region      string   `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`
 	Unpublished bool     `protobuf:"varint,11,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
 	// Number of times that the collection has been unpublished; each empties its index.
-	Incarnation   uint64 `protobuf:"varint,12,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,12,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Number of times that the collection has been bound to another agent or root. Its shard and entries stay.
+	MoveCount     uint64 `protobuf:"varint,40,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1319,6 +1330,13 @@ func (x *Collection) GetUnpublished() bool {
 func (x *Collection) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Collection) GetMoveCount() uint64 {
+	if x != nil {
+		return x.MoveCount
 	}
 	return 0
 }
@@ -1633,7 +1651,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
 	"\tnew_owner\x18\x02 \x01(\tR\bnewOwner\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12:\n" +
-	"\x16admin_revocation_index\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\x14adminRevocationIndex\"\x99\x01\n" +
+	"\x16admin_revocation_index\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\x14adminRevocationIndex\"\xb5\x01\n" +
 	"\x11CollectionOptions\x12\x1d\n" +
 	"\n" +
 	"agent_site\x18\x01 \x01(\tR\tagentSite\x12\x1d\n" +
@@ -1641,7 +1659,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"agent_name\x18\x02 \x01(\tR\tagentName\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12\x1a\n" +
 	"\bexcludes\x18\x04 \x03(\tR\bexcludes\x12\x16\n" +
-	"\x06region\x18\x05 \x01(\tR\x06region\"A\n" +
+	"\x06region\x18\x05 \x01(\tR\x06region\x12\x1a\n" +
+	"\x05moves\x18\x06 \x01(\bB\x04\x88\xb5\x18\x04R\x05moves\"A\n" +
 	"\vProjectPath\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -1687,7 +1706,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"linkEvents\x1aB\n" +
 	"\aRemoval\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\xc9\x02\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xee\x02\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1704,7 +1723,9 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x06region\x18\n" +
 	" \x01(\tR\x06region\x12 \n" +
 	"\vunpublished\x18\v \x01(\bR\vunpublished\x12 \n" +
-	"\vincarnation\x18\f \x01(\x04R\vincarnation\"f\n" +
+	"\vincarnation\x18\f \x01(\x04R\vincarnation\x12#\n" +
+	"\n" +
+	"move_count\x18( \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"f\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.fedstore.v1.GrantRoleR\x04role\x12\x1d\n" +
