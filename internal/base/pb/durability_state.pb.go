@@ -2385,8 +2385,11 @@ type UpdateCopiesCommand struct {
 	// With COPY_ACTION_DELETE: copies with this delete_after_ns are due, because the proposer's monotonic clock has
 	// measured their retention period.
 	ElapsedDeleteAfterNs int64 `protobuf:"varint,55,opt,name=elapsed_delete_after_ns,json=elapsedDeleteAfterNs,proto3" json:"elapsed_delete_after_ns,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With COPY_ACTION_DELETE: after a SweepFence with this index, no project had an item of those copies that a sweep
+	// has released. A copy with a higher sweep_index stays.
+	FencedSweepIndex uint64 `protobuf:"varint,240,opt,name=fenced_sweep_index,json=fencedSweepIndex,proto3" json:"fenced_sweep_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UpdateCopiesCommand) Reset() {
@@ -2485,6 +2488,13 @@ func (x *UpdateCopiesCommand) GetReleaseIndex() uint64 {
 func (x *UpdateCopiesCommand) GetElapsedDeleteAfterNs() int64 {
 	if x != nil {
 		return x.ElapsedDeleteAfterNs
+	}
+	return 0
+}
+
+func (x *UpdateCopiesCommand) GetFencedSweepIndex() uint64 {
+	if x != nil {
+		return x.FencedSweepIndex
 	}
 	return 0
 }
@@ -3297,7 +3307,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
 	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\x12\"\n" +
-	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\x88\x04\n" +
+	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\xbd\x04\n" +
 	"\x13UpdateCopiesCommand\x12/\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12.\n" +
@@ -3309,7 +3319,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0fverifies_copies\x186 \x01(\bB\x04\x88\xb5\x18\x03R\x0everifiesCopies\x12C\n" +
 	"\rbegun_release\x183 \x01(\v2\x18.fedstore.v1.PathReleaseB\x04\x88\xb5\x18\x02R\fbegunRelease\x12)\n" +
 	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\x12;\n" +
-	"\x17elapsed_delete_after_ns\x187 \x01(\x03B\x04\x88\xb5\x18\x03R\x14elapsedDeleteAfterNs\"\xf0\x0f\n" +
+	"\x17elapsed_delete_after_ns\x187 \x01(\x03B\x04\x88\xb5\x18\x03R\x14elapsedDeleteAfterNs\x123\n" +
+	"\x12fenced_sweep_index\x18\xf0\x01 \x01(\x04B\x04\x88\xb5\x18\x04R\x10fencedSweepIndex\"\xf0\x0f\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +

@@ -1306,7 +1306,11 @@ type DurableCopy struct {
 	StagedRetainUntilNs int64  `protobuf:"varint,59,opt,name=staged_retain_until_ns,json=stagedRetainUntilNs,proto3" json:"staged_retain_until_ns,omitempty"`
 	RetentionStageId    uint64 `protobuf:"varint,60,opt,name=retention_stage_id,json=retentionStageId,proto3" json:"retention_stage_id,omitempty"`
 	// Its content is the blob of its hash, and it has no extents.
-	IsBlob        bool `protobuf:"varint,130,opt,name=is_blob,json=isBlob,proto3" json:"is_blob,omitempty"`
+	IsBlob bool `protobuf:"varint,130,opt,name=is_blob,json=isBlob,proto3" json:"is_blob,omitempty"`
+	// It has outlived its snapshots while a project had an item of its version, so no sweep releases it.
+	HasProjectItem bool `protobuf:"varint,240,opt,name=has_project_item,json=hasProjectItem,proto3" json:"has_project_item,omitempty"`
+	// While it is released because a sweep found that its references have ended: SnapshotState.last_sweep_index.
+	SweepIndex    uint64 `protobuf:"varint,241,opt,name=sweep_index,json=sweepIndex,proto3" json:"sweep_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1476,20 @@ func (x *DurableCopy) GetIsBlob() bool {
 		return x.IsBlob
 	}
 	return false
+}
+
+func (x *DurableCopy) GetHasProjectItem() bool {
+	if x != nil {
+		return x.HasProjectItem
+	}
+	return false
+}
+
+func (x *DurableCopy) GetSweepIndex() uint64 {
+	if x != nil {
+		return x.SweepIndex
+	}
+	return 0
 }
 
 // GroupAcknowledgement is a store's statement that a group's fragments are synced.
@@ -1726,7 +1744,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x06ranges\x18\x05 \x03(\v2\x16.fedstore.v1.BlobRangeR\x06ranges\x12&\n" +
 	"\x0fhas_more_ranges\x18\x06 \x01(\bR\rhasMoreRanges\x12\x1d\n" +
 	"\n" +
-	"label_salt\x18\a \x01(\fR\tlabelSalt\"\xec\x05\n" +
+	"label_salt\x18\a \x01(\fR\tlabelSalt\"\xb9\x06\n" +
 	"\vDurableCopy\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12-\n" +
 	"\aextents\x18\x02 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +
@@ -1747,7 +1765,10 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x10unverified_index\x18: \x01(\x04R\x0funverifiedIndex\x123\n" +
 	"\x16staged_retain_until_ns\x18; \x01(\x03R\x13stagedRetainUntilNs\x12,\n" +
 	"\x12retention_stage_id\x18< \x01(\x04R\x10retentionStageId\x12\x18\n" +
-	"\ais_blob\x18\x82\x01 \x01(\bR\x06isBlob\"\xc7\x01\n" +
+	"\ais_blob\x18\x82\x01 \x01(\bR\x06isBlob\x12)\n" +
+	"\x10has_project_item\x18\xf0\x01 \x01(\bR\x0ehasProjectItem\x12 \n" +
+	"\vsweep_index\x18\xf1\x01 \x01(\x04R\n" +
+	"sweepIndex\"\xc7\x01\n" +
 	"\x14GroupAcknowledgement\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +

@@ -93,6 +93,7 @@ type SharingCommand struct {
 	//	*SharingCommand_ApproveTransfer
 	//	*SharingCommand_AcceptHold
 	//	*SharingCommand_DeleteTag
+	//	*SharingCommand_FenceSweep
 	Command isSharingCommand_Command `protobuf_oneof:"command"`
 	// The caller, if any. The command fails if its credentials are revoked.
 	Actor *Subject `protobuf:"bytes,16,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -287,6 +288,15 @@ func (x *SharingCommand) GetDeleteTag() string {
 	return ""
 }
 
+func (x *SharingCommand) GetFenceSweep() *SweepFence {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_FenceSweep); ok {
+			return x.FenceSweep
+		}
+	}
+	return nil
+}
+
 func (x *SharingCommand) GetActor() *Subject {
 	if x != nil {
 		return x.Actor
@@ -372,6 +382,10 @@ type SharingCommand_DeleteTag struct {
 	DeleteTag string `protobuf:"bytes,91,opt,name=delete_tag,json=deleteTag,proto3,oneof"`
 }
 
+type SharingCommand_FenceSweep struct {
+	FenceSweep *SweepFence `protobuf:"bytes,240,opt,name=fence_sweep,json=fenceSweep,proto3,oneof"`
+}
+
 func (*SharingCommand_RegisterCollection) isSharingCommand_Command() {}
 
 func (*SharingCommand_UnpublishCollection) isSharingCommand_Command() {}
@@ -399,6 +413,8 @@ func (*SharingCommand_ApproveTransfer) isSharingCommand_Command() {}
 func (*SharingCommand_AcceptHold) isSharingCommand_Command() {}
 
 func (*SharingCommand_DeleteTag) isSharingCommand_Command() {}
+
+func (*SharingCommand_FenceSweep) isSharingCommand_Command() {}
 
 // SharingResult is the result of a SharingCommand. project omits its grants.
 type SharingResult struct {
@@ -733,8 +749,10 @@ type ProjectStage struct {
 	Paths            [][]byte        `protobuf:"bytes,5,rep,name=paths,proto3" json:"paths,omitempty"`
 	OmittedPathCount uint64          `protobuf:"varint,6,opt,name=omitted_path_count,json=omittedPathCount,proto3" json:"omitted_path_count,omitempty"`
 	Mirroring        *StageMirroring `protobuf:"bytes,80,opt,name=mirroring,proto3" json:"mirroring,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The proposer had applied this index of the durability group before it selected the items.
+	DurabilityIndex uint64 `protobuf:"varint,240,opt,name=durability_index,json=durabilityIndex,proto3" json:"durability_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProjectStage) Reset() {
@@ -816,6 +834,67 @@ func (x *ProjectStage) GetMirroring() *StageMirroring {
 	return nil
 }
 
+func (x *ProjectStage) GetDurabilityIndex() uint64 {
+	if x != nil {
+		return x.DurabilityIndex
+	}
+	return 0
+}
+
+// SweepFence precedes the deletion of the copies that a sweep has released. A stage with items of the collection is
+// then outdated unless its durability_index is at least sweep_index.
+type SweepFence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	SweepIndex    uint64                 `protobuf:"varint,2,opt,name=sweep_index,json=sweepIndex,proto3" json:"sweep_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepFence) Reset() {
+	*x = SweepFence{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepFence) ProtoMessage() {}
+
+func (x *SweepFence) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepFence.ProtoReflect.Descriptor instead.
+func (*SweepFence) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SweepFence) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *SweepFence) GetSweepIndex() uint64 {
+	if x != nil {
+		return x.SweepIndex
+	}
+	return 0
+}
+
 // AbandonedStages can no longer be published, so their items may be deleted. A HoldAttempt is
 // aborted in the same way.
 type AbandonedStages struct {
@@ -828,7 +907,7 @@ type AbandonedStages struct {
 
 func (x *AbandonedStages) Reset() {
 	*x = AbandonedStages{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +919,7 @@ func (x *AbandonedStages) String() string {
 func (*AbandonedStages) ProtoMessage() {}
 
 func (x *AbandonedStages) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +932,7 @@ func (x *AbandonedStages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonedStages.ProtoReflect.Descriptor instead.
 func (*AbandonedStages) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AbandonedStages) GetProjectId() uint64 {
@@ -881,7 +960,7 @@ type ProjectRemoval struct {
 
 func (x *ProjectRemoval) Reset() {
 	*x = ProjectRemoval{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +972,7 @@ func (x *ProjectRemoval) String() string {
 func (*ProjectRemoval) ProtoMessage() {}
 
 func (x *ProjectRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +985,7 @@ func (x *ProjectRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRemoval.ProtoReflect.Descriptor instead.
 func (*ProjectRemoval) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProjectRemoval) GetPaths() []*ProjectPath {
@@ -940,7 +1019,7 @@ type Tag struct {
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1031,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1044,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tag) GetName() string {
@@ -1022,7 +1101,7 @@ type HeldVersion struct {
 
 func (x *HeldVersion) Reset() {
 	*x = HeldVersion{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1113,7 @@ func (x *HeldVersion) String() string {
 func (*HeldVersion) ProtoMessage() {}
 
 func (x *HeldVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1126,7 @@ func (x *HeldVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldVersion.ProtoReflect.Descriptor instead.
 func (*HeldVersion) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeldVersion) GetAttemptId() uint64 {
@@ -1076,7 +1155,7 @@ type ProjectWithdrawal struct {
 
 func (x *ProjectWithdrawal) Reset() {
 	*x = ProjectWithdrawal{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1167,7 @@ func (x *ProjectWithdrawal) String() string {
 func (*ProjectWithdrawal) ProtoMessage() {}
 
 func (x *ProjectWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1180,7 @@ func (x *ProjectWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectWithdrawal.ProtoReflect.Descriptor instead.
 func (*ProjectWithdrawal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProjectWithdrawal) GetTagId() uint64 {
@@ -1134,7 +1213,7 @@ type ProjectItemChange struct {
 
 func (x *ProjectItemChange) Reset() {
 	*x = ProjectItemChange{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1225,7 @@ func (x *ProjectItemChange) String() string {
 func (*ProjectItemChange) ProtoMessage() {}
 
 func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1238,7 @@ func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectItemChange.ProtoReflect.Descriptor instead.
 func (*ProjectItemChange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProjectItemChange) GetStageId() uint64 {
@@ -1222,7 +1301,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1313,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1326,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Collection) GetId() uint64 {
@@ -1353,7 +1432,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1444,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1457,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Grant) GetUser() string {
@@ -1431,7 +1510,7 @@ type Project struct {
 
 func (x *Project) Reset() {
 	*x = Project{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1522,7 @@ func (x *Project) String() string {
 func (*Project) ProtoMessage() {}
 
 func (x *Project) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1535,7 @@ func (x *Project) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Project.ProtoReflect.Descriptor instead.
 func (*Project) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Project) GetId() uint64 {
@@ -1560,7 +1639,7 @@ type ProjectItemChange_Removal struct {
 
 func (x *ProjectItemChange_Removal) Reset() {
 	*x = ProjectItemChange_Removal{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1651,7 @@ func (x *ProjectItemChange_Removal) String() string {
 func (*ProjectItemChange_Removal) ProtoMessage() {}
 
 func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1664,7 @@ func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectItemChange_Removal.ProtoReflect.Descriptor instead.
 func (*ProjectItemChange_Removal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{11, 0}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *ProjectItemChange_Removal) GetCollectionId() uint64 {
@@ -1606,7 +1685,7 @@ var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/options.proto\"\xb1\b\n" +
+	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/options.proto\"\xf4\b\n" +
 	"\x0eSharingCommand\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1627,7 +1706,9 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\vaccept_hold\x18Z \x01(\v2\x18.fedstore.v1.HeldVersionB\x04\x88\xb5\x18\x02H\x00R\n" +
 	"acceptHold\x12%\n" +
 	"\n" +
-	"delete_tag\x18[ \x01(\tB\x04\x88\xb5\x18\x02H\x00R\tdeleteTag\x12*\n" +
+	"delete_tag\x18[ \x01(\tB\x04\x88\xb5\x18\x02H\x00R\tdeleteTag\x12A\n" +
+	"\vfence_sweep\x18\xf0\x01 \x01(\v2\x17.fedstore.v1.SweepFenceB\x04\x88\xb5\x18\x04H\x00R\n" +
+	"fenceSweep\x12*\n" +
 	"\x05actor\x18\x10 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12#\n" +
 	"\n" +
 	"keeps_role\x18n \x01(\bB\x04\x88\xb5\x18\x02R\tkeepsRole\x12'\n" +
@@ -1665,7 +1746,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\x9e\x02\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xd0\x02\n" +
 	"\fProjectStage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0ecollection_ids\x18\x02 \x03(\x04R\rcollectionIds\x123\n" +
@@ -1674,7 +1755,13 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"file_count\x18\x04 \x01(\x04R\tfileCount\x12\x14\n" +
 	"\x05paths\x18\x05 \x03(\fR\x05paths\x12,\n" +
 	"\x12omitted_path_count\x18\x06 \x01(\x04R\x10omittedPathCount\x12?\n" +
-	"\tmirroring\x18P \x01(\v2\x1b.fedstore.v1.StageMirroringB\x04\x88\xb5\x18\x02R\tmirroring\"M\n" +
+	"\tmirroring\x18P \x01(\v2\x1b.fedstore.v1.StageMirroringB\x04\x88\xb5\x18\x02R\tmirroring\x120\n" +
+	"\x10durability_index\x18\xf0\x01 \x01(\x04B\x04\x88\xb5\x18\x04R\x0fdurabilityIndex\"R\n" +
+	"\n" +
+	"SweepFence\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x1f\n" +
+	"\vsweep_index\x18\x02 \x01(\x04R\n" +
+	"sweepIndex\"M\n" +
 	"\x0fAbandonedStages\x12\x1d\n" +
 	"\n" +
 	"project_id\x18\x01 \x01(\x04R\tprojectId\x12\x1b\n" +
@@ -1763,7 +1850,7 @@ func file_fedstore_v1_sharing_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_sharing_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(GrantRole)(0),                    // 0: fedstore.v1.GrantRole
 	(*SharingCommand)(nil),            // 1: fedstore.v1.SharingCommand
@@ -1772,56 +1859,58 @@ var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(*CollectionOptions)(nil),         // 4: fedstore.v1.CollectionOptions
 	(*ProjectPath)(nil),               // 5: fedstore.v1.ProjectPath
 	(*ProjectStage)(nil),              // 6: fedstore.v1.ProjectStage
-	(*AbandonedStages)(nil),           // 7: fedstore.v1.AbandonedStages
-	(*ProjectRemoval)(nil),            // 8: fedstore.v1.ProjectRemoval
-	(*Tag)(nil),                       // 9: fedstore.v1.Tag
-	(*HeldVersion)(nil),               // 10: fedstore.v1.HeldVersion
-	(*ProjectWithdrawal)(nil),         // 11: fedstore.v1.ProjectWithdrawal
-	(*ProjectItemChange)(nil),         // 12: fedstore.v1.ProjectItemChange
-	(*Collection)(nil),                // 13: fedstore.v1.Collection
-	(*Grant)(nil),                     // 14: fedstore.v1.Grant
-	(*Project)(nil),                   // 15: fedstore.v1.Project
-	(*ProjectItemChange_Removal)(nil), // 16: fedstore.v1.ProjectItemChange.Removal
-	(*Empty)(nil),                     // 17: fedstore.v1.Empty
-	(*Subject)(nil),                   // 18: fedstore.v1.Subject
-	(*ItemCounts)(nil),                // 19: fedstore.v1.ItemCounts
-	(*Position)(nil),                  // 20: fedstore.v1.Position
-	(*StageMirroring)(nil),            // 21: fedstore.v1.StageMirroring
-	(*PathRule)(nil),                  // 22: fedstore.v1.PathRule
+	(*SweepFence)(nil),                // 7: fedstore.v1.SweepFence
+	(*AbandonedStages)(nil),           // 8: fedstore.v1.AbandonedStages
+	(*ProjectRemoval)(nil),            // 9: fedstore.v1.ProjectRemoval
+	(*Tag)(nil),                       // 10: fedstore.v1.Tag
+	(*HeldVersion)(nil),               // 11: fedstore.v1.HeldVersion
+	(*ProjectWithdrawal)(nil),         // 12: fedstore.v1.ProjectWithdrawal
+	(*ProjectItemChange)(nil),         // 13: fedstore.v1.ProjectItemChange
+	(*Collection)(nil),                // 14: fedstore.v1.Collection
+	(*Grant)(nil),                     // 15: fedstore.v1.Grant
+	(*Project)(nil),                   // 16: fedstore.v1.Project
+	(*ProjectItemChange_Removal)(nil), // 17: fedstore.v1.ProjectItemChange.Removal
+	(*Empty)(nil),                     // 18: fedstore.v1.Empty
+	(*Subject)(nil),                   // 19: fedstore.v1.Subject
+	(*ItemCounts)(nil),                // 20: fedstore.v1.ItemCounts
+	(*Position)(nil),                  // 21: fedstore.v1.Position
+	(*StageMirroring)(nil),            // 22: fedstore.v1.StageMirroring
+	(*PathRule)(nil),                  // 23: fedstore.v1.PathRule
 }
 var file_fedstore_v1_sharing_proto_depIdxs = []int32{
 	4,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
-	17, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
-	17, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
+	18, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
+	18, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
 	6,  // 3: fedstore.v1.SharingCommand.publish_stage:type_name -> fedstore.v1.ProjectStage
-	8,  // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
-	14, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
-	17, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
-	17, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
-	7,  // 8: fedstore.v1.SharingCommand.abandon_stages:type_name -> fedstore.v1.AbandonedStages
+	9,  // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
+	15, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
+	18, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
+	18, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
+	8,  // 8: fedstore.v1.SharingCommand.abandon_stages:type_name -> fedstore.v1.AbandonedStages
 	3,  // 9: fedstore.v1.SharingCommand.approve_transfer:type_name -> fedstore.v1.TransferApproval
-	10, // 10: fedstore.v1.SharingCommand.accept_hold:type_name -> fedstore.v1.HeldVersion
-	18, // 11: fedstore.v1.SharingCommand.actor:type_name -> fedstore.v1.Subject
-	13, // 12: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
-	15, // 13: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
-	14, // 14: fedstore.v1.SharingResult.grant:type_name -> fedstore.v1.Grant
-	9,  // 15: fedstore.v1.SharingResult.tag:type_name -> fedstore.v1.Tag
-	19, // 16: fedstore.v1.SharingResult.item_counts:type_name -> fedstore.v1.ItemCounts
-	20, // 17: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
-	21, // 18: fedstore.v1.ProjectStage.mirroring:type_name -> fedstore.v1.StageMirroring
-	5,  // 19: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
-	9,  // 20: fedstore.v1.HeldVersion.tag:type_name -> fedstore.v1.Tag
-	16, // 21: fedstore.v1.ProjectWithdrawal.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	16, // 22: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	22, // 23: fedstore.v1.ProjectItemChange.rules:type_name -> fedstore.v1.PathRule
-	0,  // 24: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
-	14, // 25: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
-	20, // 26: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	11, // 10: fedstore.v1.SharingCommand.accept_hold:type_name -> fedstore.v1.HeldVersion
+	7,  // 11: fedstore.v1.SharingCommand.fence_sweep:type_name -> fedstore.v1.SweepFence
+	19, // 12: fedstore.v1.SharingCommand.actor:type_name -> fedstore.v1.Subject
+	14, // 13: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
+	16, // 14: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
+	15, // 15: fedstore.v1.SharingResult.grant:type_name -> fedstore.v1.Grant
+	10, // 16: fedstore.v1.SharingResult.tag:type_name -> fedstore.v1.Tag
+	20, // 17: fedstore.v1.SharingResult.item_counts:type_name -> fedstore.v1.ItemCounts
+	21, // 18: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
+	22, // 19: fedstore.v1.ProjectStage.mirroring:type_name -> fedstore.v1.StageMirroring
+	5,  // 20: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
+	10, // 21: fedstore.v1.HeldVersion.tag:type_name -> fedstore.v1.Tag
+	17, // 22: fedstore.v1.ProjectWithdrawal.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	17, // 23: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	23, // 24: fedstore.v1.ProjectItemChange.rules:type_name -> fedstore.v1.PathRule
+	0,  // 25: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
+	15, // 26: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
+	21, // 27: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_sharing_proto_init() }
@@ -1847,6 +1936,7 @@ func file_fedstore_v1_sharing_proto_init() {
 		(*SharingCommand_ApproveTransfer)(nil),
 		(*SharingCommand_AcceptHold)(nil),
 		(*SharingCommand_DeleteTag)(nil),
+		(*SharingCommand_FenceSweep)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1854,7 +1944,7 @@ func file_fedstore_v1_sharing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_sharing_proto_rawDesc), len(file_fedstore_v1_sharing_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

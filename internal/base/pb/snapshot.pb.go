@@ -380,8 +380,12 @@ type SnapshotState struct {
 	LastCommittedStageId uint64 `protobuf:"varint,8,opt,name=last_committed_stage_id,json=lastCommittedStageId,proto3" json:"last_committed_stage_id,omitempty"`
 	// The time of snapshot 1, which may have been deleted.
 	FirstSnapshotNs int64 `protobuf:"varint,9,opt,name=first_snapshot_ns,json=firstSnapshotNs,proto3" json:"first_snapshot_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Log index at which the last sweep began, from federation version 4 on.
+	LastSweepIndex uint64 `protobuf:"varint,240,opt,name=last_sweep_index,json=lastSweepIndex,proto3" json:"last_sweep_index,omitempty"`
+	// Log index of the last entry that set DurableCopy.has_project_item.
+	LastProjectMarkIndex uint64 `protobuf:"varint,241,opt,name=last_project_mark_index,json=lastProjectMarkIndex,proto3" json:"last_project_mark_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SnapshotState) Reset() {
@@ -473,6 +477,20 @@ func (x *SnapshotState) GetLastCommittedStageId() uint64 {
 func (x *SnapshotState) GetFirstSnapshotNs() int64 {
 	if x != nil {
 		return x.FirstSnapshotNs
+	}
+	return 0
+}
+
+func (x *SnapshotState) GetLastSweepIndex() uint64 {
+	if x != nil {
+		return x.LastSweepIndex
+	}
+	return 0
+}
+
+func (x *SnapshotState) GetLastProjectMarkIndex() uint64 {
+	if x != nil {
+		return x.LastProjectMarkIndex
 	}
 	return 0
 }
@@ -972,6 +990,69 @@ func (x *SweepBlobsCommand) GetStripeId() uint64 {
 	return 0
 }
 
+// MarkProjectItemsCommand sets or clears DurableCopy.has_project_item. Setting it cancels a sweep's release.
+type MarkProjectItemsCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only path and hash.
+	Files          []*FileVersion `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	HasProjectItem bool           `protobuf:"varint,2,opt,name=has_project_item,json=hasProjectItem,proto3" json:"has_project_item,omitempty"`
+	// For which a copy stays after its mark is cleared.
+	RetentionPeriodNs int64 `protobuf:"varint,3,opt,name=retention_period_ns,json=retentionPeriodNs,proto3" json:"retention_period_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *MarkProjectItemsCommand) Reset() {
+	*x = MarkProjectItemsCommand{}
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkProjectItemsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkProjectItemsCommand) ProtoMessage() {}
+
+func (x *MarkProjectItemsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkProjectItemsCommand.ProtoReflect.Descriptor instead.
+func (*MarkProjectItemsCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MarkProjectItemsCommand) GetFiles() []*FileVersion {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *MarkProjectItemsCommand) GetHasProjectItem() bool {
+	if x != nil {
+		return x.HasProjectItem
+	}
+	return false
+}
+
+func (x *MarkProjectItemsCommand) GetRetentionPeriodNs() int64 {
+	if x != nil {
+		return x.RetentionPeriodNs
+	}
+	return 0
+}
+
 type FinishSweepCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sweep began at this log index and time, and covers what was scheduled before both.
@@ -986,7 +1067,7 @@ type FinishSweepCommand struct {
 
 func (x *FinishSweepCommand) Reset() {
 	*x = FinishSweepCommand{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[12]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1079,7 @@ func (x *FinishSweepCommand) String() string {
 func (*FinishSweepCommand) ProtoMessage() {}
 
 func (x *FinishSweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[12]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1092,7 @@ func (x *FinishSweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSweepCommand.ProtoReflect.Descriptor instead.
 func (*FinishSweepCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FinishSweepCommand) GetBeginIndex() uint64 {
@@ -1055,6 +1136,7 @@ type SnapshotCommand struct {
 	//	*SnapshotCommand_SweepPaths
 	//	*SnapshotCommand_FinishSweep
 	//	*SnapshotCommand_SweepBlobs
+	//	*SnapshotCommand_MarkProjectItems
 	Command       isSnapshotCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1062,7 +1144,7 @@ type SnapshotCommand struct {
 
 func (x *SnapshotCommand) Reset() {
 	*x = SnapshotCommand{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[13]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1156,7 @@ func (x *SnapshotCommand) String() string {
 func (*SnapshotCommand) ProtoMessage() {}
 
 func (x *SnapshotCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[13]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1169,7 @@ func (x *SnapshotCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotCommand.ProtoReflect.Descriptor instead.
 func (*SnapshotCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotCommand) GetCollectionId() uint64 {
@@ -1176,6 +1258,15 @@ func (x *SnapshotCommand) GetSweepBlobs() *SweepBlobsCommand {
 	return nil
 }
 
+func (x *SnapshotCommand) GetMarkProjectItems() *MarkProjectItemsCommand {
+	if x != nil {
+		if x, ok := x.Command.(*SnapshotCommand_MarkProjectItems); ok {
+			return x.MarkProjectItems
+		}
+	}
+	return nil
+}
+
 type isSnapshotCommand_Command interface {
 	isSnapshotCommand_Command()
 }
@@ -1214,6 +1305,10 @@ type SnapshotCommand_SweepBlobs struct {
 	SweepBlobs *SweepBlobsCommand `protobuf:"bytes,131,opt,name=sweep_blobs,json=sweepBlobs,proto3,oneof"`
 }
 
+type SnapshotCommand_MarkProjectItems struct {
+	MarkProjectItems *MarkProjectItemsCommand `protobuf:"bytes,240,opt,name=mark_project_items,json=markProjectItems,proto3,oneof"`
+}
+
 func (*SnapshotCommand_OpenStage) isSnapshotCommand_Command() {}
 
 func (*SnapshotCommand_StageEntries) isSnapshotCommand_Command() {}
@@ -1229,6 +1324,8 @@ func (*SnapshotCommand_SweepPaths) isSnapshotCommand_Command() {}
 func (*SnapshotCommand_FinishSweep) isSnapshotCommand_Command() {}
 
 func (*SnapshotCommand_SweepBlobs) isSnapshotCommand_Command() {}
+
+func (*SnapshotCommand_MarkProjectItems) isSnapshotCommand_Command() {}
 
 type SnapshotResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1247,7 +1344,7 @@ type SnapshotResult struct {
 
 func (x *SnapshotResult) Reset() {
 	*x = SnapshotResult{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[14]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1356,7 @@ func (x *SnapshotResult) String() string {
 func (*SnapshotResult) ProtoMessage() {}
 
 func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[14]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1369,7 @@ func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResult.ProtoReflect.Descriptor instead.
 func (*SnapshotResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotResult) GetOpened() *OpenStageResponse {
@@ -1339,7 +1436,7 @@ type StageScanRequest struct {
 
 func (x *StageScanRequest) Reset() {
 	*x = StageScanRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[15]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1448,7 @@ func (x *StageScanRequest) String() string {
 func (*StageScanRequest) ProtoMessage() {}
 
 func (x *StageScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[15]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1461,7 @@ func (x *StageScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageScanRequest.ProtoReflect.Descriptor instead.
 func (*StageScanRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StageScanRequest) GetCollectionId() uint64 {
@@ -1454,7 +1551,7 @@ type PathList struct {
 
 func (x *PathList) Reset() {
 	*x = PathList{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1563,7 @@ func (x *PathList) String() string {
 func (*PathList) ProtoMessage() {}
 
 func (x *PathList) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1576,7 @@ func (x *PathList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathList.ProtoReflect.Descriptor instead.
 func (*PathList) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PathList) GetPaths() [][]byte {
@@ -1510,7 +1607,7 @@ type StageScanProgress struct {
 
 func (x *StageScanProgress) Reset() {
 	*x = StageScanProgress{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1619,7 @@ func (x *StageScanProgress) String() string {
 func (*StageScanProgress) ProtoMessage() {}
 
 func (x *StageScanProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1632,7 @@ func (x *StageScanProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageScanProgress.ProtoReflect.Descriptor instead.
 func (*StageScanProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StageScanProgress) GetUnsavedFiles() []*FileVersion {
@@ -1597,7 +1694,7 @@ type CommitSnapshotRequest struct {
 
 func (x *CommitSnapshotRequest) Reset() {
 	*x = CommitSnapshotRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1706,7 @@ func (x *CommitSnapshotRequest) String() string {
 func (*CommitSnapshotRequest) ProtoMessage() {}
 
 func (x *CommitSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1719,7 @@ func (x *CommitSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CommitSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitSnapshotRequest) GetCollectionId() uint64 {
@@ -1655,7 +1752,7 @@ type CommitSnapshotProgress struct {
 
 func (x *CommitSnapshotProgress) Reset() {
 	*x = CommitSnapshotProgress{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1764,7 @@ func (x *CommitSnapshotProgress) String() string {
 func (*CommitSnapshotProgress) ProtoMessage() {}
 
 func (x *CommitSnapshotProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1777,7 @@ func (x *CommitSnapshotProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSnapshotProgress.ProtoReflect.Descriptor instead.
 func (*CommitSnapshotProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitSnapshotProgress) GetSnapshot() *Snapshot {
@@ -1727,7 +1824,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1836,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1849,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListSnapshotsRequest) GetCollection() string {
@@ -1775,7 +1872,7 @@ type PruneSnapshotsRequest struct {
 
 func (x *PruneSnapshotsRequest) Reset() {
 	*x = PruneSnapshotsRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1884,7 @@ func (x *PruneSnapshotsRequest) String() string {
 func (*PruneSnapshotsRequest) ProtoMessage() {}
 
 func (x *PruneSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1897,7 @@ func (x *PruneSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*PruneSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PruneSnapshotsRequest) GetCollection() string {
@@ -1831,18 +1928,83 @@ func (x *PruneSnapshotsRequest) GetRequestId() []byte {
 	return nil
 }
 
+// PruneEffect describes the files that only pruned snapshots have, under the last of those that has each.
+type PruneEffect struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotId uint64                 `protobuf:"varint,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// The paths that lose all their copies, none of which the index has as its current version.
+	LastCopyCount uint64 `protobuf:"varint,2,opt,name=last_copy_count,json=lastCopyCount,proto3" json:"last_copy_count,omitempty"`
+	// The file versions that stay because a project or one of its tags pins them, by project name.
+	PinnedFileCounts map[string]uint64 `protobuf:"bytes,3,rep,name=pinned_file_counts,json=pinnedFileCounts,proto3" json:"pinned_file_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *PruneEffect) Reset() {
+	*x = PruneEffect{}
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PruneEffect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PruneEffect) ProtoMessage() {}
+
+func (x *PruneEffect) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PruneEffect.ProtoReflect.Descriptor instead.
+func (*PruneEffect) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *PruneEffect) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
+func (x *PruneEffect) GetLastCopyCount() uint64 {
+	if x != nil {
+		return x.LastCopyCount
+	}
+	return 0
+}
+
+func (x *PruneEffect) GetPinnedFileCounts() map[string]uint64 {
+	if x != nil {
+		return x.PinnedFileCounts
+	}
+	return nil
+}
+
 type SnapshotPage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Snapshots []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// Set in the first page of a prune that is not a dry run.
-	Position      *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// For a prune or its dry run. Each precedes its snapshot.
+	PruneEffects  []*PruneEffect `protobuf:"bytes,240,rep,name=prune_effects,json=pruneEffects,proto3" json:"prune_effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotPage) Reset() {
 	*x = SnapshotPage{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[22]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +2016,7 @@ func (x *SnapshotPage) String() string {
 func (*SnapshotPage) ProtoMessage() {}
 
 func (x *SnapshotPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[22]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +2029,7 @@ func (x *SnapshotPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPage.ProtoReflect.Descriptor instead.
 func (*SnapshotPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotPage) GetSnapshots() []*Snapshot {
@@ -1880,6 +2042,13 @@ func (x *SnapshotPage) GetSnapshots() []*Snapshot {
 func (x *SnapshotPage) GetPosition() *Position {
 	if x != nil {
 		return x.Position
+	}
+	return nil
+}
+
+func (x *SnapshotPage) GetPruneEffects() []*PruneEffect {
+	if x != nil {
+		return x.PruneEffects
 	}
 	return nil
 }
@@ -1917,7 +2086,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"sweepDueNs\x12(\n" +
 	"\x10last_activity_ns\x18\b \x01(\x03R\x0elastActivityNs\x12,\n" +
 	"\x12first_claimed_path\x18\x14 \x01(\fR\x10firstClaimedPath\x12*\n" +
-	"\x11last_claimed_path\x18\x15 \x01(\fR\x0flastClaimedPath\"\xa4\x03\n" +
+	"\x11last_claimed_path\x18\x15 \x01(\fR\x0flastClaimedPath\"\x87\x04\n" +
 	"\rSnapshotState\x12(\n" +
 	"\x10last_snapshot_id\x18\x01 \x01(\x04R\x0elastSnapshotId\x12\"\n" +
 	"\rlast_stage_id\x18\x02 \x01(\x04R\vlastStageId\x129\n" +
@@ -1928,7 +2097,9 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x12last_release_index\x18\x06 \x01(\x04R\x10lastReleaseIndex\x122\n" +
 	"\x15dropped_release_index\x18\a \x01(\x04R\x13droppedReleaseIndex\x125\n" +
 	"\x17last_committed_stage_id\x18\b \x01(\x04R\x14lastCommittedStageId\x12*\n" +
-	"\x11first_snapshot_ns\x18\t \x01(\x03R\x0ffirstSnapshotNs\"n\n" +
+	"\x11first_snapshot_ns\x18\t \x01(\x03R\x0ffirstSnapshotNs\x12)\n" +
+	"\x10last_sweep_index\x18\xf0\x01 \x01(\x04R\x0elastSweepIndex\x126\n" +
+	"\x17last_project_mark_index\x18\xf1\x01 \x01(\x04R\x14lastProjectMarkIndex\"n\n" +
 	"\vPathRelease\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\fis_overtaken\x18\x02 \x01(\bR\visOvertaken\x12(\n" +
@@ -1963,13 +2134,17 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"partHashes\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
 	"\x06traces\x18\x03 \x03(\fR\x06traces\x12!\n" +
-	"\tstripe_id\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\bstripeId\"\xa5\x01\n" +
+	"\tstripe_id\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\bstripeId\"\xa3\x01\n" +
+	"\x17MarkProjectItemsCommand\x12.\n" +
+	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12(\n" +
+	"\x10has_project_item\x18\x02 \x01(\bR\x0ehasProjectItem\x12.\n" +
+	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\"\xa5\x01\n" +
 	"\x12FinishSweepCommand\x12\x1f\n" +
 	"\vbegin_index\x18\x01 \x01(\x04R\n" +
 	"beginIndex\x12\"\n" +
 	"\rbegin_time_ns\x18\x02 \x01(\x03R\vbeginTimeNs\x12*\n" +
 	"\x11aborted_stage_ids\x18\x03 \x03(\x04R\x0fabortedStageIds\x12\x1e\n" +
-	"\vnext_due_ns\x18\x04 \x01(\x03R\tnextDueNs\"\xc2\x04\n" +
+	"\vnext_due_ns\x18\x04 \x01(\x03R\tnextDueNs\"\x9f\x05\n" +
 	"\x0fSnapshotCommand\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12>\n" +
 	"\n" +
@@ -1983,7 +2158,8 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"sweepPaths\x12D\n" +
 	"\ffinish_sweep\x18\b \x01(\v2\x1f.fedstore.v1.FinishSweepCommandH\x00R\vfinishSweep\x12B\n" +
 	"\vsweep_blobs\x18\x83\x01 \x01(\v2\x1e.fedstore.v1.SweepBlobsCommandH\x00R\n" +
-	"sweepBlobsB\t\n" +
+	"sweepBlobs\x12[\n" +
+	"\x12mark_project_items\x18\xf0\x01 \x01(\v2$.fedstore.v1.MarkProjectItemsCommandB\x04\x88\xb5\x18\x04H\x00R\x10markProjectItemsB\t\n" +
 	"\acommand\"\xde\x01\n" +
 	"\x0eSnapshotResult\x126\n" +
 	"\x06opened\x18\x01 \x01(\v2\x1e.fedstore.v1.OpenStageResponseR\x06opened\x12\x1d\n" +
@@ -2041,10 +2217,19 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x05rules\x18\x02 \x01(\v2\x17.fedstore.v1.PruneRulesR\x05rules\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\fR\trequestId\"v\n" +
+	"request_id\x18\x04 \x01(\fR\trequestId\"\xf9\x01\n" +
+	"\vPruneEffect\x12\x1f\n" +
+	"\vsnapshot_id\x18\x01 \x01(\x04R\n" +
+	"snapshotId\x12&\n" +
+	"\x0flast_copy_count\x18\x02 \x01(\x04R\rlastCopyCount\x12\\\n" +
+	"\x12pinned_file_counts\x18\x03 \x03(\v2..fedstore.v1.PruneEffect.PinnedFileCountsEntryR\x10pinnedFileCounts\x1aC\n" +
+	"\x15PinnedFileCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb6\x01\n" +
 	"\fSnapshotPage\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots\x121\n" +
-	"\bposition\x18\x02 \x01(\v2\x15.fedstore.v1.PositionR\bposition*\x86\x01\n" +
+	"\bposition\x18\x02 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12>\n" +
+	"\rprune_effects\x18\xf0\x01 \x03(\v2\x18.fedstore.v1.PruneEffectR\fpruneEffects*\x86\x01\n" +
 	"\x0eSessionPurpose\x12\x18\n" +
 	"\x14SESSION_PURPOSE_BASE\x10\x00\x12\x1c\n" +
 	"\x18SESSION_PURPOSE_SNAPSHOT\x10\x01\x12\x1b\n" +
@@ -2070,74 +2255,81 @@ func file_fedstore_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_fedstore_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_fedstore_v1_snapshot_proto_goTypes = []any{
-	(SessionPurpose)(0),            // 0: fedstore.v1.SessionPurpose
-	(*TreeCounts)(nil),             // 1: fedstore.v1.TreeCounts
-	(*Snapshot)(nil),               // 2: fedstore.v1.Snapshot
-	(*SnapshotStage)(nil),          // 3: fedstore.v1.SnapshotStage
-	(*SnapshotState)(nil),          // 4: fedstore.v1.SnapshotState
-	(*PathRelease)(nil),            // 5: fedstore.v1.PathRelease
-	(*OpenStageRequest)(nil),       // 6: fedstore.v1.OpenStageRequest
-	(*OpenStageResponse)(nil),      // 7: fedstore.v1.OpenStageResponse
-	(*StageEntriesCommand)(nil),    // 8: fedstore.v1.StageEntriesCommand
-	(*PruneRules)(nil),             // 9: fedstore.v1.PruneRules
-	(*PruneSnapshotsCommand)(nil),  // 10: fedstore.v1.PruneSnapshotsCommand
-	(*SweepPathsCommand)(nil),      // 11: fedstore.v1.SweepPathsCommand
-	(*SweepBlobsCommand)(nil),      // 12: fedstore.v1.SweepBlobsCommand
-	(*FinishSweepCommand)(nil),     // 13: fedstore.v1.FinishSweepCommand
-	(*SnapshotCommand)(nil),        // 14: fedstore.v1.SnapshotCommand
-	(*SnapshotResult)(nil),         // 15: fedstore.v1.SnapshotResult
-	(*StageScanRequest)(nil),       // 16: fedstore.v1.StageScanRequest
-	(*PathList)(nil),               // 17: fedstore.v1.PathList
-	(*StageScanProgress)(nil),      // 18: fedstore.v1.StageScanProgress
-	(*CommitSnapshotRequest)(nil),  // 19: fedstore.v1.CommitSnapshotRequest
-	(*CommitSnapshotProgress)(nil), // 20: fedstore.v1.CommitSnapshotProgress
-	(*ListSnapshotsRequest)(nil),   // 21: fedstore.v1.ListSnapshotsRequest
-	(*PruneSnapshotsRequest)(nil),  // 22: fedstore.v1.PruneSnapshotsRequest
-	(*SnapshotPage)(nil),           // 23: fedstore.v1.SnapshotPage
-	(*Empty)(nil),                  // 24: fedstore.v1.Empty
-	(*Position)(nil),               // 25: fedstore.v1.Position
-	(*FileVersion)(nil),            // 26: fedstore.v1.FileVersion
+	(SessionPurpose)(0),             // 0: fedstore.v1.SessionPurpose
+	(*TreeCounts)(nil),              // 1: fedstore.v1.TreeCounts
+	(*Snapshot)(nil),                // 2: fedstore.v1.Snapshot
+	(*SnapshotStage)(nil),           // 3: fedstore.v1.SnapshotStage
+	(*SnapshotState)(nil),           // 4: fedstore.v1.SnapshotState
+	(*PathRelease)(nil),             // 5: fedstore.v1.PathRelease
+	(*OpenStageRequest)(nil),        // 6: fedstore.v1.OpenStageRequest
+	(*OpenStageResponse)(nil),       // 7: fedstore.v1.OpenStageResponse
+	(*StageEntriesCommand)(nil),     // 8: fedstore.v1.StageEntriesCommand
+	(*PruneRules)(nil),              // 9: fedstore.v1.PruneRules
+	(*PruneSnapshotsCommand)(nil),   // 10: fedstore.v1.PruneSnapshotsCommand
+	(*SweepPathsCommand)(nil),       // 11: fedstore.v1.SweepPathsCommand
+	(*SweepBlobsCommand)(nil),       // 12: fedstore.v1.SweepBlobsCommand
+	(*MarkProjectItemsCommand)(nil), // 13: fedstore.v1.MarkProjectItemsCommand
+	(*FinishSweepCommand)(nil),      // 14: fedstore.v1.FinishSweepCommand
+	(*SnapshotCommand)(nil),         // 15: fedstore.v1.SnapshotCommand
+	(*SnapshotResult)(nil),          // 16: fedstore.v1.SnapshotResult
+	(*StageScanRequest)(nil),        // 17: fedstore.v1.StageScanRequest
+	(*PathList)(nil),                // 18: fedstore.v1.PathList
+	(*StageScanProgress)(nil),       // 19: fedstore.v1.StageScanProgress
+	(*CommitSnapshotRequest)(nil),   // 20: fedstore.v1.CommitSnapshotRequest
+	(*CommitSnapshotProgress)(nil),  // 21: fedstore.v1.CommitSnapshotProgress
+	(*ListSnapshotsRequest)(nil),    // 22: fedstore.v1.ListSnapshotsRequest
+	(*PruneSnapshotsRequest)(nil),   // 23: fedstore.v1.PruneSnapshotsRequest
+	(*PruneEffect)(nil),             // 24: fedstore.v1.PruneEffect
+	(*SnapshotPage)(nil),            // 25: fedstore.v1.SnapshotPage
+	nil,                             // 26: fedstore.v1.PruneEffect.PinnedFileCountsEntry
+	(*FileVersion)(nil),             // 27: fedstore.v1.FileVersion
+	(*Empty)(nil),                   // 28: fedstore.v1.Empty
+	(*Position)(nil),                // 29: fedstore.v1.Position
 }
 var file_fedstore_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: fedstore.v1.Snapshot.counts:type_name -> fedstore.v1.TreeCounts
 	1,  // 1: fedstore.v1.SnapshotStage.counts:type_name -> fedstore.v1.TreeCounts
 	3,  // 2: fedstore.v1.SnapshotState.open_stage:type_name -> fedstore.v1.SnapshotStage
 	9,  // 3: fedstore.v1.PruneSnapshotsCommand.rules:type_name -> fedstore.v1.PruneRules
-	6,  // 4: fedstore.v1.SnapshotCommand.open_stage:type_name -> fedstore.v1.OpenStageRequest
-	8,  // 5: fedstore.v1.SnapshotCommand.stage_entries:type_name -> fedstore.v1.StageEntriesCommand
-	10, // 6: fedstore.v1.SnapshotCommand.prune_snapshots:type_name -> fedstore.v1.PruneSnapshotsCommand
-	24, // 7: fedstore.v1.SnapshotCommand.begin_sweep:type_name -> fedstore.v1.Empty
-	11, // 8: fedstore.v1.SnapshotCommand.sweep_paths:type_name -> fedstore.v1.SweepPathsCommand
-	13, // 9: fedstore.v1.SnapshotCommand.finish_sweep:type_name -> fedstore.v1.FinishSweepCommand
-	12, // 10: fedstore.v1.SnapshotCommand.sweep_blobs:type_name -> fedstore.v1.SweepBlobsCommand
-	7,  // 11: fedstore.v1.SnapshotResult.opened:type_name -> fedstore.v1.OpenStageResponse
-	2,  // 12: fedstore.v1.SnapshotResult.snapshots:type_name -> fedstore.v1.Snapshot
-	25, // 13: fedstore.v1.StageScanRequest.index_position:type_name -> fedstore.v1.Position
-	17, // 14: fedstore.v1.StageScanRequest.candidates:type_name -> fedstore.v1.PathList
-	26, // 15: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
-	2,  // 16: fedstore.v1.CommitSnapshotProgress.snapshot:type_name -> fedstore.v1.Snapshot
-	25, // 17: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
-	1,  // 18: fedstore.v1.CommitSnapshotProgress.degraded:type_name -> fedstore.v1.TreeCounts
-	9,  // 19: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
-	2,  // 20: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
-	25, // 21: fedstore.v1.SnapshotPage.position:type_name -> fedstore.v1.Position
-	6,  // 22: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
-	16, // 23: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
-	19, // 24: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
-	21, // 25: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
-	22, // 26: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
-	7,  // 27: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
-	18, // 28: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
-	20, // 29: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
-	23, // 30: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
-	23, // 31: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
-	27, // [27:32] is the sub-list for method output_type
-	22, // [22:27] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	27, // 4: fedstore.v1.MarkProjectItemsCommand.files:type_name -> fedstore.v1.FileVersion
+	6,  // 5: fedstore.v1.SnapshotCommand.open_stage:type_name -> fedstore.v1.OpenStageRequest
+	8,  // 6: fedstore.v1.SnapshotCommand.stage_entries:type_name -> fedstore.v1.StageEntriesCommand
+	10, // 7: fedstore.v1.SnapshotCommand.prune_snapshots:type_name -> fedstore.v1.PruneSnapshotsCommand
+	28, // 8: fedstore.v1.SnapshotCommand.begin_sweep:type_name -> fedstore.v1.Empty
+	11, // 9: fedstore.v1.SnapshotCommand.sweep_paths:type_name -> fedstore.v1.SweepPathsCommand
+	14, // 10: fedstore.v1.SnapshotCommand.finish_sweep:type_name -> fedstore.v1.FinishSweepCommand
+	12, // 11: fedstore.v1.SnapshotCommand.sweep_blobs:type_name -> fedstore.v1.SweepBlobsCommand
+	13, // 12: fedstore.v1.SnapshotCommand.mark_project_items:type_name -> fedstore.v1.MarkProjectItemsCommand
+	7,  // 13: fedstore.v1.SnapshotResult.opened:type_name -> fedstore.v1.OpenStageResponse
+	2,  // 14: fedstore.v1.SnapshotResult.snapshots:type_name -> fedstore.v1.Snapshot
+	29, // 15: fedstore.v1.StageScanRequest.index_position:type_name -> fedstore.v1.Position
+	18, // 16: fedstore.v1.StageScanRequest.candidates:type_name -> fedstore.v1.PathList
+	27, // 17: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
+	2,  // 18: fedstore.v1.CommitSnapshotProgress.snapshot:type_name -> fedstore.v1.Snapshot
+	29, // 19: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
+	1,  // 20: fedstore.v1.CommitSnapshotProgress.degraded:type_name -> fedstore.v1.TreeCounts
+	9,  // 21: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
+	26, // 22: fedstore.v1.PruneEffect.pinned_file_counts:type_name -> fedstore.v1.PruneEffect.PinnedFileCountsEntry
+	2,  // 23: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
+	29, // 24: fedstore.v1.SnapshotPage.position:type_name -> fedstore.v1.Position
+	24, // 25: fedstore.v1.SnapshotPage.prune_effects:type_name -> fedstore.v1.PruneEffect
+	6,  // 26: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
+	17, // 27: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
+	20, // 28: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
+	22, // 29: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
+	23, // 30: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
+	7,  // 31: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
+	19, // 32: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
+	21, // 33: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
+	25, // 34: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
+	25, // 35: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
+	31, // [31:36] is the sub-list for method output_type
+	26, // [26:31] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_snapshot_proto_init() }
@@ -2147,7 +2339,7 @@ func file_fedstore_v1_snapshot_proto_init() {
 	}
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_options_proto_init()
-	file_fedstore_v1_snapshot_proto_msgTypes[13].OneofWrappers = []any{
+	file_fedstore_v1_snapshot_proto_msgTypes[14].OneofWrappers = []any{
 		(*SnapshotCommand_OpenStage)(nil),
 		(*SnapshotCommand_StageEntries)(nil),
 		(*SnapshotCommand_CommitStage)(nil),
@@ -2156,6 +2348,7 @@ func file_fedstore_v1_snapshot_proto_init() {
 		(*SnapshotCommand_SweepPaths)(nil),
 		(*SnapshotCommand_FinishSweep)(nil),
 		(*SnapshotCommand_SweepBlobs)(nil),
+		(*SnapshotCommand_MarkProjectItems)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2163,7 +2356,7 @@ func file_fedstore_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_snapshot_proto_rawDesc), len(file_fedstore_v1_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
