@@ -133,15 +133,7 @@ func (j *protectJob) scanInEpoch(
 		defer preview.cancel()
 		update.observeChanges = preview.addChanges
 	}
-	discardReports := func() {
-		j.reporter.discardFindings()
-		failed = &failedPaths{}
-	}
-	runScan := func() error {
-		_, err := u.updateIndex(ctx, update)
-		return err
-	}
-	if err := scan.RepeatScan(&update.job, runScan, discardReports); err != nil {
+	if _, err := u.updateIndex(ctx, update); err != nil {
 		return err
 	}
 	incoming, err := target.links.findIncomingLinks(ctx, update, update.targets)

@@ -91,11 +91,7 @@ func (s scanningServer) ScanPaths(request *pb.ScanRequest, stream scanStream) er
 			update.job.ReportFailure(path, errcode.New(errcode.Conflict, "it is being written"))
 			s.agent.queueChange(u.name, path, 0)
 		}
-		runScan := func() (err error) {
-			position, err = u.updateIndex(ctx, update)
-			return err
-		}
-		if err := scan.RepeatScan(&update.job, runScan, func() { failure = nil }); err != nil || !request.FollowsLinks {
+		if position, err = u.updateIndex(ctx, update); err != nil || !request.FollowsLinks {
 			return cmp.Or(err, failure)
 		}
 		targetPosition, err := u.scanLinkTargets(ctx, update, func(_, _ []string) error { return nil },

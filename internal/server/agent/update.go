@@ -183,6 +183,15 @@ func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Posi
 		}
 		return batches.submitChanges(ctx, changes)
 	}
+	if !job.IsBackground {
+		job.Commit = func(ctx context.Context) error {
+			if err := batches.sendPending(ctx); err != nil {
+				return err
+			}
+			_, err := session.Flush(ctx)
+			return err
+		}
+	}
 	if update.confirmsEpoch {
 		if err := batches.sendBatch(ctx); err != nil {
 			return nil, err

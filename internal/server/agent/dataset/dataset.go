@@ -68,6 +68,8 @@ func IsMountAbsent(directory string, depth uint64) bool {
 type Entry struct {
 	Name string
 	Type pb.EntryType
+	// Inode is the number that the listing shows.
+	Inode uint64
 }
 
 // Event is a notification that the entry at Path may have changed.

@@ -150,6 +150,7 @@ func (d *Directory) decodeEntries(records []byte) []Entry {
 			continue
 		}
 		entry := Entry{Name: name, Type: convertType(uint32(records[offset+typeOffset]) << 12)}
+		entry.Inode = binary.NativeEndian.Uint64(records[offset:])
 		if records[offset+typeOffset] == unix.DT_UNKNOWN {
 			// If this fails too, the entry passes as a file, whose examination reports the error.
 			entry.Type = pb.EntryType_ENTRY_TYPE_FILE

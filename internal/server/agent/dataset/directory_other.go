@@ -5,6 +5,7 @@ package dataset
 import (
 	"fmt"
 	"runtime"
+	"time"
 )
 
 var errUnsupported = fmt.Errorf("an agent needs Linux, not %s", runtime.GOOS)
@@ -42,3 +43,5 @@ func (*Directory) WaitForWrites(File, int64) bool     { return false }
 func (File) MayBeOffline() bool                       { return false }
 func (File) IsSparse() bool                           { return false }
 func (File) IsHole(int64, int) bool                   { return false }
+func (*Directory) IsLocal() bool                      { return false }
+func (*Directory) GetBirthTime(string) time.Time      { return time.Time{} }

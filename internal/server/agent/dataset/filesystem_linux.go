@@ -51,6 +51,9 @@ func (d *Directory) getTraits() fileSystemTraits {
 // mounts. FUSE, SMB and FAT may not.
 func (d *Directory) HasPersistentInodes() bool { return d.getTraits().hasPersistentInodes }
 
+// IsLocal reports whether this kernel, and so this machine's clock, is known to manage the file system of d.
+func (d *Directory) IsLocal() bool { return d.getTraits().isLocal }
+
 // GetCtimeSupport classifies the file system of d by its type.
 func (d *Directory) GetCtimeSupport() CtimeSupport { return d.getTraits().ctimeSupport }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,6 +29,15 @@ func (d *Directory) GetStat(name string) (Stat, error) { return getStat(d.descri
 // GetFreshStat is GetStat, but bypasses the attribute cache of a network file system. For a directory
 // it also invalidates the cached names if the directory has changed.
 func (d *Directory) GetFreshStat(name string) (Stat, error) { return getFreshStat(d.descriptor, name) }
+
+// GetBirthTime returns when the entry name of d was created, or the zero value if that is unknown.
+func (d *Directory) GetBirthTime(name string) time.Time {
+	var stat unix.Statx_t
+	if unix.Statx(d.descriptor, name, statFlags, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return time.Time{}
+	}
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec))
+}
 
 // GetStat describes the file.
 func (f File) GetStat() (Stat, error) { return getStat(int(f), "") }

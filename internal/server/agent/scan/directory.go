@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 
@@ -42,19 +41,6 @@ func (e *examiner) examineDirectory(path string, stat dataset.Stat, old *statcac
 	return nil
 }
 
-// examineListedDirectory handles a directory that the second pass has listed.
-func (s *scanner) examineListedDirectory(
-	ctx context.Context, path string, directory *dataset.Directory, stat dataset.Stat, isEmpty bool,
-) error {
-	old, err := s.snapshot.GetRecord(path)
-	if err != nil {
-		return err
-	}
-	e := examiner{scanner: s}
-	e.addDirectory(path, directory, stat, isEmpty, old)
-	return e.flushResults(ctx)
-}
-
 // addDirectory reads the attributes in every scan, so it needs no trusted ctime.
 func (e *examiner) addDirectory(
 	path string, directory *dataset.Directory, stat dataset.Stat, isEmpty bool, old *statcache.Record,
@@ -76,7 +62,7 @@ func (e *examiner) addDirectory(
 	record := &statcache.Record{Stat: stat, Hash: emptyHash}
 	record.AddAttributes(attributes)
 	e.countOmissions(path, record.Omissions)
-	if old == nil || !old.IsExamined() || !old.IsSameVersion(record) {
+	if old == nil || !old.IsExamined() || !old.IsSameVersion(record) || e.Mode == ModeIndex && !old.HasSameStat(stat) {
 		e.addResult(path, old, record)
 	}
 }

@@ -79,16 +79,22 @@ func (e *examiner) mayHideWrites(stat dataset.Stat) bool {
 	if e.IsBackground || e.Mode == ModeDetect || stat.Size == 0 {
 		return false
 	}
-	support, isKnown := e.ctimeSupports.Load(stat.Device)
-	if !isKnown {
-		support, _ = e.ctimeSupports.LoadOrStore(stat.Device, e.directory.GetCtimeSupport())
-	}
+	support := e.getCtimeSupport(e.directory, stat)
 	// A server that has no ctime reports the mtime or a constant, so one later ctime shows that it has.
 	if support == dataset.CtimeUnknown && stat.CtimeNanos > stat.MtimeNanos {
 		support = dataset.CtimeReliable
 		e.ctimeSupports.Store(stat.Device, support)
 	}
 	return support != dataset.CtimeReliable
+}
+
+// getCtimeSupport classifies the device of stat, which describes directory or one of its files.
+func (s *scanner) getCtimeSupport(directory *dataset.Directory, stat dataset.Stat) dataset.CtimeSupport {
+	support, isKnown := s.ctimeSupports.Load(stat.Device)
+	if !isKnown {
+		support, _ = s.ctimeSupports.LoadOrStore(stat.Device, directory.GetCtimeSupport())
+	}
+	return support.(dataset.CtimeSupport)
 }
 
 // examineChangedPath handles a file or link that old does not prove unchanged.
@@ -177,8 +183,9 @@ func (e *examiner) handleStatError(path string, old *statcache.Record, err error
 		record = nil
 	case errors.Is(err, errWithheld):
 	case dataset.IsAbsent(err) && old == nil:
-		e.countVanishedPath(path)
+		e.noteAbsence(path)
 	case dataset.IsAbsent(err):
+		e.noteAbsence(path)
 		// The mount is checked again, because it may have gone since the directory was entered.
 		if !e.reportMissingMount(path) && (old.IsExamined() || !e.reportEmptyAncestor(path)) {
 			record = nil
@@ -205,6 +212,10 @@ func (e *examiner) addResult(path string, old, record *statcache.Record) {
 		if record.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
 			e.Counts.LinkCount.Add(1)
 		}
+	}
+	if e.isRound && isCounted(old) { // The totals wrap around, and their sums with Counts do not.
+		e.fileCount--
+		e.totalBytes -= old.Size
 	}
 	if old == record {
 		return

@@ -83,10 +83,7 @@ func (s *scanner) readChunk(
 func (e *examiner) readPath(ctx context.Context, pending pendingPath, attempt int) error {
 	path, old, isSmall := pending.path, pending.record, pending.stat.Size <= maxSmallFileSize
 	record, err := e.readRecord(ctx, pending, attempt)
-	if dataset.IsAbsent(err) {
-		e.countVanishedPath(path)
-	}
-	switch {
+	switch err = e.explainChange(path, err); {
 	case err == nil:
 		e.addResult(path, old, record)
 		e.countOmissions(path, record.Omissions)
@@ -100,6 +97,7 @@ func (e *examiner) readPath(ctx context.Context, pending pendingPath, attempt in
 		return err
 	case errors.Is(err, errCredential):
 		e.Counts.SkippedCount.Add(1)
+		e.skippedPaths.addPath(path)
 		e.countOmissions(path, dataset.OmitsCredential)
 		e.addResult(path, old, nil)
 		if old == nil || e.Mode == ModeCount {
@@ -112,7 +110,11 @@ func (e *examiner) readPath(ctx context.Context, pending pendingPath, attempt in
 		e.ReportFailure(path, wrapReadError("read", err))
 	case attempt < maxAttemptCount && (isSmall || dataset.IsAbsent(err) || errors.Is(err, errGrown) && !e.IsBackground):
 		return e.examinePath(path, old)
-	default:
+	case e.Commit != nil && dataset.IsAbsent(err):
+		e.handleStatError(path, old, err)
+		return nil
+	case e.isCreatedDuringScan(path, old):
+	case e.skippedPaths.addPath(path):
 		e.Counts.SkippedCount.Add(1)
 		e.ReportUnstable(path)
 	}

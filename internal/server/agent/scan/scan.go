@@ -43,17 +43,13 @@ const (
 	minWorkerCount = 16
 	// verifyReaderCount keeps the queue for ByteLimiter, in which new files wait too, short.
 	verifyReaderCount = 4
-	// maxReportedDirectoryCount bounds the memory that keeps a directory from being reported twice.
-	maxReportedDirectoryCount = 1 << 16
 )
 
 // Counts are the running totals of a scan. Directories are not counted as files or changes.
 type Counts struct {
 	FileCount, TotalBytes, ChangedCount, SkippedCount, HashedBytes atomic.Uint64
-	// LinkCount is the part of FileCount that is symbolic links.
+	// LinkCount is at least the part of FileCount that is symbolic links.
 	LinkCount atomic.Uint64
-	// VanishedCount is the number of paths that the scan has found, and that were gone before it could read them.
-	VanishedCount atomic.Uint64
 	// OmissionCounts is indexed like dataset.OmissionKinds.
 	OmissionCounts [dataset.OmissionCount]atomic.Uint64
 }
@@ -103,6 +99,8 @@ type Job struct {
 	Tasks *Tasks
 	// Submit sends changes to the index, and stores them in Cache once they are committed.
 	Submit func(context.Context, []statcache.Change) error
+	// Commit, if set, returns once Cache has every submitted change. The scan then follows the renames during it.
+	Commit func(context.Context) error
 	// ReportFailure names a path that could not be examined.
 	ReportFailure func(path string, err error)
 	// ReportUnstable names a file that was skipped because it is being written.
@@ -153,8 +151,14 @@ type scanner struct {
 	// clearDeferredPaths removes, once, what an interrupted scan has left.
 	clearDeferredPaths func() error
 
-	mutex               sync.Mutex
-	reportedDirectories map[string]bool
+	reportedDirectories pathSet
+	// incompleteDirectories are those in which a path was absent.
+	incompleteDirectories pathSet
+	// skippedPaths could not be indexed, in this or an earlier round.
+	skippedPaths *pathSet
+	// isRound is set if Counts already include the records. startTime is then that of the first scan.
+	isRound   bool
+	startTime time.Time
 }
 
 // WholeTree is the targets of a full scan. It must not be modified.
@@ -162,8 +166,18 @@ var WholeTree = map[string]Scope{"": ScopeSubtree}
 
 // ScanPaths submits the differences at targets, and those of their ancestors.
 func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
-	job = guardReports(job)
-	s := &scanner{Job: job, targets: maps.Clone(targets), reportedDirectories: map[string]bool{}, snapshot: job.Cache.OpenSnapshot()}
+	if job = guardReports(job); job.Commit != nil {
+		return scanWithRounds(ctx, job, targets)
+	}
+	return newScanner(job, targets).runScan(ctx)
+}
+
+func newScanner(job Job, targets map[string]Scope) *scanner {
+	return &scanner{Job: job, targets: maps.Clone(targets), skippedPaths: &pathSet{}}
+}
+
+func (s *scanner) runScan(ctx context.Context) error {
+	s.snapshot = s.Cache.OpenSnapshot()
 	defer s.snapshot.Close()
 	if err := s.checkMounts(); err != nil {
 		return err
@@ -178,7 +192,7 @@ func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
 	s.isDeferring = s.Mode == ModeIndex || s.Mode == ModeDetect && s.ReportDeferral != nil
 	s.deferredPaths = s.Cache.GetDeferredPaths(s.ReportDeferral != nil)
 	s.clearDeferredPaths = sync.OnceValue(s.deferredPaths.RemoveAll)
-	s.addAncestors(targets)
+	s.addAncestors(maps.Clone(s.targets))
 	s.pendingSlots = semaphore.NewWeighted(maxPendingPathCount)
 	s.readerSlots = semaphore.NewWeighted(int64(getWorkerCount()))
 	if s.Mode == ModeVerify {
@@ -346,30 +360,29 @@ func waitForTokens(ctx context.Context, limiter *rate.Limiter, tokenCount int) {
 // walkDirectory is the second pass.
 func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 	s.WorkCount.Add(1)
-	if err := ctx.Err(); err != nil || s.isDirectoryReported(path) || s.reportMissingMount(path) {
+	if err := ctx.Err(); err != nil || s.reportedDirectories.hasPath(path) || s.reportMissingMount(path) {
 		return err
 	}
-	call := s.FileCalls.BeginCall(path)
-	directory, readErr := s.Root.OpenDirectory(path)
-	var stat dataset.Stat
-	if readErr == nil {
-		defer directory.Close()
-		stat, readErr = s.getStat(directory, "")
+	old, err := s.snapshot.GetRecord(path)
+	if err != nil {
+		return err
 	}
-	call.End()
+	directory, stat, readErr := s.openDirectory(path)
 	isEmpty := true
 	if readErr == nil {
-		err := s.recordMountPoint(path, directory)
-		if err != nil {
+		defer directory.Close()
+		if err := s.recordMountPoint(path, directory); err != nil {
 			return err
 		}
 		if s.Watcher != nil {
 			s.Watcher.AddDirectory(directory, path)
 		}
+		listing := s.newListing(directory, stat, old)
 		var pending []dataset.Entry
 		readErr = directory.ListEntries(func(entries []dataset.Entry) bool {
 			waitForTokens(ctx, s.FileLimiter, 1+len(entries)/namesPerToken)
 			isEmpty = isEmpty && !s.hasIndexedEntry(path, entries)
+			listing.Digest += sumEntries(entries)
 			if pending = append(pending, entries...); len(pending) >= maxSortedEntryCount {
 				pending, err = nil, s.distributeEntries(ctx, path, pending)
 			}
@@ -377,6 +390,9 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 		})
 		if err == nil {
 			err = s.distributeEntries(ctx, path, pending)
+		}
+		if err == nil && readErr == nil && s.Commit != nil {
+			err = s.storeListing(path, listing)
 		}
 		if err != nil {
 			return err
@@ -388,18 +404,27 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 	case readErr != nil && !dataset.IsAbsent(readErr):
 		s.reportDirectory(path, wrapReadError("list directory", readErr))
 	case readErr == nil:
-		return s.examineListedDirectory(ctx, path, directory, stat, isEmpty)
+		e := examiner{scanner: s}
+		e.addDirectory(path, directory, stat, isEmpty, old)
+		return e.flushResults(ctx)
 	default:
-		s.countVanishedPath(path)
+		s.noteAbsence(path)
 	}
 	return nil
 }
 
-// countVanishedPath counts an absent path, unless it is a target, which no listing need have shown.
-func (s *scanner) countVanishedPath(path string) {
-	if _, isTarget := s.targets[path]; !isTarget {
-		s.Counts.VanishedCount.Add(1)
+// openDirectory returns an open directory unless it fails.
+func (s *scanner) openDirectory(path string) (*dataset.Directory, dataset.Stat, error) {
+	defer s.FileCalls.BeginCall(path).End()
+	directory, err := s.Root.OpenDirectory(path)
+	if err != nil {
+		return nil, dataset.Stat{}, err
 	}
+	stat, err := s.getStat(directory, "")
+	if err != nil {
+		directory.Close()
+	}
+	return directory, stat, err
 }
 
 // distributeEntries sorts entries, so that each worker looks up neighbouring records.
@@ -472,21 +497,9 @@ func (s *scanner) hasIndexedEntry(directory string, entries []dataset.Entry) boo
 
 // reportDirectory reports a failure once per directory, which the second pass then skips.
 func (s *scanner) reportDirectory(path string, err error) {
-	s.mutex.Lock()
-	isReported := s.reportedDirectories[path]
-	if len(s.reportedDirectories) < maxReportedDirectoryCount {
-		s.reportedDirectories[path] = true
-	}
-	s.mutex.Unlock()
-	if !isReported {
+	if s.reportedDirectories.addPath(path) {
 		s.ReportFailure(path, err)
 	}
-}
-
-func (s *scanner) isDirectoryReported(path string) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.reportedDirectories[path]
 }
 
 func wrapReadError(operation string, err error) error {

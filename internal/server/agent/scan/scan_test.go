@@ -297,7 +297,7 @@ func TestIOErrorDeletesNothing(t *testing.T) {
 		for _, directoryErr := range []error{nil, err} {
 			var reported []error
 			job := Job{ReportFailure: func(_ string, err error) { reported = append(reported, err) }}
-			e := examiner{scanner: &scanner{Job: job, reportedDirectories: map[string]bool{}}, directoryErr: directoryErr}
+			e := examiner{scanner: &scanner{Job: job}, directoryErr: directoryErr}
 			e.handleStatError("file", &statcache.Record{}, err)
 			require.Empty(t, e.changes)
 			require.Len(t, reported, 1)
@@ -358,7 +358,7 @@ func TestFileIsReadOneTickAfterItsExaminationWhateverItsAge(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		s := &scanner{Job: Job{Filter: &dataset.Filter{}, FileCalls: &watchdog.FileCalls{}}, mountPoints: []string{"mount"}}
 		s.readerSlots = semaphore.NewWeighted(1)
-		s.reportedDirectories, s.ReportFailure = map[string]bool{}, func(string, error) { cancel() }
+		s.ReportFailure = func(string, error) { cancel() }
 		root, err := dataset.OpenRoot([]string{"/"}, t.TempDir())
 		require.NoError(t, err)
 		s.Root = root

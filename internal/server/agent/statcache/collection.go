@@ -15,6 +15,7 @@ import (
 // A key starts with one of these bytes. All but the checkpoint continue with a collection ID.
 const (
 	keyCheckpoint     = 'c'
+	keyListing        = 'd' // then the path
 	keyHash           = 'h' // then a prefix of the hash, and the path
 	keyHashCheckpoint = 'H'
 	keyInode          = 'i' // then the inode number and the device
@@ -205,6 +206,14 @@ func (c Collection) ListMountPoints() ([]string, error) {
 func (c Collection) getKey(kind byte, path string) []byte {
 	key := append(make([]byte, 0, keyPrefixSize+len(path)+10), kind)
 	return append(binary.BigEndian.AppendUint64(key, c.id), path...)
+}
+
+// deleteKeys deletes the collection's keys of each of kinds.
+func (c Collection) deleteKeys(batch *pebble.Batch, kinds ...byte) {
+	for _, kind := range kinds {
+		prefix := c.getKey(kind, "")
+		_ = batch.DeleteRange(prefix, kv.GetPrefixEnd(prefix), nil)
+	}
 }
 
 func (c Collection) getPageKey(path string, id content.PageID) []byte {

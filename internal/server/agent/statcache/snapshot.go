@@ -1,9 +1,13 @@
 package statcache
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 )
 
 // Snapshot is the records of a collection at one time. It is safe for concurrent use.
@@ -57,6 +61,26 @@ func (s *Snapshot) ListRecords(prefix string) iter.Seq2[PathRecord, error] {
 			yield(PathRecord{}, s.collection.database.recordError(err))
 		}
 	}
+}
+
+// VisitChildNames visits the names of the records directly beneath directory.
+func (s *Snapshot) VisitChildNames(directory string, visit func(name string)) error {
+	prefix := dataset.JoinPath(directory, "")
+	iterator, err := s.collection.newIterator(s.snapshot, keyRecord, prefix)
+	if err != nil {
+		return err
+	}
+	nameOffset := keyPrefixSize + len(prefix)
+	for valid := iterator.First(); valid; {
+		key := iterator.Key()
+		if name, _, isDeeper := bytes.Cut(key[nameOffset:], []byte("/")); isDeeper {
+			valid = iterator.SeekGE(kv.GetPrefixEnd(key[:nameOffset+len(name)+1]))
+		} else {
+			visit(string(name))
+			valid = iterator.Next()
+		}
+	}
+	return s.collection.database.recordError(iterator.Close())
 }
 
 // RemoveKnownPaths removes from sortedPaths, in place, those that have a record.

@@ -1,0 +1,164 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+var digestSeed = maphash.MakeSeed()
+
+// sumEntries returns a value that adds up to the same digest in any order and division of a directory's entries.
+func sumEntries(entries []dataset.Entry) (digest uint64) {
+	for _, entry := range entries {
+		digest += maphash.Comparable(digestSeed, entry)
+	}
+	return digest
+}
+
+// newListing returns the listing, without a digest, of a directory that has just shown stat. old is its record or nil.
+// A change within the tick of the ctime keeps that ctime. Only the agent's clock, if it is the file system's, or
+// an earlier scan shows that the tick has passed.
+func (s *scanner) newListing(directory *dataset.Directory, stat dataset.Stat, old *statcache.Record) statcache.Listing {
+	hasTickPassed := time.Since(time.Unix(0, stat.CtimeNanos)) > getTick(stat) &&
+		(old != nil && old.CtimeNanos == stat.CtimeNanos || directory.IsLocal())
+	return statcache.Listing{
+		CtimeNanos: stat.CtimeNanos, Inode: stat.Inode,
+		IsTrusted: hasTickPassed && s.getCtimeSupport(directory, stat) == dataset.CtimeReliable,
+	}
+}
+
+// comparison compares the directories that a scan has listed with the records after that scan.
+type comparison struct {
+	*scanner
+	records          *statcache.Snapshot
+	includesVanished bool
+	differences      pathSet
+}
+
+// findDifferences follows the commit of the scan. It returns the paths that have appeared, been replaced or, with
+// includesVanished, vanished since their directories were listed.
+func (s *scanner) findDifferences(ctx context.Context, includesVanished bool) (*pathSet, error) {
+	c := &comparison{scanner: s, records: s.Cache.OpenSnapshot(), includesVanished: includesVanished}
+	defer c.records.Close()
+	return &c.differences, s.runPass(ctx, func(ctx context.Context) error {
+		return s.Cache.VisitListings(func(path string, listing statcache.Listing) error {
+			s.workers.Go(func() error { return c.compareDirectory(ctx, path, listing) })
+			return ctx.Err()
+		})
+	})
+}
+
+// addDifference leaves out a path that the scan has reported, which differs from its record anyway.
+func (c *comparison) addDifference(path string, hasVanished bool) {
+	if (c.includesVanished || !hasVanished) && !c.skippedPaths.hasPath(path) {
+		c.differences.addPath(path)
+	}
+}
+
+// compareDirectory returns only errors of the cache. The scan of an unreadable directory reports it.
+func (c *comparison) compareDirectory(ctx context.Context, path string, previous statcache.Listing) error {
+	c.WorkCount.Add(1)
+	directory, stat, readErr := c.openDirectory(path)
+	if readErr != nil {
+		record, err := c.records.GetRecord(path)
+		if record != nil {
+			c.addDifference(path, dataset.IsAbsent(readErr))
+		}
+		return err
+	}
+	defer directory.Close()
+	if !c.incompleteDirectories.hasOverflowed && !c.incompleteDirectories.hasPath(path) &&
+		stat.CtimeNanos == previous.CtimeNanos && stat.Inode == previous.Inode &&
+		(previous.IsTrusted || hasDigest(directory, previous.Digest)) {
+		return nil
+	}
+	listing := c.newListing(directory, stat, nil)
+	var recordedCount atomic.Int64
+	var chunks sync.WaitGroup
+	var err error
+	readErr = directory.ListEntries(func(entries []dataset.Entry) bool {
+		listing.Digest += sumEntries(entries)
+		chunks.Add(1)
+		err = c.runTask(func() error {
+			defer chunks.Done()
+			return c.compareEntries(directory, path, entries, &recordedCount)
+		})
+		return err == nil && ctx.Err() == nil
+	})
+	chunks.Wait()
+	switch {
+	case err != nil || ctx.Err() != nil:
+		return cmp.Or(err, ctx.Err())
+	case readErr != nil:
+		c.addDifference(path, dataset.IsAbsent(readErr))
+		return nil
+	case c.includesVanished:
+		err = c.findVanishedPaths(directory, path, recordedCount.Load())
+	}
+	return cmp.Or(err, c.storeListing(path, listing))
+}
+
+func (s *scanner) storeListing(path string, listing statcache.Listing) error {
+	return s.Tasks.runEffect(func() error { return s.Cache.StoreListing(path, listing) })
+}
+
+func hasDigest(directory *dataset.Directory, expectedDigest uint64) bool {
+	var digest uint64
+	err := directory.ListEntries(func(entries []dataset.Entry) bool {
+		digest += sumEntries(entries)
+		return true
+	})
+	return err == nil && digest == expectedDigest
+}
+
+// compareEntries adds to recordedCount the number of entries that have a record.
+func (c *comparison) compareEntries(
+	directory *dataset.Directory, directoryPath string, entries []dataset.Entry, recordedCount *atomic.Int64,
+) error {
+	c.WorkCount.Add(1)
+	for _, entry := range entries {
+		path := dataset.JoinPath(directoryPath, entry.Name)
+		if entry.Type == dataset.TypeSpecial || c.Filter.IsExcluded(path, entry.Type.IsDirectory()) {
+			continue
+		}
+		record, err := c.records.GetRecord(path)
+		if err != nil {
+			return err
+		}
+		if record == nil {
+			c.addDifference(path, false)
+			continue
+		}
+		recordedCount.Add(1)
+		// The entry of a mount point, and any on FUSE or an overlay, may have another number than its stat.
+		if entry.Inode != record.Inode || entry.Type.IsDirectory() != record.Type.IsDirectory() {
+			stat, err := directory.GetStat(entry.Name)
+			if err != nil || stat.Inode != record.Inode || stat.Type.IsDirectory() != record.Type.IsDirectory() {
+				c.addDifference(path, dataset.IsAbsent(err))
+			}
+		}
+	}
+	return nil
+}
+
+// findVanishedPaths looks up the records in a directory, unless its listing has shown as many.
+func (c *comparison) findVanishedPaths(directory *dataset.Directory, directoryPath string, listedCount int64) error {
+	var recordCount int64
+	err := c.records.VisitChildNames(directoryPath, func(string) { recordCount++ })
+	if err != nil || recordCount == listedCount {
+		return err
+	}
+	return c.records.VisitChildNames(directoryPath, func(name string) {
+		c.WorkCount.Add(1)
+		if _, err := directory.GetStat(name); dataset.IsAbsent(err) {
+			c.addDifference(dataset.JoinPath(directoryPath, name), true)
+		}
+	})
+}
