@@ -30,6 +30,7 @@ type AccessCommand struct {
 	//	*AccessCommand_Sharing
 	//	*AccessCommand_Key
 	//	*AccessCommand_ActivateVersion
+	//	*AccessCommand_Suspension
 	Command       isAccessCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -108,6 +109,15 @@ func (x *AccessCommand) GetActivateVersion() *ActivateVersionCommand {
 	return nil
 }
 
+func (x *AccessCommand) GetSuspension() *SuspensionCommand {
+	if x != nil {
+		if x, ok := x.Command.(*AccessCommand_Suspension); ok {
+			return x.Suspension
+		}
+	}
+	return nil
+}
+
 type isAccessCommand_Command interface {
 	isAccessCommand_Command()
 }
@@ -129,6 +139,10 @@ type AccessCommand_ActivateVersion struct {
 	ActivateVersion *ActivateVersionCommand `protobuf:"bytes,4,opt,name=activate_version,json=activateVersion,proto3,oneof"`
 }
 
+type AccessCommand_Suspension struct {
+	Suspension *SuspensionCommand `protobuf:"bytes,5,opt,name=suspension,proto3,oneof"`
+}
+
 func (*AccessCommand_Membership) isAccessCommand_Command() {}
 
 func (*AccessCommand_Sharing) isAccessCommand_Command() {}
@@ -137,18 +151,23 @@ func (*AccessCommand_Key) isAccessCommand_Command() {}
 
 func (*AccessCommand_ActivateVersion) isAccessCommand_Command() {}
 
+func (*AccessCommand_Suspension) isAccessCommand_Command() {}
+
 var File_fedstore_v1_access_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x18fedstore/v1/access.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/keys.proto\x1a\x1cfedstore/v1/membership.proto\x1a\x19fedstore/v1/options.proto\x1a\x19fedstore/v1/sharing.proto\"\x9a\x02\n" +
+	"\x18fedstore/v1/access.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/keys.proto\x1a\x1cfedstore/v1/membership.proto\x1a\x19fedstore/v1/options.proto\x1a\x19fedstore/v1/sharing.proto\x1a\x1cfedstore/v1/suspension.proto\"\xe2\x02\n" +
 	"\rAccessCommand\x12@\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x1e.fedstore.v1.MembershipCommandH\x00R\n" +
 	"membership\x127\n" +
 	"\asharing\x18\x02 \x01(\v2\x1b.fedstore.v1.SharingCommandH\x00R\asharing\x12+\n" +
 	"\x03key\x18\x03 \x01(\v2\x17.fedstore.v1.KeyCommandH\x00R\x03key\x12V\n" +
-	"\x10activate_version\x18\x04 \x01(\v2#.fedstore.v1.ActivateVersionCommandB\x04\x88\xb5\x18\x02H\x00R\x0factivateVersionB\t\n" +
+	"\x10activate_version\x18\x04 \x01(\v2#.fedstore.v1.ActivateVersionCommandB\x04\x88\xb5\x18\x02H\x00R\x0factivateVersion\x12F\n" +
+	"\n" +
+	"suspension\x18\x05 \x01(\v2\x1e.fedstore.v1.SuspensionCommandB\x04\x88\xb5\x18\x04H\x00R\n" +
+	"suspensionB\t\n" +
 	"\acommandB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
@@ -170,17 +189,19 @@ var file_fedstore_v1_access_proto_goTypes = []any{
 	(*SharingCommand)(nil),         // 2: fedstore.v1.SharingCommand
 	(*KeyCommand)(nil),             // 3: fedstore.v1.KeyCommand
 	(*ActivateVersionCommand)(nil), // 4: fedstore.v1.ActivateVersionCommand
+	(*SuspensionCommand)(nil),      // 5: fedstore.v1.SuspensionCommand
 }
 var file_fedstore_v1_access_proto_depIdxs = []int32{
 	1, // 0: fedstore.v1.AccessCommand.membership:type_name -> fedstore.v1.MembershipCommand
 	2, // 1: fedstore.v1.AccessCommand.sharing:type_name -> fedstore.v1.SharingCommand
 	3, // 2: fedstore.v1.AccessCommand.key:type_name -> fedstore.v1.KeyCommand
 	4, // 3: fedstore.v1.AccessCommand.activate_version:type_name -> fedstore.v1.ActivateVersionCommand
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: fedstore.v1.AccessCommand.suspension:type_name -> fedstore.v1.SuspensionCommand
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_access_proto_init() }
@@ -192,11 +213,13 @@ func file_fedstore_v1_access_proto_init() {
 	file_fedstore_v1_membership_proto_init()
 	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_sharing_proto_init()
+	file_fedstore_v1_suspension_proto_init()
 	file_fedstore_v1_access_proto_msgTypes[0].OneofWrappers = []any{
 		(*AccessCommand_Membership)(nil),
 		(*AccessCommand_Sharing)(nil),
 		(*AccessCommand_Key)(nil),
 		(*AccessCommand_ActivateVersion)(nil),
+		(*AccessCommand_Suspension)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

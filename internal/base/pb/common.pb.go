@@ -423,11 +423,13 @@ func (x *ByteRange) GetLength() uint64 {
 
 // Subject is an authenticated user or node: a principal.Principal.
 type Subject struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Site       string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Role       string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Name       string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Generation uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// History.id of the history that has generation. Agents before federation version 4 omit it.
+	HistoryId     []byte `protobuf:"bytes,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +490,13 @@ func (x *Subject) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Subject) GetHistoryId() []byte {
+	if x != nil {
+		return x.HistoryId
+	}
+	return nil
 }
 
 // Warning is a condition that needs an administrator. It never enters the log.
@@ -647,7 +656,7 @@ var File_fedstore_v1_common_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_common_proto_rawDesc = "" +
 	"\n" +
-	"\x18fedstore/v1/common.proto\x12\vfedstore.v1\"\a\n" +
+	"\x18fedstore/v1/common.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\a\n" +
 	"\x05Empty\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -668,14 +677,16 @@ const file_fedstore_v1_common_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length\"e\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"\x8a\x01\n" +
 	"\aSubject\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"l\n" +
+	"generation\x12#\n" +
+	"\n" +
+	"history_id\x18\x05 \x01(\fB\x04\x88\xb5\x18\x04R\thistoryId\"l\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1f\n" +
@@ -736,6 +747,7 @@ func file_fedstore_v1_common_proto_init() {
 	if File_fedstore_v1_common_proto != nil {
 		return
 	}
+	file_fedstore_v1_options_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

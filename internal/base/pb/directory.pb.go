@@ -119,8 +119,12 @@ type Site struct {
 	AdminRevocationIndex uint64 `protobuf:"varint,63,opt,name=admin_revocation_index,json=adminRevocationIndex,proto3" json:"admin_revocation_index,omitempty"`
 	// Users that were disabled under federation version 3, so that every node can tell a restore.
 	DisabledUsers []string `protobuf:"bytes,70,rep,name=disabled_users,json=disabledUsers,proto3" json:"disabled_users,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Its administrator has not confirmed its users and agents since the last restore.
+	IsSuspended bool `protobuf:"varint,80,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// When is_suspended was last cleared.
+	ConfirmationTimeNs int64 `protobuf:"varint,81,opt,name=confirmation_time_ns,json=confirmationTimeNs,proto3" json:"confirmation_time_ns,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
@@ -314,6 +318,20 @@ func (x *Site) GetDisabledUsers() []string {
 	return nil
 }
 
+func (x *Site) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *Site) GetConfirmationTimeNs() int64 {
+	if x != nil {
+		return x.ConfirmationTimeNs
+	}
+	return 0
+}
+
 // Outage is a period of unannounced downtime, in the time of the log.
 type Outage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -459,8 +477,10 @@ type Directory struct {
 	NameChanges []*NameChange `protobuf:"bytes,73,rep,name=name_changes,json=nameChanges,proto3" json:"name_changes,omitempty"`
 	// The latest withdrawals from other users' projects, newest first, for the same purpose.
 	SealedWithdrawals []*SealedWithdrawal `protobuf:"bytes,74,rep,name=sealed_withdrawals,json=sealedWithdrawals,proto3" json:"sealed_withdrawals,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unset until the first restore under federation version 4.
+	History       *History `protobuf:"bytes,80,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -598,6 +618,146 @@ func (x *Directory) GetSealedWithdrawals() []*SealedWithdrawal {
 	return nil
 }
 
+func (x *Directory) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// History identifies the log that the last restore began.
+type History struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 random bytes.
+	Id         []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// Of the restore.
+	TimeNs int64 `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// Oldest first. The first has no ID, and includes the restores before federation version 4.
+	Ancestors     []*AncestorHistory `protobuf:"bytes,4,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *History) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *History) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *History) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *History) GetAncestors() []*AncestorHistory {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+// AncestorHistory is the range of an earlier access log that the current one continues.
+type AncestorHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	RestoredIndex uint64                 `protobuf:"varint,3,opt,name=restored_index,json=restoredIndex,proto3" json:"restored_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AncestorHistory) Reset() {
+	*x = AncestorHistory{}
+	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AncestorHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AncestorHistory) ProtoMessage() {}
+
+func (x *AncestorHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AncestorHistory.ProtoReflect.Descriptor instead.
+func (*AncestorHistory) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AncestorHistory) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *AncestorHistory) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *AncestorHistory) GetRestoredIndex() uint64 {
+	if x != nil {
+		return x.RestoredIndex
+	}
+	return 0
+}
+
 // SealedWithdrawal is readable only with a replica or backup that has an addition to the project.
 type SealedWithdrawal struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -612,7 +772,7 @@ type SealedWithdrawal struct {
 
 func (x *SealedWithdrawal) Reset() {
 	*x = SealedWithdrawal{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +784,7 @@ func (x *SealedWithdrawal) String() string {
 func (*SealedWithdrawal) ProtoMessage() {}
 
 func (x *SealedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +797,7 @@ func (x *SealedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SealedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SealedWithdrawal) GetProjectId() uint64 {
@@ -677,7 +837,7 @@ type NameChange struct {
 
 func (x *NameChange) Reset() {
 	*x = NameChange{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +849,7 @@ func (x *NameChange) String() string {
 func (*NameChange) ProtoMessage() {}
 
 func (x *NameChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +862,7 @@ func (x *NameChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameChange.ProtoReflect.Descriptor instead.
 func (*NameChange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NameChange) GetNameId() uint64 {
@@ -746,7 +906,7 @@ type SkippedIndexes struct {
 
 func (x *SkippedIndexes) Reset() {
 	*x = SkippedIndexes{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +918,7 @@ func (x *SkippedIndexes) String() string {
 func (*SkippedIndexes) ProtoMessage() {}
 
 func (x *SkippedIndexes) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +931,7 @@ func (x *SkippedIndexes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedIndexes.ProtoReflect.Descriptor instead.
 func (*SkippedIndexes) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SkippedIndexes) GetKnownIndex() uint64 {
@@ -809,7 +969,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +981,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +994,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *User) GetAddress() string {
@@ -902,7 +1062,7 @@ type Publisher struct {
 
 func (x *Publisher) Reset() {
 	*x = Publisher{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[8]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1074,7 @@ func (x *Publisher) String() string {
 func (*Publisher) ProtoMessage() {}
 
 func (x *Publisher) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[8]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1087,7 @@ func (x *Publisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publisher.ProtoReflect.Descriptor instead.
 func (*Publisher) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Publisher) GetId() uint64 {
@@ -969,7 +1129,7 @@ var File_fedstore_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\xaf\a\n" +
+	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\x90\b\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12%\n" +
@@ -994,14 +1154,16 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\bexpelled\x18> \x01(\bB\x04\x88\xb5\x18\x02R\bexpelled\x123\n" +
 	"\aoutages\x18( \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x02R\aoutages\x12:\n" +
 	"\x16admin_revocation_index\x18? \x01(\x04B\x04\x88\xb5\x18\x03R\x14adminRevocationIndex\x12+\n" +
-	"\x0edisabled_users\x18F \x03(\tB\x04\x88\xb5\x18\x03R\rdisabledUsers\":\n" +
+	"\x0edisabled_users\x18F \x03(\tB\x04\x88\xb5\x18\x03R\rdisabledUsers\x12'\n" +
+	"\fis_suspended\x18P \x01(\bB\x04\x88\xb5\x18\x04R\visSuspended\x126\n" +
+	"\x14confirmation_time_ns\x18Q \x01(\x03B\x04\x88\xb5\x18\x04R\x12confirmationTimeNs\":\n" +
 	"\x06Outage\x12\x19\n" +
 	"\bstart_ns\x18\x01 \x01(\x03R\astartNs\x12\x15\n" +
 	"\x06end_ns\x18\x02 \x01(\x03R\x05endNs\"e\n" +
 	"\x14CredentialRevocation\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\xe6\x05\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\x9c\x06\n" +
 	"\tDirectory\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -1019,7 +1181,19 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x10topology_version\x18G \x01(\x04B\x04\x88\xb5\x18\x03R\x0ftopologyVersion\x12D\n" +
 	"\x0fskipped_indexes\x18H \x03(\v2\x1b.fedstore.v1.SkippedIndexesR\x0eskippedIndexes\x12@\n" +
 	"\fname_changes\x18I \x03(\v2\x17.fedstore.v1.NameChangeB\x04\x88\xb5\x18\x03R\vnameChanges\x12R\n" +
-	"\x12sealed_withdrawals\x18J \x03(\v2\x1d.fedstore.v1.SealedWithdrawalB\x04\x88\xb5\x18\x03R\x11sealedWithdrawals\"n\n" +
+	"\x12sealed_withdrawals\x18J \x03(\v2\x1d.fedstore.v1.SealedWithdrawalB\x04\x88\xb5\x18\x03R\x11sealedWithdrawals\x124\n" +
+	"\ahistory\x18P \x01(\v2\x14.fedstore.v1.HistoryB\x04\x88\xb5\x18\x04R\ahistory\"\x8f\x01\n" +
+	"\aHistory\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\x17\n" +
+	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12:\n" +
+	"\tancestors\x18\x04 \x03(\v2\x1c.fedstore.v1.AncestorHistoryR\tancestors\"i\n" +
+	"\x0fAncestorHistory\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12%\n" +
+	"\x0erestored_index\x18\x03 \x01(\x04R\rrestoredIndex\"n\n" +
 	"\x10SealedWithdrawal\x12\x1d\n" +
 	"\n" +
 	"project_id\x18\x01 \x01(\x04R\tprojectId\x12\x1b\n" +
@@ -1071,32 +1245,36 @@ func file_fedstore_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fedstore_v1_directory_proto_goTypes = []any{
 	(SiteState)(0),               // 0: fedstore.v1.SiteState
 	(*Site)(nil),                 // 1: fedstore.v1.Site
 	(*Outage)(nil),               // 2: fedstore.v1.Outage
 	(*CredentialRevocation)(nil), // 3: fedstore.v1.CredentialRevocation
 	(*Directory)(nil),            // 4: fedstore.v1.Directory
-	(*SealedWithdrawal)(nil),     // 5: fedstore.v1.SealedWithdrawal
-	(*NameChange)(nil),           // 6: fedstore.v1.NameChange
-	(*SkippedIndexes)(nil),       // 7: fedstore.v1.SkippedIndexes
-	(*User)(nil),                 // 8: fedstore.v1.User
-	(*Publisher)(nil),            // 9: fedstore.v1.Publisher
+	(*History)(nil),              // 5: fedstore.v1.History
+	(*AncestorHistory)(nil),      // 6: fedstore.v1.AncestorHistory
+	(*SealedWithdrawal)(nil),     // 7: fedstore.v1.SealedWithdrawal
+	(*NameChange)(nil),           // 8: fedstore.v1.NameChange
+	(*SkippedIndexes)(nil),       // 9: fedstore.v1.SkippedIndexes
+	(*User)(nil),                 // 10: fedstore.v1.User
+	(*Publisher)(nil),            // 11: fedstore.v1.Publisher
 }
 var file_fedstore_v1_directory_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.Site.state:type_name -> fedstore.v1.SiteState
 	3, // 1: fedstore.v1.Site.revocations:type_name -> fedstore.v1.CredentialRevocation
 	2, // 2: fedstore.v1.Site.outages:type_name -> fedstore.v1.Outage
 	1, // 3: fedstore.v1.Directory.sites:type_name -> fedstore.v1.Site
-	7, // 4: fedstore.v1.Directory.skipped_indexes:type_name -> fedstore.v1.SkippedIndexes
-	6, // 5: fedstore.v1.Directory.name_changes:type_name -> fedstore.v1.NameChange
-	5, // 6: fedstore.v1.Directory.sealed_withdrawals:type_name -> fedstore.v1.SealedWithdrawal
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9, // 4: fedstore.v1.Directory.skipped_indexes:type_name -> fedstore.v1.SkippedIndexes
+	8, // 5: fedstore.v1.Directory.name_changes:type_name -> fedstore.v1.NameChange
+	7, // 6: fedstore.v1.Directory.sealed_withdrawals:type_name -> fedstore.v1.SealedWithdrawal
+	5, // 7: fedstore.v1.Directory.history:type_name -> fedstore.v1.History
+	6, // 8: fedstore.v1.History.ancestors:type_name -> fedstore.v1.AncestorHistory
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_directory_proto_init() }
@@ -1111,7 +1289,7 @@ func file_fedstore_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_directory_proto_rawDesc), len(file_fedstore_v1_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,14 +38,19 @@ type Principal struct {
 	// Generation is a position of the access log at which the principal's credentials were
 	// authorized. A later revocation makes them invalid. It is 0 for a site's nodes.
 	Generation uint64
+	// History is the history of the access log that has Generation.
+	History HistoryID
 }
 
 // FromSubject decodes a principal.
 func FromSubject(subject *pb.Subject) Principal {
-	return Principal{Site: subject.GetSite(), Role: Role(subject.GetRole()), Name: subject.GetName(), Generation: subject.GetGeneration()}
+	return Principal{
+		Site: subject.GetSite(), Role: Role(subject.GetRole()), Name: subject.GetName(),
+		Generation: subject.GetGeneration(), History: DecodeHistoryID(subject.GetHistoryId()),
+	}
 }
 
-// HasSameName reports whether p and other differ at most in their generation.
+// HasSameName reports whether p and other differ at most in their generation and history.
 func (p Principal) HasSameName(other Principal) bool {
 	return p.Site == other.Site && p.Role == other.Role && p.Name == other.Name
 }

@@ -1,0 +1,67 @@
+package principal
+
+import (
+	"crypto/rand"
+	"math"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+)
+
+// AuthorityGeneration is the generation of credentials that a command issues from the key of a site's authority, and
+// keeps in memory. No revocation or restore ends them.
+const AuthorityGeneration = math.MaxUint64
+
+// HistoryID is pb.History.Id. The history before the first restore under federation version 4 has the zero value.
+type HistoryID [16]byte
+
+// NewHistoryID returns a random ID.
+func NewHistoryID() (id HistoryID) {
+	_, _ = rand.Read(id[:]) // It never fails.
+	return id
+}
+
+// DecodeHistoryID is the inverse of Encode.
+func DecodeHistoryID(encoded []byte) (id HistoryID) {
+	copy(id[:], encoded)
+	return id
+}
+
+// Encode returns nil for the zero value.
+func (id HistoryID) Encode() []byte {
+	if id == (HistoryID{}) {
+		return nil
+	}
+	return id[:]
+}
+
+// FindHistory returns the history that has accessIndex, among that of directory and the restored ranges of its
+// ancestors. These ranges are disjoint.
+func FindHistory(directory *pb.Directory, accessIndex uint64) (_ HistoryID, found bool) {
+	history := directory.GetHistory()
+	if accessIndex >= history.GetFirstIndex() {
+		return DecodeHistoryID(history.GetId()), true
+	}
+	for _, ancestor := range history.GetAncestors() {
+		if accessIndex >= ancestor.FirstIndex && accessIndex <= ancestor.RestoredIndex {
+			return DecodeHistoryID(ancestor.Id), true
+		}
+	}
+	return HistoryID{}, false
+}
+
+// VerifyHistory returns errcode.Denied unless the history of directory contains the log entry that authorized the
+// credentials of principal.
+func VerifyHistory(directory *pb.Directory, principal Principal) error {
+	id, isValid := FindHistory(directory, principal.Generation)
+	if isValid && id != principal.History {
+		// An agent before federation version 4 omits the history of the reader that it names to a core.
+		isValid = principal.History == HistoryID{} && !raftgroup.IsUndoneIndex(principal.Generation, directory)
+	}
+	if isValid || principal.Generation == AuthorityGeneration {
+		return nil
+	}
+	return errcode.New(errcode.Denied, "the credentials of %s were revoked by a restore of metadata that lacks them; %s",
+		principal, revocationHints[principal.Role])
+}
