@@ -26,6 +26,9 @@ var unorderedMethods = map[string]string{
 		GetCachedDirectory GetReplicaExtract GetNewestBackup ListStoredStripes CheckHistory CheckKeptGroup
 		CheckDisks SaveManifestCopy GetManifestCopy GetRepairManifest ResolveLinkChain ResolvePinnedLink
 		ListEndorsements OfferDirectory`,
+	"it names a history, and only a restore opposes it": `ConfirmSite ConfirmNames`,
+	"it reads the suspension, or passes its command on": `GetRestoreStatus DescribeCollection CheckCollection
+		ApplyRestoreRecord`,
 	"it only calls other methods, and passes its command on": `Publish Protect Compact ScanPaths ResolveLinks EnrollUser
 		SignIn EnrollNode`,
 	"it names a protect session or a stage": `ReserveStripes ReassignGroups AbortStripe RenewSession
@@ -40,6 +43,7 @@ var unorderedMethods = map[string]string{
 
 // unorderedVariants is the same for the log commands that are not in orderedVariants.
 var unorderedVariants = map[string]string{
+	"it names a history, and only a restore opposes it": `confirm_site confirm_names`,
 	"it names a protect session, a stage or an attempt": `reserve_stripes reassign_groups abort_stripe
 		renew_session end_session switch_stripes stage_entries stage_items abandon_stages change_holds`,
 	"it names the epoch, generation, version or index that it has read": `apply_changes clear_collection key claim_epoch

@@ -33,6 +33,10 @@ func getApprovalKeys(call Call, request *pb.ApproveSiteRequest) Keys {
 	return makeExclusiveKeys("approval", call.CallerSite, request.RequestId)
 }
 
+func getNameApprovalKeys(call Call, request *pb.ApproveNamesRequest) Keys {
+	return makeExclusiveKeys("name approval", call.CallerSite, request.Owners)
+}
+
 type namedRequest interface{ GetName() string }
 
 func getUserKeys(call Call, request namedRequest) Keys {

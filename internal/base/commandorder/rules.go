@@ -50,6 +50,7 @@ var rules = map[string]*Rule{
 	pb.Membership_LeaveSite_FullMethodName:                newRule(access, AppliedOnce, getSiteKeys),
 	pb.Membership_DeclareSiteLost_FullMethodName:          newRule(access, AppliedOnce, getSiteKeys),
 	pb.Membership_ApproveSite_FullMethodName:              newRule(access, AppliedOnce, getApprovalKeys),
+	pb.Suspension_ApproveNames_FullMethodName:             newRule(access, AppliedOnce|SeparateCommand, getNameApprovalKeys),
 	pb.Membership_AddUser_FullMethodName:                  newRule(access, AppliedOnce, getUserKeys),
 	pb.Membership_SetUserDisabled_FullMethodName:          newRule(access, AppliedOnce, getUserRestrictionKeys),
 	pb.Membership_RevokeCredentials_FullMethodName:        newRule(access, AppliedOnce, getRevocationKeys),
@@ -91,6 +92,7 @@ var orderedVariants = map[protoreflect.Name]bool{
 	"invite_site": true, "update_site": true, "book_absence": true, "resume_site": true, "leave_site": true,
 	"declare_site_lost": true, "approve_site": true, "add_user": true, "set_user_disabled": true,
 	"revoke_credentials": true, "register_node": true, "select_instance": true, "sign_in_user": true,
+	"approve_names": true,
 
 	"register_collection": true, "unpublish_collection": true, "transfer_name": true, "approve_transfer": true,
 	"add_grant": true, "revoke_grant": true, "publish_stage": true, "remove_items": true, "accept_hold": true,

@@ -1,6 +1,7 @@
 package principal
 
 import (
+	"cmp"
 	"crypto/rand"
 	"math"
 
@@ -64,4 +65,18 @@ func VerifyHistory(directory *pb.Directory, principal Principal) error {
 	}
 	return errcode.New(errcode.Denied, "the credentials of %s were revoked by a restore of metadata that lacks them; %s",
 		principal, revocationHints[principal.Role])
+}
+
+// VerifyCredentials is VerifyHistory and VerifyNotRevoked. site is that of principal in directory.
+func VerifyCredentials(directory *pb.Directory, site *pb.Site, principal Principal) error {
+	return cmp.Or(VerifyNotRevoked(site, ClearUndoneGeneration(principal, directory)), VerifyHistory(directory, principal))
+}
+
+// VerifySiteConfirmed returns errcode.Denied for a user, agent or administrator of a suspended site.
+func VerifySiteConfirmed(site *pb.Site, principal Principal) error {
+	if !site.GetIsSuspended() || principal.Role.IsSiteNode() || principal.Generation == AuthorityGeneration {
+		return nil
+	}
+	return errcode.New(errcode.Denied, "%s is suspended after a restore of the metadata, until an administrator of site %s "+
+		"runs 'fedstore restore confirm --config FILE' with the configuration file of its gateway", principal, principal.Site)
 }

@@ -26,6 +26,8 @@ func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 		return keyepoch.ApplyMembership(tx, entry, command.Membership)
 	case *pb.AccessCommand_Sharing:
 		return sharing.Apply(tx, entry, command.Sharing)
+	case *pb.AccessCommand_Suspension:
+		return sharing.ApplySuspension(tx, entry, command.Suspension)
 	case *pb.AccessCommand_Key:
 		return keyepoch.Apply(tx, entry, command.Key)
 	default:

@@ -35,8 +35,7 @@ func VerifyAccess(reader kv.Reader, subject principal.Principal, address string)
 	if err != nil {
 		return err
 	}
-	subject = principal.ClearUndoneGeneration(subject, directory)
-	return cmp.Or(VerifyEnabled(user), principal.VerifyNotRevoked(FindSite(directory, subject.Site), subject))
+	return cmp.Or(VerifyEnabled(user), principal.VerifyCredentials(directory, FindSite(directory, subject.Site), subject))
 }
 
 // revokeCredentials also deletes the unused tokens, from which new credentials could be obtained.

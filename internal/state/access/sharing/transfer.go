@@ -87,6 +87,13 @@ func GetAbandonedName(reader kv.Reader, directory *pb.Directory, adminSite, name
 	return access, nil
 }
 
+func (m *mutation) isApprovalValid(directory *pb.Directory, approval *pb.TransferApproval) bool {
+	isExpired := m.entry.TimeNanos-approval.TimeNs >= int64(membership.ApprovalLifetime) ||
+		m.entry.Version >= version.V2 && kv.IsFutureTime(approval.TimeNs, m.entry.TimeNanos)
+	isVoid := approval.AdminRevocationIndex != membership.FindSite(directory, approval.Site).GetAdminRevocationIndex()
+	return !isExpired && !isVoid && isApprover(directory, approval.Site)
+}
+
 // approveTransfer records a site's approval, and changes the owner once enough sites agree.
 func (m *mutation) approveTransfer(approval *pb.TransferApproval) (*pb.SharingResult, error) {
 	directory, err := membership.GetDirectory(m.tx)
@@ -110,10 +117,7 @@ func (m *mutation) approveTransfer(approval *pb.TransferApproval) (*pb.SharingRe
 	err = kv.ScanPrefix(m.tx, prefix, func(key, value []byte) error {
 		var other pb.TransferApproval
 		err := decodeValue(key, value, &other)
-		isExpired := m.entry.TimeNanos-other.TimeNs >= int64(membership.ApprovalLifetime) ||
-			m.entry.Version >= version.V2 && kv.IsFutureTime(other.TimeNs, m.entry.TimeNanos)
-		isVoid := other.AdminRevocationIndex != membership.FindSite(directory, other.Site).GetAdminRevocationIndex()
-		if other.NewOwner == approval.NewOwner && !isExpired && !isVoid && isApprover(directory, other.Site) {
+		if other.NewOwner == approval.NewOwner && m.isApprovalValid(directory, &other) {
 			missingCount--
 		}
 		return err

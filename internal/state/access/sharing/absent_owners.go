@@ -1,0 +1,132 @@
+package sharing
+
+import (
+	"encoding/binary"
+	"strings"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+// ConfirmationPeriod is how long only its owner may confirm a suspended name.
+const ConfirmationPeriod = 30 * 24 * time.Hour
+
+// isOwnerAbsent reports whether owner is disabled, is at a lost or unknown site, or has confirmed nothing for
+// ConfirmationPeriod. That period begins again when the owner's site is confirmed.
+func isOwnerAbsent(reader kv.Reader, directory *pb.Directory, owner string, nowNanos int64) (bool, error) {
+	_, siteName, _ := strings.Cut(owner, "@")
+	site := membership.FindSite(directory, siteName)
+	user, err := membership.GetUser(reader, owner)
+	if err != nil && errcode.Get(err) != errcode.NotFound {
+		return false, err
+	}
+	if site == nil || isSiteLost(directory, siteName) || user.GetDisabled() {
+		return true, nil
+	}
+	startNanos := max(directory.History.GetTimeNs(), site.ConfirmationTimeNs)
+	value, found, err := reader.Get(makeActivityKey(directory.History, owner))
+	if found {
+		startNanos = max(startNanos, int64(binary.BigEndian.Uint64(value)))
+	}
+	return nowNanos-startNanos >= int64(ConfirmationPeriod), err
+}
+
+// ListAbsentOwnerNames returns the suspended names that pb.ApproveNamesRequest.Owners selects. It fails with
+// errcode.Denied if owners has suspended names, but no absent owner of one.
+func ListAbsentOwnerNames(
+	reader kv.Reader, directory *pb.Directory, owners string, nowNanos int64,
+) (list []*Access, _ error) {
+	presentOwner := ""
+	err := ScanSuspendedNames(reader, directory.History, func(access *Access) error {
+		owner := access.getOwner()
+		if owners != "" && owner != owners && !strings.HasSuffix(owner, "@"+owners) {
+			return nil
+		}
+		isAbsent, err := isOwnerAbsent(reader, directory, owner, nowNanos)
+		if isAbsent {
+			list = append(list, access)
+		} else {
+			presentOwner = owner
+		}
+		return err
+	})
+	switch {
+	case err != nil || len(list) > 0:
+	case presentOwner != "":
+		err = errcode.New(errcode.Denied, "%s can still run 'fedstore restore confirm'; sites act only for an owner who "+
+			"is disabled, is at a lost site, or has confirmed nothing for %d days", presentOwner, ConfirmationPeriod/(24*time.Hour))
+	case strings.Contains(owners, "@"):
+		_, err = membership.GetUser(reader, owners)
+	case owners != "" && membership.FindSite(directory, owners) == nil:
+		err = errcode.New(errcode.NotFound, "site %.80q does not exist", owners)
+	}
+	return list, err
+}
+
+func makeNameApprovalKey(history *pb.History, site, owners string) []byte {
+	return append(makeKey(tableNameApproval, history.FirstIndex), site+"\x00"+owners...)
+}
+
+// approveNames replaces the approval of approver for request.Owners. Once enough sites agree, it confirms or transfers
+// one batch of names. The approvals end with the last batch.
+func (m *mutation) approveNames(
+	directory *pb.Directory, approver *pb.Site, request *pb.ApproveNamesRequest,
+) (*pb.ConfirmationResult, error) {
+	if !membership.CanApprove(approver) {
+		return nil, errcode.New(errcode.Denied, "site %s is lost or expelled and cannot act for an owner", approver.GetName())
+	}
+	list, err := ListAbsentOwnerNames(m.tx, directory, request.Owners, m.entry.TimeNanos)
+	if err == nil && request.NewOwner != "" {
+		err = RequireEnabledUser(m.tx, request.NewOwner)
+	}
+	result := &pb.ConfirmationResult{
+		RequiredApprovalCount: uint32(membership.GetRequiredApprovalCount(directory)), RemainingCount: uint32(len(list)),
+	}
+	if err != nil || len(list) == 0 {
+		return result, err
+	}
+	err = kv.SetMessage(m.tx, makeNameApprovalKey(directory.History, approver.Name, request.Owners), &pb.TransferApproval{
+		Site: approver.Name, NewOwner: request.NewOwner, TimeNs: m.entry.TimeNanos,
+		AdminRevocationIndex: approver.AdminRevocationIndex,
+	})
+	if err != nil {
+		return nil, err
+	}
+	var approvalKeys [][]byte
+	for _, site := range directory.Sites {
+		key, approval := makeNameApprovalKey(directory.History, site.Name, request.Owners), &pb.TransferApproval{}
+		if found, err := kv.GetMessage(m.tx, key, approval); err != nil {
+			return nil, err
+		} else if !found {
+			continue
+		}
+		approvalKeys = append(approvalKeys, key)
+		if approval.NewOwner == request.NewOwner && m.isApprovalValid(directory, approval) {
+			result.ApprovalCount++
+		}
+	}
+	if result.ApprovalCount < result.RequiredApprovalCount {
+		return result, nil
+	}
+	for _, access := range list[:min(len(list), MaxConfirmationBatchSize)] {
+		if request.NewOwner == "" {
+			err = m.confirmName(directory.History, access)
+		} else {
+			_, err = m.changeOwner(access, request.NewOwner)
+		}
+		if err != nil {
+			return nil, err
+		}
+		result.Names, result.RemainingCount = append(result.Names, access.Name), result.RemainingCount-1
+	}
+	if request.NewOwner != "" {
+		err = m.recordActivity(directory.History, request.NewOwner)
+	}
+	for i := 0; i < len(approvalKeys) && result.RemainingCount == 0 && err == nil; i++ {
+		err = m.tx.Delete(approvalKeys[i])
+	}
+	return result, err
+}
