@@ -1678,7 +1678,9 @@ type SiteStatus struct {
 	// Of the stores that answer.
 	Maintenance []*MaintenanceTimes `protobuf:"bytes,12,rep,name=maintenance,proto3" json:"maintenance,omitempty"`
 	// Of its core's newest own backup; 0 if there is none or it is unknown.
-	BackupTimeNs  int64 `protobuf:"varint,30,opt,name=backup_time_ns,json=backupTimeNs,proto3" json:"backup_time_ns,omitempty"`
+	BackupTimeNs int64 `protobuf:"varint,30,opt,name=backup_time_ns,json=backupTimeNs,proto3" json:"backup_time_ns,omitempty"`
+	// The part of the pledge that its working disks hold, or could take as whole groups.
+	UsableBytes   uint64 `protobuf:"varint,31,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1800,6 +1802,13 @@ func (x *SiteStatus) GetMaintenance() []*MaintenanceTimes {
 func (x *SiteStatus) GetBackupTimeNs() int64 {
 	if x != nil {
 		return x.BackupTimeNs
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetUsableBytes() uint64 {
+	if x != nil {
+		return x.UsableBytes
 	}
 	return 0
 }
@@ -2389,7 +2398,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"unreadable\x18\x04 \x01(\x04R\n" +
 	"unreadable\x12\x1b\n" +
 	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\x12 \n" +
-	"\vunconfirmed\x18x \x01(\x04R\vunconfirmed\"\x8f\x04\n" +
+	"\vunconfirmed\x18x \x01(\x04R\vunconfirmed\"\xb2\x04\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -2407,7 +2416,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	" \x01(\tR\arelease\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12?\n" +
 	"\vmaintenance\x18\f \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12$\n" +
-	"\x0ebackup_time_ns\x18\x1e \x01(\x03R\fbackupTimeNs\"\xe6\a\n" +
+	"\x0ebackup_time_ns\x18\x1e \x01(\x03R\fbackupTimeNs\x12!\n" +
+	"\fusable_bytes\x18\x1f \x01(\x04R\vusableBytes\"\xe6\a\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +

@@ -152,8 +152,11 @@ type DurabilityHeader struct {
 	LayoutUsages          []*LayoutUsage `protobuf:"bytes,190,rep,name=layout_usages,json=layoutUsages,proto3" json:"layout_usages,omitempty"`
 	LastCountedStripeId   uint64         `protobuf:"varint,191,opt,name=last_counted_stripe_id,json=lastCountedStripeId,proto3" json:"last_counted_stripe_id,omitempty"`
 	LastUncountedStripeId uint64         `protobuf:"varint,192,opt,name=last_uncounted_stripe_id,json=lastUncountedStripeId,proto3" json:"last_uncounted_stripe_id,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The progress of ChargeTrailersCommand: the last stripe that it has visited, and whether it has visited all.
+	LastChargedStripeId uint64 `protobuf:"varint,193,opt,name=last_charged_stripe_id,json=lastChargedStripeId,proto3" json:"last_charged_stripe_id,omitempty"`
+	AreTrailersCharged  bool   `protobuf:"varint,194,opt,name=are_trailers_charged,json=areTrailersCharged,proto3" json:"are_trailers_charged,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DurabilityHeader) Reset() {
@@ -298,6 +301,57 @@ func (x *DurabilityHeader) GetLastUncountedStripeId() uint64 {
 	return 0
 }
 
+func (x *DurabilityHeader) GetLastChargedStripeId() uint64 {
+	if x != nil {
+		return x.LastChargedStripeId
+	}
+	return 0
+}
+
+func (x *DurabilityHeader) GetAreTrailersCharged() bool {
+	if x != nil {
+		return x.AreTrailersCharged
+	}
+	return false
+}
+
+// ChargeTrailersCommand sets Stripe.counts_trailers in the next batch of stripes of earlier versions.
+type ChargeTrailersCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChargeTrailersCommand) Reset() {
+	*x = ChargeTrailersCommand{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChargeTrailersCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChargeTrailersCommand) ProtoMessage() {}
+
+func (x *ChargeTrailersCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChargeTrailersCommand.ProtoReflect.Descriptor instead.
+func (*ChargeTrailersCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{1}
+}
+
 // LayoutUsage sums the reserved and committed stripes that have the same regions and layout.
 type LayoutUsage struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -314,7 +368,7 @@ type LayoutUsage struct {
 
 func (x *LayoutUsage) Reset() {
 	*x = LayoutUsage{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[1]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +380,7 @@ func (x *LayoutUsage) String() string {
 func (*LayoutUsage) ProtoMessage() {}
 
 func (x *LayoutUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[1]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +393,7 @@ func (x *LayoutUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayoutUsage.ProtoReflect.Descriptor instead.
 func (*LayoutUsage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LayoutUsage) GetRegion() string {
@@ -389,7 +443,7 @@ type KeyUsage struct {
 
 func (x *KeyUsage) Reset() {
 	*x = KeyUsage{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[2]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +455,7 @@ func (x *KeyUsage) String() string {
 func (*KeyUsage) ProtoMessage() {}
 
 func (x *KeyUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[2]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +468,7 @@ func (x *KeyUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyUsage.ProtoReflect.Descriptor instead.
 func (*KeyUsage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeyUsage) GetKeyId() uint64 {
@@ -467,7 +521,7 @@ type StorageDisk struct {
 
 func (x *StorageDisk) Reset() {
 	*x = StorageDisk{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +533,7 @@ func (x *StorageDisk) String() string {
 func (*StorageDisk) ProtoMessage() {}
 
 func (x *StorageDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +546,7 @@ func (x *StorageDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageDisk.ProtoReflect.Descriptor instead.
 func (*StorageDisk) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StorageDisk) GetId() uint64 {
@@ -627,7 +681,7 @@ type StorageStore struct {
 
 func (x *StorageStore) Reset() {
 	*x = StorageStore{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +693,7 @@ func (x *StorageStore) String() string {
 func (*StorageStore) ProtoMessage() {}
 
 func (x *StorageStore) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +706,7 @@ func (x *StorageStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageStore.ProtoReflect.Descriptor instead.
 func (*StorageStore) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StorageStore) GetId() uint32 {
@@ -799,7 +853,7 @@ type RepairLoad struct {
 
 func (x *RepairLoad) Reset() {
 	*x = RepairLoad{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +865,7 @@ func (x *RepairLoad) String() string {
 func (*RepairLoad) ProtoMessage() {}
 
 func (x *RepairLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +878,7 @@ func (x *RepairLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLoad.ProtoReflect.Descriptor instead.
 func (*RepairLoad) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RepairLoad) GetGroupCount() uint64 {
@@ -872,7 +926,7 @@ type StorageSite struct {
 
 func (x *StorageSite) Reset() {
 	*x = StorageSite{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +938,7 @@ func (x *StorageSite) String() string {
 func (*StorageSite) ProtoMessage() {}
 
 func (x *StorageSite) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +951,7 @@ func (x *StorageSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageSite.ProtoReflect.Descriptor instead.
 func (*StorageSite) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StorageSite) GetId() uint32 {
@@ -1024,7 +1078,7 @@ type RegionExclusion struct {
 
 func (x *RegionExclusion) Reset() {
 	*x = RegionExclusion{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1090,7 @@ func (x *RegionExclusion) String() string {
 func (*RegionExclusion) ProtoMessage() {}
 
 func (x *RegionExclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1103,7 @@ func (x *RegionExclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionExclusion.ProtoReflect.Descriptor instead.
 func (*RegionExclusion) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegionExclusion) GetCollectionId() uint64 {
@@ -1079,7 +1133,7 @@ type StoredStripe struct {
 
 func (x *StoredStripe) Reset() {
 	*x = StoredStripe{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1145,7 @@ func (x *StoredStripe) String() string {
 func (*StoredStripe) ProtoMessage() {}
 
 func (x *StoredStripe) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1158,7 @@ func (x *StoredStripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredStripe.ProtoReflect.Descriptor instead.
 func (*StoredStripe) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredStripe) GetStripe() *Stripe {
@@ -1137,7 +1191,7 @@ type ProtectSession struct {
 
 func (x *ProtectSession) Reset() {
 	*x = ProtectSession{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1203,7 @@ func (x *ProtectSession) String() string {
 func (*ProtectSession) ProtoMessage() {}
 
 func (x *ProtectSession) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1216,7 @@ func (x *ProtectSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectSession.ProtoReflect.Descriptor instead.
 func (*ProtectSession) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProtectSession) GetPublisherId() uint64 {
@@ -1220,7 +1274,7 @@ type SyncSitesCommand struct {
 
 func (x *SyncSitesCommand) Reset() {
 	*x = SyncSitesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1286,7 @@ func (x *SyncSitesCommand) String() string {
 func (*SyncSitesCommand) ProtoMessage() {}
 
 func (x *SyncSitesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1299,7 @@ func (x *SyncSitesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncSitesCommand.ProtoReflect.Descriptor instead.
 func (*SyncSitesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SyncSitesCommand) GetDirectoryVersion() uint64 {
@@ -1283,7 +1337,7 @@ type UpdateStoreCommand struct {
 
 func (x *UpdateStoreCommand) Reset() {
 	*x = UpdateStoreCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1349,7 @@ func (x *UpdateStoreCommand) String() string {
 func (*UpdateStoreCommand) ProtoMessage() {}
 
 func (x *UpdateStoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1362,7 @@ func (x *UpdateStoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStoreCommand.ProtoReflect.Descriptor instead.
 func (*UpdateStoreCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdateStoreCommand) GetSite() string {
@@ -1343,7 +1397,7 @@ type ConfirmDeletionsCommand struct {
 
 func (x *ConfirmDeletionsCommand) Reset() {
 	*x = ConfirmDeletionsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1409,7 @@ func (x *ConfirmDeletionsCommand) String() string {
 func (*ConfirmDeletionsCommand) ProtoMessage() {}
 
 func (x *ConfirmDeletionsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1422,7 @@ func (x *ConfirmDeletionsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDeletionsCommand.ProtoReflect.Descriptor instead.
 func (*ConfirmDeletionsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConfirmDeletionsCommand) GetSite() string {
@@ -1411,7 +1465,7 @@ type ReserveStripesCommand struct {
 
 func (x *ReserveStripesCommand) Reset() {
 	*x = ReserveStripesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1477,7 @@ func (x *ReserveStripesCommand) String() string {
 func (*ReserveStripesCommand) ProtoMessage() {}
 
 func (x *ReserveStripesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1490,7 @@ func (x *ReserveStripesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStripesCommand.ProtoReflect.Descriptor instead.
 func (*ReserveStripesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReserveStripesCommand) GetRequestId() []byte {
@@ -1505,7 +1559,7 @@ type GroupAlternatives struct {
 
 func (x *GroupAlternatives) Reset() {
 	*x = GroupAlternatives{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1571,7 @@ func (x *GroupAlternatives) String() string {
 func (*GroupAlternatives) ProtoMessage() {}
 
 func (x *GroupAlternatives) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1584,7 @@ func (x *GroupAlternatives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAlternatives.ProtoReflect.Descriptor instead.
 func (*GroupAlternatives) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupAlternatives) GetGroups() []*Group {
@@ -1552,7 +1606,7 @@ type ReassignGroupsCommand struct {
 
 func (x *ReassignGroupsCommand) Reset() {
 	*x = ReassignGroupsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1618,7 @@ func (x *ReassignGroupsCommand) String() string {
 func (*ReassignGroupsCommand) ProtoMessage() {}
 
 func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1631,7 @@ func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassignGroupsCommand.ProtoReflect.Descriptor instead.
 func (*ReassignGroupsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReassignGroupsCommand) GetRequestId() []byte {
@@ -1621,7 +1675,7 @@ type CommitStripeCommand struct {
 
 func (x *CommitStripeCommand) Reset() {
 	*x = CommitStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1687,7 @@ func (x *CommitStripeCommand) String() string {
 func (*CommitStripeCommand) ProtoMessage() {}
 
 func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1700,7 @@ func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStripeCommand.ProtoReflect.Descriptor instead.
 func (*CommitStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitStripeCommand) GetStripeId() uint64 {
@@ -1707,7 +1761,7 @@ type AbortStripeCommand struct {
 
 func (x *AbortStripeCommand) Reset() {
 	*x = AbortStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1773,7 @@ func (x *AbortStripeCommand) String() string {
 func (*AbortStripeCommand) ProtoMessage() {}
 
 func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1786,7 @@ func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStripeCommand.ProtoReflect.Descriptor instead.
 func (*AbortStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AbortStripeCommand) GetStripeId() uint64 {
@@ -1750,7 +1804,7 @@ type RenewSessionCommand struct {
 
 func (x *RenewSessionCommand) Reset() {
 	*x = RenewSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1816,7 @@ func (x *RenewSessionCommand) String() string {
 func (*RenewSessionCommand) ProtoMessage() {}
 
 func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1829,7 @@ func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionCommand.ProtoReflect.Descriptor instead.
 func (*RenewSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
 }
 
 type EndSessionCommand struct {
@@ -1788,7 +1842,7 @@ type EndSessionCommand struct {
 
 func (x *EndSessionCommand) Reset() {
 	*x = EndSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1854,7 @@ func (x *EndSessionCommand) String() string {
 func (*EndSessionCommand) ProtoMessage() {}
 
 func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1867,7 @@ func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionCommand.ProtoReflect.Descriptor instead.
 func (*EndSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EndSessionCommand) GetExpiredRenewalIndex() uint64 {
@@ -1835,7 +1889,7 @@ type RepairProposal struct {
 
 func (x *RepairProposal) Reset() {
 	*x = RepairProposal{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1901,7 @@ func (x *RepairProposal) String() string {
 func (*RepairProposal) ProtoMessage() {}
 
 func (x *RepairProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1914,7 @@ func (x *RepairProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairProposal.ProtoReflect.Descriptor instead.
 func (*RepairProposal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RepairProposal) GetStripeId() uint64 {
@@ -1887,7 +1941,7 @@ type ReserveRepairsCommand struct {
 
 func (x *ReserveRepairsCommand) Reset() {
 	*x = ReserveRepairsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1953,7 @@ func (x *ReserveRepairsCommand) String() string {
 func (*ReserveRepairsCommand) ProtoMessage() {}
 
 func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1966,7 @@ func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRepairsCommand.ProtoReflect.Descriptor instead.
 func (*ReserveRepairsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReserveRepairsCommand) GetProposals() []*RepairProposal {
@@ -1937,7 +1991,7 @@ type RepairResult struct {
 
 func (x *RepairResult) Reset() {
 	*x = RepairResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2003,7 @@ func (x *RepairResult) String() string {
 func (*RepairResult) ProtoMessage() {}
 
 func (x *RepairResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2016,7 @@ func (x *RepairResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairResult.ProtoReflect.Descriptor instead.
 func (*RepairResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RepairResult) GetStripeId() uint64 {
@@ -2010,7 +2064,7 @@ type FinishRepairsCommand struct {
 
 func (x *FinishRepairsCommand) Reset() {
 	*x = FinishRepairsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2076,7 @@ func (x *FinishRepairsCommand) String() string {
 func (*FinishRepairsCommand) ProtoMessage() {}
 
 func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2089,7 @@ func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRepairsCommand.ProtoReflect.Descriptor instead.
 func (*FinishRepairsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FinishRepairsCommand) GetOutcomes() []*RepairResult {
@@ -2056,7 +2110,7 @@ type ReportDamageCommand struct {
 
 func (x *ReportDamageCommand) Reset() {
 	*x = ReportDamageCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2122,7 @@ func (x *ReportDamageCommand) String() string {
 func (*ReportDamageCommand) ProtoMessage() {}
 
 func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2135,7 @@ func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageCommand.ProtoReflect.Descriptor instead.
 func (*ReportDamageCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReportDamageCommand) GetSite() string {
@@ -2116,7 +2170,7 @@ type AdoptGroupCommand struct {
 
 func (x *AdoptGroupCommand) Reset() {
 	*x = AdoptGroupCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2182,7 @@ func (x *AdoptGroupCommand) String() string {
 func (*AdoptGroupCommand) ProtoMessage() {}
 
 func (x *AdoptGroupCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2195,7 @@ func (x *AdoptGroupCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptGroupCommand.ProtoReflect.Descriptor instead.
 func (*AdoptGroupCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AdoptGroupCommand) GetSite() string {
@@ -2179,7 +2233,7 @@ type ApprovalRule struct {
 
 func (x *ApprovalRule) Reset() {
 	*x = ApprovalRule{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2245,7 @@ func (x *ApprovalRule) String() string {
 func (*ApprovalRule) ProtoMessage() {}
 
 func (x *ApprovalRule) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2258,7 @@ func (x *ApprovalRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRule.ProtoReflect.Descriptor instead.
 func (*ApprovalRule) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{26}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ApprovalRule) GetEligibleSites() []string {
@@ -2247,7 +2301,7 @@ type ApproveReleaseCommand struct {
 
 func (x *ApproveReleaseCommand) Reset() {
 	*x = ApproveReleaseCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2313,7 @@ func (x *ApproveReleaseCommand) String() string {
 func (*ApproveReleaseCommand) ProtoMessage() {}
 
 func (x *ApproveReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2326,7 @@ func (x *ApproveReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ApproveReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{27}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ApproveReleaseCommand) GetRestoreLogIndex() uint64 {
@@ -2309,7 +2363,7 @@ type ChangeDiskCommand struct {
 
 func (x *ChangeDiskCommand) Reset() {
 	*x = ChangeDiskCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2375,7 @@ func (x *ChangeDiskCommand) String() string {
 func (*ChangeDiskCommand) ProtoMessage() {}
 
 func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2388,7 @@ func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDiskCommand.ProtoReflect.Descriptor instead.
 func (*ChangeDiskCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{28}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeDiskCommand) GetSite() string {
@@ -2394,7 +2448,7 @@ type UpdateCopiesCommand struct {
 
 func (x *UpdateCopiesCommand) Reset() {
 	*x = UpdateCopiesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2460,7 @@ func (x *UpdateCopiesCommand) String() string {
 func (*UpdateCopiesCommand) ProtoMessage() {}
 
 func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2473,7 @@ func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopiesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateCopiesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{29}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UpdateCopiesCommand) GetAction() CopyAction {
@@ -2530,6 +2584,7 @@ type DurabilityCommand struct {
 	//	*DurabilityCommand_Snapshot
 	//	*DurabilityCommand_NarrowRegion
 	//	*DurabilityCommand_SummarizeStripes
+	//	*DurabilityCommand_ChargeTrailers
 	//	*DurabilityCommand_ChangeHolds
 	//	*DurabilityCommand_LinkCopies
 	//	*DurabilityCommand_SwitchStripes
@@ -2542,7 +2597,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2609,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2622,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{30}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -2776,6 +2831,15 @@ func (x *DurabilityCommand) GetSummarizeStripes() *SummarizeStripesCommand {
 	return nil
 }
 
+func (x *DurabilityCommand) GetChargeTrailers() *ChargeTrailersCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_ChargeTrailers); ok {
+			return x.ChargeTrailers
+		}
+	}
+	return nil
+}
+
 func (x *DurabilityCommand) GetChangeHolds() *HoldCommand {
 	if x != nil {
 		if x, ok := x.Command.(*DurabilityCommand_ChangeHolds); ok {
@@ -2901,6 +2965,10 @@ type DurabilityCommand_SummarizeStripes struct {
 	SummarizeStripes *SummarizeStripesCommand `protobuf:"bytes,101,opt,name=summarize_stripes,json=summarizeStripes,proto3,oneof"`
 }
 
+type DurabilityCommand_ChargeTrailers struct {
+	ChargeTrailers *ChargeTrailersCommand `protobuf:"bytes,193,opt,name=charge_trailers,json=chargeTrailers,proto3,oneof"`
+}
+
 type DurabilityCommand_ChangeHolds struct {
 	ChangeHolds *HoldCommand `protobuf:"bytes,90,opt,name=change_holds,json=changeHolds,proto3,oneof"`
 }
@@ -2959,6 +3027,8 @@ func (*DurabilityCommand_NarrowRegion) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_SummarizeStripes) isDurabilityCommand_Command() {}
 
+func (*DurabilityCommand_ChargeTrailers) isDurabilityCommand_Command() {}
+
 func (*DurabilityCommand_ChangeHolds) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_LinkCopies) isDurabilityCommand_Command() {}
@@ -2997,7 +3067,7 @@ type DurabilityResult struct {
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[31]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3079,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[31]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3092,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{31}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -3106,7 +3176,7 @@ var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\xa7\x06\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\x9c\a\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -3125,7 +3195,10 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x14are_holds_incomplete\x18Z \x01(\bR\x12areHoldsIncomplete\x12D\n" +
 	"\rlayout_usages\x18\xbe\x01 \x03(\v2\x18.fedstore.v1.LayoutUsageB\x04\x88\xb5\x18\x03R\flayoutUsages\x12:\n" +
 	"\x16last_counted_stripe_id\x18\xbf\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x13lastCountedStripeId\x12>\n" +
-	"\x18last_uncounted_stripe_id\x18\xc0\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x15lastUncountedStripeId\"\xbb\x01\n" +
+	"\x18last_uncounted_stripe_id\x18\xc0\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x15lastUncountedStripeId\x12:\n" +
+	"\x16last_charged_stripe_id\x18\xc1\x01 \x01(\x04B\x04\x88\xb5\x18\x04R\x13lastChargedStripeId\x127\n" +
+	"\x14are_trailers_charged\x18\xc2\x01 \x01(\bB\x04\x88\xb5\x18\x04R\x12areTrailersCharged\"\x17\n" +
+	"\x15ChargeTrailersCommand\"\xbb\x01\n" +
 	"\vLayoutUsage\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12+\n" +
 	"\x11collection_region\x18\x02 \x01(\tR\x10collectionRegion\x12%\n" +
@@ -3320,7 +3393,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\rbegun_release\x183 \x01(\v2\x18.fedstore.v1.PathReleaseB\x04\x88\xb5\x18\x02R\fbegunRelease\x12)\n" +
 	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\x12;\n" +
 	"\x17elapsed_delete_after_ns\x187 \x01(\x03B\x04\x88\xb5\x18\x03R\x14elapsedDeleteAfterNs\x123\n" +
-	"\x12fenced_sweep_index\x18\xf0\x01 \x01(\x04B\x04\x88\xb5\x18\x04R\x10fencedSweepIndex\"\xf0\x0f\n" +
+	"\x12fenced_sweep_index\x18\xf0\x01 \x01(\x04B\x04\x88\xb5\x18\x04R\x10fencedSweepIndex\"\xc6\x10\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3350,7 +3423,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0fapprove_release\x18x \x01(\v2\".fedstore.v1.ApproveReleaseCommandB\x04\x88\xb5\x18\x02H\x00R\x0eapproveRelease\x12@\n" +
 	"\bsnapshot\x182 \x01(\v2\x1c.fedstore.v1.SnapshotCommandB\x04\x88\xb5\x18\x02H\x00R\bsnapshot\x12M\n" +
 	"\rnarrow_region\x18d \x01(\v2 .fedstore.v1.NarrowRegionCommandB\x04\x88\xb5\x18\x02H\x00R\fnarrowRegion\x12Y\n" +
-	"\x11summarize_stripes\x18e \x01(\v2$.fedstore.v1.SummarizeStripesCommandB\x04\x88\xb5\x18\x02H\x00R\x10summarizeStripes\x12C\n" +
+	"\x11summarize_stripes\x18e \x01(\v2$.fedstore.v1.SummarizeStripesCommandB\x04\x88\xb5\x18\x02H\x00R\x10summarizeStripes\x12T\n" +
+	"\x0fcharge_trailers\x18\xc1\x01 \x01(\v2\".fedstore.v1.ChargeTrailersCommandB\x04\x88\xb5\x18\x04H\x00R\x0echargeTrailers\x12C\n" +
 	"\fchange_holds\x18Z \x01(\v2\x18.fedstore.v1.HoldCommandB\x04\x88\xb5\x18\x02H\x00R\vchangeHolds\x12H\n" +
 	"\vlink_copies\x18\x83\x01 \x01(\v2\x1e.fedstore.v1.LinkCopiesCommandB\x04\x88\xb5\x18\x02H\x00R\n" +
 	"linkCopies\x12Q\n" +
@@ -3401,143 +3475,145 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                      // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                      // 1: fedstore.v1.CopyAction
 	(*DurabilityHeader)(nil),             // 2: fedstore.v1.DurabilityHeader
-	(*LayoutUsage)(nil),                  // 3: fedstore.v1.LayoutUsage
-	(*KeyUsage)(nil),                     // 4: fedstore.v1.KeyUsage
-	(*StorageDisk)(nil),                  // 5: fedstore.v1.StorageDisk
-	(*StorageStore)(nil),                 // 6: fedstore.v1.StorageStore
-	(*RepairLoad)(nil),                   // 7: fedstore.v1.RepairLoad
-	(*StorageSite)(nil),                  // 8: fedstore.v1.StorageSite
-	(*RegionExclusion)(nil),              // 9: fedstore.v1.RegionExclusion
-	(*StoredStripe)(nil),                 // 10: fedstore.v1.StoredStripe
-	(*ProtectSession)(nil),               // 11: fedstore.v1.ProtectSession
-	(*SyncSitesCommand)(nil),             // 12: fedstore.v1.SyncSitesCommand
-	(*UpdateStoreCommand)(nil),           // 13: fedstore.v1.UpdateStoreCommand
-	(*ConfirmDeletionsCommand)(nil),      // 14: fedstore.v1.ConfirmDeletionsCommand
-	(*ReserveStripesCommand)(nil),        // 15: fedstore.v1.ReserveStripesCommand
-	(*GroupAlternatives)(nil),            // 16: fedstore.v1.GroupAlternatives
-	(*ReassignGroupsCommand)(nil),        // 17: fedstore.v1.ReassignGroupsCommand
-	(*CommitStripeCommand)(nil),          // 18: fedstore.v1.CommitStripeCommand
-	(*AbortStripeCommand)(nil),           // 19: fedstore.v1.AbortStripeCommand
-	(*RenewSessionCommand)(nil),          // 20: fedstore.v1.RenewSessionCommand
-	(*EndSessionCommand)(nil),            // 21: fedstore.v1.EndSessionCommand
-	(*RepairProposal)(nil),               // 22: fedstore.v1.RepairProposal
-	(*ReserveRepairsCommand)(nil),        // 23: fedstore.v1.ReserveRepairsCommand
-	(*RepairResult)(nil),                 // 24: fedstore.v1.RepairResult
-	(*FinishRepairsCommand)(nil),         // 25: fedstore.v1.FinishRepairsCommand
-	(*ReportDamageCommand)(nil),          // 26: fedstore.v1.ReportDamageCommand
-	(*AdoptGroupCommand)(nil),            // 27: fedstore.v1.AdoptGroupCommand
-	(*ApprovalRule)(nil),                 // 28: fedstore.v1.ApprovalRule
-	(*ApproveReleaseCommand)(nil),        // 29: fedstore.v1.ApproveReleaseCommand
-	(*ChangeDiskCommand)(nil),            // 30: fedstore.v1.ChangeDiskCommand
-	(*UpdateCopiesCommand)(nil),          // 31: fedstore.v1.UpdateCopiesCommand
-	(*DurabilityCommand)(nil),            // 32: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),             // 33: fedstore.v1.DurabilityResult
-	nil,                                  // 34: fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
-	nil,                                  // 35: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	nil,                                  // 36: fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	(*MetadataRestore)(nil),              // 37: fedstore.v1.MetadataRestore
-	(*Outage)(nil),                       // 38: fedstore.v1.Outage
-	(SiteState)(0),                       // 39: fedstore.v1.SiteState
-	(*Stripe)(nil),                       // 40: fedstore.v1.Stripe
-	(SessionPurpose)(0),                  // 41: fedstore.v1.SessionPurpose
-	(*FragmentDeletion)(nil),             // 42: fedstore.v1.FragmentDeletion
-	(*PathRange)(nil),                    // 43: fedstore.v1.PathRange
-	(*Group)(nil),                        // 44: fedstore.v1.Group
-	(*GroupPlacement)(nil),               // 45: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),         // 46: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),                 // 47: fedstore.v1.DamagedGroup
-	(*AdoptGroupRequest)(nil),            // 48: fedstore.v1.AdoptGroupRequest
-	(*FileVersion)(nil),                  // 49: fedstore.v1.FileVersion
-	(PinKind)(0),                         // 50: fedstore.v1.PinKind
-	(*PathRelease)(nil),                  // 51: fedstore.v1.PathRelease
-	(*SnapshotCommand)(nil),              // 52: fedstore.v1.SnapshotCommand
-	(*NarrowRegionCommand)(nil),          // 53: fedstore.v1.NarrowRegionCommand
-	(*SummarizeStripesCommand)(nil),      // 54: fedstore.v1.SummarizeStripesCommand
-	(*HoldCommand)(nil),                  // 55: fedstore.v1.HoldCommand
-	(*LinkCopiesCommand)(nil),            // 56: fedstore.v1.LinkCopiesCommand
-	(*SwitchStripesCommand)(nil),         // 57: fedstore.v1.SwitchStripesCommand
-	(*ClearGarbageMarksCommand)(nil),     // 58: fedstore.v1.ClearGarbageMarksCommand
-	(*DeleteReplacedStripesCommand)(nil), // 59: fedstore.v1.DeleteReplacedStripesCommand
-	(*SnapshotResult)(nil),               // 60: fedstore.v1.SnapshotResult
-	(*HoldSet)(nil),                      // 61: fedstore.v1.HoldSet
+	(*ChargeTrailersCommand)(nil),        // 3: fedstore.v1.ChargeTrailersCommand
+	(*LayoutUsage)(nil),                  // 4: fedstore.v1.LayoutUsage
+	(*KeyUsage)(nil),                     // 5: fedstore.v1.KeyUsage
+	(*StorageDisk)(nil),                  // 6: fedstore.v1.StorageDisk
+	(*StorageStore)(nil),                 // 7: fedstore.v1.StorageStore
+	(*RepairLoad)(nil),                   // 8: fedstore.v1.RepairLoad
+	(*StorageSite)(nil),                  // 9: fedstore.v1.StorageSite
+	(*RegionExclusion)(nil),              // 10: fedstore.v1.RegionExclusion
+	(*StoredStripe)(nil),                 // 11: fedstore.v1.StoredStripe
+	(*ProtectSession)(nil),               // 12: fedstore.v1.ProtectSession
+	(*SyncSitesCommand)(nil),             // 13: fedstore.v1.SyncSitesCommand
+	(*UpdateStoreCommand)(nil),           // 14: fedstore.v1.UpdateStoreCommand
+	(*ConfirmDeletionsCommand)(nil),      // 15: fedstore.v1.ConfirmDeletionsCommand
+	(*ReserveStripesCommand)(nil),        // 16: fedstore.v1.ReserveStripesCommand
+	(*GroupAlternatives)(nil),            // 17: fedstore.v1.GroupAlternatives
+	(*ReassignGroupsCommand)(nil),        // 18: fedstore.v1.ReassignGroupsCommand
+	(*CommitStripeCommand)(nil),          // 19: fedstore.v1.CommitStripeCommand
+	(*AbortStripeCommand)(nil),           // 20: fedstore.v1.AbortStripeCommand
+	(*RenewSessionCommand)(nil),          // 21: fedstore.v1.RenewSessionCommand
+	(*EndSessionCommand)(nil),            // 22: fedstore.v1.EndSessionCommand
+	(*RepairProposal)(nil),               // 23: fedstore.v1.RepairProposal
+	(*ReserveRepairsCommand)(nil),        // 24: fedstore.v1.ReserveRepairsCommand
+	(*RepairResult)(nil),                 // 25: fedstore.v1.RepairResult
+	(*FinishRepairsCommand)(nil),         // 26: fedstore.v1.FinishRepairsCommand
+	(*ReportDamageCommand)(nil),          // 27: fedstore.v1.ReportDamageCommand
+	(*AdoptGroupCommand)(nil),            // 28: fedstore.v1.AdoptGroupCommand
+	(*ApprovalRule)(nil),                 // 29: fedstore.v1.ApprovalRule
+	(*ApproveReleaseCommand)(nil),        // 30: fedstore.v1.ApproveReleaseCommand
+	(*ChangeDiskCommand)(nil),            // 31: fedstore.v1.ChangeDiskCommand
+	(*UpdateCopiesCommand)(nil),          // 32: fedstore.v1.UpdateCopiesCommand
+	(*DurabilityCommand)(nil),            // 33: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),             // 34: fedstore.v1.DurabilityResult
+	nil,                                  // 35: fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	nil,                                  // 36: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	nil,                                  // 37: fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	(*MetadataRestore)(nil),              // 38: fedstore.v1.MetadataRestore
+	(*Outage)(nil),                       // 39: fedstore.v1.Outage
+	(SiteState)(0),                       // 40: fedstore.v1.SiteState
+	(*Stripe)(nil),                       // 41: fedstore.v1.Stripe
+	(SessionPurpose)(0),                  // 42: fedstore.v1.SessionPurpose
+	(*FragmentDeletion)(nil),             // 43: fedstore.v1.FragmentDeletion
+	(*PathRange)(nil),                    // 44: fedstore.v1.PathRange
+	(*Group)(nil),                        // 45: fedstore.v1.Group
+	(*GroupPlacement)(nil),               // 46: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),         // 47: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),                 // 48: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),            // 49: fedstore.v1.AdoptGroupRequest
+	(*FileVersion)(nil),                  // 50: fedstore.v1.FileVersion
+	(PinKind)(0),                         // 51: fedstore.v1.PinKind
+	(*PathRelease)(nil),                  // 52: fedstore.v1.PathRelease
+	(*SnapshotCommand)(nil),              // 53: fedstore.v1.SnapshotCommand
+	(*NarrowRegionCommand)(nil),          // 54: fedstore.v1.NarrowRegionCommand
+	(*SummarizeStripesCommand)(nil),      // 55: fedstore.v1.SummarizeStripesCommand
+	(*HoldCommand)(nil),                  // 56: fedstore.v1.HoldCommand
+	(*LinkCopiesCommand)(nil),            // 57: fedstore.v1.LinkCopiesCommand
+	(*SwitchStripesCommand)(nil),         // 58: fedstore.v1.SwitchStripesCommand
+	(*ClearGarbageMarksCommand)(nil),     // 59: fedstore.v1.ClearGarbageMarksCommand
+	(*DeleteReplacedStripesCommand)(nil), // 60: fedstore.v1.DeleteReplacedStripesCommand
+	(*SnapshotResult)(nil),               // 61: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                      // 62: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	37, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
-	4,  // 1: fedstore.v1.DurabilityHeader.key_usages:type_name -> fedstore.v1.KeyUsage
-	3,  // 2: fedstore.v1.DurabilityHeader.layout_usages:type_name -> fedstore.v1.LayoutUsage
-	5,  // 3: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
-	5,  // 4: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
-	7,  // 5: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
-	7,  // 6: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	38, // 7: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
-	38, // 8: fedstore.v1.StorageStore.urgent_outages:type_name -> fedstore.v1.Outage
-	39, // 9: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
-	6,  // 10: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	9,  // 11: fedstore.v1.StorageSite.region_exclusions:type_name -> fedstore.v1.RegionExclusion
-	38, // 12: fedstore.v1.StorageSite.urgent_outages:type_name -> fedstore.v1.Outage
-	40, // 13: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
-	41, // 14: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
-	8,  // 15: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
-	6,  // 16: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	42, // 17: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	40, // 18: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	16, // 19: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	41, // 20: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
-	43, // 21: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
-	44, // 22: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	45, // 23: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	46, // 24: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	45, // 25: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	22, // 26: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	24, // 27: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	47, // 28: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	48, // 29: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
-	34, // 30: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
-	28, // 31: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
+	38, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	5,  // 1: fedstore.v1.DurabilityHeader.key_usages:type_name -> fedstore.v1.KeyUsage
+	4,  // 2: fedstore.v1.DurabilityHeader.layout_usages:type_name -> fedstore.v1.LayoutUsage
+	6,  // 3: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
+	6,  // 4: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
+	8,  // 5: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
+	8,  // 6: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
+	39, // 7: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
+	39, // 8: fedstore.v1.StorageStore.urgent_outages:type_name -> fedstore.v1.Outage
+	40, // 9: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	7,  // 10: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
+	10, // 11: fedstore.v1.StorageSite.region_exclusions:type_name -> fedstore.v1.RegionExclusion
+	39, // 12: fedstore.v1.StorageSite.urgent_outages:type_name -> fedstore.v1.Outage
+	41, // 13: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	42, // 14: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
+	9,  // 15: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
+	7,  // 16: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
+	43, // 17: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	41, // 18: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	17, // 19: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
+	42, // 20: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
+	44, // 21: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
+	45, // 22: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	46, // 23: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	47, // 24: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	46, // 25: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	23, // 26: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	25, // 27: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	48, // 28: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	49, // 29: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	35, // 30: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	29, // 31: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
 	0,  // 32: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
 	1,  // 33: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	49, // 34: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	50, // 35: fedstore.v1.UpdateCopiesCommand.pin_kind:type_name -> fedstore.v1.PinKind
-	51, // 36: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
-	12, // 37: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	13, // 38: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	14, // 39: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	15, // 40: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	17, // 41: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	18, // 42: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	19, // 43: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	20, // 44: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	21, // 45: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	23, // 46: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	25, // 47: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	26, // 48: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	30, // 49: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	31, // 50: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	27, // 51: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	29, // 52: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
-	52, // 53: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
-	53, // 54: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
-	54, // 55: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
-	55, // 56: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
-	56, // 57: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
-	57, // 58: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
-	58, // 59: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
-	59, // 60: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
-	40, // 61: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	35, // 62: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	60, // 63: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	36, // 64: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	61, // 65: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	50, // 34: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	51, // 35: fedstore.v1.UpdateCopiesCommand.pin_kind:type_name -> fedstore.v1.PinKind
+	52, // 36: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
+	13, // 37: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	14, // 38: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	15, // 39: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	16, // 40: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	18, // 41: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	19, // 42: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	20, // 43: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	21, // 44: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	22, // 45: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	24, // 46: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	26, // 47: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	27, // 48: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	31, // 49: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	32, // 50: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	28, // 51: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	30, // 52: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
+	53, // 53: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
+	54, // 54: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
+	55, // 55: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
+	3,  // 56: fedstore.v1.DurabilityCommand.charge_trailers:type_name -> fedstore.v1.ChargeTrailersCommand
+	56, // 57: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
+	57, // 58: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
+	58, // 59: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
+	59, // 60: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
+	60, // 61: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
+	41, // 62: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	36, // 63: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	61, // 64: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	37, // 65: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	62, // 66: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -3556,8 +3632,8 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_region_proto_init()
 	file_fedstore_v1_repair_proto_init()
 	file_fedstore_v1_snapshot_proto_init()
-	file_fedstore_v1_durability_state_proto_msgTypes[11].OneofWrappers = []any{}
-	file_fedstore_v1_durability_state_proto_msgTypes[30].OneofWrappers = []any{
+	file_fedstore_v1_durability_state_proto_msgTypes[12].OneofWrappers = []any{}
+	file_fedstore_v1_durability_state_proto_msgTypes[31].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -3577,6 +3653,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 		(*DurabilityCommand_Snapshot)(nil),
 		(*DurabilityCommand_NarrowRegion)(nil),
 		(*DurabilityCommand_SummarizeStripes)(nil),
+		(*DurabilityCommand_ChargeTrailers)(nil),
 		(*DurabilityCommand_ChangeHolds)(nil),
 		(*DurabilityCommand_LinkCopies)(nil),
 		(*DurabilityCommand_SwitchStripes)(nil),
@@ -3589,7 +3666,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -428,6 +428,8 @@ type Stripe struct {
 	ReplacedLogIndex uint64 `protobuf:"varint,161,opt,name=replaced_log_index,json=replacedLogIndex,proto3" json:"replaced_log_index,omitempty"`
 	// Each fragment is charged in whole disk blocks. A stripe of version 1 stays charged by its file sizes.
 	CountsAllocatedBytes bool `protobuf:"varint,180,opt,name=counts_allocated_bytes,json=countsAllocatedBytes,proto3" json:"counts_allocated_bytes,omitempty"`
+	// Each fragment is charged as a file of fragment format 2, which has whole disk blocks and a trailer.
+	CountsTrailers bool `protobuf:"varint,181,opt,name=counts_trailers,json=countsTrailers,proto3" json:"counts_trailers,omitempty"`
 	// Its commit saved content again, so its stores keep a ManifestCopy, like those of a compacted stripe.
 	SupersedesStripes bool `protobuf:"varint,200,opt,name=supersedes_stripes,json=supersedesStripes,proto3" json:"supersedes_stripes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -593,6 +595,13 @@ func (x *Stripe) GetReplacedLogIndex() uint64 {
 func (x *Stripe) GetCountsAllocatedBytes() bool {
 	if x != nil {
 		return x.CountsAllocatedBytes
+	}
+	return false
+}
+
+func (x *Stripe) GetCountsTrailers() bool {
+	if x != nil {
+		return x.CountsTrailers
 	}
 	return false
 }
@@ -1661,7 +1670,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\rstore_address\x18\x05 \x01(\tR\fstoreAddress\x12 \n" +
 	"\vunavailable\x18\x06 \x01(\bR\vunavailable\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x12&\n" +
-	"\vunconfirmed\x18x \x01(\bB\x04\x88\xb5\x18\x02R\vunconfirmed\"\xda\x06\n" +
+	"\vunconfirmed\x18x \x01(\bB\x04\x88\xb5\x18\x02R\vunconfirmed\"\x8a\a\n" +
 	"\x06Stripe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12.\n" +
@@ -1683,7 +1692,8 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x06key_id\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x02R\x05keyId\x12(\n" +
 	"\fis_compacted\x18\xa0\x01 \x01(\bB\x04\x88\xb5\x18\x02R\visCompacted\x123\n" +
 	"\x12replaced_log_index\x18\xa1\x01 \x01(\x04B\x04\x88\xb5\x18\x02R\x10replacedLogIndex\x12;\n" +
-	"\x16counts_allocated_bytes\x18\xb4\x01 \x01(\bB\x04\x88\xb5\x18\x02R\x14countsAllocatedBytes\x124\n" +
+	"\x16counts_allocated_bytes\x18\xb4\x01 \x01(\bB\x04\x88\xb5\x18\x02R\x14countsAllocatedBytes\x12.\n" +
+	"\x0fcounts_trailers\x18\xb5\x01 \x01(\bB\x04\x88\xb5\x18\x04R\x0ecountsTrailers\x124\n" +
 	"\x12supersedes_stripes\x18\xc8\x01 \x01(\bB\x04\x88\xb5\x18\x03R\x11supersedesStripes\"\xfc\x01\n" +
 	"\x0eGroupPlacement\x12\x1f\n" +
 	"\vgroup_index\x18\x01 \x01(\rR\n" +
