@@ -56,6 +56,9 @@ func TestFixturesKeepEveryKindOfState(t *testing.T) {
 			t.Run("versions", f.checkVersions)
 			t.Run("grants and profiles", f.checkGrants)
 			t.Run("frozen project", f.checkFrozenProject)
+			if f.expected.TagManifest != "" {
+				t.Run("tag", f.checkTaggedProject)
+			}
 			t.Run("hold", f.checkHold)
 			t.Run("S3", f.checkS3)
 			t.Run("repaired stripe and reshared key", f.checkRepairedStripe)

@@ -28,8 +28,9 @@ const (
 )
 
 var (
-	fixtureName  = flag.String("create-fixture", "", "name of a new fixture in testdata")
-	writerBinary = flag.String("writer-binary", "", "absolute path of the released binary that writes the fixture")
+	fixtureName   = flag.String("create-fixture", "", "name of a new fixture in testdata")
+	writerBinary  = flag.String("writer-binary", "", "absolute path of the released binary that writes the fixture")
+	killsAllNodes = flag.Bool("kill-all-nodes", false, "stop no node of the new fixture with SIGTERM")
 )
 
 // observations is what the binary that wrote a fixture showed of it.
@@ -46,6 +47,8 @@ type observations struct {
 	RepairedStripeID uint64
 	KeyEpoch         uint64
 	S3               s3Client
+	// TagManifest is empty in a fixture without the project of createTaggedProject.
+	TagManifest string
 }
 
 type listedFile struct {
@@ -189,6 +192,7 @@ func TestCreateFixture(t *testing.T) {
 	firstKeyEpoch := waitForStatus(t, federation, status.isHealthy).KeyEpoch
 	replaceSite(t, federation)
 
+	observed.TagManifest = createTaggedProject(t, federation)
 	federation.RunAsUser(t, ownerSite, "project", "create", "expiring")
 	federation.RunAsUser(t, ownerSite, "project", "add", "expiring", "cited:")
 	// This grant is in force when the federation stops, so a later binary must expire it.
@@ -208,8 +212,10 @@ func TestCreateFixture(t *testing.T) {
 	federation.RunAsUser(t, expiredSite, "cat", "expiring:cited/a")
 
 	// The other nodes stop as in a crash, so their logs have entries to replay.
-	terminateNode(t, federation, "agent")
-	terminateNode(t, federation, "core")
+	if !*killsAllNodes {
+		terminateNode(t, federation, "agent")
+		terminateNode(t, federation, "core")
+	}
 	require.NoError(t, federation.Stop(t.Context()))
 	encoded, err := json.MarshalIndent(observed, "", "  ")
 	require.NoError(t, err)
