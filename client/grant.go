@@ -9,7 +9,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // Role is what a grant permits.
@@ -71,32 +70,8 @@ func (c *Client) SetGrant(ctx context.Context, project string, grant Grant) (Gra
 	if err := validateText("user", grant.User); err != nil {
 		return Grant{}, err
 	}
-	if c.profile.Trust.GetDirectory().GetFederationVersion() >= version.V2 {
-		reply, err := c.changeProject(ctx, c.guardCall(ctx, project, c.catalog.AddGrant), request)
-		return toGrant(reply.GetGrant()), err
-	}
-	if err := c.copyExistingGrant(ctx, request); err != nil {
-		return Grant{}, err
-	}
-	_, err := c.changeProject(ctx, c.catalog.AddGrant, request)
-	return toGrant(request.Grant), err
-}
-
-// copyExistingGrant reads the project, and puts its version and the values that request keeps into request.
-// In federation version 1, a grant always replaces both values.
-func (c *Client) copyExistingGrant(ctx context.Context, request *pb.ProjectRequest) error {
-	project, err := c.readCurrentProject(ctx, request.Project)
-	isExisting := func(grant *pb.Grant) bool { return grant.User == request.Grant.User }
-	if i := slices.IndexFunc(project.GetGrants(), isExisting); i >= 0 {
-		if request.KeepsRole {
-			request.Grant.Role = project.Grants[i].Role
-		}
-		if request.KeepsExpiry {
-			request.Grant.ExpiresNs = project.Grants[i].ExpiresNs
-		}
-	}
-	request.ReadVersion, request.KeepsRole, request.KeepsExpiry = project.GetVersion(), false, false
-	return err
+	reply, err := c.changeProject(ctx, c.guardCall(ctx, project, c.catalog.AddGrant), request)
+	return toGrant(reply.GetGrant()), err
 }
 
 // FindNamesakes returns the grants of the other users who have the name of user, which is NAME@SITE.
@@ -107,21 +82,6 @@ func (p Project) FindNamesakes(user string) []Grant {
 	})
 }
 
-// isMistakenUser reports whether user has never had a grant on project, while a namesake has one. A core of
-// version 1 does not check that.
-func (c *Client) isMistakenUser(ctx context.Context, project, user string) bool {
-	current, _ := c.GetProject(ctx, project) // A manager who has revoked their own grant gets an error.
-	if len(current.FindNamesakes(user)) == 0 {
-		return false
-	}
-	isMistaken := true
-	_, err := c.ReadAudit(ctx, project, time.Time{}, func(record AuditRecord) error {
-		isMistaken = isMistaken && (record.Action != "grant" || record.TargetUser != user)
-		return nil
-	})
-	return isMistaken && err == nil
-}
-
 // RevokeGrant ends the access of user to project. Once it has returned nil or ErrNoGrant, no new fetch by
 // that user succeeds at any site. It can be repeated.
 func (c *Client) RevokeGrant(ctx context.Context, project, user string) error {
@@ -130,7 +90,7 @@ func (c *Client) RevokeGrant(ctx context.Context, project, user string) error {
 	}
 	request := &pb.ProjectRequest{Project: project, Grant: &pb.Grant{User: user}}
 	reply, err := c.changeProject(ctx, c.catalog.RevokeGrant, request)
-	if reply.GetWasNeverGranted() || err == nil && reply.WasNeverGranted == nil && c.isMistakenUser(ctx, project, user) {
+	if reply.GetWasNeverGranted() {
 		return errcode.New(errcode.NotFound, "%s %w on project %q", user, ErrNoGrant, project)
 	}
 	return err

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -109,40 +107,21 @@ type projectStreamCall func(
 	context.Context, *pb.ProjectRequest, ...grpc.CallOption,
 ) (grpc.ServerStreamingClient[pb.ProjectResponse], error)
 
-// newCall returns a call whose timeout bounds the time without progress. A core of version 1 gets unaryCall instead.
-func (i *itemChange) newCall(streamCall projectStreamCall, unaryCall projectCall) projectCall {
+// newCall returns a call whose timeout bounds the time without progress.
+func (i *itemChange) newCall(streamCall projectStreamCall) projectCall {
 	return func(ctx context.Context, request *pb.ProjectRequest, _ ...grpc.CallOption) (*pb.ProjectResponse, error) {
-		for {
-			var isUnimplemented atomic.Bool
-			reply, err := i.receiveReply(ctx, streamCall, request, grpc.OnFinish(func(err error) {
-				isUnimplemented.Store(status.Code(err) == codes.Unimplemented)
-			}))
-			if err != nil && isUnimplemented.Load() {
-				return i.callOldCore(ctx, unaryCall, request)
-			}
-			if len(reply.GetUnscannedCollections()) == 0 {
-				return reply, err
-			}
-			for _, collection := range reply.UnscannedCollections {
-				if err := i.client.publishAgain(ctx, collection); err != nil {
-					return nil, fmt.Errorf("nothing was changed, because collection %q could not be scanned "+
-						"(--no-scan pins the index as it is): %w", collection.Name, err)
-				}
-				request.Mirroring.PublishedCollectionIds = append(request.Mirroring.PublishedCollectionIds,
-					collection.Id)
-			}
-		}
+		return i.receiveReply(ctx, streamCall, request)
 	}
 }
 
 func (i *itemChange) receiveReply(
-	ctx context.Context, streamCall projectStreamCall, request *pb.ProjectRequest, option grpc.CallOption,
+	ctx context.Context, streamCall projectStreamCall, request *pb.ProjectRequest,
 ) (reply *pb.ProjectResponse, err error) {
 	var progress *pb.ProjectResponse
 	attempt := func(ctx context.Context, _ int, clock *watchdog.Clock) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		stream, err := streamCall(ctx, request, option, i.detectInterruptions(ctx))
+		stream, err := streamCall(ctx, request, i.detectInterruptions(ctx))
 		for err == nil {
 			if reply, err = stream.Recv(); err != nil {
 				break
@@ -177,39 +156,4 @@ func (i *itemChange) reportWarning(path string, err error) {
 	if i.options.ReportWarning != nil {
 		i.options.ReportWarning(FileFailure{Path: path, Err: err})
 	}
-}
-
-// callOldCore refuses the options that a core of version 1 would ignore.
-func (i *itemChange) callOldCore(
-	ctx context.Context, call projectCall, request *pb.ProjectRequest,
-) (*pb.ProjectResponse, error) {
-	if i.isDryRun || i.options.Links == LinksContent {
-		return nil, errcode.New(errcode.Unavailable, "--dry-run and --links content need an upgraded core")
-	}
-	ctx, cancel := context.WithTimeout(ctx, i.client.options.Timeout)
-	defer cancel()
-	reply, err := call(ctx, request)
-	if err == nil && len(request.Paths) == 0 {
-		reply.ItemCounts = &pb.ItemCounts{ChangedCount: reply.FileCount}
-		i.reportWarning(i.project, errcode.New(errcode.Unavailable,
-			"the core has not been upgraded, so it pinned changed files but neither added nor removed any"))
-	}
-	return reply, err
-}
-
-// publishAgain has the agent of collection scan all of it, which is the only scan that an agent of version 1 offers.
-func (c *Client) publishAgain(ctx context.Context, collection *pb.Collection) error {
-	return agentCall[pb.PublishProgress]{
-		site: collection.AgentSite, name: collection.AgentName,
-		open: func(ctx context.Context, agent pb.AgentClient) (pb.Agent_PublishClient, error) {
-			return agent.Publish(ctx, &pb.PublishRequest{Name: collection.Name, Root: collection.Root})
-		},
-		visit: func(progress *pb.PublishProgress) (uint64, error) {
-			if skipped := slices.Concat(progress.Failures, progress.Warnings); len(skipped) > 0 {
-				return 0, errcode.New(errcode.Other, "%q: %s", skipped[0].Path, skipped[0].Failure.GetMessage())
-			}
-			return progress.WorkCount + progress.HashedBytes + progress.FileCount, nil
-		},
-		getDurableWork: func() uint64 { return 0 },
-	}.runCall(ctx, c)
 }

@@ -94,7 +94,7 @@ func (c *Client) AddItems(
 	}
 	change := c.newItemChange(project, options)
 	change.mayScan = true
-	call := change.newCall(c.catalog.StreamAddItems, c.catalog.AddItems)
+	call := change.newCall(c.catalog.StreamAddItems)
 	return change.sendPaths(ctx, c.guardCall(ctx, project, call), paths)
 }
 
@@ -119,12 +119,12 @@ func (c *Client) RemoveFiles(
 		}
 		converted[i] = &pb.ProjectPath{Collection: collection, Path: path}
 	}
-	if err := c.checkTag(ctx, project, options.Tag); err != nil {
+	if err := checkTag(project, options.Tag); err != nil {
 		return 0, err
 	}
 	change := c.newItemChange(names.JoinTaggedName(project, options.Tag), options)
-	result, err := change.sendPaths(ctx, change.newCall(c.catalog.StreamRemoveItems, c.catalog.RemoveItems), converted)
-	return result.FileCount, c.explainFrozenRefusal(ctx, project, err)
+	result, err := change.sendPaths(ctx, change.newCall(c.catalog.StreamRemoveItems), converted)
+	return result.FileCount, err
 }
 
 // UpdateItems makes each directory that the user added to project equal to its collection's, and pins the current
@@ -132,7 +132,7 @@ func (c *Client) RemoveFiles(
 func (c *Client) UpdateItems(ctx context.Context, project string, options UpdateOptions) (ItemResult, error) {
 	change := c.newItemChange(project, options.ItemOptions)
 	change.isDryRun, change.mayScan = options.DryRun, true
-	call := change.newCall(c.catalog.StreamUpdateItems, c.catalog.UpdateItems)
+	call := change.newCall(c.catalog.StreamUpdateItems)
 	err := change.sendRequest(ctx, c.guardCall(ctx, project, call), nil)
 	return change.result, change.failures.getError(err)
 }

@@ -160,9 +160,6 @@ func (c *Client) listInKeyOrder(ctx context.Context, target Target, options List
 			})
 		}
 		visit := func(page *pb.ListPage) error {
-			if isSnapshot && page.GetVersion() == nil {
-				return fetch.ErrNoSnapshots
-			}
 			*version = ProjectVersion{pin.Version.GetProjectId(), pin.Version.GetItemVersion()}
 			if check := options.regionCheck; check != nil {
 				check.InnerRegions = page.GetRegionCheck().GetInnerRegions()

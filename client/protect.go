@@ -298,11 +298,6 @@ func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection, d
 			// Each attempt tries every unsaved file, so its failures replace those of the last.
 			earlier, warningCount = r.result, 0
 			r.failures.count, r.failures.first, r.failures.code = earlierFailures.count, earlierFailures.first, earlierFailures.code
-			if request.Region != "" {
-				if err := r.client.checkRegionSupport(ctx, agent); err != nil {
-					return nil, err
-				}
-			}
 			return agent.Protect(ctx, request)
 		},
 		visit: func(progress *pb.ProtectProgress) (uint64, error) {

@@ -89,9 +89,6 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 			if !options.DryRun {
 				earlierChangedCount = result.ChangedCount
 			}
-			if err := c.checkRegionChange(ctx, agent, request); err != nil {
-				return nil, err
-			}
 			return agent.Publish(ctx, request)
 		},
 		visit: func(progress *pb.PublishProgress) (uint64, error) {

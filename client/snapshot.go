@@ -9,11 +9,9 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
-	"github.com/fedstore/fedstore/internal/fetch"
 )
 
 // OutsideSnapshots is the SnapshotID of the copies that protects of projects, and of federation version 1,
@@ -69,9 +67,6 @@ func (c *Client) readSnapshots(
 		}
 		return c.positions.recordPositions([]*pb.Position{page.GetPosition()})
 	})
-	if errcode.IsUnimplemented(err) {
-		err = fetch.ErrNoSnapshots
-	}
 	return snapshots, err
 }
 

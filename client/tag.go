@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"errors"
 	"iter"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 )
 
@@ -40,36 +38,12 @@ type HoldOptions struct {
 	ReportFailure func(FileFailure)
 }
 
-// getFederationVersion asks a core unless the cached directory has the highest version.
-func (c *Client) getFederationVersion(ctx context.Context) (uint32, error) {
-	if c.profile.Trust.GetDirectory().GetFederationVersion() == version.Supported {
-		return version.Supported, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
-	defer cancel()
-	directory, err := pb.NewMembershipClient(c.profile.Core).GetDirectory(ctx, &pb.GetDirectoryRequest{})
-	return version.Decode(directory.GetFederationVersion()), err
-}
-
-// requireActivation returns KindUnavailable, naming feature, while federation version 1 is active.
-func (c *Client) requireActivation(ctx context.Context, feature string) error {
-	active, err := c.getFederationVersion(ctx)
-	if err == nil && active < version.V2 {
-		return errcode.New(errcode.Unavailable, "%s needs federation version %d, which is activated once every site "+
-			"has upgraded; version %d is active", feature, version.V2, active)
-	}
-	return err
-}
-
 // checkTag validates a tag of project, unless it is empty.
-func (c *Client) checkTag(ctx context.Context, project, tag string) error {
+func checkTag(project, tag string) error {
 	if err := names.ValidateName(project); err != nil || tag == "" {
 		return err
 	}
-	if err := names.ValidateTag(tag); err != nil {
-		return err
-	}
-	return c.requireActivation(ctx, "a tag")
+	return names.ValidateTag(tag)
 }
 
 // checkReadTarget is Target.validateFields for the calls that accept a tag.
@@ -77,7 +51,7 @@ func (c *Client) checkReadTarget(ctx context.Context, target Target) error {
 	if err := (Target{Name: target.Name, Path: target.Path}).validateFields(); err != nil {
 		return err
 	}
-	return c.checkTag(ctx, target.Name, target.Tag)
+	return checkTag(target.Name, target.Tag)
 }
 
 // getTaggedName returns the name under which requests read t.
@@ -110,47 +84,14 @@ func (c *Client) FreezeProject(ctx context.Context, project string, options Hold
 	if err := names.ValidateName(project); err != nil {
 		return err
 	}
-	active, err := c.getFederationVersion(ctx)
-	if err != nil {
-		return err
-	}
-	if active >= version.V2 {
-		_, err := c.holdProject(ctx, project, "", options)
-		return err
-	}
-	if !options.AllowUnprotected {
-		if err := c.checkProtected(ctx, project, options); err != nil {
-			return err
-		}
-	}
-	_, err = c.changeProject(ctx, c.catalog.FreezeProject, &pb.ProjectRequest{Project: project})
+	_, err := c.holdProject(ctx, project, "", options)
 	return err
-}
-
-// checkProtected makes the check of a freeze that the cores make from version.V2 on.
-func (c *Client) checkProtected(ctx context.Context, name string, options HoldOptions) error {
-	if _, err := c.GetProject(ctx, name); err != nil {
-		return err
-	}
-	failures := &failureSummary{report: options.ReportFailure}
-	for entry, err := range c.List(ctx, Target{Name: name}, ListOptions{Recursive: true, Linearizable: true}) {
-		if err != nil {
-			return err
-		}
-		if entry.Type != TypeDirectory && !entry.Durable {
-			failures.addFailure([]byte(entry.Path), errcode.New(errcode.Denied, "this version has no durable copy"))
-		}
-	}
-	if err := failures.getError(nil); err != nil {
-		return errcode.New(errcode.Denied, "%w: protect project %q first, or pass --allow-unprotected", err, name)
-	}
-	return nil
 }
 
 // CreateTag names the current version of project, and holds its durable copies as FreezeProject does.
 // It succeeds again only while the project has the same version.
 func (c *Client) CreateTag(ctx context.Context, project, tag string, options HoldOptions) (Tag, error) {
-	if err := cmp.Or(names.ValidateTag(tag), c.checkTag(ctx, project, tag)); err != nil {
+	if err := cmp.Or(names.ValidateTag(tag), checkTag(project, tag)); err != nil {
 		return Tag{}, err
 	}
 	return c.holdProject(ctx, project, tag, options)
@@ -158,7 +99,7 @@ func (c *Client) CreateTag(ctx context.Context, project, tag string, options Hol
 
 // DeleteTag makes the version of a tag unreadable, and ends the holds that no other tag needs.
 func (c *Client) DeleteTag(ctx context.Context, project, tag string) error {
-	if err := cmp.Or(names.ValidateTag(tag), c.checkTag(ctx, project, tag)); err != nil {
+	if err := cmp.Or(names.ValidateTag(tag), checkTag(project, tag)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
@@ -173,7 +114,7 @@ func (c *Client) DeleteTag(ctx context.Context, project, tag string) error {
 
 // ListTags returns the tags of project, oldest first.
 func (c *Client) ListTags(ctx context.Context, project string) (tags []Tag, _ error) {
-	if err := cmp.Or(names.ValidateName(project), c.requireActivation(ctx, "a tag")); err != nil {
+	if err := names.ValidateName(project); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
@@ -221,10 +162,6 @@ func (c *Client) ListServingProjects(
 	list, err := c.requestServingProjects(ctx, &pb.ListServingProjectsRequest{
 		Collection: target.Name, Path: []byte(target.Path), OnlyUnindexed: options.OnlyUnpublished,
 	})
-	if errcode.Get(err) == errcode.Other && !errors.Is(err, context.Canceled) {
-		// A core of the previous release lacks the service.
-		err = cmp.Or(c.requireActivation(ctx, "listing the projects of a path"), err)
-	}
 	var projects []ServingProject
 	for _, project := range list.GetProjects() {
 		projects = append(projects, ServingProject{
@@ -246,22 +183,5 @@ func (c *Client) requestServingProjects(
 		list = progress.GetList()
 		return nil
 	})
-	if !errcode.IsUnimplemented(err) {
-		return list, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
-	defer cancel()
-	return tags.ListServingProjects(ctx, request)
-}
-
-// explainFrozenRefusal returns err, the failure of a removal from project, or KindUnavailable if a
-// later federation version would accept the removal.
-func (c *Client) explainFrozenRefusal(ctx context.Context, name string, err error) error {
-	if errcode.Get(err) != errcode.Denied {
-		return err
-	}
-	if project, _ := c.GetProject(ctx, name); !project.Frozen {
-		return err
-	}
-	return cmp.Or(c.requireActivation(ctx, "a withdrawal from a frozen project"), err)
+	return list, err
 }

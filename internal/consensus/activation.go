@@ -20,9 +20,34 @@ import (
 // activationCheckInterval is how soon a group's leader notices that the group has work left.
 const activationCheckInterval = 250 * time.Millisecond
 
+// versionPollInterval is short because it also delays the loops of a core that has just joined.
+const versionPollInterval = 20 * time.Millisecond
+
 // GetVersion returns the federation version of the local state of group.
 func (n *Node) GetVersion(group raftgroup.ID) uint32 {
 	return protocol.GetVersion(n.groups[group].publishedState.Load())
+}
+
+// GetActiveVersion returns the lowest federation version of the groups that this replica has received.
+func (n *Node) GetActiveVersion() uint32 {
+	active := version.Supported
+	for _, group := range n.groups {
+		if state := group.publishedState.Load(); state.GetIndex() > 0 {
+			active = min(active, protocol.GetVersion(state))
+		}
+	}
+	return active
+}
+
+// WaitForVersion waits until this replica has the access group, and GetActiveVersion is at least
+// required. It reports false if ctx ends first.
+func (n *Node) WaitForVersion(ctx context.Context, required uint32) bool {
+	for range timing.Repeat(ctx, versionPollInterval, timing.Immediately) {
+		if min(n.GetVersion(raftgroup.Access), n.GetActiveVersion()) >= required {
+			return true
+		}
+	}
+	return false
 }
 
 // GetRollbackVersion returns the lowest federation version whose release opens this replica.
@@ -76,10 +101,10 @@ func (g *groupState) followActivation(ctx context.Context) error {
 // checkReceiverVersion fails if the other end of a stream does not support the active version.
 func (n *Node) checkReceiverVersion(streamContext context.Context) error {
 	receiver, _ := peer.FromContext(streamContext)
-	sharedVersion, activeVersion := transport.GetSharedVersion(receiver), n.GetVersion(raftgroup.Access)
-	if sharedVersion < activeVersion {
-		return errcode.New(errcode.Unavailable, "the receiver supports federation version %d, and %d is active",
-			sharedVersion, activeVersion)
+	sharedVersion, requiredVersion := transport.GetSharedVersion(receiver), max(n.GetVersion(raftgroup.Access), version.Minimum)
+	if sharedVersion < requiredVersion {
+		return errcode.New(errcode.Unavailable, "the receiver supports federation version %d, expected at least %d",
+			sharedVersion, requiredVersion)
 	}
 	return nil
 }

@@ -14,6 +14,9 @@ const (
 	V4 uint32 = 4
 	// Supported is the highest version that this build supports.
 	Supported = V4
+	// Minimum is the lowest version that a peer must support. Under a lower active version, this build only
+	// replicates and activates.
+	Minimum = V3
 )
 
 // Decode returns the version that a field stands for, which is V1 if it is absent.
@@ -23,4 +26,10 @@ func Decode(field uint32) uint32 { return max(field, V1) }
 func NewUpgradeError(code errcode.Code, site string, declaredVersion, activeVersion uint32) error {
 	return errcode.New(code, "site %s runs a release for federation version %d, but version %d is active; "+
 		"upgrade its fedstore binary and restart its nodes", site, declaredVersion, activeVersion)
+}
+
+// NewObsoleteError refuses a peer that has declared a version below Minimum.
+func NewObsoleteError(peer string, declaredVersion uint32) error {
+	return errcode.New(errcode.Unavailable, "%s runs a release for federation version %d, expected at least %d; "+
+		"upgrade its fedstore binary", peer, declaredVersion, Minimum)
 }

@@ -95,7 +95,7 @@ func (s session) isNodeRunning(ctx context.Context, target transport.Target) boo
 	if err == nil {
 		_, err = pb.NewNodeReporterClient(connection).GetNodeReport(ctx, &pb.Empty{})
 	}
-	return err == nil || errcode.IsUnimplemented(err)
+	return err == nil
 }
 
 // markRemovedDisks marks the removed disks that the store node still has configured, since a stopped store marks none.

@@ -35,8 +35,6 @@ type fsckJSON struct {
 	PreservedCount  uint64 `json:"preserved_count"`
 	// UncheckedStores did not finish, so the counts of problems do not cover them.
 	UncheckedStores []string `json:"unchecked_stores"`
-	// CountOnlyStores run a release that does not list the fragments that it checks.
-	CountOnlyStores []string `json:"count_only_stores"`
 	// ResumeAfter is the --start-after that completes an unfinished check, and null after a finished one.
 	ResumeAfter *uint64 `json:"resume_after"`
 }
@@ -95,15 +93,11 @@ func runFsck(ctx context.Context, s session, options fsckOptions) error {
 	}
 	run := &fsckRun{
 		session: s, fsckOptions: options, lastStripeID: options.startAfter, lostSites: map[string]bool{},
-		lostStores: map[string]bool{}, result: fsckJSON{UncheckedStores: []string{}, CountOnlyStores: []string{}},
+		lostStores: map[string]bool{}, result: fsckJSON{UncheckedStores: []string{}},
 	}
 	stores := run.probeStores(ctx, sites)
 	var checks sync.WaitGroup
 	checks.Go(func() { run.checkManifests(ctx) })
-	countOnly := slices.DeleteFunc(slices.Collect(maps.Values(stores)), func(store *storeCheck) bool {
-		return !store.isCountOnly || store.err != nil
-	})
-	checks.Go(func() { run.addError("compare fragment counts with manifests", run.compareCounts(ctx, countOnly)) })
 	run.addError("compare fragments with manifests", run.compareFragments(ctx, stores))
 	checks.Wait()
 	for _, name := range slices.Sorted(maps.Keys(stores)) {
@@ -121,14 +115,11 @@ func runFsck(ctx context.Context, s session, options fsckOptions) error {
 	return run.printResult()
 }
 
-// getResumePosition returns the stripe ID up to which every store has been checked. A store that reports only
-// counts does not matter, because it always checks all stripes.
+// getResumePosition returns the stripe ID up to which every store has been checked.
 func (r *fsckRun) getResumePosition(stores map[string]*storeCheck) uint64 {
 	position := r.lastStripeID
 	for _, store := range stores {
-		if !store.isCountOnly {
-			position = min(position, store.finishedStripeID)
-		}
+		position = min(position, store.finishedStripeID)
 	}
 	return position
 }
@@ -150,7 +141,7 @@ func (r *fsckRun) probeStores(ctx context.Context, sites []*pb.StorageSite) map[
 			} else if !r.lostSites[site.Name] && len(store.Disks) > 0 {
 				check := newStoreCheck(r, location)
 				stores[check.name] = check
-				probes.Go(func() { check.probeRelease(ctx) })
+				probes.Go(func() { check.probeStore(ctx) })
 			}
 		}
 	}
@@ -220,9 +211,6 @@ func (r *fsckRun) addStoreResult(store *storeCheck) {
 		"that the manifests require were not verified")
 	r.result.UnexpectedCount += store.unexpected.reportDisks(r, store.name,
 		"are in the manifests at the store's core, but not in those at yours")
-	if store.isCountOnly {
-		r.result.CountOnlyStores = append(r.result.CountOnlyStores, store.name)
-	}
 	if err := cmp.Or(store.err, store.recheckError); err != nil {
 		r.result.UncheckedStores = append(r.result.UncheckedStores, store.name)
 		r.addError(fmt.Sprintf("check store %s, which must hold %d fragments", store.name, store.requiredCount), err)

@@ -45,7 +45,7 @@ type fragmentComparison struct {
 // compareFragments checks the stores that list their groups. It adds to stores those that only a manifest names.
 func (r *fsckRun) compareFragments(ctx context.Context, stores map[string]*storeCheck) error {
 	for _, store := range stores {
-		if !store.isCountOnly && store.err == nil {
+		if store.err == nil {
 			store.startCheck(ctx)
 		}
 	}
@@ -91,7 +91,7 @@ func (c *fragmentComparison) recordProgress(ctx context.Context, stripeID uint64
 	}
 	c.lastStripeID = stripeID
 	for _, store := range c.stores {
-		if !store.isCountOnly && !store.hasFailed() {
+		if !store.hasFailed() {
 			store.finishedStripeID = stripeID
 		}
 	}
@@ -115,9 +115,6 @@ func (c *fragmentComparison) compareStripe(ctx context.Context, stripe *pb.Strip
 		}
 	}
 	for name, store := range c.stores {
-		if store.isCountOnly {
-			continue
-		}
 		group := store.takeGroup(stripe.Id)
 		for ; group != nil && group.GetStripe().GetId() < stripe.Id; group = store.takeGroup(stripe.Id) {
 			if err := c.addDifference(ctx, store, group.GetStripe().GetId()); err != nil {

@@ -7,10 +7,7 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
@@ -70,8 +67,6 @@ type storeCheck struct {
 	name string
 	// target has the store's site, name and address.
 	target *pb.Group
-	// isCountOnly means that the store lacks CheckStripes, and lists no groups.
-	isCountOnly bool
 
 	// progress and err are the result of receiveCheck.
 	progress *pb.CheckStoreProgress
@@ -117,21 +112,11 @@ func (c *storeCheck) receiveProgress(ctx context.Context,
 	})
 }
 
-// probeRelease sets isCountOnly, or err if the store does not answer.
-func (c *storeCheck) probeRelease(ctx context.Context) {
-	err := c.receiveProgress(ctx, func(ctx context.Context, client pb.StoreMaintenanceClient) (progressStream, error) {
-		stream, err := client.CheckStripes(ctx, &pb.CheckStripesRequest{})
-		if err == nil {
-			_, err = stream.Recv()
-		}
-		c.isCountOnly = status.Code(err) == codes.Unimplemented
-		return stream, err
+// probeStore sets err if the store does not answer.
+func (c *storeCheck) probeStore(ctx context.Context) {
+	c.err = c.receiveProgress(ctx, func(ctx context.Context, client pb.StoreMaintenanceClient) (progressStream, error) {
+		return client.CheckStripes(ctx, &pb.CheckStripesRequest{})
 	}, func(*pb.CheckStoreProgress) {})
-	if !c.isCountOnly {
-		c.err = err
-	} else if c.run.isNamesOnly {
-		c.err = errcode.New(errcode.Unavailable, "its release would read all data: upgrade it, or omit --names-only")
-	}
 }
 
 // receiveCheck has the store check its disks, and calls visit for each group that it lists.

@@ -172,7 +172,6 @@ func (f *fsckFixture) requireResult(expectedExitCode int, expected fsckJSON, lis
 	var actual fsckJSON
 	require.NoError(f, json.Unmarshal(stdout.Bytes(), &actual))
 	expected.UncheckedStores = append([]string{}, expected.UncheckedStores...)
-	expected.CountOnlyStores = append([]string{}, expected.CountOnlyStores...)
 	require.Equal(f, expected, actual, "%s", &stderr)
 	return stderr.String()
 }
@@ -324,59 +323,4 @@ func TestUnfinishedFsckNamesWhereToResume(t *testing.T) {
 		RequiredCount: 4, CheckedCount: 2, UncheckedStores: []string{"store@site02"}, ResumeAfter: new(uint64(20)),
 	}
 	require.Contains(t, f.requireResult(4, expected, stripes), "--start-after 20")
-}
-
-// countOnlyStore answers like a store of federation version 1. Each check calls the next of checks for its count.
-type countOnlyStore struct {
-	pb.UnimplementedStoreMaintenanceServer
-	checks chan func() uint64
-}
-
-func (s countOnlyStore) CheckStore(
-	_ *pb.CheckStoreRequest, stream grpc.ServerStreamingServer[pb.CheckStoreProgress],
-) error {
-	return stream.Send(&pb.CheckStoreProgress{CheckedCount: (<-s.checks)()})
-}
-
-func TestFsckComparesTheCountsOfAnOldStore(t *testing.T) {
-	f := newFsckFixture(t)
-	oldStore := countOnlyStore{checks: make(chan func() uint64, 2)}
-	pb.RegisterStoreMaintenanceServer(f.storeNode, oldStore)
-	f.storeNode.Start()
-	var stripes []*pb.Stripe
-	for id := range uint64(3) {
-		group := &pb.Group{Site: storeSite, Store: "store", Fragments: []*pb.Fragment{{}, {}, {}}}
-		stripes = append(stripes, &pb.Stripe{
-			Id: id + 1, State: pb.StripeState_STRIPE_STATE_COMMITTED, Groups: []*pb.Group{group},
-		})
-	}
-	unchanged, changed := stripes[:2], stripes[1:]
-	for _, test := range []struct {
-		after         []*pb.Stripe
-		checkedCounts []uint64
-		exitCode      int
-		expected      fsckJSON
-	}{
-		{unchanged, []uint64{6}, 0, fsckJSON{CheckedCount: 6}},
-		{unchanged, []uint64{3}, 1, fsckJSON{CheckedCount: 3, UnverifiedCount: 3}},
-		{unchanged, []uint64{9, 6}, 0, fsckJSON{CheckedCount: 6}},
-		{unchanged, []uint64{9, 9}, 1, fsckJSON{CheckedCount: 9, UnexpectedCount: 3}},
-		{changed, []uint64{3}, 0, fsckJSON{CheckedCount: 3}},
-		{changed, []uint64{9}, 0, fsckJSON{CheckedCount: 9}},
-		{changed, []uint64{0}, 1, fsckJSON{UnverifiedCount: 3}},
-	} {
-		for _, count := range test.checkedCounts {
-			oldStore.checks <- func() uint64 {
-				f.adminCore.setListings(test.after)
-				return count
-			}
-		}
-		test.expected.RequiredCount, test.expected.CountOnlyStores = 6, []string{"store@site02"}
-		require.Contains(t, f.requireResult(test.exitCode, test.expected, unchanged), "only counts were compared")
-	}
-
-	f.options.isNamesOnly = true
-	names := []string{"store@site02"}
-	expected := fsckJSON{CountOnlyStores: names, UncheckedStores: names, ResumeAfter: new(uint64(2))}
-	require.Contains(t, f.requireResult(4, expected, unchanged), "omit --names-only")
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/cli/command"
 )
 
@@ -82,14 +81,6 @@ func runApproveRelease(ctx context.Context, s session, arguments []string) error
 	if err != nil {
 		return errcode.New(errcode.Invalid, "RESTORE_ID is %.80q; expected the number that 'fedstore status' shows",
 			arguments[0])
-	}
-	status, err := s.getStatus(ctx)
-	if err != nil {
-		return err
-	}
-	if active := version.Decode(status.FederationVersion); active < version.V2 {
-		return errcode.New(errcode.Unavailable, "a release needs federation version %d, and version %d is active",
-			version.V2, active)
 	}
 	ctx, cancel := s.WithTimeout(ctx)
 	defer cancel()

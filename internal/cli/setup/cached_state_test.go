@@ -10,8 +10,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
-	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/profile"
 )
@@ -37,16 +35,4 @@ func TestReplacedProfileKeepsPositionsOnlyInItsFederation(t *testing.T) {
 	require.DirExists(t, positionsPath)
 	createProfile("production")
 	require.NoDirExists(t, positionsPath)
-}
-
-func TestEnrolledAgentCachesADirectoryForThePreviousRelease(t *testing.T) {
-	node := &config.Node{
-		Role: principal.RoleAgent, Site: "site01", Name: "name",
-		StateDirectories: []string{t.TempDir()}, PublishRoots: []string{t.TempDir()},
-	}
-	require.NoError(t, installNode(filepath.Join(t.TempDir(), "agent.toml"), node,
-		issueTestCredentials(t, node.Role), &pb.Directory{FederationVersion: version.Supported}))
-	trust, err := identity.LoadTrust(node.OpenState())
-	require.NoError(t, err)
-	require.Equal(t, version.V2, trust.GetDirectory().GetFederationVersion())
 }

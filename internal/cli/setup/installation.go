@@ -17,11 +17,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/identity"
-	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/store"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
@@ -190,9 +188,6 @@ func (i *installation) writeFiles(authority *identity.Authority, directory *pb.D
 func installNode(configPath string, node *config.Node, credentials *identity.Credentials, directory *pb.Directory) error {
 	if err := os.MkdirAll(filepath.Dir(configPath), 0o755); err != nil {
 		return err
-	}
-	if node.Role == principal.RoleAgent { // It may go back to an earlier release.
-		directory = transport.AdaptDirectory(directory, version.V2)
 	}
 	state := node.OpenState()
 	if err := errors.Join(credentials.Save(state), identity.SaveDirectory(state, directory), node.Save(configPath)); err != nil {

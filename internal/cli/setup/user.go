@@ -14,7 +14,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/enrollment"
 	"github.com/fedstore/fedstore/internal/network/profile"
@@ -63,7 +62,7 @@ func newUserAddCommand(environment *command.Environment) *cobra.Command {
 			case err == nil && !isExisting && !allowsSignIn:
 				return cmp.Or(membership.VerifyEnabled(user), membership.NewUserExistsError(user))
 			case errcode.Get(err) == errcode.NotFound && !isExisting:
-				request.RequiresNewUser = admin.Trust.GetDirectory().GetFederationVersion() >= version.V2
+				request.RequiresNewUser = true
 			case err != nil:
 				return err
 			}

@@ -16,7 +16,7 @@ func (c *Connection) prepareCommand(ctx context.Context, method string) (context
 	if commandorder.GetCommand(ctx) == nil || rule.Flags&commandorder.SeparateCommand != 0 {
 		ctx = commandorder.BeginCommand(ctx)
 	}
-	// An earlier release lacks the method, and the call itself reports a refusal.
+	// The call itself reports a refusal.
 	if err := commandorder.GetCommand(ctx).LoadReadIndexes(ctx, pb.NewCommandsClient(c)); ctx.Err() != nil {
 		return ctx, err
 	}

@@ -46,7 +46,7 @@ func (t *Trust) AbandonHistory(directory *pb.Directory) (err error) {
 		defer t.saveMutex.Unlock()
 		err = errors.Join(
 			t.state.Write(abandonedIndexFile, binary.BigEndian.AppendUint64(nil, historyIndex)),
-			t.cacheDirectory(directory))
+			SaveDirectory(t.state, directory))
 	}
 	t.observedIndex.Store(0)
 	t.abandonedIndex.Store(historyIndex)

@@ -30,8 +30,6 @@ const (
 type Trust struct {
 	// Clock decides whether a certificate is valid now.
 	Clock Clock
-	// AdaptCachedDirectory, if set before the first Update, returns what is cached of each directory.
-	AdaptCachedDirectory func(*pb.Directory) *pb.Directory
 	// ignoresTime makes Verify accept a certificate outside its validity period.
 	ignoresTime bool
 
@@ -129,16 +127,8 @@ func (t *Trust) Update(directory *pb.Directory) {
 	if isNewer && t.state != nil {
 		t.saveMutex.Lock()
 		defer t.saveMutex.Unlock()
-		_ = t.cacheDirectory(t.GetDirectory())
+		_ = SaveDirectory(t.state, t.GetDirectory())
 	}
-}
-
-// cacheDirectory requires t.saveMutex.
-func (t *Trust) cacheDirectory(directory *pb.Directory) error {
-	if t.AdaptCachedDirectory != nil {
-		directory = t.AdaptCachedDirectory(directory)
-	}
-	return SaveDirectory(t.state, directory)
 }
 
 // WaitForSite returns the site with name. If it is unknown, it may just have been admitted, so

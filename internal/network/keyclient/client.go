@@ -10,8 +10,6 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -232,10 +230,8 @@ func (c *Client) callHolder(
 		return nil, err
 	}
 	if announced != nil {
-		// A holder of an earlier version lacks the method.
-		if response, err := announced.callHolder(ctx, holder, request); status.Code(err) != codes.Unimplemented {
-			return response, errcode.FromRPC(err)
-		}
+		response, err := announced.callHolder(ctx, holder, request)
+		return response, errcode.FromRPC(err)
 	}
 	response, err := holder.GetPartials(ctx, request)
 	return response, errcode.FromRPC(err)

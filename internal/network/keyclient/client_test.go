@@ -176,18 +176,6 @@ func TestFaultyHolderDoesNotBlockReader(t *testing.T) {
 	}
 }
 
-// The holders of the fixture lack GetAnnouncedPartials.
-func TestAnnouncedKeyFromHoldersOfAnEarlierVersion(t *testing.T) {
-	f := newFixture(t, 2, 5, failWith(errcode.Unavailable))
-	file, extent, capsule := &pb.FileVersion{Path: []byte("file")}, &pb.Extent{StripeId: stripeID}, make(chan []byte, 1)
-	capsule <- f.sealer.AppendCapsule(nil, file, extent)
-	result, err := f.newClient().GetAnnouncedFileKey(
-		t.Context(), f.epoch, "name", keyclient.FileCapsule{File: file, Extent: extent}, capsule,
-	)
-	require.NoError(t, err)
-	require.Equal(t, keyclient.KeyResult{Key: pack.DeriveKey(f.seed, file, extent)}, result)
-}
-
 func TestThresholdOfCorrectHoldersSuffices(t *testing.T) {
 	// The first four calls all reach faulty holders, so the first combination fails for certain.
 	f := newFixture(t, 2, 7, sendWrongPartial, sendWrongPartial, waitForCancellation, waitForCancellation, waitForCancellation)

@@ -5,16 +5,9 @@ import (
 	"crypto/rand"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
-
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/threshold"
-	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 const (
@@ -46,15 +39,11 @@ func (c *Client) VerifyShares(ctx context.Context, site string, knownChangeCount
 		return ProvedShares{}, err
 	}
 	var challenge threshold.Secret
-	var remote peer.Peer
 	_, _ = rand.Read(challenge[:]) // It never fails.
 	request := &pb.ProveSharesRequest{
 		Challenge: challenge[:], KnownChangeCount: knownChangeCount, DialledAddress: listed.GatewayAddresses[0],
 	}
-	response, err := holder.ProveShares(ctx, request, grpc.Peer(&remote))
-	if status.Code(err) == codes.Unimplemented && transport.GetSharedVersion(&remote) == version.V1 {
-		return ProvedShares{}, nil
-	}
+	response, err := holder.ProveShares(ctx, request)
 	if err != nil {
 		return ProvedShares{}, errcode.FromRPC(err)
 	}

@@ -2,7 +2,6 @@ package storeclient
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -21,9 +20,7 @@ func ProbeStore(ctx context.Context, dialer *transport.Dialer, target transport.
 	dialer = dialer.Clone()
 	defer dialer.Close()
 	response, err := dialer.DoBulk(ctx, target, http.MethodGet, fmt.Sprintf("/v1/probes/%d", stripeID), nil, 0)
-	if errors.Is(err, transport.ErrUnknownPath) {
-		return nil // A store of federation version 1 can show only that it answers.
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	defer response.Close()

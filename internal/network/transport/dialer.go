@@ -20,6 +20,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/identity"
 )
 
@@ -250,6 +251,12 @@ func (d *Dialer) verifyServer(ctx context.Context, target Target, state tls.Conn
 	expected, actual := target.Peer, certificate.Principal
 	if actual.Site != expected.Site || actual.Role != expected.Role || expected.Name != "" && actual.Name != expected.Name {
 		return fmt.Errorf("the server is %s", actual)
+	}
+	// A core connects to such a server in order to name it in `status`.
+	isCore := d.credentials != nil && d.credentials.GetPrincipal().Role == principal.RoleCore
+	if _, sharedVersion := splitVersion(state.NegotiatedProtocol); sharedVersion < version.Minimum &&
+		(!isCore || !actual.Role.IsSiteNode()) {
+		return version.NewObsoleteError(actual.String(), sharedVersion)
 	}
 	return d.trust.Verify(ctx, certificate)
 }

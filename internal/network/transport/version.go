@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"google.golang.org/grpc/peer"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -50,22 +49,14 @@ func GetSharedVersion(remote *peer.Peer) uint32 {
 // GetCallerVersion is GetSharedVersion for a handler.
 func GetCallerVersion(ctx context.Context) uint32 { return getCaller(ctx).sharedVersion }
 
-// AdaptDirectory returns directory as an agent that supports agentVersion must see it. An agent of version.V2
-// refuses every node of a site once its directory has a later version.
-func AdaptDirectory(directory *pb.Directory, agentVersion uint32) *pb.Directory {
-	if agentVersion == version.V2 && directory.GetFederationVersion() > agentVersion {
-		directory = proto.CloneOf(directory)
-		directory.FederationVersion = agentVersion
-	}
-	return directory
-}
-
-// verifyVersion refuses the nodes of a site, and the administrators of a lost site, that do not
-// support the active version. Older users and agents keep working.
+// verifyVersion refuses every caller below version.Minimum. The nodes of a site, and the administrators of
+// a lost site, must also support the active version.
 func (c *caller) verifyVersion(subject principal.Principal) error {
 	activeVersion := version.Decode(c.trust.GetDirectory().GetFederationVersion())
 	isLost := c.trust.GetSite(subject.Site).GetState() == pb.SiteState_SITE_STATE_LOST
 	switch {
+	case c.sharedVersion < version.Minimum:
+		return version.NewObsoleteError(subject.String(), c.sharedVersion)
 	case c.sharedVersion >= min(activeVersion, version.Supported): // This node may be the older end.
 		return nil
 	case subject.Role.IsSiteNode():

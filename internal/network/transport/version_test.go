@@ -15,19 +15,21 @@ import (
 func TestDeclaredVersionsEndWithTheUndeclaredProtocols(t *testing.T) {
 	declared := declareVersions("h2", "http/1.1")
 	require.Equal(t, []string{
-		"h2;fedstore=3", "http/1.1;fedstore=3", "h2;fedstore=2", "http/1.1;fedstore=2", "h2", "http/1.1",
+		"h2;fedstore=4", "http/1.1;fedstore=4", "h2;fedstore=3", "http/1.1;fedstore=3",
+		"h2;fedstore=2", "http/1.1;fedstore=2", "h2", "http/1.1",
 	}, declared)
-	for i, expectedVersion := range []uint32{3, 3, 2, 2, 1, 1} {
+	for i, expectedVersion := range []uint32{4, 4, 3, 3, 2, 2, 1, 1} {
 		protocol, actualVersion := splitVersion(declared[i])
-		require.Equal(t, declared[4+i%2], protocol)
+		require.Equal(t, declared[6+i%2], protocol)
 		require.Equal(t, expectedVersion, actualVersion)
 	}
 }
 
 func TestOlderCallersAfterActivation(t *testing.T) {
 	sites := []*pb.Site{{Name: "up"}, {Name: "lost", State: pb.SiteState_SITE_STATE_LOST}}
-	before := identity.NewTrust(&pb.Directory{Sites: sites})
-	after := identity.NewTrust(&pb.Directory{Sites: sites, FederationVersion: 2})
+	obsolete := identity.NewTrust(&pb.Directory{Sites: sites, FederationVersion: version.V2})
+	before := identity.NewTrust(&pb.Directory{Sites: sites, FederationVersion: version.V3})
+	after := identity.NewTrust(&pb.Directory{Sites: sites, FederationVersion: version.V4})
 	for subject, expectedCode := range map[principal.Principal]errcode.Code{
 		{Site: "up", Role: principal.RoleCore}:    errcode.Unavailable,
 		{Site: "up", Role: principal.RoleGateway}: errcode.Unavailable,
@@ -37,10 +39,13 @@ func TestOlderCallersAfterActivation(t *testing.T) {
 		{Site: "lost", Role: principal.RoleUser}:  errcode.OK,
 		{Site: "lost", Role: principal.RoleAdmin}: errcode.Conflict,
 	} {
-		err := (&caller{trust: after, sharedVersion: 1}).verifyVersion(subject)
+		err := (&caller{trust: after, sharedVersion: version.V3}).verifyVersion(subject)
 		require.Equal(t, expectedCode, errcode.Get(err), "%s", subject)
-		require.NoError(t, (&caller{trust: after, sharedVersion: 2}).verifyVersion(subject))
-		require.NoError(t, (&caller{trust: before, sharedVersion: 1}).verifyVersion(subject))
+		require.NoError(t, (&caller{trust: after, sharedVersion: version.V4}).verifyVersion(subject))
+		require.NoError(t, (&caller{trust: before, sharedVersion: version.V3}).verifyVersion(subject))
+		for _, trust := range []*identity.Trust{obsolete, before, after} {
+			require.ErrorContains(t, (&caller{trust: trust, sharedVersion: version.V2}).verifyVersion(subject), "upgrade")
+		}
 	}
 }
 
@@ -50,8 +55,8 @@ func TestAgentServesNodesAfterALaterActivation(t *testing.T) {
 	current := &caller{trust: identity.NewTrust(directory), sharedVersion: version.Supported}
 	require.NoError(t, current.verifyVersion(core))
 
-	trust := identity.NewTrust(AdaptDirectory(directory, version.V2))
-	require.Equal(t, version.V2, trust.GetDirectory().GetFederationVersion())
-	trust.Update(AdaptDirectory(directory, version.Supported))
+	// An agent of 6960906 caches each directory with version 2.
+	trust := identity.NewTrust(&pb.Directory{Version: 1, FederationVersion: version.V2})
+	trust.Update(directory)
 	require.Equal(t, version.Supported+1, trust.GetDirectory().GetFederationVersion(), "after the agent's upgrade")
 }

@@ -47,8 +47,6 @@ type agent struct {
 	// rescanLimiter paces scheduled scans in files, and hashLimiter background hashing in bytes.
 	rescanLimiter, hashLimiter *rate.Limiter
 	metrics                    metrics
-	// unruledPolicies has a *unruledPolicy key for each protect that runs without region rules.
-	unruledPolicies sync.Map
 	// recordMutex serializes updateRecord.
 	recordMutex sync.Mutex
 

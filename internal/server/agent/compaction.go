@@ -15,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 )
 
@@ -85,9 +84,6 @@ func (f failureFilter) recordResult(collectionID uint64, err error) (isNewFailur
 func (a *agent) runCompactions(ctx context.Context) {
 	failures := failureFilter{}
 	for timing.Sleep(ctx, compactiontime.GetPollInterval(a.runtime.Trust.GetDirectory())) == nil {
-		if version.Decode(a.runtime.Trust.GetDirectory().GetFederationVersion()) < version.V2 {
-			continue
-		}
 		a.mutex.Lock()
 		collections := slices.Collect(maps.Values(a.collections))
 		a.mutex.Unlock()

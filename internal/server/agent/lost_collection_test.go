@@ -43,7 +43,7 @@ func TestPublishOfALostCollectionInAnotherRegionDeletesItsRecordedRule(t *testin
 		runPublish := func(core pb.PublishingClient) error {
 			a.publishing = core
 			request := &pb.PublishRequest{Name: collectionName, Region: regions.requested}
-			_, err := a.narrowCollection(t.Context(), request, "/data", nil)
+			err := a.narrowCollection(t.Context(), request, "/data", nil)
 			require.NoError(t, err)
 			_, _, err = a.registerCollection(t.Context(), request, "/data", &publishReporter{})
 			return err

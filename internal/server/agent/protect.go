@@ -9,7 +9,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 )
 
@@ -19,8 +18,6 @@ type protectJob struct {
 	request  *pb.ProtectRequest
 	source   *source
 	reporter *protectReporter
-	// federationVersion was active when the call began.
-	federationVersion uint32
 }
 
 // protectTarget is the part of a request that lies in one collection.
@@ -32,7 +29,7 @@ type protectTarget struct {
 	links *linkRegions
 	// linked is set for a path of a project that has symbolic links.
 	linked *linkedItems
-	// unverified is set for a project from version.V3 on. It has the files that this pass must verify and retain.
+	// unverified is set for a project. It has the files that this pass must verify and retain.
 	unverified *fileQueue
 	// isOvertaken is protect.Job.IsOvertaken.
 	isOvertaken func(*pb.FileVersion) bool
@@ -53,13 +50,10 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 	if err := a.checkCallerRoot(string(targets[0].collection.Root), request.CallerRoot); err != nil {
 		return err
 	}
-	job := &protectJob{
-		agent: a, request: request, source: a.newSource(), reporter: newProtectReporter(stream),
-		federationVersion: version.Decode(a.runtime.Trust.GetDirectory().GetFederationVersion()),
-	}
+	job := &protectJob{agent: a, request: request, source: a.newSource(), reporter: newProtectReporter(stream)}
 	defer job.source.closeRoots()
 	ctx = protect.WithAttemptObserver(ctx, job.reporter.recordAttempt)
-	if request.Name != targets[0].collection.Name && job.federationVersion >= version.V2 {
+	if request.Name != targets[0].collection.Name {
 		return job.saveProject(ctx, targets)
 	}
 	return job.visitTargets(ctx, targets, job.saveTarget)
@@ -108,16 +102,11 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 		return err
 	}
 	regions.reportPosition = j.reporter.addPosition
-	switch hasSnapshots := j.federationVersion >= version.V2; {
-	case isProject && hasSnapshots:
+	if isProject {
 		regions.linkErr = j.bindProjectLinks(ctx, regions)
 		err = cmp.Or(regions.linkErr, j.saveListedFiles(ctx, target, regions, pb.SessionPurpose_SESSION_PURPOSE_PROJECT))
-	case isProject:
-		err = j.saveListedFiles(ctx, target, regions, pb.SessionPurpose_SESSION_PURPOSE_BASE)
-	case hasSnapshots:
+	} else {
 		err = j.saveSnapshot(ctx, target, regions)
-	default:
-		err = j.saveWithoutSnapshot(ctx, target, regions)
 	}
 	if err != nil {
 		return regions.cancelIfRefused(ctx, err)

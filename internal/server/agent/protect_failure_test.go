@@ -15,7 +15,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
@@ -53,7 +52,6 @@ func TestProjectPathIsClaimedBeforeItsLinksAreRead(t *testing.T) {
 	job := &protectJob{
 		agent:   &agent{runtime: f.agent.Runtime, cache: closedCache, bulkCatalog: catalog, updaters: map[string]*updater{}},
 		request: &pb.ProtectRequest{Name: "study"}, reporter: newProtectReporter(discardingProtectStream{}),
-		federationVersion: version.V3,
 	}
 	target := &protectTarget{collection: &pb.Collection{Name: collectionName}, path: []byte(collectionName + "/d")}
 	require.ErrorContains(t, job.saveProject(t.Context(), []*protectTarget{target}), "the stat cache is closed")
@@ -72,7 +70,7 @@ func (unmovedRegionsClient) NarrowRegion(
 func TestFailedMoveOfALinkTargetFailsAProtectThatConfirmsNoRule(t *testing.T) {
 	policy := newFixedPolicy(nil)
 	policy.agent.runtime, policy.core = newFixture(t).agent.Runtime, unmovedRegionsClient{} // The core plans no compaction.
-	for requestedRegion, expected := range map[string]errcode.Code{"": errcode.Unavailable, "north": errcode.OK} {
+	for requestedRegion, expected := range map[string]errcode.Code{"": errcode.Other, "north": errcode.OK} {
 		policy.requestedRegion = requestedRegion
 		err := (&linkRegions{policy: policy}).newPolicy("north").runStep(t.Context(), pb.NarrowingStep_NARROWING_STEP_BEGIN)
 		require.Equal(t, expected, errcode.Get(err), requestedRegion)

@@ -1,50 +1,19 @@
 package agent
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 )
 
 // retentionBatchSize keeps a request with the longest paths near 2 MiB.
 const retentionBatchSize = 512
-
-// saveWithoutSnapshot is the protect of a collection under federation version 1.
-func (j *protectJob) saveWithoutSnapshot(ctx context.Context, target *protectTarget, regions *regionPolicy) (err error) {
-	for range maxUpdateAttemptCount {
-		paths := [][]byte{target.path}
-		var confirmScan func(context.Context) error
-		confirmScan, err = j.scanTarget(ctx, target, nil, func(scanned *pb.StageScanRequest) error {
-			if len(scanned.Paths) > 0 && !bytes.Equal(scanned.Paths[0], target.path) {
-				paths = append(paths, scanned.Paths...)
-			}
-			return nil
-		})
-		for _, path := range paths {
-			if err == nil {
-				part := &protectTarget{collection: target.collection, path: path}
-				err = j.saveListedFiles(ctx, part, regions, pb.SessionPurpose_SESSION_PURPOSE_BASE)
-			}
-		}
-		if err == nil {
-			err = confirmScan(ctx)
-		}
-		if !errors.Is(err, errEpochEnded) {
-			break
-		}
-		j.reporter.discardFindings()
-	}
-	return err
-}
 
 // markProtectedPaths keeps an unprotect that timed out earlier from releasing paths later. It must precede the
 // comparison of paths with their copies, which then sees any release that came first.
@@ -53,9 +22,6 @@ func (j *protectJob) markProtectedPaths(ctx context.Context, collectionID uint64
 		CollectionId: collectionID, Paths: paths, IsForProject: j.findCollection(j.request.Name).GetId() != collectionID,
 	}
 	_, err := protect.CallCore(ctx, pb.NewDurabilityClient(j.runtime.Core).MarkProtectedPaths, request)
-	if errcode.IsUnimplemented(err) {
-		return nil // The core's release predates federation version 3, and so marks.
-	}
 	return err
 }
 
@@ -150,9 +116,6 @@ func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget
 			kind := entry.PinKind
 			if !entry.Durable {
 				kind = pb.PinKind_PIN_KIND_DEGRADED
-			}
-			if j.federationVersion < version.V3 {
-				j.reporter.addExistingCopy(entry) // A pin has no kind, so it saves the copy.
 			}
 			releasedByKind[kind] = append(releasedByKind[kind], entry.File)
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 const (
@@ -41,9 +40,6 @@ func (j *protectJob) saveProject(ctx context.Context, targets []*protectTarget) 
 func (j *protectJob) runProjectPass(
 	ctx context.Context, targets []*protectTarget, isLast bool,
 ) (degradedTargets []*protectTarget, _ error) {
-	if j.federationVersion < version.V3 {
-		return nil, j.visitTargets(ctx, targets, j.saveTarget)
-	}
 	for _, target := range targets {
 		target.unverified = newFileQueue(j.runtime.Config.StateDirectories)
 		defer target.unverified.discardFile()

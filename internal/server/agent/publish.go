@@ -66,8 +66,7 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	}
 	reporter := &publishReporter{stream: stream, updater: updater}
 	stopReports := timing.RepeatInBackground(progressInterval, reporter.sendProgress)
-	checkRegionAgain, err := a.narrowCollection(ctx, request, root, reporter)
-	if err != nil {
+	if err := a.narrowCollection(ctx, request, root, reporter); err != nil {
 		stopReports()
 		return err
 	}
@@ -124,10 +123,7 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	})
 	stopReports()
 	reporter.sendProgress()
-	if err != nil {
-		return err
-	}
-	return checkRegionAgain()
+	return err
 }
 
 // checkRegionOrder fails if a later command has overtaken request. A change of the region precedes the registration,

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"sync"
@@ -41,11 +40,9 @@ type regionPolicy struct {
 	staysPending bool
 	// reportPosition, if set, receives a position that includes the rules and moves of a confirmed narrowing.
 	reportPosition func(*pb.Position)
-	// loadRules sets rules or unruled, once.
+	// loadRules sets rules, once.
 	loadRules func() error
-	// unruled is set if the federation has no region rules yet.
-	unruled  *unruledPolicy
-	refusals *regionRefusals
+	refusals  *regionRefusals
 	// linkErr is the error of bindProjectLinks. If it is set, only files that have a copy are saved.
 	linkErr error
 
@@ -99,41 +96,34 @@ func (p *regionPolicy) checkRequestedRegion(ctx context.Context) error {
 }
 
 // narrowCollection precedes the registration of request, and returns once no stripe of a known collection
-// is outside the requested region. The caller runs checkAgain after the registration.
+// is outside the requested region.
 func (a *agent) narrowCollection(
 	ctx context.Context, request *pb.PublishRequest, root string, reporter *publishReporter,
-) (checkAgain func() error, err error) {
-	checkAgain = func() error { return nil }
+) error {
 	known := a.findCollection(request.Name)
 	if request.Region == "" || request.DryRun || known == nil || a.findLostCollection(request.Name) != nil {
-		return checkAgain, nil
+		return nil
 	}
 	// Another root is refused unless the collection is unpublished, which known may not show yet.
 	if string(known.Root) != root {
 		if _, err := a.previewRegistration(ctx, request, root); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	p := &regionPolicy{agent: a, collection: known, name: known.Name, requestedRegion: request.Region, isForPublish: true}
 	p.reportPosition = func(position *pb.Position) { reporter.addPosition(position, false) }
 	if err := p.beginNarrowing(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	if p.unruled != nil {
-		return func() error { return p.confirmRegions(ctx) }, nil
-	}
-	return checkAgain, p.confirmRegions(ctx)
+	return p.confirmRegions(ctx)
 }
 
 func (p *regionPolicy) beginNarrowing(ctx context.Context) error {
 	p.core, p.refusals = pb.NewRegionsClient(p.agent.runtime.Core), &regionRefusals{}
 	p.loadRules = sync.OnceValue(func() error {
-		rules, err := p.requestRegions(ctx, nil, 0)
+		_, err := p.requestRegions(ctx, nil, 0)
 		if err == nil && !p.isForPublish {
 			err = p.repeatNarrowings(ctx)
-		}
-		if err == nil && !rules.SupportsRules {
-			p.unruled, err = newUnruledPolicy(ctx, p)
 		}
 		return err
 	})
@@ -143,9 +133,6 @@ func (p *regionPolicy) beginNarrowing(ctx context.Context) error {
 	}
 	if err := p.loadRules(); err != nil {
 		return err
-	}
-	if p.unruled != nil {
-		return p.unruled.survey.violation
 	}
 	if err := p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_BEGIN); err != nil {
 		return p.cancelIfRefused(ctx, err)
@@ -157,15 +144,9 @@ func (p *regionPolicy) beginNarrowing(ctx context.Context) error {
 // saveFiles is protect.Run with each file in its region; it ignores job.Region. It iterates job.Files
 // once, and may be called repeatedly.
 func (p *regionPolicy) saveFiles(ctx context.Context, job protect.Job) error {
-	copies := newCopyFinder(p.listCopies(ctx))
-	defer copies.stop()
 	job.ResolveRegions = func(ctx context.Context, files []*pb.FileVersion, isOutdated bool) ([]string, uint64, error) {
 		if err := p.loadRules(); err != nil {
 			return nil, 0, err
-		}
-		if !isOutdated && !p.getRules().SupportsRules {
-			regions, err := p.unruled.resolveRegions(copies, files)
-			return regions, 0, err
 		}
 		return p.resolveRegions(ctx, files, isOutdated)
 	}
@@ -178,8 +159,6 @@ func (p *regionPolicy) confirmRegions(ctx context.Context) error {
 	switch err := p.loadRules(); {
 	case err != nil:
 		return err
-	case p.unruled != nil:
-		return p.unruled.confirmRegions(ctx)
 	case p.requestedRegion == "" && !p.getRules().HasWiderStripes:
 		return nil
 	}
@@ -206,7 +185,7 @@ func (p *regionPolicy) confirmRegions(ctx context.Context) error {
 // would otherwise make later protects fail too. An interrupted narrowing keeps them, and so does a failed
 // cancellation, whose error makes the client repeat the request.
 func (p *regionPolicy) cancelIfRefused(ctx context.Context, err error) error {
-	if errcode.Get(err) == errcode.Placement && p.requestedRegion != "" && p.unruled == nil {
+	if errcode.Get(err) == errcode.Placement && p.requestedRegion != "" {
 		if cancelErr := p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_CANCEL); cancelErr != nil {
 			return errcode.New(errcode.Unavailable, "%s; region %q stays pending, because its cancellation failed: %s",
 				err.Error(), p.requestedRegion, cancelErr.Error())
@@ -232,11 +211,11 @@ func (p *regionPolicy) requestRegions(
 		request.Files = append(request.Files, &pb.ResolveRegionsRequest_File{Path: file.Path, Hash: file.Hash})
 	}
 	response, err := protect.CallCore(ctx, p.core.ResolveRegions, request)
-	if errcode.IsUnimplemented(err) {
-		response, err = &pb.ResolveRegionsResponse{}, nil
-	}
 	if err != nil {
 		return nil, errcode.FromRPC(err)
+	}
+	if !response.SupportsRules {
+		return nil, errcode.New(errcode.Unavailable, "the cores have yet to summarize the stripes of federation version 1")
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -256,9 +235,6 @@ func (p *regionPolicy) resolveRegions(
 		}
 	}
 	rules := p.getRules()
-	if !rules.SupportsRules {
-		return nil, 0, nil
-	}
 	regions := make([]string, 0, len(files))
 	for len(regions) < len(files) {
 		if rules.UniformRegion != "" {
@@ -399,8 +375,4 @@ func (p *regionPolicy) listTarget(ctx context.Context) iter.Seq2[*pb.Entry, erro
 			}
 		}
 	}
-}
-
-func (p *regionPolicy) getRequiredRegion() string {
-	return cmp.Or(p.requestedRegion, p.collection.Region)
 }

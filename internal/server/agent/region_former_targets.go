@@ -13,9 +13,9 @@ import (
 )
 
 // bindFormerTargets begins a rule of the requested region for each saved path to which any version of a link of the
-// request leads. It follows the scan within runExclusive. l is nil under federation version 1.
+// request leads. It follows the scan within runExclusive.
 func (l *linkRegions) bindFormerTargets(ctx context.Context, update indexUpdate) error {
-	if l == nil || l.policy.requestedRegion == "" || l.policy.unruled != nil {
+	if l.policy.requestedRegion == "" {
 		return nil
 	}
 	p := l.policy

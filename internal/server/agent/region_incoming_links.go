@@ -28,15 +28,15 @@ type unboundTargets struct {
 }
 
 // findIncomingLinks follows the links above all restricted paths, and their present and pinned links except those within
-// scanned. It changes neither the index nor a rule, and runs within runExclusive. l is nil under federation version 1.
+// scanned. It changes neither the index nor a rule, and runs within runExclusive.
 func (l *linkRegions) findIncomingLinks(
 	ctx context.Context, update indexUpdate, scanned map[string]scan.Scope,
 ) (*incomingLinks, error) {
-	if l == nil || isCovered(scanned, "") && update.job.Counts.LinkCount.Load() == 0 {
+	if isCovered(scanned, "") && update.job.Counts.LinkCount.Load() == 0 {
 		return &incomingLinks{}, nil
 	}
 	p, incoming := l.policy, &incomingLinks{policy: l.policy}
-	if err := p.loadRules(); err != nil || p.unruled != nil || p.getRules().UniformRegion != "" {
+	if err := p.loadRules(); err != nil || p.getRules().UniformRegion != "" {
 		return incoming, err
 	}
 	rules, err := l.loadRuleSet(ctx)

@@ -35,19 +35,14 @@ func newPendingLinkRegions(p *regionPolicy) *linkRegions {
 }
 
 // bindLinkTargets follows the scan of the subtrees at paths, and precedes their uploads. It begins a rule for each
-// target of their links that needs one. l is nil under federation version 1.
+// target of their links that needs one.
 func (l *linkRegions) bindLinkTargets(ctx context.Context, update indexUpdate, paths []string) error {
-	if l == nil {
-		return nil
-	}
 	p := l.policy
 	switch err := p.loadRules(); {
 	case err != nil:
 		return err
-	case p.requestedRegion == "" && (p.unruled != nil || p.getRules().UniformRegion != "" && p.refusals.isEmpty()):
+	case p.requestedRegion == "" && p.getRules().UniformRegion != "" && p.refusals.isEmpty():
 		return nil
-	case p.unruled != nil:
-		return errcode.New(errcode.Unavailable, "link targets need region rules, which the cores are still preparing")
 	}
 	return l.bindSubtrees(ctx, update, paths)
 }
@@ -55,7 +50,7 @@ func (l *linkRegions) bindLinkTargets(ctx context.Context, update indexUpdate, p
 // bindProjectLinks precedes the uploads of a project. The requested region covers all of them, so it binds only the
 // targets of links in narrower regions, and confirms no rule.
 func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) error {
-	if err := p.loadRules(); err != nil || p.unruled != nil || p.getRules().UniformRegion != "" && p.refusals.isEmpty() {
+	if err := p.loadRules(); err != nil || p.getRules().UniformRegion != "" && p.refusals.isEmpty() {
 		return err
 	}
 	var linkPaths []string

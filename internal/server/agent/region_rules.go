@@ -16,7 +16,7 @@ type ruleSet struct {
 	confirmedRegionByPath map[string]string
 }
 
-// loadRuleSet returns the rules as of the first call. They are empty while the core is of an earlier release.
+// loadRuleSet returns the rules as of the first call.
 func (l *linkRegions) loadRuleSet(ctx context.Context) (*ruleSet, error) {
 	if l.ruleSet != nil {
 		return l.ruleSet, nil
@@ -25,7 +25,7 @@ func (l *linkRegions) loadRuleSet(ctx context.Context) (*ruleSet, error) {
 	request := &pb.ListRegionRulesRequest{CollectionId: p.collection.Id, MinLogIndex: p.getRules().LogIndex}
 	for hasMore := true; hasMore; hasMore = len(request.FirstPath) > 0 {
 		page, err := protect.CallCore(ctx, p.core.ListRegionRules, request)
-		if err != nil && !errcode.IsUnimplemented(err) {
+		if err != nil {
 			return nil, errcode.FromRPC(err)
 		}
 		p.agent.getUpdater(p.collection.Name).workCount.Add(1)

@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"path"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -80,7 +78,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		if err := replica.CheckNotDissenting(); err != nil && !isServedByDissenter(fullMethodName) {
 			return err
 		}
-		return nil
+		return checkActiveVersion(replica.GetActiveVersion(), fullMethodName)
 	})
 	backups := backup.NewSchedule(runtime, replica)
 	runFederation, addReleases := federation.New(runtime, replica, backups.GetNewestTime)
@@ -119,7 +117,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 // isServedByDissenter reports whether a core whose state differs from that of most voters still
 // serves a method: replication, its own administration, and reports about the process.
 func isServedByDissenter(fullMethodName string) bool {
-	switch service, _ := path.Split(fullMethodName); strings.Trim(service, "/") {
+	switch getServiceName(fullMethodName) {
 	case pb.Raft_ServiceDesc.ServiceName, pb.ReplicaAdministration_ServiceDesc.ServiceName,
 		pb.Reachability_ServiceDesc.ServiceName,
 		pb.DirectoryWitness_ServiceDesc.ServiceName, pb.ReplicaWitness_ServiceDesc.ServiceName,

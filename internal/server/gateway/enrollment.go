@@ -9,7 +9,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/node"
@@ -103,20 +102,11 @@ func (e *enrollment) registerNode(
 ) (generation uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 	defer cancel()
-	if version.Decode(e.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.V2 {
-		record, err := pb.NewInstancesClient(e.runtime.Core).RegisterNode(ctx, &pb.RegisterNodeRequest{
-			Role: request.Role, Name: request.Name, PublicKey: request.PublicKey, Owner: transport.ToSubject(caller),
-			Replace: request.Replace, ReplaceIfRevoked: transport.GetCallerVersion(ctx) == version.V1,
-		})
-		return record.GetGeneration(), err
-	}
-	if principal.Role(request.Role) != principal.RoleAgent {
-		return 0, nil
-	}
-	_, err = e.core.RegisterPublisher(ctx, &pb.RegisterPublisherRequest{
-		Name: request.Name, OwnerName: caller.Name, OwnerGeneration: caller.Generation,
+	record, err := pb.NewInstancesClient(e.runtime.Core).RegisterNode(ctx, &pb.RegisterNodeRequest{
+		Role: request.Role, Name: request.Name, PublicKey: request.PublicKey, Owner: transport.ToSubject(caller),
+		Replace: request.Replace,
 	})
-	return caller.Generation, err
+	return record.GetGeneration(), err
 }
 
 // RenewCertificate accepts an expired certificate, so that a machine that was off for months needs
@@ -163,9 +153,5 @@ func (e *enrollment) issueSessionCertificate(
 		return nil, err
 	}
 	e.runtime.Logger.Info("certificate issued", "principal", subject.String())
-	directory := e.runtime.Trust.GetDirectory()
-	if subject.Role == principal.RoleAgent {
-		directory = transport.AdaptDirectory(directory, transport.GetCallerVersion(ctx))
-	}
-	return &pb.EnrollmentResponse{Certificate: certificate, Directory: directory}, nil
+	return &pb.EnrollmentResponse{Certificate: certificate, Directory: e.runtime.Trust.GetDirectory()}, nil
 }

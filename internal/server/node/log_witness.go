@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
@@ -48,9 +47,7 @@ func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterfa
 		if err == nil {
 			err = watchCore(ownCore, ownCoreWatchTimeout, true)
 		}
-		if errcode.IsUnimplemented(err) {
-			_ = timing.Sleep(ctx, ownCoreWatchTimeout)
-		} else if err != nil && watchCore(anyCore, otherCoreWatchTimeout, false) != nil {
+		if err != nil && watchCore(anyCore, otherCoreWatchTimeout, false) != nil {
 			_ = timing.Sleep(ctx, witnessRetryDelay-time.Since(start))
 		}
 	}

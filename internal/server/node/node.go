@@ -17,7 +17,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/coreclient"
 	"github.com/fedstore/fedstore/internal/network/identity"
@@ -83,12 +82,6 @@ func Open(configuration *config.Node, logger *slog.Logger) (*Runtime, error) {
 	trust, err := identity.LoadTrust(state)
 	if err != nil {
 		return nil, err
-	}
-	if configuration.Role == principal.RoleAgent {
-		// An agent may go back to an earlier release, which reads the cache.
-		trust.AdaptCachedDirectory = func(directory *pb.Directory) *pb.Directory {
-			return transport.AdaptDirectory(directory, version.V2)
-		}
 	}
 	runtime, err := NewRuntime(configuration, credentials, trust, logger)
 	if err == nil {

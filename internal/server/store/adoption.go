@@ -12,7 +12,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
@@ -139,8 +138,7 @@ func (s *server) adoptMisplacedGroup(ctx context.Context, view *stripeView) (isA
 				return false, err
 			}
 		}
-		if version.Decode(s.trust.GetDirectory().GetFederationVersion()) < version.V2 ||
-			!isOwn && !view.stripe.GetGroups()[groupIndex].GetUnavailable() {
+		if !isOwn && !view.stripe.GetGroups()[groupIndex].GetUnavailable() {
 			continue
 		}
 		if isAdopted, err := s.adoptGroup(ctx, view, groupIndex, groups[groupIndex]); isAdopted || err != nil {
@@ -195,9 +193,7 @@ func (s *server) adoptGroup(ctx context.Context, view *stripeView, groupIndex in
 	defer cancel()
 	request := &pb.AdoptGroupRequest{
 		StripeId: view.stripeID, GroupIndex: uint32(groupIndex), Generation: placed.GetGeneration(), DiskIds: diskIDs,
-	}
-	if version.Decode(s.trust.GetDirectory().GetFederationVersion()) >= version.V3 {
-		request.ViewLogIndex = view.logIndex
+		ViewLogIndex: view.logIndex,
 	}
 	_, err := s.repair.AdoptGroup(ctx, request)
 	if errcode.Get(err) == errcode.Conflict {

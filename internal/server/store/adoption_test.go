@@ -11,11 +11,10 @@ import (
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
-// The core has no AdoptGroup, as under federation version 1.
+// The core has no AdoptGroup. TestDeletionOfAKeptFragmentStaysQueued has the case of another store that is down.
 func TestOnlyCopyOutlivesItsQueuedDeletion(t *testing.T) {
 	f := newFixture(t)
 	for name, hideCopy := range map[string]func(*storetest.State, *pb.Group){
-		"the other store is down": func(_ *storetest.State, group *pb.Group) { group.Unavailable = true },
 		"a restore followed its acknowledgement": func(state *storetest.State, _ *pb.Group) {
 			state.LogIndex++
 			state.Restores = []*pb.MetadataRestore{{BackupLogIndex: state.LogIndex - 1, LogIndex: state.LogIndex}}

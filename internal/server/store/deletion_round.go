@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // A postponed deletion is checked again after minDeletionRetryDelay, or after deletionRetrySpacing for each of them.
@@ -59,7 +58,7 @@ func (r *deletionRound) skipIfRecentlyChecked(deletion *pb.FragmentDeletion) (is
 // keepsRetiredFragment reports whether target still has a fragment of the group of deletion, because that group is
 // unavailable or unconfirmed at its new store.
 func (s *server) keepsRetiredFragment(view *stripeView, target *disk, deletion *pb.FragmentDeletion) bool {
-	if view.isReferenced(deletion.DiskId) || version.Decode(s.trust.GetDirectory().GetFederationVersion()) < version.V3 {
+	if view.isReferenced(deletion.DiskId) {
 		return false
 	}
 	header, err := readHeaderPrefix(s.disks.files, target.getFragmentPath(view.stripeID))

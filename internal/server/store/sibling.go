@@ -22,7 +22,7 @@ func (s *server) refuseSiblingGroups(ctx context.Context, siblings []*pb.Group, 
 			_, err = pb.NewStripeWitnessClient(connection).CheckKeptGroup(ctx,
 				&pb.CheckKeptGroupRequest{StripeId: stripeID, GroupIndex: uint32(groupIndex)})
 		}
-		if err != nil && !errcode.IsUnimplemented(err) {
+		if err != nil {
 			return errcode.New(errcode.Get(err), "store %q of this site: %w", sibling.Store, errcode.FromRPC(err))
 		}
 	}

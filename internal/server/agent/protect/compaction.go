@@ -66,9 +66,7 @@ func Compact(ctx context.Context, job Compaction) error {
 	refusalByRegion := map[string]error{}
 	for conflictCount := 0; len(request.SkippedStripeIds) < maxSkippedStripeCount; {
 		response, err := CallCore(ctx, c.core.PlanCompaction, request)
-		if errcode.IsUnimplemented(err) {
-			return errcode.New(errcode.Unavailable, "compaction needs federation version 2, which the core lacks")
-		} else if err != nil {
+		if err != nil {
 			return errcode.FromRPC(err)
 		}
 		request.LastStripeId = cmp.Or(request.LastStripeId, response.LastStripeId)

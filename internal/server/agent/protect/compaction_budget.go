@@ -9,7 +9,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -41,7 +40,7 @@ func newPartnerPacers(job Compaction) (readPacer, writePacer *partnerPacer) {
 			isReading: isReading,
 			getBudget: func(site string) uint64 { return placement.GetRepairBudget(runtime.Trust.GetSite(site)) },
 			waitForShare: func(ctx context.Context, site string, byteCount uint64) error {
-				if site == runtime.Principal.Site || runtime.Trust.GetDirectory().GetFederationVersion() < version.V3 {
+				if site == runtime.Principal.Site {
 					return nil
 				}
 				limiter, _ := limiters.LoadOrStore(site, bandwidth.NewLimiter(runtime.Core.WithSite(site)))

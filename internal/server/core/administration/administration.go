@@ -9,7 +9,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/backup"
@@ -92,9 +91,6 @@ func (s *service) RecordExport(ctx context.Context, position *pb.Position) (*pb.
 	}
 	logIndex := min(position.Index, s.replica.GetAppliedIndex(raftgroup.Durability))
 	activeVersion := s.replica.GetVersion(raftgroup.Durability)
-	if activeVersion < version.V3 {
-		return &pb.Empty{}, nil
-	}
 	command, err := durability.NewExportCommand(s.replica.GetReader(raftgroup.Durability), logIndex,
 		s.runtime.Trust.GetDirectory().GetRetentionPeriodNs())
 	if err != nil {

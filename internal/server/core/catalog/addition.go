@@ -8,8 +8,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
-	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 func (s *server) AddItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
@@ -49,15 +47,10 @@ func (r *request) addItems(ctx context.Context, message *pb.ProjectRequest) (*pb
 			scans.addPath(collections[selected.collectionName], selected.path)
 		}
 	}
-	if response, err := r.runScans(ctx, scans); response != nil || err != nil {
-		return response, err
+	if err := r.runScans(ctx, scans); err != nil {
+		return nil, err
 	}
-	// From version 2 on, the publication refuses a stage that was computed from a stale project.
-	if r.replica.GetVersion(raftgroup.Access) < version.V2 {
-		if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
-			return nil, err
-		}
-	}
+	// The publication refuses a stage that was computed from a stale project.
 	return r.runItemChange(ctx, message, func(c *itemChange) error { return c.stageAdditions(ctx, collections) })
 }
 

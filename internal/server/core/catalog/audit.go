@@ -17,7 +17,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -79,9 +78,6 @@ func (r *request) recordAddition(project string, staged *pb.ProjectStage) error 
 		return nil
 	}
 	omitted := staged.Paths[sharing.MaxHistoryPathCount:]
-	if r.replica.GetVersion(raftgroup.Access) < version.V2 {
-		staged.Paths, staged.OmittedPathCount = staged.Paths[:sharing.MaxHistoryPathCount], uint64(len(omitted))
-	}
 	return r.auditLog.Append(&pb.AuditRecord{
 		User: r.caller.GetAddress(), Action: "add", Name: project, IsProject: true, Paths: omitted,
 		StageId: staged.Id, Site: r.runtime.Principal.Site,

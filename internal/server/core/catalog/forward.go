@@ -122,16 +122,7 @@ func serveUnary[Request, Response any](ctx context.Context, s *server, message R
 		return serve(r, ctx, message)
 	}
 	s.lagStates[lagging.group].leaderReplyCount.Add(1)
-	return response, convertForwardedError(err)
-}
-
-// convertForwardedError passes on that the leader lacks the method, so that the caller uses its fallback
-// for older releases.
-func convertForwardedError(err error) error {
-	if errcode.IsUnimplemented(err) {
-		return status.Errorf(codes.Unimplemented, "forward to the leader: %v", errcode.FromRPC(err))
-	}
-	return errcode.FromRPC(err)
+	return response, errcode.FromRPC(err)
 }
 
 // serveStream is serveUnary for a stream of pages to a reader. serve keeps the resume position in
@@ -170,7 +161,7 @@ func serveStream[Request, Page any](s *server, message Request, stream grpc.Serv
 	if lagging.isOptional && !isAnswered && err != nil && !errcode.IsRefusal(err) {
 		return serve(r, ctx, message, stream.Send)
 	}
-	return convertForwardedError(err)
+	return errcode.FromRPC(err)
 }
 
 func receivePages[Page any](pages grpc.ServerStreamingClient[Page], visit func(*Page) error) error {

@@ -7,7 +7,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
@@ -27,30 +26,10 @@ func (s *server) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.
 			return nil, err
 		}
 	}
-	// The state machine of version 1 does not check the delegation.
-	if grant.Role == pb.GrantRole_GRANT_ROLE_MANAGER && s.replica.GetVersion(raftgroup.Access) < version.V2 {
-		if err := r.checkDelegation(ctx, message.Project, grant); err != nil {
-			return nil, err
-		}
-	}
 	return s.proposeProjectChange(ctx, r.caller, message, &pb.SharingCommand{
 		Command: &pb.SharingCommand_AddGrant{AddGrant: grant}, KeepsRole: message.KeepsRole,
 		KeepsExpiry: message.KeepsExpiry,
 	})
-}
-
-func (r *request) checkDelegation(ctx context.Context, project string, grant *pb.Grant) error {
-	if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
-		return err
-	}
-	resolved, err := r.resolveName(ctx, project)
-	if err == nil {
-		err = resolved.RequireProject(sharing.RoleManager)
-	}
-	if err != nil {
-		return err
-	}
-	return sharing.CheckDelegation(r.replica.GetReader(raftgroup.Access), resolved.Project, resolved.User, grant)
 }
 
 func (s *server) RevokeGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {

@@ -11,7 +11,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -19,15 +18,10 @@ import (
 
 const holdInterval = 2 * time.Second
 
-// hasHolds reports whether the groups that holds and tags need have been activated.
-func (s *server) hasHolds() bool {
-	return min(s.replica.GetVersion(raftgroup.Access), s.replica.GetVersion(raftgroup.Durability)) >= version.V2
-}
-
 // maintainHolds makes the holds equal to the items of frozen projects and tags, if this core leads
 // the durability group. It abandons the attempts that were last renewed before cutoff.
 func (s *server) maintainHolds(ctx context.Context, cutoff time.Time) error {
-	if !s.replica.IsLeader(raftgroup.Durability) || !s.hasHolds() {
+	if !s.replica.IsLeader(raftgroup.Durability) {
 		return nil
 	}
 	errs := []error{s.completeHolds(ctx)}

@@ -15,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/retry"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -60,15 +59,12 @@ type itemSource struct {
 	view      *consensus.View
 	entries   *index.EntryCursor
 	pathRules sharing.PathRules
-	// hasTombstones is set if the shard is of version 2, which also has digests and parent directories.
-	hasTombstones bool
 	// directories holds the items above selectors that the change has already made directories.
 	directories map[string]bool
 
-	// recordsLinks is set from federation version 3 on. linkGraph includes linkEvents, which are those of the change.
-	recordsLinks bool
-	linkGraph    *sharing.LinkGraph
-	linkEvents   []*pb.LinkEvent
+	// linkGraph includes linkEvents, which are those of the change.
+	linkGraph  *sharing.LinkGraph
+	linkEvents []*pb.LinkEvent
 	// mirroredRoots is nil until the change records its first link target.
 	mirroredRoots []string
 }
@@ -161,10 +157,9 @@ func (c *itemChange) openSource(ctx context.Context, collection *pb.Collection) 
 	}
 	c.sources[collection.Name] = &itemSource{
 		itemChange: c, collection: collection, view: view, entries: entries,
-		pathRules:     c.rules.GetPathRules(collection.Id),
-		hasTombstones: c.replica.GetVersion(group) >= version.V2, directories: map[string]bool{},
-		recordsLinks: c.replica.GetVersion(raftgroup.Access) >= version.V3,
-		linkGraph:    c.rules.GetLinkGraph(collection.Id),
+		pathRules:   c.rules.GetPathRules(collection.Id),
+		directories: map[string]bool{},
+		linkGraph:   c.rules.GetLinkGraph(collection.Id),
 	}
 	return c.sources[collection.Name], nil
 }
@@ -290,9 +285,7 @@ func (c *itemChange) publishStage(ctx context.Context) (*pb.ProjectResponse, err
 	if err := c.recordAddition(c.message.Project, staged); err != nil {
 		return nil, err
 	}
-	if c.replica.GetVersion(raftgroup.Access) >= version.V2 {
-		staged.Mirroring = c.mirroring
-	}
+	staged.Mirroring = c.mirroring
 	command := &pb.SharingCommand{Command: &pb.SharingCommand_PublishStage{PublishStage: staged}}
 	response, err := c.proposeProjectChange(ctx, c.caller, c.message, command)
 	if response.GetProject() == nil {

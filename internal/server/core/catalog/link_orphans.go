@@ -17,11 +17,9 @@ import (
 
 // addLinkEvent applies an event at once, and publishes it with the stage.
 func (s *itemSource) addLinkEvent(kind pb.LinkEventKind, path []byte, paths [][]byte) {
-	if s.recordsLinks {
-		event := &pb.LinkEvent{CollectionId: s.collection.Id, Kind: kind, Path: bytes.Clone(path), Paths: paths}
-		s.linkGraph.ApplyEvent(event)
-		s.linkEvents = append(s.linkEvents, event)
-	}
+	event := &pb.LinkEvent{CollectionId: s.collection.Id, Kind: kind, Path: bytes.Clone(path), Paths: paths}
+	s.linkGraph.ApplyEvent(event)
+	s.linkEvents = append(s.linkEvents, event)
 }
 
 // recordNamedPath keeps a path that the request names when the links to it leave the project.
@@ -34,7 +32,7 @@ func (s *itemSource) recordNamedPath(path []byte) {
 // recordTarget precedes the pinning of a link's target. What the project already has there, other than for a link,
 // has been named.
 func (s *itemSource) recordTarget(target []byte) (err error) {
-	if _, _, hasRule := s.pathRules.GetRule(target); hasRule || !s.recordsLinks || s.linkGraph.IsImplicit(target) ||
+	if _, _, hasRule := s.pathRules.GetRule(target); hasRule || s.linkGraph.IsImplicit(target) ||
 		s.linkGraph.IsNamed(target) {
 		return nil
 	}

@@ -3,7 +3,6 @@ package catalog
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -52,8 +51,6 @@ func (r *request) resolveLinkChain(ctx context.Context, message *pb.ResolveLinkC
 	defer cancel()
 	results, err := r.callScanning(ctx, collection, pb.ScanningClient.ResolvePinnedLink, query, reason)
 	switch {
-	case errors.Is(err, errOldAgent):
-		return nil, errcode.New(errcode.Other, "%s: it needs an upgrade", reason)
 	case err != nil:
 		return nil, err
 	case len(results) != 1 || results[0].Link == nil:

@@ -9,7 +9,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
@@ -18,7 +17,7 @@ import (
 func (l *linkChecker) pinTraversedDirectories(ctx context.Context) error {
 	paths := slices.Sorted(maps.Keys(l.traversedDirectories))
 	clear(l.traversedDirectories)
-	if len(paths) == 0 || !l.hasTombstones {
+	if len(paths) == 0 {
 		return nil
 	}
 	if err := l.waitForStage(ctx); err != nil {
@@ -68,7 +67,7 @@ func (l *linkChecker) findUnpinnedDirectory(path []byte) (_ *pb.FileVersion, err
 func (l *linkChecker) recordChainLink(path []byte, isNewItem bool) {
 	l.chainLinks[string(path)] = true
 	kind, _, _ := l.pathRules.GetRule(path)
-	if isNewItem && kind == pb.PathRuleKind_PATH_RULE_KIND_NAMED && l.replica.GetVersion(raftgroup.Access) >= version.V3 {
+	if isNewItem && kind == pb.PathRuleKind_PATH_RULE_KIND_NAMED {
 		l.addRule(path, pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK, 0)
 	}
 }

@@ -204,7 +204,7 @@ func (l *linkChecker) rechecksLink(link *pb.FileVersion) bool {
 // resolveLinks returns one result for each of links, or none if the policy allows that.
 func (l *linkChecker) resolveLinks(ctx context.Context, links []*pb.FileVersion) ([]*pb.ScanProgress, error) {
 	message := &pb.ScanRequest{
-		CollectionId: l.collection.Id, UsesIndexedLinks: l.recordsLinks && l.message.Mirroring.GetSkipsScan(),
+		CollectionId: l.collection.Id, UsesIndexedLinks: l.message.Mirroring.GetSkipsScan(),
 	}
 	for _, link := range links {
 		message.Paths = append(message.Paths, link.Path)
@@ -212,13 +212,6 @@ func (l *linkChecker) resolveLinks(ctx context.Context, links []*pb.FileVersion)
 	results, err := l.callAgent(ctx, l.collection, pb.ScanningClient.ResolveLinks, message,
 		"resolve its symbolic links (--links keep pins links unchecked)")
 	switch {
-	case errors.Is(err, errOldAgent) && l.message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_LINK:
-		l.progress.setStallReason("")
-		return nil, nil
-	case errors.Is(err, errOldAgent):
-		_ = l.addRefusal(links[0].Path, errcode.Unavailable, "nothing was changed, because agent %s@%s cannot check "+
-			"symbolic links: upgrade it, or pass --links keep", l.collection.AgentName, l.collection.AgentSite)
-		return nil, errRefused
 	case err != nil:
 		return nil, err
 	case len(results) != len(links):
@@ -473,6 +466,5 @@ func (l *linkChecker) pinTargets(ctx context.Context, linksByTarget map[string][
 
 // needsScan reports whether a change calls the agent of collection before it reads the index.
 func (r *request) needsScan(collection *pb.Collection, options *pb.MirroringOptions) bool {
-	return r.progress != nil && !options.GetSkipsScan() && r.isIndexedByAgent(collection) &&
-		!slices.Contains(options.GetPublishedCollectionIds(), collection.Id)
+	return r.progress != nil && !options.GetSkipsScan() && r.isIndexedByAgent(collection)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -25,7 +26,11 @@ const (
 func (s *server) runMaintenance(ctx context.Context) error {
 	defer s.auditLog.Close()
 	var loops sync.WaitGroup
+	defer loops.Wait()
 	loops.Go(func() { s.runAuditRepairs(ctx) })
+	if !s.replica.WaitForVersion(ctx, version.Minimum) {
+		return nil
+	}
 	loops.Go(func() { s.repeatPass(ctx, expiryInterval, "expire grants", s.expireGrants) })
 	loops.Go(func() {
 		s.repeatPass(ctx, pruneInterval, "prune project items", func(ctx context.Context) error {
@@ -37,7 +42,6 @@ func (s *server) runMaintenance(ctx context.Context) error {
 			return s.maintainHolds(ctx, time.Unix(0, s.replica.GetUnixNanos()).Add(-attemptTimeout))
 		})
 	})
-	loops.Wait()
 	return nil
 }
 

@@ -153,10 +153,8 @@ func (m *itemMerge) addEntries(ctx context.Context, run *pb.IndexRun) (err error
 		case err != nil:
 		case !isNew:
 			err = m.finishRun(ctx)
-		case m.hasTombstones:
-			err = m.extendRun(ctx, file.Path, entries.GetValue())
 		default:
-			err = m.stage.addFile(ctx, m.collection, file)
+			err = m.extendRun(ctx, file.Path, entries.GetValue())
 		}
 		if err != nil {
 			return err
@@ -272,7 +270,7 @@ func (m *itemMerge) makeDirectory(ctx context.Context, enclosing leaf, path []by
 	case enclosing.itemVersion == 0 && !isDirectory:
 		return errcode.New(errcode.Conflict, "collection %q has both the file %q and %q, so nothing was changed: "+
 			"run the command again, or select one of them", m.collection.Name, enclosing.file.Path, path)
-	case enclosing.itemVersion == 0 || isDirectory && !m.hasTombstones:
+	case enclosing.itemVersion == 0:
 		return nil
 	}
 	m.directories[string(enclosing.file.Path)] = true
@@ -285,11 +283,6 @@ func (m *itemMerge) makeDirectory(ctx context.Context, enclosing leaf, path []by
 }
 
 func (m *itemMerge) dropItem(ctx context.Context, old leaf) error {
-	if !m.hasTombstones {
-		return m.addRefusal(old.file.Path, errcode.Unavailable,
-			"nothing was changed, because the project still has this "+
-				"path, and dropping it needs federation version 2: until then, run 'fedstore project remove' for it first")
-	}
 	m.countChange(m.selected, old, nil)
 	m.forgetLink(old.file)
 	return m.stage.addTombstone(ctx, m.collection, old.file.Path)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -15,7 +14,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -132,12 +130,6 @@ func (r *request) prepareBatch(ctx context.Context, message *pb.ChangeBatch) (co
 	})
 	if err != nil {
 		return consensus.Proposal{}, err
-	}
-	// A shard activates a version shortly after the directory shows it, and the publisher sends the batch again.
-	if r.replica.GetVersion(raftgroup.GetIndexID(shard)) < version.V2 && slices.ContainsFunc(message.Files, isParent) {
-		return consensus.Proposal{}, errcode.New(errcode.Unavailable,
-			"batch %d has a parent directory, which needs federation version %d in shard %d",
-			message.Sequence, version.V2, shard)
 	}
 	return newIndexProposal(shard, &pb.IndexCommand{Command: &pb.IndexCommand_ApplyChanges{ApplyChanges: changes}}), nil
 }

@@ -6,14 +6,13 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
 // checkRegion compares entries with requiredRegion. It returns nil if that is empty, if there is not exactly one of
 // collections, or if the federation has no region rules yet.
 func (s *server) checkRegion(collections []*pb.Collection, entries []*pb.Entry, requiredRegion string) (*pb.RegionCheck, error) {
-	if requiredRegion == "" || len(collections) != 1 || s.replica.GetVersion(raftgroup.Durability) < version.V2 {
+	if requiredRegion == "" || len(collections) != 1 {
 		return nil, nil
 	}
 	collection, view := collections[0], s.replica.OpenView(raftgroup.Durability)

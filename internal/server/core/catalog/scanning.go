@@ -11,8 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -31,8 +29,6 @@ const (
 	// maxConcurrentScanCount bounds the agents that one change calls at a time.
 	maxConcurrentScanCount = 16
 )
-
-var errOldAgent = errors.New("the agent is of federation version 1")
 
 // scanPlan holds the paths whose entries must be current before a change reads them.
 type scanPlan struct {
@@ -76,10 +72,9 @@ func (p *scanPlan) addPath(collection *pb.Collection, path []byte) {
 }
 
 // runScans makes the local replica hold the planned paths as their file systems had them after the request arrived.
-// Where no agent scans, it only confirms the shard. A response asks the client to publish collections first.
-func (r *request) runScans(ctx context.Context, plan *scanPlan) (*pb.ProjectResponse, error) {
+// Where no agent scans, it only confirms the shard.
+func (r *request) runScans(ctx context.Context, plan *scanPlan) error {
 	var mutex sync.Mutex
-	var unscanned []*pb.Collection
 	var positions []*pb.Position
 	var otherGroups, withdrawnGroups []raftgroup.ID
 	tasks, tasksCtx := errgroup.WithContext(ctx)
@@ -98,8 +93,6 @@ func (r *request) runScans(ctx context.Context, plan *scanPlan) (*pb.ProjectResp
 			switch {
 			case isWithdrawn:
 				withdrawnGroups = append(withdrawnGroups, raftgroup.GetIndexID(scan.collection.Shard))
-			case errors.Is(err, errOldAgent):
-				unscanned = append(unscanned, scan.collection)
 			case err != nil:
 				return err
 			default:
@@ -109,17 +102,14 @@ func (r *request) runScans(ctx context.Context, plan *scanPlan) (*pb.ProjectResp
 		})
 	}
 	if err := tasks.Wait(); err != nil {
-		return nil, err
-	}
-	if len(unscanned) > 0 {
-		return &pb.ProjectResponse{Project: &pb.Project{}, UnscannedCollections: unscanned}, nil
+		return err
 	}
 	for _, position := range positions {
 		if err := r.waitApplied(ctx, position.Group, position.Index); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return nil, r.confirmGroups(ctx, append(otherGroups, withdrawnGroups...)...)
+	return r.confirmGroups(ctx, append(otherGroups, withdrawnGroups...)...)
 }
 
 // hasStoppedIndexing reports whether an unpublish or a transfer of the collection has committed by now.
@@ -208,8 +198,6 @@ func (r *request) callScanning(
 		case errors.Is(err, io.EOF):
 			r.progress.setStallReason("")
 			return results, nil
-		case status.Code(err) == codes.Unimplemented:
-			return nil, errOldAgent
 		}
 		err = errcode.New(errcode.Get(err), "%s", transport.GetRPCMessage(err))
 		if errcode.Get(err) != errcode.Unavailable {

@@ -12,7 +12,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -52,15 +51,11 @@ func (s *server) getHoldPosition() *pb.Position {
 	return &pb.Position{Group: raftgroup.Durability, Index: s.replica.GetAppliedIndex(raftgroup.Durability)}
 }
 
-// FreezeProject serves version.V1, and clients that have no option for unprotected files.
+// FreezeProject accepts unprotected files.
 func (s *server) FreezeProject(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
 	r, err := s.beginTagRequest(ctx, message.Project)
 	if err != nil {
 		return nil, err
-	}
-	if s.replica.GetVersion(raftgroup.Access) < version.V2 {
-		freeze := &pb.SharingCommand_FreezeProject{FreezeProject: &pb.Empty{}}
-		return s.changeProject(ctx, message, &pb.SharingCommand{Command: freeze})
 	}
 	freeze := &pb.HoldProjectRequest{Project: message.Project, AllowUnprotected: true}
 	result, position, err := r.holdProject(ctx, freeze, func(*pb.HoldProjectProgress) error { return nil })

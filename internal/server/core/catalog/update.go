@@ -54,8 +54,8 @@ func (r *request) updateItems(ctx context.Context, message *pb.ProjectRequest) (
 		}
 		command.SetUpdatedPaths(paths)
 	}
-	if response, err := r.runScans(ctx, scans); response != nil || err != nil {
-		return response, err
+	if err := r.runScans(ctx, scans); err != nil {
+		return nil, err
 	}
 	return r.runItemChange(ctx, message, func(c *itemChange) error {
 		return c.stageUpdates(ctx, planned.resolved.collections)

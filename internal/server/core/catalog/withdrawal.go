@@ -13,7 +13,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -59,8 +58,7 @@ func (r *request) finishWithdrawal(
 		}
 		for _, selected := range uncounted {
 			for _, collection := range resolved.selectCollections([]byte(selected.collectionName)) {
-				if !sharing.MayWithdraw(r.caller.GetAddress(), project, collection) &&
-					r.replica.GetVersion(raftgroup.Access) >= version.V3 {
+				if !sharing.MayWithdraw(r.caller.GetAddress(), project, collection) {
 					continue
 				}
 				if err := r.countWithdrawnItems(project, collection, visibility, selected); err != nil {

@@ -7,7 +7,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -63,7 +62,7 @@ func (s *service) planCompaction(
 	}
 	defer state.Close()
 	if rules == nil {
-		return nil, nil, errcode.New(errcode.Unavailable, "compaction needs federation version %d", version.V2)
+		return nil, nil, errMissingSummaries
 	}
 	planner := &durability.CompactionPlanner{
 		RegionRules: rules, Request: request,
@@ -77,7 +76,7 @@ func (s *service) planCompaction(
 		command.Command = &pb.DurabilityCommand_ClearGarbageMarks{ClearGarbageMarks: &pb.ClearGarbageMarksCommand{
 			CollectionId: collection.Id, StripeIds: planner.CleanStripeIDs, LogIndex: state.AppliedIndex,
 		}}
-	case planner.PartSweep != nil && s.replica.GetVersion(raftgroup.Durability) >= version.V3:
+	case planner.PartSweep != nil:
 		command.Command = &pb.DurabilityCommand_Snapshot{Snapshot: &pb.SnapshotCommand{
 			CollectionId: collection.Id, Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: planner.PartSweep},
 		}}
@@ -110,7 +109,7 @@ func (s *service) SwitchStripes(ctx context.Context, request *pb.SwitchStripesRe
 		return nil, err
 	}
 	if request.Command != nil {
-		request.Command.HasManifestCopies = areCopied && s.replica.GetVersion(raftgroup.Durability) >= version.V3
+		request.Command.HasManifestCopies = areCopied
 	}
 	logIndex, err := s.proposeForSession(ctx, request.SessionId, &pb.DurabilityCommand{
 		Command: &pb.DurabilityCommand_SwitchStripes{SwitchStripes: request.Command},

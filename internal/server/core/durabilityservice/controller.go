@@ -90,6 +90,9 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 	}
 	c.observeDirectory(c.trust.GetDirectory(), header.DirectoryVersion, now)
 	err = errors.Join(c.markSilentStores(ctx, state.table, now), c.repairRate.addSample(state, now))
+	if c.replica.GetActiveVersion() < version.Minimum {
+		return errors.Join(err, c.syncSites(ctx))
+	}
 	if !c.replica.IsLeader(raftgroup.Durability) {
 		c.renewals = nil
 		c.expulsionWarnings.Store(nil)
@@ -104,10 +107,10 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 		c.completeLeaves(ctx, state), c.completeExpulsions(ctx, state))
 }
 
-// completeOverdueDepartures stands in for a leader whose replica of some group is stale behind a broken link. Only
-// from version 3 does the log reject the second of two departures that were checked against one directory.
+// completeOverdueDepartures stands in for a leader whose replica of some group is stale behind a broken link. The
+// log rejects the second of two departures that were checked against one directory.
 func (c *controller) completeOverdueDepartures(ctx context.Context, state snapshot, now time.Time) error {
-	if c.replica.GetVersion(raftgroup.Access) < version.V3 || now.Sub(c.lastDepartureCheck) < leaderSyncTimeout {
+	if now.Sub(c.lastDepartureCheck) < leaderSyncTimeout {
 		return nil
 	}
 	for group := range c.replica.GetGroupCount() {

@@ -10,9 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/downtime"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -90,9 +88,6 @@ func (s *service) listHolders(scanCopies copyScanner) (holderDisks, error) {
 func (s *service) waitForStores(
 	ctx context.Context, wait func(context.Context, *pb.Site, *pb.StorageSite, *pb.StorageStore) error,
 ) error {
-	if s.replica.GetVersion(raftgroup.Durability) < version.V3 {
-		return nil
-	}
 	table, err := s.loadSiteTable()
 	if err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -29,7 +28,7 @@ func (s *service) runFutureReleases(ctx context.Context) {
 func (s *service) expireFutureReleases(
 	ctx context.Context, firstSeen map[int64]time.Time, now time.Time, retentionPeriod time.Duration,
 ) error {
-	if s.replica.GetVersion(raftgroup.Durability) < version.V3 || retentionPeriod <= 0 {
+	if retentionPeriod <= 0 {
 		return nil
 	}
 	err := durability.ScanFutureReleases(s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos(), retentionPeriod,

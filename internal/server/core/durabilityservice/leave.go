@@ -8,7 +8,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -45,9 +44,7 @@ func (c *controller) completeLeave(ctx context.Context, state snapshot, site str
 	command := &pb.MembershipCommand{
 		ActorSite: c.site, Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site}},
 	}
-	if c.replica.GetVersion(raftgroup.Access) >= version.V3 {
-		command.CheckedDirectoryVersion = header.DirectoryVersion
-	}
+	command.CheckedDirectoryVersion = header.DirectoryVersion
 	proposal := consensus.Proposal{Group: raftgroup.Access, Message: membership.WrapCommand(command)}
 	outcome, err := c.replica.Propose(ctx, proposal)
 	if err != nil {
@@ -90,11 +87,11 @@ func (s *service) checkLeave(ctx context.Context, state snapshot, leavingSite st
 	return err
 }
 
-// hasCheckedDeparture reports whether a core has passed checkLeave for siteName and recorded its departure. Before
-// version.V3, and in an expulsion, a lost site counts as departed without that.
+// hasCheckedDeparture reports whether a core has passed checkLeave for siteName and recorded its departure. In
+// an expulsion, a lost site counts as departed without that.
 func hasCheckedDeparture(directory *pb.Directory, siteName string) bool {
 	site := membership.FindSite(directory, siteName)
-	return directory.GetFederationVersion() >= version.V3 && membership.HasLeft(site) && site.ExpulsionIndex == 0
+	return membership.HasLeft(site) && site.ExpulsionIndex == 0
 }
 
 // checkKeyHolders returns the error with which the access group would reject the departure of site.

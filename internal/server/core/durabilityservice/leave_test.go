@@ -8,7 +8,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
 	"github.com/fedstore/fedstore/internal/format/threshold/thresholdtest"
@@ -39,19 +38,16 @@ func TestOnlyACheckedDepartureOverridesLocalVotersAndProofs(t *testing.T) {
 	require.NoError(t, err)
 	defer state.Close()
 	for name, scenario := range map[string]struct {
-		activeVersion                        uint32
 		isRetired, isLeavePending, isBlocked bool
 		expulsionIndex                       uint64
 	}{
-		"draining":                   {activeVersion: version.V3, isBlocked: true},
-		"declared lost":              {activeVersion: version.V3, isRetired: true, isLeavePending: true, isBlocked: true},
-		"departed before version 3":  {activeVersion: version.V2, isRetired: true, isBlocked: true},
-		"declared lost and expelled": {activeVersion: version.V3, isRetired: true, expulsionIndex: 1, isBlocked: true},
-		"departed":                   {activeVersion: version.V3, isRetired: true},
+		"draining":                   {isBlocked: true},
+		"declared lost":              {isRetired: true, isLeavePending: true, isBlocked: true},
+		"declared lost and expelled": {isRetired: true, expulsionIndex: 1, isBlocked: true},
+		"departed":                   {isRetired: true},
 	} {
 		directory := proto.CloneOf(f.trust.GetDirectory())
 		directory.Version++
-		directory.FederationVersion = scenario.activeVersion
 		site := directory.Sites[0]
 		site.Leaving, site.Retired, site.IsLeavePending = true, scenario.isRetired, scenario.isLeavePending
 		site.ExpulsionIndex = scenario.expulsionIndex

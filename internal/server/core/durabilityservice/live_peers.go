@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -63,7 +61,7 @@ func (s *service) waitForLivePeers(ctx context.Context, check func(isLive func(s
 	}
 }
 
-// pingCore uses a call that every release since federation version 2 answers from memory.
+// pingCore uses a call that a core answers from memory.
 func (s *service) pingCore(ctx context.Context, site *pb.Site) error {
 	connection, err := s.dialer.GetConnection(transport.GetCoreTarget(site), "")
 	if err == nil {
@@ -86,9 +84,6 @@ func (s *service) pingNode(ctx context.Context, target transport.Target) error {
 	connection, err := s.dialer.GetConnection(target, "")
 	if err == nil {
 		_, err = pb.NewInstanceReporterClient(connection).GetInstance(ctx, &pb.Empty{}, grpc.WaitForReady(true))
-	}
-	if status.Code(err) == codes.Unimplemented { // The answer of a node of version 1.
-		return nil
 	}
 	return err
 }

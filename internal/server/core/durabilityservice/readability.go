@@ -6,14 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -78,11 +74,9 @@ func (s *service) collectProbeResults(ctx context.Context, table *durability.Sit
 			if err == nil {
 				response, err = pb.NewStoreProbesClient(connection).ListProbeResults(ctx, &pb.Empty{})
 			}
-			if status.Code(err) != codes.Unimplemented {
-				mutex.Lock()
-				defer mutex.Unlock()
-				tally[site.Name] = response
-			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			tally[site.Name] = response
 		})
 	}
 	calls.Wait()
@@ -108,9 +102,6 @@ func (s *service) runTally(ctx context.Context) error {
 	start := time.Now()
 	tally := s.collectProbeResults(ctx, table)
 	s.drainTargets.recordTally(table, tally, start)
-	if s.replica.GetVersion(raftgroup.Durability) < version.V2 {
-		return nil
-	}
 	return s.applyTally(ctx, table, tally)
 }
 

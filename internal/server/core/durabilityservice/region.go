@@ -13,7 +13,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/region"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -54,12 +53,13 @@ func (s *service) requireOwnCollection(
 	return s.requireAgentCollection(ctx, collectionID)
 }
 
+var errMissingSummaries = errcode.New(errcode.Unavailable, "the cores have yet to summarize the stripes of federation version 1")
+
 // openRules returns the rules of a collection, and their snapshot, which the caller must close unless
-// there is an error. The rules are nil until version 2 is active and every stripe has a summary.
+// there is an error. The rules are nil until every stripe has a summary.
 func (s *service) openRules(collectionID uint64) (snapshot, *durability.RegionRules, error) {
-	isActive := s.replica.GetVersion(raftgroup.Durability) >= version.V2
 	state, err := s.openSnapshot()
-	if err != nil || !isActive {
+	if err != nil {
 		return state, nil, err
 	}
 	var rules *durability.RegionRules
@@ -160,9 +160,6 @@ func (s *service) NarrowRegion(ctx context.Context, request *pb.NarrowRegionRequ
 		return nil, err
 	}
 	request.Paths = slices.CompactFunc(slices.SortedFunc(slices.Values(request.Paths), slices.Compare), slices.Equal)
-	if s.replica.GetVersion(raftgroup.Durability) < version.V3 {
-		request.CanSaveSharedFiles = false
-	}
 	for range maxPlanAttempts {
 		commands, response, err := s.planNarrowing(collection, request)
 		if err != nil || len(commands) == 0 {
@@ -191,7 +188,7 @@ func (s *service) planNarrowing(
 	}
 	defer state.Close()
 	if rules == nil {
-		return nil, nil, errcode.New(errcode.Unavailable, "region rules need federation version %d", version.V2)
+		return nil, nil, errMissingSummaries
 	}
 	if request.Region == "" {
 		wider, err := rules.FindWiderData(request.Paths, collection.Region, math.MaxUint64)

@@ -17,7 +17,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
@@ -88,7 +87,7 @@ func (s *service) updateAllCopies(
 			ReleaseIndex: releaseIndex,
 		}
 		isRelease := request.Action == pb.CopyAction_COPY_ACTION_RELEASE
-		if isRelease && releaseIndex == 0 && s.replica.GetVersion(raftgroup.Durability) >= version.V2 {
+		if isRelease && releaseIndex == 0 {
 			command.BegunRelease = &pb.PathRelease{Path: request.Path}
 		}
 		// An unprotect that releases nothing must not supersede a running protect.
@@ -120,7 +119,7 @@ func (s *service) updateAllCopies(
 // releaseParts drops the parts of the interrupted uploads that request releases, and reports whether there were any.
 // They are no saved data, so they have no retention period.
 func (s *service) releaseParts(ctx context.Context, collectionID uint64, request *pb.UpdateCopiesRequest) (bool, error) {
-	if request.Action != pb.CopyAction_COPY_ACTION_RELEASE || s.replica.GetVersion(raftgroup.Durability) < version.V3 {
+	if request.Action != pb.CopyAction_COPY_ACTION_RELEASE {
 		return false, nil
 	}
 	view := s.replica.OpenView(raftgroup.Durability)
@@ -202,14 +201,10 @@ func (s *service) ExtendRetention(
 	}
 	command := &pb.UpdateCopiesCommand{
 		Action: pb.CopyAction_COPY_ACTION_RETAIN, RetainUntilNs: request.RetainUntilNs, PinsCopies: request.PinsCopies,
+		PinKind: request.PinKind, VerifiesCopies: request.VerifiesCopies,
 	}
 	if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
 		return nil, err
-	}
-	if s.replica.GetVersion(raftgroup.Durability) >= version.V3 {
-		command.PinKind, command.VerifiesCopies = request.PinKind, request.VerifiesCopies
-	} else if request.VerifiesCopies {
-		return nil, errcode.New(errcode.Unavailable, "the manifests have yet to activate version %d", version.V3)
 	}
 	var paths [][]byte
 	for _, file := range request.Files {
@@ -389,10 +384,8 @@ func newUpdateCopiesCommand(command *pb.UpdateCopiesCommand) *pb.DurabilityComma
 // findFrozenFiles returns, for each of files that a frozen project pins, that project's name. files
 // belong to one collection. Once the holds are complete it returns none, and Apply decides.
 func (s *service) findFrozenFiles(ctx context.Context, files []*pb.FileVersion) (map[*pb.FileVersion]string, error) {
-	// The version is read first, so that a header from before the activation is never taken as complete.
-	isActivated := s.replica.GetVersion(raftgroup.Durability) >= version.V2
 	header, err := durability.GetHeader(s.replica.GetReader(raftgroup.Durability))
-	if err != nil || isActivated && !header.AreHoldsIncomplete {
+	if err != nil || !header.AreHoldsIncomplete {
 		return nil, err
 	}
 	access := s.replica.GetReader(raftgroup.Access)

@@ -76,15 +76,18 @@ func New(
 	return func(ctx context.Context) error {
 		var loops sync.WaitGroup
 		loops.Go(func() { (&controller{service: s}).runLoop(ctx) })
+		loops.Go(func() { s.runProbes(ctx) })
+		defer loops.Wait()
+		if !replica.WaitForVersion(ctx, version.Minimum) {
+			return nil
+		}
 		loops.Go(func() { s.runScheduler(ctx) })
 		loops.Go(func() { s.runRetention(ctx) })
 		loops.Go(func() { s.runFutureReleases(ctx) })
 		loops.Go(func() { s.runSweeps(ctx) })
 		loops.Go(func() { s.runReplacedDeletions(ctx) })
-		loops.Go(func() { s.runProbes(ctx) })
 		loops.Go(func() { s.runSummaryMigration(ctx) })
 		loops.Go(func() { s.runTallies(ctx) })
-		loops.Wait()
 		return nil
 	}, nil
 }
@@ -117,7 +120,7 @@ func (s *service) proposeRequest(ctx context.Context, requestID []byte, command 
 	activeVersion := s.replica.GetVersion(raftgroup.Durability)
 	command.FormatVersion = durability.GetFormatVersion(activeVersion)
 	canPin := command.GetCommitStripe() != nil || command.GetLinkCopies() != nil || command.GetUpdateCopies().GetPinsCopies()
-	if canPin && activeVersion >= version.V3 {
+	if canPin {
 		command.ProposerIndex = s.replica.GetAppliedIndex(raftgroup.Durability)
 	}
 	outcome, err := s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: command, RequestID: requestID})

@@ -12,7 +12,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
@@ -75,10 +74,6 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 	if count := len(request.PayloadSizes); count == 0 || count > durability.MaxStripesPerReservation {
 		return nil, errcode.New(errcode.Invalid, "payload_sizes has %d elements; expected 1 to %d", count, durability.MaxStripesPerReservation)
 	}
-	if request.FormatVersion == blob.FormatVersion && s.replica.GetVersion(raftgroup.Durability) < version.V2 {
-		return nil, errcode.New(errcode.Unavailable, "stripes of format %d need federation version %d",
-			blob.FormatVersion, version.V2)
-	}
 	paths := request.Paths
 	if err := cmp.Or(names.ValidatePrefix(paths.GetFirstPath()), names.ValidatePrefix(paths.GetLastPath())); err != nil {
 		return nil, err
@@ -93,10 +88,8 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 		if err != nil {
 			return nil, err
 		}
-		if activeVersion >= version.V2 {
-			reservation := command.GetReserveStripes()
-			reservation.RegionVersion, reservation.Paths = request.RegionVersion, request.Paths
-		}
+		reservation := command.GetReserveStripes()
+		reservation.RegionVersion, reservation.Paths = request.RegionVersion, request.Paths
 		if request.Purpose == pb.SessionPurpose_SESSION_PURPOSE_COMPACTION {
 			return command, addCompactionSources(state, command.GetReserveStripes(), request.SourceStripeIds)
 		}
@@ -148,7 +141,7 @@ func planReservation(
 		stripe := &pb.Stripe{
 			FormatVersion: cmp.Or(request.FormatVersion, erasure.FormatVersion),
 			CollectionId:  collection.Id, Region: cmp.Or(request.Region, collectionRegion), PayloadSize: payloadSize,
-			CountsAllocatedBytes: activeVersion >= version.V2,
+			CountsAllocatedBytes: true,
 		}
 		if stripe.Region != collectionRegion {
 			stripe.CollectionRegion = collectionRegion

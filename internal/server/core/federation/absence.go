@@ -23,7 +23,7 @@ func (s *service) isSiteSilent(ctx context.Context, site *pb.Site) bool {
 	for i, name := range voters {
 		requests.Go(func() {
 			if voter := s.runtime.Trust.GetSite(name); voter != nil && name != ownSite && name != site.Name {
-				s.fetchReachReport(ctx, voter, ownReport)
+				s.fetchReachReport(ctx, voter)
 			}
 			current.reports[i] = s.reach.getReport(name)
 		})

@@ -10,7 +10,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -24,11 +23,10 @@ func (s *service) checkNewAddresses(ctx context.Context, site *pb.Site, request 
 	if request.CoreAddress != nil && *request.CoreAddress != site.CoreAddress {
 		checks = append(checks, &pb.CheckAddressRequest{Role: string(principal.RoleCore), Address: *request.CoreAddress})
 	}
-	// `site add-node` appends a gateway before that can start; in version 1 it does not say so. Peers
+	// `site add-node` appends a gateway before that can start. Peers
 	// skip a further gateway that does not answer.
 	gateways := request.GatewayAddresses
-	mayAdd := request.IsAddingGateway || transport.GetCallerVersion(ctx) == version.V1
-	if mayAdd && len(gateways) > 0 && slices.Equal(gateways[:len(gateways)-1], site.GatewayAddresses) {
+	if request.IsAddingGateway && len(gateways) > 0 && slices.Equal(gateways[:len(gateways)-1], site.GatewayAddresses) {
 		gateways = nil
 	}
 	for _, address := range gateways {

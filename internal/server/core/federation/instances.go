@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -18,7 +16,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
@@ -61,10 +58,9 @@ func registerInstanceService(core *service) {
 }
 
 // verifyCallerEpoch refuses a fenced instance. A node needs a core for all that it acknowledges, deletes
-// or serves, so that holds even before the instance learns of it. Agents of version 1 have no epoch.
+// or serves, so that holds even before the instance learns of it.
 func (s *instanceService) verifyCallerEpoch(ctx context.Context, caller principal.Principal, method string) error {
-	if !caller.Role.HasInstanceEpoch() || transport.GetCallerVersion(ctx) < version.V2 ||
-		method == pb.Histories_CheckHistory_FullMethodName ||
+	if !caller.Role.HasInstanceEpoch() || method == pb.Histories_CheckHistory_FullMethodName ||
 		method == pb.Instances_ClaimEpoch_FullMethodName {
 		return nil
 	}
@@ -131,28 +127,29 @@ func (s *instanceService) ClaimEpoch(ctx context.Context, claim *pb.ClaimEpochRe
 	return &pb.ClaimEpochResponse{Epoch: record.GetEpoch()}, err
 }
 
-// isHolderAlive reports whether the holder of record answers, or else an agent of version 1 with its name.
+// isHolderAlive reports whether the holder of record answers.
 func (s *instanceService) isHolderAlive(
 	ctx context.Context, node principal.Principal, record *pb.NodeRecord, claim *pb.ClaimEpochRequest,
 ) bool {
 	holder, deadline := record.Holder, time.Now()
+	if holder == nil {
+		return false
+	}
 	targets := []transport.Target{{Address: holder.GetAddress(), Peer: node}}
 	if node.Role == principal.RoleAgent {
 		targets = transport.GetAgentTargets(s.core.runtime.Trust.GetSite(node.Site), node.Name)
-	} else if holder == nil {
-		return false
 	}
 	// Another boot may be the clone of a virtual machine. A rebooted store or gateway does not wait for
 	// that, because it answers the probe itself.
 	mayBeClone := node.Role.IsSiteNode() && holder.GetBootId() != claim.Instance.BootId
-	if holder != nil && (mayBeClone || !principal.IsSameInstallation(holder, claim.Instance)) {
+	if mayBeClone || !principal.IsSameInstallation(holder, claim.Instance) {
 		deadline = deadline.Add(takeoverTimeout)
 	}
 	for range timing.Repeat(ctx, detectorInterval, timing.Immediately, timing.FixedDelay) {
 		for _, target := range targets {
 			answer, err := s.probeInstance(ctx, target)
 			switch {
-			case status.Code(err) == codes.Unimplemented, err == nil && answer.Id == holder.GetId():
+			case err == nil && answer.Id == holder.GetId():
 				return true
 			case err == nil && answer.Id == claim.Instance.Id && node.Role.IsSiteNode():
 				return false // The claimant has the holder's address.
@@ -190,13 +187,9 @@ func describeInstance(instance *pb.Instance) string {
 // refuseClaim raises a warning that lasts while claimant keeps asking.
 func (s *instanceService) refuseClaim(node principal.Principal, holder, claimant *pb.Instance) *pb.ClaimEpochResponse {
 	copyID := principal.GetCopyID(claimant)
-	message := fmt.Sprintf("%s has two copies: an agent of version 1 is running, and %s is refused; stop one of them",
-		node, describeInstance(claimant))
-	if holder != nil || node.Role.IsSiteNode() {
-		message = fmt.Sprintf("%s has two copies: %s holds its epoch, and %s is refused; stop the second, or have "+
-			"an administrator of %s run 'fedstore node select %s %s %s' to use it instead",
-			node, describeInstance(holder), describeInstance(claimant), node.Site, node.Role, node.Name, copyID)
-	}
+	message := fmt.Sprintf("%s has two copies: %s holds its epoch, and %s is refused; stop the second, or have "+
+		"an administrator of %s run 'fedstore node select %s %s %s' to use it instead",
+		node, describeInstance(holder), describeInstance(claimant), node.Site, node.Role, node.Name, copyID)
 	key := node.String() + copyID
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -5,9 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -94,14 +91,13 @@ func (s *service) runReachReports(ctx context.Context) {
 		lastRequests = now
 		for _, voter := range s.replica.GetStatus(raftgroup.Access).Voters {
 			if site := s.runtime.Trust.GetSite(voter); site != nil && voter != ownSite {
-				requests.Go(func() { s.fetchReachReport(ctx, site, report) })
+				requests.Go(func() { s.fetchReachReport(ctx, site) })
 			}
 		}
 	}
 }
 
-// fetchReachReport lets ownReport stand for that of a core of federation version 1, which makes none.
-func (s *service) fetchReachReport(ctx context.Context, site *pb.Site, ownReport *pb.ReachReport) {
+func (s *service) fetchReachReport(ctx context.Context, site *pb.Site) {
 	ctx, cancel := context.WithTimeout(ctx, maxObservationGap)
 	defer cancel()
 	client, err := s.getReachabilityClient(site)
@@ -110,9 +106,6 @@ func (s *service) fetchReachReport(ctx context.Context, site *pb.Site, ownReport
 	}
 	start := time.Now()
 	report, err := client.GetReachReport(ctx, &pb.Empty{})
-	if status.Code(err) == codes.Unimplemented {
-		report, err = ownReport, nil
-	}
 	if err == nil {
 		s.reach.setReport(site.Name, timedReport{report, start})
 	}

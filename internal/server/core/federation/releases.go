@@ -133,8 +133,8 @@ func (s *service) probeSite(ctx context.Context, site *pb.Site) *pb.SiteRelease 
 	}
 	var remote peer.Peer
 	release, _ := pb.NewMembershipClient(connection).GetSiteRelease(ctx, &pb.Empty{}, grpc.Peer(&remote))
-	if transport.GetSharedVersion(&remote) == version.V1 {
-		return &pb.SiteRelease{SupportedVersion: version.V1}
+	if sharedVersion := transport.GetSharedVersion(&remote); sharedVersion != 0 && sharedVersion < version.Minimum {
+		return &pb.SiteRelease{SupportedVersion: sharedVersion}
 	}
 	return release
 }

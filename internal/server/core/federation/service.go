@@ -110,9 +110,6 @@ func (s *service) GetDirectory(ctx context.Context, request *pb.GetDirectoryRequ
 	for {
 		changed := s.runtime.Trust.GetChangeSignal()
 		if directory := s.runtime.Trust.GetDirectory(); directory.Version > request.AfterVersion || ctx.Err() != nil {
-			if caller.Role == principal.RoleAgent {
-				directory = transport.AdaptDirectory(directory, transport.GetCallerVersion(ctx))
-			}
 			return directory, nil
 		}
 		select {
@@ -208,29 +205,12 @@ func (s *service) InviteSite(ctx context.Context, request *pb.InviteSiteRequest)
 }
 
 func (s *service) ApproveSite(ctx context.Context, request *pb.ApproveSiteRequest) (*pb.SiteAdmission, error) {
-	if change, isChange := membership.ParseChange(request.RequestId); isChange {
-		err := s.requireVersion(ctx, version.V2)
-		if err == nil && change.Kind == membership.ChangeAuthority {
-			err = identity.VerifyAuthorityCertificate(change.Site, change.Certificate)
-		}
-		if err != nil {
+	if change, isChange := membership.ParseChange(request.RequestId); isChange && change.Kind == membership.ChangeAuthority {
+		if err := identity.VerifyAuthorityCertificate(change.Site, change.Certificate); err != nil {
 			return nil, err
 		}
 	}
 	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_ApproveSite{ApproveSite: request}}, &pb.SiteAdmission{})
-}
-
-// requireVersion explains to an administrator why the state machine would not know a request.
-func (s *service) requireVersion(ctx context.Context, required uint32) error {
-	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
-		return err
-	}
-	directory, err := s.getCurrentDirectory(ctx)
-	if err == nil && version.Decode(directory.FederationVersion) < required {
-		return errcode.New(errcode.Conflict,
-			"this needs federation version %d; 'fedstore status' names the nodes that must be upgraded", required)
-	}
-	return err
 }
 
 func (s *service) ListAdmissions(ctx context.Context, _ *pb.Empty) (*pb.ListAdmissionsResponse, error) {
@@ -302,13 +282,11 @@ func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest)
 
 func (s *service) BookAbsence(ctx context.Context, request *pb.BookAbsenceRequest) (*pb.Directory, error) {
 	command := &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{BookAbsence: request}}
-	if s.replica.GetVersion(raftgroup.Access) >= version.V3 {
-		table, err := s.getCurrentSiteTable(ctx)
-		if err != nil {
-			return nil, err
-		}
-		command.UnrepairedSites = listUnrepairedSites(table.Sites, table.GetSite(request.Site))
+	table, err := s.getCurrentSiteTable(ctx)
+	if err != nil {
+		return nil, err
 	}
+	command.UnrepairedSites = listUnrepairedSites(table.Sites, table.GetSite(request.Site))
 	return proposeAs(ctx, s, principal.RoleAdmin, command, &pb.Directory{})
 }
 
@@ -316,22 +294,7 @@ func (s *service) ResumeSite(ctx context.Context, request *pb.SiteRequest) (*pb.
 	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_ResumeSite{ResumeSite: request}}, &pb.Directory{})
 }
 
-// LeaveSite counts the remaining sites itself, because Apply includes unreachable ones under version 1.
 func (s *service) LeaveSite(ctx context.Context, request *pb.SiteRequest) (*pb.Directory, error) {
-	admin, err := transport.RequirePeer(ctx, principal.RoleAdmin)
-	if err != nil {
-		return nil, err
-	}
-	directory, err := s.getCurrentDirectory(ctx)
-	if err != nil {
-		return nil, err
-	}
-	site := membership.FindSite(directory, admin.Site)
-	if request.Site == admin.Site && !site.GetLeaving() && site.GetState() != pb.SiteState_SITE_STATE_LOST {
-		if err := membership.CheckRemainingSites(directory, request.Site); err != nil {
-			return nil, err
-		}
-	}
 	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_LeaveSite{LeaveSite: request}}, &pb.Directory{})
 }
 
@@ -355,10 +318,7 @@ func (s *service) RevokeCredentials(ctx context.Context, request *pb.RevokeCrede
 // checkNodeRevocation refuses a mistyped name, whose revocation would leave the intended node valid.
 func (s *service) checkNodeRevocation(ctx context.Context, request *pb.RevokeCredentialsRequest) error {
 	admin, err := transport.RequirePeer(ctx, principal.RoleAdmin)
-	if err != nil {
-		return err
-	}
-	if err := s.requireVersion(ctx, version.V2); err != nil || request.AllowUnknownNode {
+	if err != nil || request.AllowUnknownNode {
 		return err
 	}
 	state, err := s.getCurrentState(ctx)

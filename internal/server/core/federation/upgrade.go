@@ -22,13 +22,7 @@ const (
 )
 
 func (s *service) getActiveVersion() uint32 {
-	active := version.Supported
-	for group := range raftgroup.ID(s.replica.GetGroupCount()) {
-		if s.replica.GetAppliedIndex(group) > 0 { // A replica that has yet to receive a group knows nothing about it.
-			active = min(active, s.replica.GetVersion(group))
-		}
-	}
-	return min(active, version.Decode(s.runtime.Trust.GetDirectory().GetFederationVersion()))
+	return min(s.replica.GetActiveVersion(), version.Decode(s.runtime.Trust.GetDirectory().GetFederationVersion()))
 }
 
 func (s *service) runUpgrades(ctx context.Context) {

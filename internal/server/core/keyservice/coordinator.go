@@ -79,12 +79,9 @@ func (c *coordinator) runPass(ctx context.Context) error {
 		c.stateVersion, c.stateSince = state.GetVersion(), now
 	}
 	logNanos := c.replica.GetUnixNanos()
-	if c.replica.GetVersion(raftgroup.Access) < version.V2 {
-		logNanos = max(logNanos, state.GetCurrent().GetActivatedNs()) // A log that is ahead stays so.
-	}
 	observed := observation{
 		state: state, directory: directory, now: time.Unix(0, logNanos), idleTime: now.Sub(c.stateSince),
-		evidence:    c.monitor.getEvidence(keyepoch.ListKeys(state)),
+		evidence:    c.monitor.getEvidence(),
 		silentSites: c.monitor.listSilentSites(time.Duration(directory.GetRepairGracePeriodNs())),
 	}
 	for _, site := range c.monitor.listSilentSites(brokenLinkDelay) {
@@ -152,29 +149,23 @@ type task struct {
 }
 
 // planTask returns the task of the key with keyID, or false. It waits for a holder that does not
-// answer, until that holder is silent; a version 1 log cannot express that, or another source.
+// answer, until that holder is silent.
 func (o observation) planTask(keyID uint64) (task, bool) {
 	keys, eligibleSites := keyepoch.ListKeys(o.state), keyepoch.GetEligibleSites(o.directory)
-	current, isHashed := keys.Find(keyID), o.getVersion() >= version.V2
+	current := keys.Find(keyID)
 	planned := task{keyID: keyID, isNewKey: current == nil}
 	leavingSites := keyepoch.ListLeavingSites(o.directory)
 	absentSites := o.listAbsentSites(eligibleSites)
-	hasShare := func(site string) bool { return keyepoch.HasShare(current, site) }
 	if keyepoch.NeedsLeavingSites(keys, keyID, keyepoch.RemoveSites(eligibleSites, absentSites)) {
-		if o.getVersion() < version.V3 && slices.ContainsFunc(leavingSites, hasShare) {
-			return task{}, false // The log would drop those holders.
-		}
 		absentSites = append(absentSites, o.listAbsentSites(leavingSites)...)
 	}
 	for _, site := range absentSites {
-		if hasShare(site) && (!isHashed || !slices.Contains(o.silentSites, site)) {
+		if keyepoch.HasShare(current, site) && !slices.Contains(o.silentSites, site) {
 			return task{}, false
 		}
 	}
-	source := current
-	if isHashed {
-		planned.excludedSites, source = absentSites, o.evidence.SelectEpoch(current)
-	}
+	planned.excludedSites = absentSites
+	source := o.evidence.SelectEpoch(current)
 	if source != current {
 		planned.source = source
 	}
@@ -222,9 +213,7 @@ func chooseCommand(o observation) *pb.KeyCommand {
 	}
 	abandon := &pb.KeyCommand{Epoch: attempt.GetEpoch(), Step: &pb.KeyCommand_Abandon{Abandon: new(pb.Empty)}}
 	if attempt.GetPhase() != pb.KeyPhase_KEY_PHASE_JOIN {
-		if o.getVersion() >= version.V3 {
-			eligibleSites = append(eligibleSites, keyepoch.ListLeavingSites(o.directory)...)
-		}
+		eligibleSites = append(eligibleSites, keyepoch.ListLeavingSites(o.directory)...)
 		isLost := func(participant *pb.KeyParticipant) bool {
 			return !slices.Contains(eligibleSites, participant.GetSite())
 		}

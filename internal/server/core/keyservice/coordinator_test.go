@@ -62,25 +62,20 @@ func TestChooseCommand(t *testing.T) {
 		// The down and silent sites do not answer, and the rolledBack ones have only the previous epoch.
 		sites, down, silent, rolledBack string
 		idleTime                        time.Duration
-		isInitialVersion                bool
 		expected                        string
 	}{
-		"four sites":             {state: new(pb.KeyState), sites: "abcd", idleTime: time.Hour},
-		"fifth site":             {state: new(pb.KeyState), sites: "abcde", expected: "open"},
-		"holders unchanged":      {state: settled, sites: "abcde", idleTime: time.Hour},
-		"new site":               {state: settled, sites: all, expected: "open"},
-		"new sites are down":     {state: settled, sites: all, down: "fg"},
-		"lost site":              {state: settled, sites: "abcd", expected: "open"},
-		"holder is down":         {state: settled, sites: all, down: "a", idleTime: time.Hour},
-		"holder is silent":       {state: settled, sites: "abcde", silent: "a", expected: "open"},
-		"silent under version 1": {state: settled, sites: all, silent: "a", isInitialVersion: true},
-		"too many are silent":    {state: settled, sites: "abcde", silent: "ab"},
-		"rolled back":            {state: settled, sites: all, rolledBack: "abcd", expected: "open from 1"},
-		"rolled back, version 1": {state: settled, sites: all, rolledBack: "abcd", isInitialVersion: true},
+		"four sites":          {state: new(pb.KeyState), sites: "abcd", idleTime: time.Hour},
+		"fifth site":          {state: new(pb.KeyState), sites: "abcde", expected: "open"},
+		"holders unchanged":   {state: settled, sites: "abcde", idleTime: time.Hour},
+		"new site":            {state: settled, sites: all, expected: "open"},
+		"new sites are down":  {state: settled, sites: all, down: "fg"},
+		"lost site":           {state: settled, sites: "abcd", expected: "open"},
+		"holder is down":      {state: settled, sites: all, down: "a", idleTime: time.Hour},
+		"holder is silent":    {state: settled, sites: "abcde", silent: "a", expected: "open"},
+		"too many are silent": {state: settled, sites: "abcde", silent: "ab"},
+		"rolled back":         {state: settled, sites: all, rolledBack: "abcd", expected: "open from 1"},
 		"threshold has risen": {state: &pb.KeyState{Current: risen, LastEpoch: 2}, sites: all, down: "a",
 			expected: "open key 3"},
-		"risen under version 1": {state: &pb.KeyState{Current: risen, LastEpoch: 2}, sites: all,
-			isInitialVersion: true},
 		"within the retry delay": {state: failed, sites: all, idleTime: attemptBackoff.MaxDelay / 2},
 		"after the retry delay":  {state: failed, sites: all, idleTime: attemptBackoff.MaxDelay, expected: "open"},
 		"all joined":             {state: newState(join, all), sites: all, expected: "start_dealing"},
@@ -99,12 +94,9 @@ func TestChooseCommand(t *testing.T) {
 		"participant is lost": {state: newState(deal, all), sites: "bcdefg", expected: "abandon"},
 	} {
 		o := observation{
-			state: scenario.state, directory: &pb.Directory{FederationVersion: version.V2},
+			state: scenario.state, directory: &pb.Directory{FederationVersion: version.Supported},
 			evidence:    keyepoch.Evidence{},
 			silentSites: strings.Split(scenario.silent, ""), now: testTime, idleTime: scenario.idleTime,
-		}
-		if scenario.isInitialVersion {
-			o.directory.FederationVersion = version.V1
 		}
 		for site := range strings.SplitSeq(scenario.sites, "") {
 			o.directory.Sites = append(o.directory.Sites, &pb.Site{Name: site})

@@ -16,18 +16,16 @@ func TestLeavingSitesStayHoldersWhileTheKeyNeedsThem(t *testing.T) {
 	current.LowestThreshold = 5
 	for name, scenario := range map[string]struct {
 		sites, leaving, expectedHolders string
-		activeVersion                   uint32
 	}{
-		"no replacement":             {"abcdefg", "fg", "", version.V3},
-		"one replacement":            {"abcdefgh", "fg", "abcdefgh", version.V3},
-		"one replacement, version 2": {"abcdefgh", "fg", "", version.V2},
-		"two replacements":           {"abcdefghi", "fg", "abcdehi", version.V3},
-		"too few other dealers":      {"abcdefghij", "efg", "abcdefghij", version.V3},
+		"no replacement":        {"abcdefg", "fg", ""},
+		"one replacement":       {"abcdefgh", "fg", "abcdefgh"},
+		"two replacements":      {"abcdefghi", "fg", "abcdehi"},
+		"too few other dealers": {"abcdefghij", "efg", "abcdefghij"},
 	} {
 		attempt := &pb.KeyAttempt{Epoch: 3}
 		o := observation{
 			state:     &pb.KeyState{Current: current, LastEpoch: 3, Attempt: attempt},
-			directory: &pb.Directory{FederationVersion: scenario.activeVersion}, evidence: keyepoch.Evidence{}, now: testTime,
+			directory: &pb.Directory{FederationVersion: version.Supported}, evidence: keyepoch.Evidence{}, now: testTime,
 		}
 		for site := range strings.SplitSeq(scenario.sites, "") {
 			listed := &pb.Site{Name: site, Leaving: strings.Contains(scenario.leaving, site)}

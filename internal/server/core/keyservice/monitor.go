@@ -23,8 +23,6 @@ import (
 const (
 	// probeRetryDelay follows a failed call. The dialer limits the connection attempts.
 	probeRetryDelay = 200 * time.Millisecond
-	// legacyProbeInterval is for a holder of version 1, which cannot delay its answer.
-	legacyProbeInterval = 2 * time.Second
 	// proofLifetime ends a proof before its successor's timeout only if this process was paused.
 	proofLifetime     = 2 * keyclient.ProofInterval
 	probePollInterval = 20 * time.Millisecond
@@ -94,8 +92,6 @@ func (m *Monitor) probeHolder(ctx context.Context, site string) {
 		m.mutex.Unlock()
 		if state.err != nil {
 			_ = timing.Sleep(ctx, probeRetryDelay)
-		} else if state.proved.ChangeCount == 0 {
-			_ = timing.Sleep(ctx, legacyProbeInterval)
 		}
 	}
 }
@@ -115,11 +111,11 @@ func (m *Monitor) listHolders() map[string]holderState {
 // GetKeys returns the keys of the local replica, and the evidence about their shares.
 func (m *Monitor) GetKeys() (keyepoch.Keys, keyepoch.Evidence, error) {
 	keys, err := keyepoch.GetKeys(m.replica.GetReader(raftgroup.Access))
-	return keys, m.getEvidence(keys), err
+	return keys, m.getEvidence(), err
 }
 
-// getEvidence counts a running holder of version 1, which cannot prove its share, as the log lists it.
-func (m *Monitor) getEvidence(keys keyepoch.Keys) keyepoch.Evidence {
+// getEvidence returns the epochs that each running holder has proved.
+func (m *Monitor) getEvidence() keyepoch.Evidence {
 	evidence := keyepoch.Evidence{}
 	for site, holder := range m.listHolders() {
 		if holder.err != nil || time.Since(holder.lastAnswer) > proofLifetime ||
@@ -127,9 +123,6 @@ func (m *Monitor) getEvidence(keys keyepoch.Keys) keyepoch.Evidence {
 			continue
 		}
 		evidence[site] = holder.proved.Epochs
-		if first := keys.Find(0); holder.proved.ChangeCount == 0 && keyepoch.HasShare(first, site) {
-			evidence[site] = []*pb.KeyEpoch{first}
-		}
 	}
 	return evidence
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/node"
@@ -42,6 +43,9 @@ func New(runtime *node.Runtime, replica *consensus.Node, monitor *Monitor) node.
 		var probes sync.WaitGroup
 		defer probes.Wait()
 		probes.Go(func() { monitor.runLoop(ctx) })
+		if !replica.WaitForVersion(ctx, version.Minimum) {
+			return nil
+		}
 		return (&coordinator{replica: replica, monitor: monitor, logger: runtime.Logger}).runLoop(ctx)
 	}
 }

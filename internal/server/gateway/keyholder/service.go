@@ -11,7 +11,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/format/threshold"
 	"github.com/fedstore/fedstore/internal/network/identity"
@@ -57,15 +56,7 @@ type authorizeFunc func(context.Context, *pb.AuthorizeRequest) (*pb.AuthorizeRes
 func (s *service) authorizeRead(ctx context.Context, check *pb.AuthorizeRequest) (*pb.AuthorizeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, authorizeTimeout)
 	defer cancel()
-	response, err := s.catalog.Authorize(ctx, check)
-	// A core of version 1 lists only its refusals.
-	if err == nil && version.Decode(s.trust.GetDirectory().GetFederationVersion()) < version.V2 &&
-		len(response.PermittedFiles) == 0 {
-		for i := range uint32(len(check.GetFiles())) {
-			response.PermittedFiles = append(response.PermittedFiles, i)
-		}
-	}
-	return response, err
+	return s.catalog.Authorize(ctx, check)
 }
 
 func (s *service) ProveShares(ctx context.Context, request *pb.ProveSharesRequest) (*pb.ProveSharesResponse, error) {

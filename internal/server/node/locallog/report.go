@@ -9,7 +9,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 const (
@@ -30,11 +29,9 @@ type report struct {
 	appendCount uint64
 }
 
-// isAcknowledgementRequired is false for a sole voter, which serves reads without any other site, and while other
-// sites may run a release that keeps no sizes.
+// isAcknowledgementRequired is false for a sole voter, which serves reads without any other site.
 func (w *Witnesses) isAcknowledgementRequired() bool {
-	directory := w.runtime.Trust.GetDirectory()
-	return len(directory.GetVoters()) > 1 && version.Decode(directory.GetFederationVersion()) >= version.V3
+	return len(w.runtime.Trust.GetDirectory().GetVoters()) > 1
 }
 
 // ReportAppend is called after a record is durable. The record must not take effect unless it returns nil.
@@ -112,7 +109,7 @@ func (w *Witnesses) runReports(ctx context.Context) {
 	}
 }
 
-// sendReport sends to all sites if onlySite is empty. If none of them keeps sizes, sent counts as acknowledged.
+// sendReport sends to all sites if onlySite is empty. Without another site, sent counts as acknowledged.
 func (w *Witnesses) sendReport(ctx context.Context, sent report, onlySite string) {
 	var hasWitness atomic.Bool
 	w.callCores(ctx, func(ctx context.Context, site string, core pb.LogSizeWitnessClient) {
@@ -120,7 +117,7 @@ func (w *Witnesses) sendReport(ctx context.Context, sent report, onlySite string
 			return
 		}
 		_, err := core.RaiseLogSizes(ctx, sent.sizes)
-		if site == w.runtime.Principal.Site || errcode.IsUnimplemented(err) {
+		if site == w.runtime.Principal.Site {
 			return
 		}
 		hasWitness.Store(true)

@@ -102,9 +102,7 @@ func (w *Witnesses) querySites(ctx context.Context) error {
 		if _, isQueried := w.queriedSites.Load(site); !isQueried {
 			reply, err := core.GetLogSizes(ctx, &pb.Empty{})
 			if err != nil {
-				if !errcode.IsUnimplemented(err) { // An earlier release keeps no sizes.
-					silentSite.Store(&site)
-				}
+				silentSite.Store(&site)
 				return
 			}
 			w.log.RequireSizes(reply.GetSizes())
