@@ -77,7 +77,7 @@ func (r *ReferenceReader) GetLifetime(durableCopy *pb.DurableCopy) (CopyLifetime
 		}
 		endNanos = max(endNanos, summary.deleteAfterNanos)
 	}
-	if !IsKept(r.state, durableCopy) || durableCopy.IsPinned || endNanos == math.MaxInt64 {
+	if !IsKept(r.state, durableCopy) || durableCopy.IsPinned || durableCopy.HasProjectItem || endNanos == math.MaxInt64 {
 		return lifetime, nil
 	}
 	projectName, err := FindHold(r.reader, file.CollectionId, file.Path, file.Hash)

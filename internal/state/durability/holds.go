@@ -204,7 +204,7 @@ func (t *transaction) removeHolds(set *pb.HoldSet, removal *pb.HoldRemoval) erro
 		dueNanos := durableCopy.GetDeleteAfterNs()
 		isEarly := dueNanos != 0 && dueNanos < t.getDeletionTime(removal.RetentionPeriodNs)
 		if isEarly && err == nil && t.entry.Version >= version.V3 {
-			err = cmp.Or(t.cancelRelease(durableCopy), t.releaseCopy(durableCopy, removal.RetentionPeriodNs))
+			err = t.postponeRelease(durableCopy, removal.RetentionPeriodNs)
 		}
 		if err := cmp.Or(err, t.deleteKey(encodeHoldKey(set.ProjectId, file.CollectionId, file.Path, file.Hash))); err != nil {
 			return err

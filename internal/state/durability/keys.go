@@ -39,6 +39,9 @@ const (
 	prefixHoldSet        = 'J' // PROJECT → HoldSet
 )
 
+// prefixProjectMark is followed by the version of a copy with has_project_item. The value is the log index that set it.
+const prefixProjectMark = 'K'
+
 // The keys of region rules and stripe summaries.
 const (
 	prefixRegions       = 'R' // COLLECTION → CollectionRegions; COLLECTION / PATH → RegionRule

@@ -41,7 +41,7 @@ func (t *transaction) cancelRelease(durableCopy *pb.DurableCopy) error {
 		return nil
 	}
 	key := encodeReleaseKey(durableCopy)
-	durableCopy.DeleteAfterNs = 0
+	durableCopy.DeleteAfterNs, durableCopy.SweepIndex = 0, 0
 	return t.deleteKey(key)
 }
 
@@ -97,11 +97,12 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 		case action == pb.CopyAction_COPY_ACTION_RELEASE && GetRetainUntil(state, durableCopy) > t.entry.TimeNanos:
 			t.result.RetainUntilNs[uint32(i)] = GetRetainUntil(state, durableCopy)
 		case action == pb.CopyAction_COPY_ACTION_RELEASE:
-			err = t.releaseCopy(durableCopy, command.RetentionPeriodNs)
+			err = t.unprotectCopy(durableCopy, command.RetentionPeriodNs)
 		case action == pb.CopyAction_COPY_ACTION_RESTORE && (isReleased || durableCopy.PinRestorableUntilNs != 0),
 			action == pb.CopyAction_COPY_ACTION_RETAIN, isHeld:
 			err = t.keepCopy(state, durableCopy, file, command)
-		case action == pb.CopyAction_COPY_ACTION_DELETE && isDue && !t.header.AreHoldsIncomplete:
+		case action == pb.CopyAction_COPY_ACTION_DELETE && isDue && !t.header.AreHoldsIncomplete &&
+			durableCopy.SweepIndex <= command.FencedSweepIndex:
 			t.result.AcceptedCount++
 			if err = errors.Join(blobs.detachCopy(durableCopy), t.cancelRelease(durableCopy)); err == nil {
 				err = t.deleteCopy(durableCopy)
@@ -152,10 +153,33 @@ func (t *transaction) keepCopy(
 func (t *transaction) deleteCopy(durableCopy *pb.DurableCopy) error {
 	file := durableCopy.File
 	err := t.deleteKey(encodeCopyKey(file.CollectionId, file.Path, file.Hash))
+	if err == nil && durableCopy.HasProjectItem {
+		err = t.deleteKey(encodeProjectMarkKey(file.CollectionId, file))
+	}
 	if err != nil || t.entry.Version < version.V3 {
 		return err
 	}
 	return t.saveTombstone(durableCopy)
+}
+
+// unprotectCopy is releaseCopy for the owner, whose release no project's item cancels.
+func (t *transaction) unprotectCopy(durableCopy *pb.DurableCopy, retentionPeriodNanos int64) error {
+	if durableCopy.SweepIndex != 0 {
+		if err := t.cancelRelease(durableCopy); err != nil {
+			return err
+		}
+	}
+	return t.releaseCopy(durableCopy, retentionPeriodNanos)
+}
+
+// postponeRelease starts the retention period of a released copy again.
+func (t *transaction) postponeRelease(durableCopy *pb.DurableCopy, retentionPeriodNanos int64) error {
+	sweepIndex := durableCopy.SweepIndex
+	if err := t.cancelRelease(durableCopy); err != nil {
+		return err
+	}
+	durableCopy.SweepIndex = sweepIndex
+	return t.releaseCopy(durableCopy, retentionPeriodNanos)
 }
 
 // releaseCopy keeps the deletion time of a copy that is already released.

@@ -132,6 +132,8 @@ func (t *transaction) executeSnapshotCommand(command *pb.SnapshotCommand) error 
 		err = u.sweepPaths(variant.SweepPaths.Paths)
 	case *pb.SnapshotCommand_SweepBlobs:
 		err = u.sweepBlobs(variant.SweepBlobs)
+	case *pb.SnapshotCommand_MarkProjectItems:
+		err = u.markProjectItems(variant.MarkProjectItems)
 	case *pb.SnapshotCommand_FinishSweep:
 		err = u.finishSweep(variant.FinishSweep)
 	default:

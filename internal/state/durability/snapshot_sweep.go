@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // A sweep deletes the entries that no snapshot shows, and releases the copies that nothing refers to,
@@ -45,6 +46,9 @@ func IsSweepDue(reader kv.Reader, collectionID uint64, nowNanos int64) (isDue bo
 
 func (u *collectionUpdate) beginSweep() error {
 	u.result.Snapshot.TimeNs = u.entry.TimeNanos
+	if u.entry.Version >= version.V4 {
+		u.state.LastSweepIndex = u.entry.Index
+	}
 	snapshots, err := ListSnapshots(u.tx, u.collectionID)
 	if err != nil {
 		return err
@@ -88,6 +92,8 @@ type Sweeper struct {
 	*TreeReader
 	// NextDueNanos is the earliest time at which a copy that was kept can be released, or 0.
 	NextDueNanos int64
+	// PrunedFiles are the versions that a snapshot had, and that a sweep releases at the paths passed to NeedsSweep.
+	PrunedFiles []*pb.FileVersion
 
 	reader   kv.Reader
 	nowNanos int64
@@ -119,6 +125,11 @@ type pathSweep struct {
 // NeedsSweep reports whether a sweep changes anything at path.
 func (s *Sweeper) NeedsSweep(path []byte) (bool, error) {
 	sweep, err := s.planSweep(path)
+	for _, durableCopy := range sweep.releasedCopies {
+		if IsReferenced(s.State, durableCopy) {
+			s.PrunedFiles = append(s.PrunedFiles, durableCopy.File)
+		}
+	}
 	return len(sweep.deletedStageIDs)+len(sweep.unclaimedCopies)+len(sweep.releasedCopies) > 0, err
 }
 
@@ -145,7 +156,7 @@ func (s *Sweeper) planSweep(path []byte) (sweep pathSweep, err error) {
 			sweep.unclaimedCopies = append(sweep.unclaimedCopies, durableCopy)
 		}
 		isShown := slices.ContainsFunc(hashes, func(hash []byte) bool { return bytes.Equal(hash, durableCopy.File.Hash) })
-		if isShown || !durableCopy.IsAfterBase || durableCopy.IsPinned || durableCopy.DeleteAfterNs != 0 {
+		if isShown || IsOutsideSnapshots(durableCopy) || durableCopy.HasProjectItem || durableCopy.DeleteAfterNs != 0 {
 			continue
 		}
 		isKept, err := s.isKeptWithoutEntry(durableCopy)
@@ -249,7 +260,7 @@ func (u *collectionUpdate) sweepPaths(paths [][]byte) (err error) {
 			err = cmp.Or(err, u.saveCopy(durableCopy))
 		}
 		for _, durableCopy := range sweep.releasedCopies {
-			err = cmp.Or(err, u.releaseCopy(durableCopy, 0))
+			err = cmp.Or(err, u.releaseSweptCopy(durableCopy))
 		}
 		if err != nil {
 			return err

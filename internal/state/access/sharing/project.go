@@ -81,6 +81,9 @@ func (m *mutation) publishStage(stage *pb.ProjectStage) (*pb.SharingResult, erro
 			// The update may have mirrored the emptied index.
 			return &pb.SharingResult{IsStageOutdated: true}, nil
 		}
+		if sweepIndex, err := GetSweepFence(m.tx, id); err != nil || stage.DurabilityIndex < sweepIndex {
+			return &pb.SharingResult{IsStageOutdated: true}, err
+		}
 		if !slices.Contains(project.CollectionIds, id) {
 			project.CollectionIds = append(project.CollectionIds, id)
 		}

@@ -40,6 +40,8 @@ const (
 )
 
 const (
+	tableDeletedTag = 'D' // project ID, tag name -> manifest hash
+	tableSweepFence = 'S' // collection ID -> log index in the durability group
 	tableTag        = 'T' // project ID, tag name -> Tag
 	tableWithdrawal = 'W' // project ID, version -> ProjectWithdrawal
 )
@@ -82,6 +84,9 @@ func (m *mutation) applyCommand() (*pb.SharingResult, error) {
 	}
 	if stages := m.command.GetAbandonStages(); stages != nil {
 		return &pb.SharingResult{}, m.abandonStages(stages)
+	}
+	if fence := m.command.GetFenceSweep(); fence != nil {
+		return &pb.SharingResult{}, m.fenceSweep(fence)
 	}
 	if err := names.ValidateName(m.command.GetName()); err != nil {
 		return nil, err

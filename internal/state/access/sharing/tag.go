@@ -108,6 +108,9 @@ func (m *mutation) acceptHold(held *pb.HeldVersion) (*pb.SharingResult, error) {
 		return &pb.SharingResult{Project: project, Tag: tag}, err
 	}
 	tag = held.Tag
+	if err := m.checkTagName(project, tag); err != nil {
+		return nil, err
+	}
 	tag.Id, tag.TimeNs = project.Version+1, m.entry.TimeNanos
 	if err := kv.SetMessage(m.tx, makeTagKey(project.Id, tag.Name), tag); err != nil {
 		return nil, err
@@ -149,10 +152,11 @@ func (m *mutation) deleteTag(name string) (*pb.SharingResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := GetTag(m.tx, project, name); err != nil {
+	tag, err := GetTag(m.tx, project, name)
+	if err != nil {
 		return nil, err
 	}
-	if err := m.tx.Delete(makeTagKey(project.Id, name)); err != nil {
+	if err := cmp.Or(m.tx.Delete(makeTagKey(project.Id, name)), m.reserveTagName(project, tag)); err != nil {
 		return nil, err
 	}
 	project.TagCount--

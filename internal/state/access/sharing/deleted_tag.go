@@ -1,0 +1,53 @@
+package sharing
+
+import (
+	"bytes"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+)
+
+// A citation outlives its tag. So from version.V4 on, the name of a deleted tag returns only with its manifest hash.
+
+func makeDeletedTagKey(projectID uint64, name string) []byte {
+	return append(makeKey(tableDeletedTag, projectID), name...)
+}
+
+func (m *mutation) reserveTagName(project *pb.Project, deleted *pb.Tag) error {
+	if m.entry.Version < version.V4 {
+		return nil
+	}
+	return m.tx.Set(makeDeletedTagKey(project.Id, deleted.Name), deleted.ManifestHash)
+}
+
+// checkTagName returns errcode.Conflict if a deleted tag had the name of the new tag, and may have had other files.
+func (m *mutation) checkTagName(project *pb.Project, tag *pb.Tag) error {
+	if m.entry.Version < version.V4 {
+		return nil
+	}
+	deletedHash, isReserved, err := m.tx.Get(makeDeletedTagKey(project.Id, tag.Name))
+	if isReserved && !bytes.Equal(deletedHash, tag.ManifestHash) {
+		return errcode.New(errcode.Conflict, "the deleted tag %q of project %q had manifest hash %x, the current version "+
+			"has %x, and a tag never moves: choose another name", tag.Name, project.Name, deletedHash, tag.ManifestHash)
+	}
+	if isReserved || err != nil {
+		return err
+	}
+	// An earlier federation version kept no hash, so only unchanged items prove that it is the same.
+	var taggedVersion uint64
+	err = kv.ScanPrefix(m.tx, makeKey(tableHistory, project.Id), func(key, value []byte) error {
+		record := &pb.AuditRecord{}
+		err := decodeValue(key, value, record)
+		if record.Action == "tag" && record.Tag == tag.Name {
+			taggedVersion = record.ProjectVersion
+		}
+		return err
+	})
+	if err == nil && taggedVersion != 0 && taggedVersion < project.ItemVersion {
+		return errcode.New(errcode.Conflict, "the deleted tag %q named an earlier version of project %q, and a tag never "+
+			"moves: choose another name", tag.Name, project.Name)
+	}
+	return err
+}

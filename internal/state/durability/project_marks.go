@@ -1,0 +1,102 @@
+package durability
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+)
+
+// A prune deletes no version that a project pins. Projects' items are in other Raft groups, so the proposer of a sweep
+// marks the copies that they pin. The sweep's releases of the other copies are provisional: Apply deletes those only
+// for a proposer that has fenced the additions in progress, and has then found no item. See pb.SweepFence.
+
+func encodeProjectMarkKey(collectionID uint64, file *pb.FileVersion) []byte {
+	return appendVersion(encodeKey(prefixProjectMark), collectionID, file.GetPath(), file.GetHash())
+}
+
+// ListMarkedCollections returns the collections that have a copy with has_project_item, in ascending order.
+func ListMarkedCollections(reader kv.Reader) (collectionIDs []uint64, _ error) {
+	iterator, err := reader.NewIterator(encodeKey(prefixProjectMark), encodeKey(prefixProjectMark+1))
+	if err != nil {
+		return nil, err
+	}
+	for id := uint64(0); iterator.SeekGE(encodeKey(prefixProjectMark, id)); id++ {
+		id = decodeNumber(iterator.Key(), 0)
+		collectionIDs = append(collectionIDs, id)
+	}
+	return collectionIDs, iterator.Close()
+}
+
+// ScanMarkedCopies calls visit with the collection, path and hash of each copy with has_project_item that follows
+// startAfter, which may be nil. visit may keep the file, and may return kv.ErrStopScan.
+func ScanMarkedCopies(
+	reader kv.Reader, collectionID uint64, startAfter *pb.FileVersion, visit func(*pb.FileVersion) error,
+) error {
+	start := append(encodeProjectMarkKey(collectionID, startAfter), 0)
+	return kv.ScanRange(reader, start, encodeKey(prefixProjectMark, collectionID+1), func(key, _ []byte) error {
+		file := &pb.FileVersion{CollectionId: collectionID}
+		file.Path, file.Hash = splitCopyKey(bytes.Clone(key))
+		return visit(file)
+	})
+}
+
+// releaseSweptCopy releases a copy that nothing refers to, with no retention period.
+func (u *collectionUpdate) releaseSweptCopy(durableCopy *pb.DurableCopy) error {
+	if u.entry.Version >= version.V4 && IsReferenced(u.state, durableCopy) {
+		durableCopy.SweepIndex = cmp.Or(u.state.LastSweepIndex, u.entry.Index)
+	}
+	return u.releaseCopy(durableCopy, 0)
+}
+
+func (u *collectionUpdate) markProjectItems(command *pb.MarkProjectItemsCommand) error {
+	if len(command.Files) > MaxCopyBatchSize {
+		return errcode.New(errcode.Invalid, "a command marks %d copies; the maximum is %d", len(command.Files), MaxCopyBatchSize)
+	}
+	for _, file := range command.Files {
+		durableCopy, err := GetCopy(u.tx, u.collectionID, file.Path, file.Hash)
+		switch {
+		case durableCopy == nil || durableCopy.HasProjectItem == command.HasProjectItem:
+		case command.HasProjectItem:
+			err = u.setProjectMark(durableCopy)
+		default:
+			err = u.clearProjectMark(durableCopy, command.RetentionPeriodNs)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setProjectMark does not cancel the release of an unprotect.
+func (u *collectionUpdate) setProjectMark(durableCopy *pb.DurableCopy) error {
+	if durableCopy.DeleteAfterNs != 0 && durableCopy.SweepIndex == 0 {
+		return nil
+	}
+	durableCopy.HasProjectItem, u.state.LastProjectMarkIndex = true, u.entry.Index
+	key := encodeProjectMarkKey(u.collectionID, durableCopy.File)
+	return errors.Join(u.setValue(key, appendNumbers(nil, u.entry.Index)), u.cancelRelease(durableCopy), u.saveCopy(durableCopy))
+}
+
+// clearProjectMark leaves durableCopy to a sweep after the retention period. If the mark preceded a restore, whose
+// lost entries may have added other items, the copy stays until its owner releases it.
+func (u *collectionUpdate) clearProjectMark(durableCopy *pb.DurableCopy, retentionPeriodNanos int64) error {
+	key := encodeProjectMarkKey(u.collectionID, durableCopy.File)
+	markIndex, found, err := u.tx.Get(key)
+	if err != nil {
+		return err
+	}
+	keepUntilNanos := int64(math.MaxInt64)
+	if found && decodeFinalNumber(markIndex) >= GetRestoreLogIndex(u.header.Restores) {
+		keepUntilNanos = u.getDeletionTime(retentionPeriodNanos)
+		err = u.scheduleSweep(u.collectionID, keepUntilNanos)
+	}
+	durableCopy.HasProjectItem, durableCopy.KeepUntilNs = false, max(durableCopy.KeepUntilNs, keepUntilNanos)
+	return errors.Join(err, u.deleteKey(key), u.saveCopy(durableCopy))
+}
