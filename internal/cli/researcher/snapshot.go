@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -60,6 +61,9 @@ type snapshotJSON struct {
 	MissingCount uint64 `json:"missing_count"`
 	RetainUntil  string `json:"retain_until,omitempty"`
 	DeleteAfter  string `json:"delete_after,omitempty"`
+
+	LastCopyCount    uint64            `json:"last_copy_count,omitempty"`
+	PinnedFileCounts map[string]uint64 `json:"pinned_file_counts,omitempty"`
 }
 
 func (c commands) printSnapshots(collection string, snapshots []client.Snapshot) error {
@@ -71,6 +75,9 @@ func (c commands) printSnapshots(collection string, snapshots []client.Snapshot)
 			Complete: snapshot.MissingCount == 0, MissingCount: snapshot.MissingCount,
 			RetainUntil: command.FormatTime(snapshot.RetainUntil), DeleteAfter: command.FormatTime(snapshot.DeleteAfter),
 		}
+		if effect := snapshot.PruneEffect; effect != nil {
+			value.LastCopyCount, value.PinnedFileCounts = effect.LastCopyCount, effect.PinnedFileCounts
+		}
 		text := fmt.Sprintf("%6d  %-30s  %16s  %9s  %s", value.ID, value.Time, formatCount(value.FileCount, "file"),
 			humanize.IBytes(value.TotalBytes), names.EscapeText(collection+":"+value.Path))
 		if !value.Complete {
@@ -81,6 +88,9 @@ func (c commands) printSnapshots(collection string, snapshots []client.Snapshot)
 		}
 		if value.DeleteAfter != "" {
 			text += "  (pruned; readable until " + value.DeleteAfter + ")"
+		}
+		if value.LastCopyCount > 0 {
+			text += "  (last copy of " + formatCount(value.LastCopyCount, "deleted file") + ")"
 		}
 		if err := c.PrintResult(value, text); err != nil {
 			return err
@@ -106,6 +116,30 @@ func (c commands) newSnapshotListCommand() *cobra.Command {
 	return list
 }
 
+func (c commands) printPruneSummary(pruned []client.Snapshot, options client.PruneOptions) {
+	lastCopyCount, pinnedFileCounts := uint64(0), map[string]uint64{}
+	for _, snapshot := range pruned {
+		if effect := snapshot.PruneEffect; effect != nil {
+			lastCopyCount += effect.LastCopyCount
+			for project, fileCount := range effect.PinnedFileCounts {
+				pinnedFileCounts[project] += fileCount
+			}
+		}
+	}
+	summary := "Pruned "
+	if options.DryRun {
+		summary = "Would prune "
+	}
+	summary += formatCount(uint64(len(pruned)), "snapshot")
+	if lastCopyCount > 0 {
+		summary += ", with the last copy of " + formatCount(lastCopyCount, "deleted file")
+	}
+	c.PrintMessage("%s", summary)
+	for _, project := range slices.Sorted(maps.Keys(pinnedFileCounts)) {
+		c.PrintMessage("Kept while project %q pins them: %s", project, formatCount(pinnedFileCounts[project], "file version"))
+	}
+}
+
 func (c commands) newSnapshotPruneCommand() *cobra.Command {
 	var options client.PruneOptions
 	prune := c.newCommand("prune COLLECTION", "Release the snapshots that no rule keeps, after the retention period", cobra.ExactArgs(1),
@@ -115,11 +149,7 @@ func (c commands) newSnapshotPruneCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			verb := "Pruned"
-			if options.DryRun {
-				verb = "Would prune"
-			}
-			c.PrintMessage("%s %s", verb, formatCount(uint64(len(pruned)), "snapshot"))
+			c.printPruneSummary(pruned, options)
 			return c.printSnapshots(collection, pruned)
 		})
 	flags := prune.Flags()

@@ -25,24 +25,31 @@ func encodeHoldKey(projectID, collectionID uint64, path, hash []byte) []byte {
 	return appendVersion(encodeKey(prefixHold, projectID), collectionID, path, hash)
 }
 
-// FindHold returns the name of a project that holds a version, or "". It takes one point read, and
-// one more for each project with a hold in the collection.
-func FindHold(reader kv.Reader, collectionID uint64, path, hash []byte) (projectName string, err error) {
-	projectIDs, err := listHoldingProjects(reader, collectionID)
+// FindHold returns the first result of ListHolders, or "".
+func FindHold(reader kv.Reader, collectionID uint64, path, hash []byte) (projectName string, _ error) {
+	projectNames, err := ListHolders(reader, &pb.FileVersion{CollectionId: collectionID, Path: path, Hash: hash})
+	return cmp.Or(projectNames...), err
+}
+
+// ListHolders returns the projects that hold file, by ascending ID. It takes one point read, and at most two more for
+// each project with a hold in the collection.
+func ListHolders(reader kv.Reader, file *pb.FileVersion) (projectNames []string, _ error) {
+	projectIDs, err := listHoldingProjects(reader, file.CollectionId)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	for _, projectID := range projectIDs {
-		_, isHeld, err := reader.Get(encodeHoldKey(projectID, collectionID, path, hash))
-		if err != nil {
-			return "", err
-		}
+		isHeld, err := HasHold(reader, projectID, file)
 		if isHeld {
-			set, err := GetHoldSet(reader, projectID)
-			return set.GetProjectName(), err
+			var set *pb.HoldSet
+			set, err = GetHoldSet(reader, projectID)
+			projectNames = append(projectNames, set.GetProjectName())
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	return "", nil
+	return projectNames, nil
 }
 
 func listHoldingProjects(reader kv.Reader, collectionID uint64) (projectIDs []uint64, _ error) {

@@ -211,7 +211,7 @@ func (m *snapshotModel) beginSweep() {
 
 // runMaintenance does what the leader's loops do, and reports whether a sweep was due.
 func (m *snapshotModel) runMaintenance() bool {
-	deletion := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_DELETE}
+	deletion := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_DELETE, FencedSweepIndex: m.getLastSweepIndex()}
 	require.NoError(m.t, durability.ScanExpiredCopies(m.state, m.nowNanos+1, func(file *pb.FileVersion) error {
 		deletion.Files = append(deletion.Files, file)
 		return nil

@@ -54,6 +54,9 @@ func (s *service) deleteCopies(ctx context.Context, command *pb.UpdateCopiesComm
 	if err := s.replica.WaitLinearizable(ctx, raftgroup.Access); err != nil {
 		return false, err
 	}
+	if hasPinned, err := s.checkSweptCopies(ctx, command); hasPinned || err != nil {
+		return err == nil, err
+	}
 	projectByFile, err := s.findFrozenFiles(ctx, files)
 	if err != nil {
 		return false, err

@@ -256,6 +256,9 @@ func (s *service) PruneSnapshots(request *pb.PruneSnapshotsRequest, stream grpc.
 			snapshots, err = durability.SelectPrunedSnapshots(snapshots, request.Rules, s.replica.GetUnixNanos(),
 				s.replica.GetVersion(raftgroup.Durability))
 		}
+		if err == nil {
+			err = s.sendPruneEffects(ctx, collection, snapshots, stream.Send)
+		}
 		return s.sendSnapshots(stream, collection.Id, snapshots, err)
 	}
 	if err := s.recordChange(collection.Owner, "prune", collection, [][]byte{nil}); err != nil {
@@ -272,6 +275,9 @@ func (s *service) PruneSnapshots(request *pb.PruneSnapshotsRequest, stream grpc.
 		&pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}})
 	if err == nil {
 		err = stream.Send(&pb.SnapshotPage{Position: &pb.Position{Group: raftgroup.Durability, Index: logIndex}})
+	}
+	if err == nil {
+		err = s.sendPruneEffects(ctx, collection, result.GetSnapshot().GetSnapshots(), stream.Send)
 	}
 	return s.sendSnapshots(stream, collection.Id, result.GetSnapshot().GetSnapshots(), err)
 }

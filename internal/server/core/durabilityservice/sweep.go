@@ -5,15 +5,21 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
 // maxBatchPathBytes bounds the log entry of one batch of a sweep, a release or a deletion.
 const maxBatchPathBytes = 1 << 20
+
+// maxSweepDeferral bounds the wait for the sweep of the paths that keepPinnedCopies has left out.
+const maxSweepDeferral = 24 * time.Hour
 
 func isBatchFull(pathCount, pathBytes int) bool {
 	return pathCount == durability.MaxCopyBatchSize || pathBytes >= maxBatchPathBytes
@@ -37,16 +43,21 @@ func (s *service) runSweeps(ctx context.Context) {
 	}
 }
 
+// applySnapshotCommand is proposeSnapshotCommand for a loop. It returns once the local replica has applied command.
+func (s *service) applySnapshotCommand(ctx context.Context, command *pb.SnapshotCommand) (*pb.SnapshotResult, uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	result, logIndex, err := s.proposeSnapshotCommand(ctx, command)
+	if err == nil {
+		err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
+	}
+	return result, logIndex, err
+}
+
 func (s *service) sweepCollection(ctx context.Context, collectionID uint64) error {
 	apply := func(command *pb.SnapshotCommand) (*pb.SnapshotResult, uint64, error) {
-		ctx, cancel := context.WithTimeout(ctx, passTimeout)
-		defer cancel()
 		command.CollectionId = collectionID
-		result, logIndex, err := s.proposeSnapshotCommand(ctx, command)
-		if err == nil {
-			err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
-		}
-		return result, logIndex, err
+		return s.applySnapshotCommand(ctx, command)
 	}
 	begun, beginIndex, err := apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_BeginSweep{BeginSweep: &pb.Empty{}}})
 	if err != nil {
@@ -59,10 +70,15 @@ func (s *service) sweepCollection(ctx context.Context, collectionID uint64) erro
 	finish := &pb.FinishSweepCommand{BeginIndex: beginIndex, BeginTimeNs: begun.TimeNs, AbortedStageIds: state.AbortedStageIds}
 	for start, isDone := []byte(nil), false; !isDone; {
 		batch := &pb.SweepPathsCommand{}
+		var prunedFiles []*pb.FileVersion
 		err = s.runSweeper(collectionID, finish, func(sweeper *durability.Sweeper) (err error) {
 			start, isDone, err = planSweepPage(sweeper, start, batch)
+			prunedFiles = sweeper.PrunedFiles
 			return err
 		})
+		if err == nil {
+			err = s.keepPinnedCopies(ctx, prunedFiles, batch, finish)
+		}
 		if err == nil && len(batch.Paths) > 0 {
 			_, _, err = apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepPaths{SweepPaths: batch}})
 		}
@@ -85,6 +101,28 @@ func (s *service) sweepCollection(ctx context.Context, collectionID uint64) erro
 	}
 	_, _, err = apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_FinishSweep{FinishSweep: finish}})
 	return err
+}
+
+// keepPinnedCopies keeps batch from releasing those of files that a project pins.
+func (s *service) keepPinnedCopies(
+	ctx context.Context, files []*pb.FileVersion, batch *pb.SweepPathsCommand, finish *pb.FinishSweepCommand,
+) error {
+	pinned, _, err := s.partitionByPin(ctx, files)
+	if err != nil || len(pinned) == 0 {
+		return err
+	}
+	if s.replica.GetVersion(raftgroup.Durability) >= version.V4 {
+		return s.markProjectItems(ctx, pinned, true)
+	}
+	// Version 3 has no marks, so a later sweep handles those paths, and the aborted stages that may have entries there.
+	isDeferred := map[string]bool{}
+	for _, file := range pinned {
+		isDeferred[string(file.Path)] = true
+	}
+	batch.Paths = slices.DeleteFunc(batch.Paths, func(path []byte) bool { return isDeferred[string(path)] })
+	dueNanos := finish.BeginTimeNs + min(s.trust.GetDirectory().GetRetentionPeriodNs(), int64(maxSweepDeferral))
+	finish.AbortedStageIds, finish.NextDueNs = nil, min(cmp.Or(finish.NextDueNs, dueNanos), dueNanos)
+	return nil
 }
 
 // runSweeper calls plan with a sweeper of a new view, and lowers finish.NextDueNs.
