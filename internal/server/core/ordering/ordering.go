@@ -27,8 +27,8 @@ const (
 	markTimeout = 10 * time.Second
 	// maxApplyWait is two of the longest round trips.
 	maxApplyWait = 300 * time.Millisecond
-	// maxFencedCount bounds the rejections of one proposal for its fence keys, so that other commands cannot starve it.
-	maxFencedCount = 4
+	// maxFencedCount bounds the rejections of one proposal for its fence keys. The caller then repeats its call.
+	maxFencedCount = 8
 )
 
 type service struct {
@@ -192,19 +192,19 @@ func (a *attempt) recordRejection(group raftgroup.ID, result consensus.Result, e
 	}
 }
 
-// proposePastFences repeats proposal while its fence keys reject it and ctx lasts.
+// proposePastFences repeats proposal while its fence keys reject it. Each repetition keeps them, since it may
+// be delivered after its caller has left.
 func (a *attempt) proposePastFences(ctx context.Context, proposal consensus.Proposal) (consensus.Result, error) {
-	for fencedCount := 1; ; fencedCount++ {
+	for range maxFencedCount {
 		result, err := a.replica.Propose(ctx, proposal)
 		if !result.IsOutOfOrder || errcode.Get(err) != errcode.Other {
 			return result, err
 		}
 		proposal.Order = proto.CloneOf(proposal.Order)
 		proposal.Order.ProposerIndex = result.Index
-		if fencedCount == maxFencedCount {
-			proposal.Order.FenceKeys = nil
-		}
 	}
+	return consensus.Result{}, errcode.New(errcode.Unavailable,
+		"concurrent commands fenced the proposal %d times in a row", maxFencedCount)
 }
 
 func (a *attempt) addOrder(ctx context.Context, keys commandorder.Keys, proposal *consensus.Proposal) {
