@@ -22,6 +22,8 @@ type itemChange struct {
 	isDryRun bool
 	// mayScan is false for a removal.
 	mayScan bool
+	// requiresAllCollections is that of pb.MirroringOptions.
+	requiresAllCollections bool
 
 	result   ItemResult
 	failures *failureSummary
@@ -84,6 +86,7 @@ func (i *itemChange) sendRequest(ctx context.Context, call projectCall, paths []
 		Project: i.project, Paths: paths, AtNs: toNanos(i.options.At), SnapshotId: toSnapshotID(i.options.SnapshotID),
 		Mirroring: &pb.MirroringOptions{
 			DryRun: i.isDryRun, SkipsScan: i.options.SkipScan, LinkPolicy: linkPolicy, CallerRoots: callerRoots,
+			RequiresAllCollections: i.requiresAllCollections,
 		},
 	})
 	for _, failure := range reply.GetFailures() {

@@ -58,6 +58,8 @@ type UpdateOptions struct {
 	ItemOptions
 	// DryRun counts the changes without making them.
 	DryRun bool
+	// OwnedOnly leaves out the collections of other owners. Otherwise each is a failure, as only its owner updates it.
+	OwnedOnly bool
 }
 
 // ItemResult counts files and symbolic links.
@@ -131,7 +133,7 @@ func (c *Client) RemoveFiles(
 // version of each file that was added by name. All of it takes effect at once, after the agents have scanned.
 func (c *Client) UpdateItems(ctx context.Context, project string, options UpdateOptions) (ItemResult, error) {
 	change := c.newItemChange(project, options.ItemOptions)
-	change.isDryRun, change.mayScan = options.DryRun, true
+	change.isDryRun, change.mayScan, change.requiresAllCollections = options.DryRun, true, !options.OwnedOnly
 	call := change.newCall(c.catalog.StreamUpdateItems)
 	err := change.sendRequest(ctx, c.guardCall(ctx, project, call), nil)
 	return change.result, change.failures.getError(err)

@@ -42,6 +42,17 @@ type Snapshot struct {
 	RetainUntil time.Time
 	// DeleteAfter is set once it has been pruned. Until then it can still be read.
 	DeleteAfter time.Time
+	// PruneEffect is set by PruneSnapshots, unless the core is of release 6960906.
+	PruneEffect *PruneEffect
+}
+
+// PruneEffect describes the files that only pruned snapshots have. Each counts for the last snapshot of the prune that
+// has it.
+type PruneEffect struct {
+	// LastCopyCount counts the files whose original is gone, and whose path loses its last copy.
+	LastCopyCount uint64
+	// PinnedFileCounts has, by project, the file versions that stay while it or one of its tags pins them.
+	PinnedFileCounts map[string]uint64
 }
 
 func (c *Client) readSnapshots(
@@ -55,14 +66,18 @@ func (c *Client) readSnapshots(
 		snapshots = nil
 		return call(ctx, pb.NewSnapshotsClient(c.profile.Core))
 	}
+	effectsByID := map[uint64]*PruneEffect{}
 	err := watchdog.ReadStream(ctx, c.options.Timeout, open, func(page *pb.SnapshotPage) error {
+		for _, effect := range page.GetPruneEffects() {
+			effectsByID[effect.GetSnapshotId()] = &PruneEffect{effect.GetLastCopyCount(), effect.GetPinnedFileCounts()}
+		}
 		for _, snapshot := range page.GetSnapshots() {
 			counts := snapshot.GetCounts()
 			snapshots = append(snapshots, Snapshot{
 				ID: snapshot.GetId(), Time: fromNanos(snapshot.GetTimeNs()), Path: string(snapshot.GetPath()),
 				FileCount: uint64(counts.GetFileCount()), TotalBytes: uint64(counts.GetTotalBytes()),
-				MissingCount: uint64(counts.GetMissingCount()),
-				RetainUntil:  fromNanos(snapshot.GetRetainUntilNs()), DeleteAfter: fromNanos(snapshot.GetDeleteAfterNs()),
+				MissingCount: uint64(counts.GetMissingCount()), PruneEffect: effectsByID[snapshot.GetId()],
+				RetainUntil: fromNanos(snapshot.GetRetainUntilNs()), DeleteAfter: fromNanos(snapshot.GetDeleteAfterNs()),
 			})
 		}
 		return c.positions.recordPositions([]*pb.Position{page.GetPosition()})

@@ -536,10 +536,10 @@ type MirroringOptions struct {
 	PublishedCollectionIds []uint64 `protobuf:"varint,4,rep,packed,name=published_collection_ids,json=publishedCollectionIds,proto3" json:"published_collection_ids,omitempty"`
 	// ScanRequest.caller_root, by collection ID.
 	CallerRoots map[uint64]*DirectoryIdentity `protobuf:"bytes,5,rep,name=caller_roots,json=callerRoots,proto3" json:"caller_roots,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// An update covers only these collections of the project. Empty selects all.
-	UpdatedCollections []string `protobuf:"bytes,240,rep,name=updated_collections,json=updatedCollections,proto3" json:"updated_collections,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An update reports a failure for each collection of another owner, and still updates the caller's.
+	RequiresAllCollections bool `protobuf:"varint,240,opt,name=requires_all_collections,json=requiresAllCollections,proto3" json:"requires_all_collections,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *MirroringOptions) Reset() {
@@ -607,11 +607,11 @@ func (x *MirroringOptions) GetCallerRoots() map[uint64]*DirectoryIdentity {
 	return nil
 }
 
-func (x *MirroringOptions) GetUpdatedCollections() []string {
+func (x *MirroringOptions) GetRequiresAllCollections() bool {
 	if x != nil {
-		return x.UpdatedCollections
+		return x.RequiresAllCollections
 	}
-	return nil
+	return false
 }
 
 var File_fedstore_v1_mirroring_proto protoreflect.FileDescriptor
@@ -644,7 +644,7 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\x06counts\x18\x03 \x01(\v2\x17.fedstore.v1.ItemCountsR\x06counts\x12\x1b\n" +
 	"\tis_update\x18\x04 \x01(\bR\bisUpdate\x12%\n" +
 	"\vlink_events\x18\x05 \x01(\fB\x04\x88\xb5\x18\x03R\n" +
-	"linkEvents\"\xa3\x03\n" +
+	"linkEvents\"\xac\x03\n" +
 	"\x10MirroringOptions\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
@@ -652,8 +652,8 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\vlink_policy\x18\x03 \x01(\x0e2\x17.fedstore.v1.LinkPolicyR\n" +
 	"linkPolicy\x128\n" +
 	"\x18published_collection_ids\x18\x04 \x03(\x04R\x16publishedCollectionIds\x12Q\n" +
-	"\fcaller_roots\x18\x05 \x03(\v2..fedstore.v1.MirroringOptions.CallerRootsEntryR\vcallerRoots\x120\n" +
-	"\x13updated_collections\x18\xf0\x01 \x03(\tR\x12updatedCollections\x1a^\n" +
+	"\fcaller_roots\x18\x05 \x03(\v2..fedstore.v1.MirroringOptions.CallerRootsEntryR\vcallerRoots\x129\n" +
+	"\x18requires_all_collections\x18\xf0\x01 \x01(\bR\x16requiresAllCollections\x1a^\n" +
 	"\x10CallerRootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\x05value:\x028\x01*\xb5\x01\n" +

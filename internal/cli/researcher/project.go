@@ -168,6 +168,7 @@ func (c commands) newProjectUpdateCommand() *cobra.Command {
 				formatCount(result.FileCount, "file"), result.AddedCount, result.ChangedCount, result.RemovedCount), result, err)
 		})
 	update.Flags().BoolVar(&options.DryRun, "dry-run", false, "count the changes without making them")
+	update.Flags().BoolVar(&options.OwnedOnly, "owned-only", false, "update your own collections, and do not fail for those of other owners")
 	addMirroringFlags(update, &options.ItemOptions)
 	return update
 }

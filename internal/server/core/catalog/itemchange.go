@@ -88,7 +88,8 @@ func (r *request) resolveForAddition(
 	return resolved, err
 }
 
-// runItemChange publishes what stageItems stages, and starts again if a concurrent change of the same paths was first.
+// runItemChange publishes what stageItems stages, and starts again if a concurrent change of the same paths, or the
+// fence of a sweep, was first.
 func (r *request) runItemChange(
 	ctx context.Context, message *pb.ProjectRequest, stageItems func(*itemChange) error,
 ) (*pb.ProjectResponse, error) {
@@ -112,7 +113,7 @@ func (r *request) runItemChange(
 			return response, err
 		}
 		r.confirmedGroups = nil
-		if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
+		if err := r.confirmGroups(ctx, raftgroup.Access, raftgroup.Durability); err != nil {
 			return nil, err
 		}
 	}

@@ -74,6 +74,7 @@ type joinCursor struct {
 	snapshot   *snapshotCursor
 	references *durability.ReferenceReader
 	pins       pinReader
+	lifetimes  pinnedLifetimes
 	// getLossDetector is called at the first copy, and returns nil if every copy is readable.
 	getLossDetector func() (*durability.LossDetector, error)
 	// manifests reads the durability group.
@@ -103,6 +104,7 @@ func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query
 	})
 	join.references = durability.NewReferenceReader(reader, collection.Id)
 	join.pins = pinReader{server: s, collectionID: collection.Id}
+	join.lifetimes = pinnedLifetimes{server: s, collection: collection}
 	if query.snapshotID != nil {
 		join.snapshot, err = newSnapshotCursor(reader, collection, query)
 	} else if resolved.Project != nil {
@@ -122,7 +124,7 @@ func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query
 }
 
 func (j *joinCursor) Close() error {
-	err := errors.Join(j.copies.cursor.Close(), j.references.Close(), j.pins.Close())
+	err := errors.Join(j.copies.cursor.Close(), j.references.Close(), j.pins.Close(), j.lifetimes.finder.Close())
 	if j.snapshot != nil {
 		err = errors.Join(err, j.snapshot.Close())
 	}
@@ -225,6 +227,7 @@ func (j *joinCursor) appendEntry(entries []*pb.Entry, file *pb.FileVersion, curr
 		return entries, nil
 	}
 	return entries, errors.Join(checkReference(entry, durableCopy, j.references),
+		j.lifetimes.clearDeletionTime(entry, durableCopy),
 		setCopyHealth(entry, durableCopy, j.getLossDetector),
 		setBlobRegion(entry, durableCopy, j.manifests, j.hasSeveralRegions))
 }

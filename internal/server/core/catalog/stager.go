@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -56,7 +57,11 @@ type stager struct {
 }
 
 func (r *request) newStager(project *pb.Project) *stager {
-	return &stager{request: r, projectID: project.Id, staged: &pb.ProjectStage{Id: rand.Uint64()}}
+	staged := &pb.ProjectStage{Id: rand.Uint64()}
+	if r.replica.GetVersion(raftgroup.Access) >= version.V4 {
+		staged.DurabilityIndex = r.replica.GetAppliedIndex(raftgroup.Durability)
+	}
+	return &stager{request: r, projectID: project.Id, staged: staged}
 }
 
 func (s *stager) addRun(ctx context.Context, run stagedRun, plannedBytes int) error {

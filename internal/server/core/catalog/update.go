@@ -66,12 +66,16 @@ func (r *request) updateItems(ctx context.Context, message *pb.ProjectRequest) (
 // unpublished then or has been since, because a later publish may not have indexed all its files yet.
 func (c *itemChange) stageUpdates(ctx context.Context, planned []*pb.Collection) error {
 	c.mirroring.IsUpdate = true
+	if err := c.reportSkippedCollections(ctx); err != nil {
+		return err
+	}
 	return c.visitUpdatedSources(ctx, func(source *itemSource) error {
 		i := slices.IndexFunc(planned, func(known *pb.Collection) bool { return known.Id == source.collection.Id })
-		if i < 0 || planned[i].Unpublished {
+		if i < 0 {
 			return nil
 		}
-		if isLater, err := source.hasLaterIndex(planned[i]); isLater || err != nil {
+		if isLater, err := source.hasLaterIndex(planned[i]); planned[i].Unpublished || isLater || err != nil {
+			c.progress.addWarning([]byte(source.collection.Name), "not updated, because it was published again during the update")
 			return err
 		}
 		return source.stageUpdate(ctx)

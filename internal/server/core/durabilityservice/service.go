@@ -53,6 +53,8 @@ type service struct {
 	drainTargets drainTargets
 	budgets      budgetTable
 	repairRate   rateMeter
+	// visibilityCache has the project versions that sweeps and prunes have read.
+	visibilityCache visibilityCache
 	// remoteHeartbeats has the reports that other cores have received.
 	remoteHeartbeats heartbeatTable
 	// expulsionWarnings and repairWarnings are set on the leader.
@@ -85,6 +87,7 @@ func New(
 		loops.Go(func() { s.runRetention(ctx) })
 		loops.Go(func() { s.runFutureReleases(ctx) })
 		loops.Go(func() { s.runSweeps(ctx) })
+		loops.Go(func() { s.runMarkExpiry(ctx) })
 		loops.Go(func() { s.runReplacedDeletions(ctx) })
 		loops.Go(func() { s.runSummaryMigration(ctx) })
 		loops.Go(func() { s.runTallies(ctx) })

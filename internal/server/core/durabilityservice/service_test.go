@@ -32,6 +32,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 const setKeyEpochCommand = "set key epoch"
@@ -77,7 +78,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, federation: transporttest.NewFederation(t, names...), storeKeys: map[string]*identity.Credentials{}}
 	server := f.federation.NewServer(principal.Principal{Site: "site01", Role: principal.RoleCore, Name: "core"})
 	f.keyEpoch = thresholdtest.Generate(t, 2, names...).Epoch
-	replica := consensustest.StartSingleNode(t, []kv.ApplyFunc{f.applyAccess, f.applyDurability})
+	replica := consensustest.StartSingleNode(t, []kv.ApplyFunc{f.applyAccess, f.applyDurability, index.Apply})
 	auditLog := audit.Open(server.Runtime.Config.StateDirectories, server.Runtime.State, server.Runtime.Logger)
 	t.Cleanup(auditLog.Close)
 	f.service = registerService(server.Runtime, replica, keyservice.NewMonitor(server.Runtime, replica), auditLog)

@@ -168,7 +168,9 @@ func (w *Workload) runController() {
 		return nil
 	})
 	_ = durability.ScanExpiredCopies(view, 1<<62, func(file *pb.FileVersion) error {
-		w.proposeCommand(newUpdateCommand(pb.CopyAction_COPY_ACTION_DELETE, file), w.countAccepted("copy deleted"))
+		deletion := newUpdateCommand(pb.CopyAction_COPY_ACTION_DELETE, file)
+		deletion.GetUpdateCopies().FencedSweepIndex = requireValue(durability.GetSnapshotState(view, file.CollectionId)).LastSweepIndex
+		w.proposeCommand(deletion, w.countAccepted("copy deleted"))
 		return nil
 	})
 	for _, site := range requireValue(durability.LoadSiteTable(view)).Sites {

@@ -1,0 +1,139 @@
+package durabilityservice
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// sweepFixture has a file whose only snapshot is pruned and due, and an unpublished stage that pins it.
+type sweepFixture struct {
+	*fixture
+	file  *pb.FileVersion
+	stage *pb.ProjectStage
+}
+
+func (f *sweepFixture) commitMessage(group raftgroup.ID, message proto.Message) consensus.Result {
+	result, err := f.replica.Propose(f.getContext(), consensus.Proposal{Group: group, Message: message})
+	require.NoError(f.t, err)
+	return result
+}
+
+func (f *sweepFixture) changeProject(command *pb.SharingCommand) *pb.SharingResult {
+	command.User, command.Name = "alice@site01", "study"
+	committed := f.commitMessage(raftgroup.Access, &pb.AccessCommand{Command: &pb.AccessCommand_Sharing{Sharing: command}})
+	result := &pb.SharingResult{}
+	require.NoError(f.t, proto.Unmarshal(committed.Value, result))
+	return result
+}
+
+func (f *sweepFixture) changeSnapshots(command *pb.SnapshotCommand) *pb.SnapshotResult {
+	command.CollectionId = f.collectionID
+	result, _, err := f.applySnapshotCommand(f.getContext(), command)
+	require.NoError(f.t, err)
+	return result
+}
+
+func newSweepFixture(t *testing.T) *sweepFixture {
+	f := &sweepFixture{fixture: newFixture(t)}
+	f.file = &pb.FileVersion{CollectionId: f.collectionID, Path: []byte("file"), Hash: bytes.Repeat([]byte{1}, 32), Size: 1}
+	driver := durabilitytest.NewDriver(f.replica.GetReader(raftgroup.Durability), func(command []byte) ([]byte, error) {
+		result, err := f.replica.Propose(f.getContext(), consensus.Proposal{Group: raftgroup.Durability, Command: command})
+		require.NoError(t, err)
+		return result.Value, f.replica.WaitApplied(f.getContext(), raftgroup.Durability, result.Index)
+	})
+	item := durabilitytest.NewBlobItem(f.file, 0)
+	stripe, err := driver.ReserveRecords(1, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, "", item)
+	require.NoError(t, err)
+	_, err = driver.Execute(durabilitytest.NewCommitCommand(stripe, []*pb.PackItem{item}))
+	require.NoError(t, err)
+	for i, entry := range []durability.TreeEntry{durability.AppendTreeEntry(nil, index.AppendVersion(nil, f.file), false), nil} {
+		opening := &pb.SnapshotCommand_OpenStage{OpenStage: &pb.OpenStageRequest{RequestId: []byte{byte(i)}}}
+		stageID := f.changeSnapshots(&pb.SnapshotCommand{Command: opening}).Opened.StageId
+		var batch durability.EntryBatch
+		batch.AddEntry(f.file.Path, entry)
+		entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: batch.Packed}
+		f.changeSnapshots(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}})
+		f.changeSnapshots(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_CommitStage{CommitStage: stageID}})
+	}
+	prune := &pb.PruneSnapshotsCommand{Rules: &pb.PruneRules{KeepLastCount: 1}, RetentionPeriodNs: 1}
+	require.Len(t, f.changeSnapshots(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_PruneSnapshots{PruneSnapshots: prune}}).Snapshots, 1)
+
+	project := f.changeProject(&pb.SharingCommand{Command: &pb.SharingCommand_CreateProject{CreateProject: &pb.Empty{}}}).Project
+	f.stage = &pb.ProjectStage{
+		Id: 1, CollectionIds: []uint64{f.collectionID}, DurabilityIndex: f.replica.GetAppliedIndex(raftgroup.Durability),
+	}
+	items := &pb.IndexStage{ProjectId: project.Id, StageId: f.stage.Id, CollectionId: f.collectionID, Files: []*pb.FileVersion{f.file}}
+	f.commitMessage(raftgroup.GetIndexID(0), &pb.IndexCommand{Command: &pb.IndexCommand_StageItems{StageItems: items}})
+	return f
+}
+
+func (f *sweepFixture) publishStage() (isOutdated bool) {
+	return f.changeProject(&pb.SharingCommand{Command: &pb.SharingCommand_PublishStage{PublishStage: f.stage}}).IsStageOutdated
+}
+
+func (f *sweepFixture) getCopy() *pb.DurableCopy {
+	durableCopy, err := durability.GetCopy(f.replica.GetReader(raftgroup.Durability), f.collectionID, f.file.Path, f.file.Hash)
+	require.NoError(f.t, err)
+	return durableCopy
+}
+
+func (f *sweepFixture) runSweep() (isReleased bool) {
+	time.Sleep(2 * time.Millisecond) // Entries that are proposed together may have the same time.
+	require.NoError(f.t, f.sweepCollection(f.getContext(), f.collectionID))
+	return f.getCopy().DeleteAfterNs != 0
+}
+
+func (f *sweepFixture) runDeletion() {
+	hasProgress, err := f.deleteCopies(f.getContext(), &pb.UpdateCopiesCommand{Files: []*pb.FileVersion{f.file}})
+	require.NoError(f.t, err)
+	require.True(f.t, hasProgress)
+}
+
+func TestSweepDoesNotReleaseAPinnedVersion(t *testing.T) {
+	f := newSweepFixture(t)
+	require.False(t, f.publishStage())
+	require.False(t, f.runSweep())
+	comparisons := map[uint64]markComparison{}
+	require.NoError(t, f.expireMarks(f.getContext(), comparisons))
+	require.True(t, f.getCopy().HasProjectItem)
+
+	removal := &pb.ProjectRemoval{Paths: []*pb.ProjectPath{{Collection: "data"}}}
+	f.changeProject(&pb.SharingCommand{Command: &pb.SharingCommand_RemoveItems{RemoveItems: removal}})
+	require.NoError(t, f.expireMarks(f.getContext(), comparisons))
+	require.False(t, f.getCopy().HasProjectItem)
+}
+
+func TestAdditionBetweenASweepAndItsDeletionKeepsTheCopy(t *testing.T) {
+	f := newSweepFixture(t)
+	require.True(t, f.runSweep())
+	require.False(t, f.publishStage())
+	f.runDeletion()
+	require.NotNil(t, f.getCopy())
+	require.Zero(t, f.getCopy().DeleteAfterNs)
+}
+
+func TestAdditionDuringADeletionIsOutdated(t *testing.T) {
+	f := newSweepFixture(t)
+	require.True(t, f.runSweep())
+	outcomes := make(chan bool, 1)
+	f.observeDurability.Store(new(func() {
+		f.observeDurability.Store(nil)
+		outcomes <- f.publishStage()
+	}))
+	f.runDeletion()
+	require.Nil(t, f.getCopy())
+	require.True(t, <-outcomes, "the stage was published after the deletion had looked for pins")
+	f.stage.DurabilityIndex = f.replica.GetAppliedIndex(raftgroup.Durability)
+	require.False(t, f.publishStage(), "the fence refuses a stage that has seen the sweep")
+}
