@@ -306,10 +306,12 @@ func TestHoldsEqualTheReadableItemsOfAllTags(t *testing.T) {
 	f, random := newHoldFixture(t, newMachines()), rand.New(rand.NewPCG(1, 2))
 	// These map a path to the size, and so the content, of its item.
 	current, tags := map[string]uint64{}, map[string]map[string]uint64{}
+	var deletionCounts [tagCount]int
 	f.pinFiles(newFile(f.collectionID, "first", 1))
 	for step := range 150 {
 		path, size := fmt.Sprint("file", random.IntN(pathCount)), random.Uint64N(sizeCount)+1
-		tag := fmt.Sprint("v", random.IntN(tagCount))
+		tagIndex := random.IntN(tagCount)
+		tag := fmt.Sprint("v", tagIndex, ".", deletionCounts[tagIndex])
 		switch action := random.IntN(8); {
 		case action < 3:
 			f.pinFiles(newFile(f.collectionID, path, size))
@@ -330,6 +332,7 @@ func TestHoldsEqualTheReadableItemsOfAllTags(t *testing.T) {
 			_, err := f.tags.DeleteTag(f.ctx, &pb.TagRequest{Project: "study", Tag: tag})
 			require.NoError(t, err)
 			delete(tags, tag)
+			deletionCounts[tagIndex]++
 		default:
 			f.runHoldPass()
 			require.NoError(t, f.server.pruneShards(f.ctx, time.Now().Add(time.Hour)))
