@@ -12,9 +12,8 @@ found the copy already kept, and recorded nothing.
 
 **Cost.** A `protect` that fails after its record is listed too, and one that is retried may list a path twice.
 
-**Similar code.** `CommitStripe` and `LinkCopies` also record after their commits, but their retries record again (tested
-for the first, read for the second). By reading, their record is still missing if its write fails and the agent stops
-before it retries. That has not been reproduced.
+**Similar code.** `CommitStripe` and `LinkCopies` also recorded after their commits. Their retries recorded again, but the record was
+missing if its write failed and the agent stopped before it retried. Both now record first, so a file that they refuse is listed too.
 
 **Tests.** `TestProtectBelowTheMetadataReserveIsAudited` and
 `test/reproductions/wrong/low_metadata_space_drops_protect_from_audit.py`.

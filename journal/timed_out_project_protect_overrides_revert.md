@@ -12,13 +12,14 @@ the delayed one is late.
 
 **Fix.** The mark with which every project's protect begins includes one key for the collection. A proposal that pins
 copies is rejected if that key was marked after it was proposed. Its core proposes it again while its caller waits, so
-only an abandoned one is dropped, and concurrent protects do not restart each other. After four rejections the core omits
-the check, so that no protect starves; a stall of that fifth proposal is not covered.
+only an abandoned one is dropped, and concurrent protects do not restart each other. The first fix omitted the check after
+four rejections, so that no protect starved, which left a stall of the fifth proposal uncovered. Now every proposal keeps it: after
+eight rejections the call fails as unavailable, and its caller repeats it.
 
 **Not chosen.** The fix of the sibling was run against this case and does not close it. Renewing the pins at each
 protect would need a log entry for every unchanged file.
 
 **Cost.** One more round trip for a pin that is in transit when another project's protect of the collection begins.
 
-**Test.** `TestDelayedPinFollowsAProjectProtectOnlyIfItsProposerRepeatsIt`, and
+**Test.** `TestDelayedPinFollowsAProjectProtectOnlyIfItsProposerRepeatsIt`, `TestRepeatedProposalKeepsItsFences`, and
 `test/reproductions/wrong/timed_out_project_protect_overrides_revert.py`.

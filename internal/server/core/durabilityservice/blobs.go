@@ -104,7 +104,9 @@ func (s *service) LinkCopies(ctx context.Context, request *pb.LinkCopiesRequest)
 	if err := cmp.Or(err, checkFiles(request.Files, durability.MaxCopyBatchSize)); err != nil {
 		return nil, err
 	}
+	var paths [][]byte
 	for _, file := range request.Files {
+		paths = append(paths, file.Path)
 		if file.CollectionId != collection.Id {
 			return nil, errcode.New(errcode.Invalid, "files belong to collections %d and %d; expected one",
 				collection.Id, file.CollectionId)
@@ -122,24 +124,16 @@ func (s *service) LinkCopies(ctx context.Context, request *pb.LinkCopiesRequest)
 	if err := s.waitForLossTolerance(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.recordChange(collection.Owner, "protect", collection, paths); err != nil {
+		return nil, err
+	}
 	command := durability.NewLinkCommand(collection.Id, collection.Region, request)
 	command.PublisherId = collection.PublisherId
 	result, logIndex, err := s.proposeCommand(ctx, command)
 	if err != nil {
 		return nil, err
 	}
-	var paths [][]byte
-	for i, file := range request.Files {
-		if _, isRefused := slices.BinarySearch(result.RefusedIndexes, uint32(i)); !isRefused {
-			paths = append(paths, file.Path)
-		}
-	}
-	if len(paths) > 0 {
-		err = s.recordChange(collection.Owner, "protect", collection, paths)
-	}
-	if err == nil {
-		err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
-	}
+	err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
 	if err == nil {
 		err = s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
 	}

@@ -243,9 +243,13 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	if err := s.waitForLivePeers(ctx, checkTolerance); err != nil {
 		return nil, err
 	}
+	// The record comes first, because a commit takes effect even if its writer has left.
+	if err := s.recordProtect(ctx, publisher, stripe, request.Items); err != nil {
+		return nil, err
+	}
 	result, logIndex, err := s.proposeCommit(ctx, publisher, stripe, request)
 	if err == nil && len(result.StaleGroupIndexes)+len(result.RefusedIndexes) == 0 {
-		err = errors.Join(s.recordProtect(ctx, publisher, stripe, request.Items), s.confirmCommit(ctx, stripe.Id, logIndex))
+		err = s.confirmCommit(ctx, stripe.Id, logIndex)
 	}
 	if result.GetSupersedesStripes() {
 		err = errors.Join(err, s.copySupersedingManifest(ctx, stripe.Id))

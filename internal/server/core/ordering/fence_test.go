@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/commandorder"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
@@ -34,11 +35,26 @@ func TestDelayedPinFollowsAProjectProtectOnlyIfItsProposerRepeatsIt(t *testing.T
 		require.Error(t, err, pin.name)
 		require.Equal(t, expectedCount, f.getCommandCount(), pin.name)
 
-		waiting := &attempt{service: &service{replica: f.replica}}
-		_, err = waiting.proposePastFences(t.Context(), delayed)
+		_, err = proposePastFences(t.Context(), delayed, f.replica.Propose)
 		require.NoError(t, err, pin.name)
 		require.Equal(t, expectedCount+1, f.getCommandCount(), pin.name)
 	}
+}
+
+func TestRepeatedProposalKeepsItsFences(t *testing.T) {
+	f, keys := newFixture(t), []uint64{1}
+	proposeAfterMark := func(ctx context.Context, proposal consensus.Proposal) (consensus.Result, error) {
+		mark := &pb.CommandOrder{CallId: commandorder.NewID(), MarkedKeys: keys}
+		_, err := f.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Order: mark})
+		require.NoError(t, err)
+		return f.replica.Propose(ctx, proposal)
+	}
+	order := &pb.CommandOrder{CallId: []byte("pin"), FenceKeys: keys}
+	pin := consensus.Proposal{Group: raftgroup.Durability, Command: []byte("pin"), Order: order}
+	result, err := proposePastFences(t.Context(), pin, proposeAfterMark)
+	require.Equal(t, errcode.Unavailable, errcode.Get(err))
+	require.False(t, result.IsOutOfOrder, "the caller must be able to repeat its command")
+	require.Zero(t, f.getCommandCount())
 }
 
 func TestEarlierAttemptOfAReleaseDoesNotApplyAfterItsRetry(t *testing.T) {

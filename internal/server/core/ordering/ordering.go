@@ -165,7 +165,7 @@ func (a *attempt) proposeInOrder(ctx context.Context, proposal consensus.Proposa
 	if err := a.markBeforeTransfer(ctx, proposal); err != nil {
 		return consensus.Result{}, err
 	}
-	result, err := a.proposePastFences(ctx, proposal)
+	result, err := proposePastFences(ctx, proposal, a.replica.Propose)
 	if err == nil && !a.hasProposed.Swap(true) && proposal.Group == raftgroup.Durability {
 		// The caller's next command takes its read index from this replica. Handlers of access wait by themselves.
 		ctx, cancel := context.WithTimeout(ctx, maxApplyWait)
@@ -194,9 +194,11 @@ func (a *attempt) recordRejection(group raftgroup.ID, result consensus.Result, e
 
 // proposePastFences repeats proposal while its fence keys reject it. Each repetition keeps them, since it may
 // be delivered after its caller has left.
-func (a *attempt) proposePastFences(ctx context.Context, proposal consensus.Proposal) (consensus.Result, error) {
+func proposePastFences(
+	ctx context.Context, proposal consensus.Proposal, propose func(context.Context, consensus.Proposal) (consensus.Result, error),
+) (consensus.Result, error) {
 	for range maxFencedCount {
-		result, err := a.replica.Propose(ctx, proposal)
+		result, err := propose(ctx, proposal)
 		if !result.IsOutOfOrder || errcode.Get(err) != errcode.Other {
 			return result, err
 		}
