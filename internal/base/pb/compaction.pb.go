@@ -718,8 +718,11 @@ type PlanCompactionRequest struct {
 	LastStripeId uint64 `protobuf:"varint,5,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
 	// Bounds the sources of a plan in each region that has refused a larger one. 0 leaves the region out.
 	MaxSourceCounts map[string]uint32 `protobuf:"bytes,6,rep,name=max_source_counts,json=maxSourceCounts,proto3" json:"max_source_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The agent gives each record of format 1 an Extent.label_salt, so a requested compaction also selects the stripes
+	// in which several have none.
+	SaltsLabels   bool `protobuf:"varint,240,opt,name=salts_labels,json=saltsLabels,proto3" json:"salts_labels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanCompactionRequest) Reset() {
@@ -792,6 +795,13 @@ func (x *PlanCompactionRequest) GetMaxSourceCounts() map[string]uint32 {
 		return x.MaxSourceCounts
 	}
 	return nil
+}
+
+func (x *PlanCompactionRequest) GetSaltsLabels() bool {
+	if x != nil {
+		return x.SaltsLabels
+	}
+	return false
 }
 
 type PlanCompactionResponse struct {
@@ -1357,14 +1367,15 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\x0eCompactionPlan\x12-\n" +
 	"\asources\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\asources\x127\n" +
 	"\atargets\x18\x02 \x03(\v2\x1d.fedstore.v1.CompactionTargetR\atargets\x12%\n" +
-	"\x0eregion_version\x18\x03 \x01(\x04R\rregionVersion\"\x9c\x03\n" +
+	"\x0eregion_version\x18\x03 \x01(\x04R\rregionVersion\"\xc0\x03\n" +
 	"\x15PlanCompactionRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12!\n" +
 	"\fis_requested\x18\x02 \x01(\bR\visRequested\x12>\n" +
 	"\tnarrowing\x18\x03 \x01(\v2 .fedstore.v1.NarrowRegionRequestR\tnarrowing\x12,\n" +
 	"\x12skipped_stripe_ids\x18\x04 \x03(\x04R\x10skippedStripeIds\x12$\n" +
 	"\x0elast_stripe_id\x18\x05 \x01(\x04R\flastStripeId\x12c\n" +
-	"\x11max_source_counts\x18\x06 \x03(\v27.fedstore.v1.PlanCompactionRequest.MaxSourceCountsEntryR\x0fmaxSourceCounts\x1aB\n" +
+	"\x11max_source_counts\x18\x06 \x03(\v27.fedstore.v1.PlanCompactionRequest.MaxSourceCountsEntryR\x0fmaxSourceCounts\x12\"\n" +
+	"\fsalts_labels\x18\xf0\x01 \x01(\bR\vsaltsLabels\x1aB\n" +
 	"\x14MaxSourceCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xca\x01\n" +

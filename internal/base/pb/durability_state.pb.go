@@ -152,6 +152,9 @@ type DurabilityHeader struct {
 	LayoutUsages          []*LayoutUsage `protobuf:"bytes,190,rep,name=layout_usages,json=layoutUsages,proto3" json:"layout_usages,omitempty"`
 	LastCountedStripeId   uint64         `protobuf:"varint,191,opt,name=last_counted_stripe_id,json=lastCountedStripeId,proto3" json:"last_counted_stripe_id,omitempty"`
 	LastUncountedStripeId uint64         `protobuf:"varint,192,opt,name=last_uncounted_stripe_id,json=lastUncountedStripeId,proto3" json:"last_uncounted_stripe_id,omitempty"`
+	// Upper bounds of the log index and the time at which federation version 2 ended, or 0 if it stored no stripe.
+	Version_2EndIndex uint64 `protobuf:"varint,240,opt,name=version_2_end_index,json=version2EndIndex,proto3" json:"version_2_end_index,omitempty"`
+	Version_2EndNs    int64  `protobuf:"varint,241,opt,name=version_2_end_ns,json=version2EndNs,proto3" json:"version_2_end_ns,omitempty"`
 	// The progress of ChargeTrailersCommand: the last stripe that it has visited, and whether it has visited all.
 	LastChargedStripeId uint64 `protobuf:"varint,193,opt,name=last_charged_stripe_id,json=lastChargedStripeId,proto3" json:"last_charged_stripe_id,omitempty"`
 	AreTrailersCharged  bool   `protobuf:"varint,194,opt,name=are_trailers_charged,json=areTrailersCharged,proto3" json:"are_trailers_charged,omitempty"`
@@ -297,6 +300,20 @@ func (x *DurabilityHeader) GetLastCountedStripeId() uint64 {
 func (x *DurabilityHeader) GetLastUncountedStripeId() uint64 {
 	if x != nil {
 		return x.LastUncountedStripeId
+	}
+	return 0
+}
+
+func (x *DurabilityHeader) GetVersion_2EndIndex() uint64 {
+	if x != nil {
+		return x.Version_2EndIndex
+	}
+	return 0
+}
+
+func (x *DurabilityHeader) GetVersion_2EndNs() int64 {
+	if x != nil {
+		return x.Version_2EndNs
 	}
 	return 0
 }
@@ -3061,8 +3078,10 @@ type DurabilityResult struct {
 	RefusedIndexes []uint32 `protobuf:"varint,131,rep,packed,name=refused_indexes,json=refusedIndexes,proto3" json:"refused_indexes,omitempty"`
 	// The committed stripe holds content, or a part of it, that other stripes held before.
 	SupersedesStripes bool `protobuf:"varint,132,opt,name=supersedes_stripes,json=supersedesStripes,proto3" json:"supersedes_stripes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The other stripes for which the command has set Stripe.supersedes_stripes.
+	SupersedingStripeIds []uint64 `protobuf:"varint,240,rep,packed,name=superseding_stripe_ids,json=supersedingStripeIds,proto3" json:"superseding_stripe_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *DurabilityResult) Reset() {
@@ -3172,11 +3191,18 @@ func (x *DurabilityResult) GetSupersedesStripes() bool {
 	return false
 }
 
+func (x *DurabilityResult) GetSupersedingStripeIds() []uint64 {
+	if x != nil {
+		return x.SupersedingStripeIds
+	}
+	return nil
+}
+
 var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\x9c\a\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\x82\b\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -3195,7 +3221,9 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x14are_holds_incomplete\x18Z \x01(\bR\x12areHoldsIncomplete\x12D\n" +
 	"\rlayout_usages\x18\xbe\x01 \x03(\v2\x18.fedstore.v1.LayoutUsageB\x04\x88\xb5\x18\x03R\flayoutUsages\x12:\n" +
 	"\x16last_counted_stripe_id\x18\xbf\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x13lastCountedStripeId\x12>\n" +
-	"\x18last_uncounted_stripe_id\x18\xc0\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x15lastUncountedStripeId\x12:\n" +
+	"\x18last_uncounted_stripe_id\x18\xc0\x01 \x01(\x04B\x04\x88\xb5\x18\x03R\x15lastUncountedStripeId\x124\n" +
+	"\x13version_2_end_index\x18\xf0\x01 \x01(\x04B\x04\x88\xb5\x18\x04R\x10version2EndIndex\x12.\n" +
+	"\x10version_2_end_ns\x18\xf1\x01 \x01(\x03B\x04\x88\xb5\x18\x04R\rversion2EndNs\x12:\n" +
 	"\x16last_charged_stripe_id\x18\xc1\x01 \x01(\x04B\x04\x88\xb5\x18\x04R\x13lastChargedStripeId\x127\n" +
 	"\x14are_trailers_charged\x18\xc2\x01 \x01(\bB\x04\x88\xb5\x18\x04R\x12areTrailersCharged\"\x17\n" +
 	"\x15ChargeTrailersCommand\"\xbb\x01\n" +
@@ -3431,7 +3459,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0eswitch_stripes\x18\xa0\x01 \x01(\v2!.fedstore.v1.SwitchStripesCommandB\x04\x88\xb5\x18\x02H\x00R\rswitchStripes\x12^\n" +
 	"\x13clear_garbage_marks\x18\xa1\x01 \x01(\v2%.fedstore.v1.ClearGarbageMarksCommandB\x04\x88\xb5\x18\x02H\x00R\x11clearGarbageMarks\x12j\n" +
 	"\x17delete_replaced_stripes\x18\xa2\x01 \x01(\v2).fedstore.v1.DeleteReplacedStripesCommandB\x04\x88\xb5\x18\x02H\x00R\x15deleteReplacedStripesB\t\n" +
-	"\acommand\"\xf0\x05\n" +
+	"\acommand\"\xad\x06\n" +
 	"\x10DurabilityResult\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x12%\n" +
@@ -3443,7 +3471,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x10holding_projects\x18Z \x03(\v22.fedstore.v1.DurabilityResult.HoldingProjectsEntryR\x0fholdingProjects\x12/\n" +
 	"\bhold_set\x18[ \x01(\v2\x14.fedstore.v1.HoldSetR\aholdSet\x12(\n" +
 	"\x0frefused_indexes\x18\x83\x01 \x03(\rR\x0erefusedIndexes\x124\n" +
-	"\x12supersedes_stripes\x18\x84\x01 \x01(\bB\x04\x88\xb5\x18\x03R\x11supersedesStripes\x1a@\n" +
+	"\x12supersedes_stripes\x18\x84\x01 \x01(\bB\x04\x88\xb5\x18\x03R\x11supersedesStripes\x12;\n" +
+	"\x16superseding_stripe_ids\x18\xf0\x01 \x03(\x04B\x04\x88\xb5\x18\x04R\x14supersedingStripeIds\x1a@\n" +
 	"\x12RetainUntilNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +

@@ -707,9 +707,11 @@ type Extent struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StripeId uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
 	// Offset of the record in the stripe's payload.
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	FirstBlock    uint64 `protobuf:"varint,3,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
-	BlockCount    uint64 `protobuf:"varint,4,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	Offset     uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	FirstBlock uint64 `protobuf:"varint,3,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	BlockCount uint64 `protobuf:"varint,4,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	// Random, and part of the label of a record of format 1. An agent sets it from federation version 4 on.
+	LabelSalt     []byte `protobuf:"bytes,240,opt,name=label_salt,json=labelSalt,proto3" json:"label_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +772,13 @@ func (x *Extent) GetBlockCount() uint64 {
 		return x.BlockCount
 	}
 	return 0
+}
+
+func (x *Extent) GetLabelSalt() []byte {
+	if x != nil {
+		return x.LabelSalt
+	}
+	return nil
 }
 
 // PackItem is one record in a stripe.
@@ -1703,14 +1712,16 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x06method\x18\x04 \x01(\x0e2\x19.fedstore.v1.RepairMethodR\x06method\x120\n" +
 	"\x14supplier_group_index\x18\x05 \x01(\rR\x12supplierGroupIndex\x12\x1d\n" +
 	"\n" +
-	"owner_site\x18\x06 \x01(\tR\townerSite\"\x7f\n" +
+	"owner_site\x18\x06 \x01(\tR\townerSite\"\x9f\x01\n" +
 	"\x06Extent\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vfirst_block\x18\x03 \x01(\x04R\n" +
 	"firstBlock\x12\x1f\n" +
 	"\vblock_count\x18\x04 \x01(\x04R\n" +
-	"blockCount\"\xb5\x01\n" +
+	"blockCount\x12\x1e\n" +
+	"\n" +
+	"label_salt\x18\xf0\x01 \x01(\fR\tlabelSalt\"\xb5\x01\n" +
 	"\bPackItem\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12+\n" +
 	"\x06extent\x18\x02 \x01(\v2\x13.fedstore.v1.ExtentR\x06extent\x12\x1c\n" +
