@@ -10,12 +10,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/host"
 	"github.com/fedstore/fedstore/internal/cli/command"
 )
 
 // Run executes one command line and returns its exit code.
 func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
-	environment := &command.Environment{Stdout: stdout, Stderr: stderr}
+	return RunOnHost(ctx, host.Host{}, arguments, stdout, stderr)
+}
+
+// RunOnHost is Run on machine.
+func RunOnHost(ctx context.Context, machine host.Host, arguments []string, stdout, stderr io.Writer) int {
+	environment := &command.Environment{Stdout: stdout, Stderr: stderr, Host: machine}
 	root := &cobra.Command{
 		Use:           "fedstore",
 		Short:         "Publish research data in place, share it, and keep durable copies at partner sites",

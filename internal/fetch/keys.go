@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 	"maps"
-	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch/stripereader"
 	"github.com/fedstore/fedstore/internal/format/pack"
@@ -79,7 +79,7 @@ func (t *stripeTask) announceKeyRequest(ctx context.Context) {
 		return
 	}
 	capsule := make(chan []byte, 1)
-	getResult := sync.OnceValues(func() (keyclient.KeyResult, error) {
+	getResult := once.NewValues(func() (keyclient.KeyResult, error) {
 		return t.federation.GetAnnouncedFileKey(ctx, epoch, name, only, capsule)
 	})
 	t.announced.Store(&announcedKey{ctx: ctx, capsule: capsule, getResult: getResult})

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/cache"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/pack"
 )
@@ -55,7 +56,7 @@ func (j *job) planSeedRequests(tasks []*stripeTask) {
 	for len(unknown) > 0 {
 		epoch := unknown[0].getSeedEpoch()
 		var stripeIDs []uint64
-		getSeeds := sync.OnceValues(func() (map[uint64]pack.Seed, error) {
+		getSeeds := once.NewValues(func() (map[uint64]pack.Seed, error) {
 			ctx, cancel := context.WithTimeout(j.ctx, keyRequestTimeout)
 			defer cancel()
 			return j.requestSeeds(ctx, epoch, j.query.GetName(), stripeIDs)

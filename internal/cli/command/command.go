@@ -12,7 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/host"
 	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
 // Environment holds the global flags and the output streams.
@@ -23,6 +26,21 @@ type Environment struct {
 	// Timeout bounds the time without progress.
 	Timeout        time.Duration
 	Stdout, Stderr io.Writer
+	Host           host.Host
+}
+
+// LoadNode reads the configuration of a node on this machine.
+func (e *Environment) LoadNode(path string) (*config.Node, error) {
+	node, err := config.LoadNode(path)
+	if err == nil {
+		node.Host = e.Host
+	}
+	return node, err
+}
+
+// OpenProfile opens the selected profile.
+func (e *Environment) OpenProfile() (*profile.Profile, error) {
+	return profile.OpenOnHost(e.Host, e.ProfileDirectory)
 }
 
 // WithTimeout bounds an operation that reports no progress by --timeout.

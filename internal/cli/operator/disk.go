@@ -165,7 +165,7 @@ func newDiskAddCommand(environment *command.Environment) *cobra.Command {
 }
 
 func (s session) loadStoreConfig(configPath string) (*config.Node, error) {
-	node, err := config.LoadNode(configPath)
+	node, err := s.LoadNode(configPath)
 	if err == nil && (node.Role != principal.RoleStore || node.Site != s.Principal.Site) {
 		err = errcode.New(errcode.Invalid, "%q configures a %s of %s; expected a store of %s", configPath, node.Role, node.Site, s.Principal.Site)
 	}

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,7 +68,7 @@ func (s session) refuseHungNodes(ctx context.Context, diskID uint64, configPath 
 	for _, node := range nodes {
 		target := transport.Target{Address: node.AdvertiseAddress, Peer: principal.Principal{Site: node.Site, Role: node.Role}}
 		// A concurrent removal holds the port of a stopped node for a moment.
-		if len(node.SpareDirectories) > 0 && isListening(node) && !s.isNodeRunning(ctx, target) && isListening(node) {
+		if len(node.SpareDirectories) > 0 && s.isListening(ctx, node) && !s.isNodeRunning(ctx, target) && s.isListening(ctx, node) {
 			return errcode.New(errcode.Unavailable, "disk %d holds no fragment, but do not erase it yet: %s runs but does not "+
 				"answer, so the site's keys may still rely on it; resume or stop that node, and repeat this command", diskID, target)
 		}
@@ -77,8 +76,10 @@ func (s session) refuseHungNodes(ctx context.Context, diskID uint64, configPath 
 	return err
 }
 
-func isListening(node *config.Node) bool {
-	connection, err := net.DialTimeout("tcp", node.ListenAddress, nodeAnswerTimeout)
+func (s session) isListening(ctx context.Context, node *config.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, nodeAnswerTimeout)
+	defer cancel()
+	connection, err := s.Host.Dial(ctx, node.ListenAddress)
 	if err == nil {
 		defer connection.Close()
 	}

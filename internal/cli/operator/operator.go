@@ -49,7 +49,7 @@ func newCommand(environment *command.Environment, usage, summary string, checkAr
 	return &cobra.Command{
 		Use: usage, Short: summary, Args: checkArguments,
 		RunE: func(subcommand *cobra.Command, arguments []string) error {
-			opened, err := profile.Open(environment.ProfileDirectory)
+			opened, err := environment.OpenProfile()
 			if err != nil {
 				return err
 			}

@@ -44,7 +44,7 @@ type session struct {
 // runSession returns a cobra RunE function that runs body in a session.
 func runSession(environment *command.Environment, body func(context.Context, session, []string) error) func(*cobra.Command, []string) error {
 	return func(subcommand *cobra.Command, arguments []string) error {
-		opened, err := profile.Open(environment.ProfileDirectory)
+		opened, err := environment.OpenProfile()
 		if err != nil {
 			return err
 		}

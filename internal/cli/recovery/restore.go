@@ -39,13 +39,14 @@ type stoppedCore struct {
 }
 
 // newOfflineCommand returns a command with a --config flag that runs body on that core.
-func newOfflineCommand(subcommand *cobra.Command, body func(context.Context, stoppedCore, []string) error) *cobra.Command {
+func newOfflineCommand(environment *command.Environment, subcommand *cobra.Command, body func(context.Context, stoppedCore, []string) error) *cobra.Command {
 	path := subcommand.Flags().String("config", "", "configuration file of the site's core, which must be stopped")
 	subcommand.RunE = func(subcommand *cobra.Command, arguments []string) error {
 		configuration, err := loadCoreConfiguration(*path)
 		if err != nil {
 			return err
 		}
+		configuration.Host = environment.Host
 		logger := slog.New(slog.DiscardHandler)
 		runtime, err := node.Open(configuration, logger)
 		if err != nil {
@@ -84,7 +85,7 @@ func loadCoreConfiguration(path string) (*config.Node, error) {
 }
 
 func newResetCommand(environment *command.Environment) *cobra.Command {
-	return newOfflineCommand(&cobra.Command{
+	return newOfflineCommand(environment, &cobra.Command{
 		Use: "reset --config FILE", Short: "Move a stopped core's metadata aside, so that it starts empty", Args: cobra.NoArgs,
 		Long: `An empty core copies the metadata from the other sites. Use this for a replica that is corrupt, before
 'core restore', and at the other sites after it. Keys are kept, and no metadata is deleted.`,
@@ -144,7 +145,7 @@ type restoration struct {
 
 func newRestoreCommand(environment *command.Environment) *cobra.Command {
 	var options restoreOptions
-	subcommand := newOfflineCommand(&cobra.Command{
+	subcommand := newOfflineCommand(environment, &cobra.Command{
 		Use: "restore FILE --config FILE", Short: "Restart a federation that has lost its majority from a backup", Args: cobra.ExactArgs(1),
 		Long: `Run this at one site, whose core is stopped and empty ('core reset'), while all other surviving nodes
 run, and start that core. Every other site then stops its core, runs 'core reset' and starts it again.

@@ -48,10 +48,12 @@ func (c commands) newCommand(usage, summary string, checkArguments cobra.Positio
 	return &cobra.Command{
 		Use: usage, Short: summary, Args: checkArguments, ValidArgsFunction: c.completeArgument,
 		RunE: func(subcommand *cobra.Command, arguments []string) error {
-			user, err := client.Open(c.ProfileDirectory, client.Options{Timeout: c.Timeout, ConfirmRefusals: true})
+			opened, err := c.OpenProfile()
 			if err != nil {
 				return err
 			}
+			defer opened.Close()
+			user := client.NewFromProfile(opened, client.Options{Timeout: c.Timeout, ConfirmRefusals: true})
 			defer user.Close()
 			return body(subcommand.Context(), user, arguments)
 		},

@@ -30,7 +30,7 @@ func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
 			if err := requireNewOrReplaceable(environment, revokesOthers, principal.RoleAdmin); err != nil {
 				return err
 			}
-			gateway, err := loadGatewayConfig(configPath)
+			gateway, err := loadGatewayConfig(environment, configPath)
 			if err != nil {
 				return err
 			}
@@ -65,8 +65,8 @@ func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
 	return subcommand
 }
 
-func loadGatewayConfig(path string) (*config.Node, error) {
-	node, err := config.LoadNode(path)
+func loadGatewayConfig(environment *command.Environment, path string) (*config.Node, error) {
+	node, err := environment.LoadNode(path)
 	if err == nil && node.Role != principal.RoleGateway {
 		return nil, config.NewKeyError(path, "role", node.Role, fmt.Errorf("expected %q", principal.RoleGateway))
 	}
@@ -95,6 +95,7 @@ func openTemporaryAdmin(
 	if err != nil {
 		return nil, err
 	}
+	proxy.Host = gateway.Host
 	credentials, err := issueAdminCredentials(gateway.Site, authority, math.MaxUint64)
 	if err != nil {
 		return nil, err

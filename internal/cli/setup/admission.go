@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/host"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
@@ -100,7 +101,7 @@ func newJoinCommand(environment *command.Environment) *cobra.Command {
 			}
 			ctx, cancel := environment.WithTimeout(subcommand.Context())
 			defer cancel()
-			admission, err := joinFederation(ctx, plan, token)
+			admission, err := joinFederation(ctx, environment.Host, plan, token)
 			if err != nil {
 				return err
 			}
@@ -117,11 +118,12 @@ func newJoinCommand(environment *command.Environment) *cobra.Command {
 
 // joinFederation saves the site's authority before it uses the token, and an interrupted run finds
 // it again, so that the single-use token is never spent on a key that no longer exists.
-func joinFederation(ctx context.Context, plan *installation, token *enrollment.Token) (*pb.SiteAdmission, error) {
+func joinFederation(ctx context.Context, machine host.Host, plan *installation, token *enrollment.Token) (*pb.SiteAdmission, error) {
 	proxy, err := plan.flags.proxy.parseProxy()
 	if err != nil {
 		return nil, err
 	}
+	proxy.Host = machine
 	gatewayState := plan.gateway.OpenState()
 	authority, err := identity.LoadAuthority(gatewayState, token.Name)
 	isNewAuthority := err != nil

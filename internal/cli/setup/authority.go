@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"slices"
 	"strings"
 	"time"
@@ -39,7 +38,7 @@ func newReplaceAuthorityCommand(environment *command.Environment) *cobra.Command
 			"writes an administrator's profile to --profile.",
 		Args: cobra.NoArgs,
 		RunE: func(subcommand *cobra.Command, _ []string) error {
-			node, err := loadGatewayConfig(configPath)
+			node, err := loadGatewayConfig(environment, configPath)
 			if err != nil {
 				return err
 			}
@@ -218,7 +217,7 @@ func listStoppedNodes(gatewayNode *config.Node) ([]*config.Node, error) {
 		}
 	}
 	for _, node := range nodes {
-		listener, err := net.Listen("tcp", node.ListenAddress)
+		listener, err := gatewayNode.Host.Listen(node.ListenAddress)
 		if err != nil {
 			return nil, errcode.New(errcode.Conflict, "stop the %s first: %w", node.GetPrincipal(), err)
 		}

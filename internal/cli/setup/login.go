@@ -63,6 +63,7 @@ func createUserProfile(ctx context.Context, environment *command.Environment, di
 	if err != nil {
 		return user, err
 	}
+	proxy.Host = environment.Host
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return user, fmt.Errorf("create profile: %w", err)
 	}

@@ -40,7 +40,7 @@ func newServeCommand(environment *command.Environment) *cobra.Command {
 			if constructors[role] == nil {
 				return errcode.New(errcode.Invalid, "role %q is not one of %q", role, config.NodeRoles)
 			}
-			configuration, err := config.LoadNode(configPath)
+			configuration, err := environment.LoadNode(configPath)
 			if err != nil {
 				return err
 			}

@@ -45,7 +45,7 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 // runWithProfile adapts run to cobra. It opens the profile and applies --timeout.
 func runWithProfile(environment *command.Environment, run func(ctx context.Context, client *profile.Profile, arguments []string) error) func(*cobra.Command, []string) error {
 	return func(subcommand *cobra.Command, arguments []string) error {
-		client, err := profile.Open(environment.ProfileDirectory)
+		client, err := environment.OpenProfile()
 		if err != nil {
 			return err
 		}

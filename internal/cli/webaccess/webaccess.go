@@ -85,7 +85,7 @@ func newConsoleCommand(environment *command.Environment) *cobra.Command {
 }
 
 func callGateway[Response any](ctx context.Context, environment *command.Environment, call func(context.Context, pb.WebAccessClient) (*Response, error)) (*Response, error) {
-	opened, err := profile.Open(environment.ProfileDirectory)
+	opened, err := environment.OpenProfile()
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
 )
@@ -26,13 +27,23 @@ func (f *Federation) NewCommand(ctx context.Context, profile string, arguments .
 // is an error.
 func (f *Federation) RunCommand(ctx context.Context, profile string, arguments ...string) (CommandResult, error) {
 	var stdout, stderr bytes.Buffer
-	process := f.NewCommand(ctx, profile, arguments...)
-	process.Stdout, process.Stderr = &stdout, &stderr
-	err := process.Run()
-	result := CommandResult{Stdout: stdout.Bytes(), Stderr: stderr.Bytes(), ExitCode: process.ProcessState.ExitCode()}
-	if process.ProcessState != nil {
-		result.CPUTime = process.ProcessState.UserTime() + process.ProcessState.SystemTime()
+	var result CommandResult
+	var err error
+	if f.Backend != nil {
+		site := f.findSiteOf(filepath.Base(profile))
+		result.ExitCode = f.Backend.RunCommand(ctx, site, append([]string{"--profile", profile}, arguments...), &stdout, &stderr)
+		if result.ExitCode != 0 {
+			err = fmt.Errorf("exit status %d", result.ExitCode)
+		}
+	} else {
+		process := f.NewCommand(ctx, profile, arguments...)
+		process.Stdout, process.Stderr = &stdout, &stderr
+		err = process.Run()
+		if result.ExitCode = process.ProcessState.ExitCode(); process.ProcessState != nil {
+			result.CPUTime = process.ProcessState.UserTime() + process.ProcessState.SystemTime()
+		}
 	}
+	result.Stdout, result.Stderr = stdout.Bytes(), stderr.Bytes()
 	if err != nil {
 		return result, fmt.Errorf("'fedstore %s': %w: %.2000s", strings.Join(arguments, " "), err, bytes.TrimSpace(result.Stderr))
 	}

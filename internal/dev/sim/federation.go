@@ -45,6 +45,8 @@ type Federation struct {
 	Attached bool
 	// Subnet, such as "127.255.1", replaces the random one of a new federation.
 	Subnet string
+	// Backend, unless nil, runs the nodes and commands in place of Executable.
+	Backend Backend
 }
 
 // Open returns a handle on directory that runs the calling executable.

@@ -18,7 +18,12 @@ func (f *Federation) GetCoreMetrics(ctx context.Context, site string) (string, e
 	if err != nil {
 		return "", err
 	}
-	response, err := controlClient.Do(request)
+	client := controlClient
+	if f.Backend != nil {
+		dial := func(ctx context.Context, _, address string) (net.Conn, error) { return f.Backend.Dial(ctx, address) }
+		client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial}, Timeout: client.Timeout}
+	}
+	response, err := client.Do(request)
 	if err != nil {
 		return "", err
 	}

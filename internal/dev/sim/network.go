@@ -62,7 +62,11 @@ func (f *Federation) ServeNetwork(ctx context.Context) error {
 }
 
 // syncNetwork makes the network process apply the stored state, and returns its counters.
-func syncNetwork(current *state) (map[string]wan.Traffic, error) {
+func (f *Federation) syncNetwork(current *state) (map[string]wan.Traffic, error) {
+	if f.Backend != nil {
+		f.Backend.SetConditions(current.getConditions())
+		return f.Backend.GetTraffic(), nil
+	}
 	response, err := controlClient.Get("http://" + current.getControlAddress())
 	if err != nil {
 		return nil, fmt.Errorf("reach the simulation's network process: %w", err)
@@ -80,7 +84,7 @@ func syncNetwork(current *state) (map[string]wan.Traffic, error) {
 func (f *Federation) updateNetwork(change func(*state) error) error {
 	current, err := f.updateState(change)
 	if err == nil {
-		_, err = syncNetwork(current)
+		_, err = f.syncNetwork(current)
 	}
 	return err
 }

@@ -44,14 +44,26 @@ func (f *Federation) findProcess(name string) (int, processInfo) {
 	return 0, processInfo{}
 }
 
+func (f *Federation) isRunning(name string) bool {
+	if f.Backend != nil {
+		return f.Backend.IsRunning(name)
+	}
+	pid, _ := f.findProcess(name)
+	return pid != 0
+}
+
 // startProcess runs the executable in the background unless name is already running.
 func (f *Federation) startProcess(name string, arguments ...string) error {
-	if pid, _ := f.findProcess(name); pid != 0 {
+	if f.isRunning(name) {
 		return nil
 	}
 	log, err := os.OpenFile(f.getPath("logs", name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
+	}
+	if f.Backend != nil {
+		f.Backend.StartProcess(name, f.findSiteOf(name), arguments, log)
+		return os.WriteFile(f.getPath("run", name+".pid"), nil, 0o600) // For listProcesses.
 	}
 	defer log.Close()
 	process := exec.Command(f.Executable, arguments...)
@@ -75,7 +87,11 @@ func (f *Federation) startNode(site, role string) error {
 
 func (f *Federation) signalProcesses(signal os.Signal, names []string) {
 	for _, name := range names {
-		if pid, _ := f.findProcess(name); pid != 0 {
+		if f.Backend != nil && signal == os.Kill {
+			f.Backend.KillProcess(name)
+		} else if f.Backend != nil {
+			f.Backend.SetPaused(name, signal == pauseSignal)
+		} else if pid, _ := f.findProcess(name); pid != 0 {
 			if process, err := os.FindProcess(pid); err == nil {
 				_ = process.Signal(signal) // It may have ended since findProcess.
 				_ = process.Release()
@@ -89,8 +105,8 @@ func (f *Federation) killProcesses(ctx context.Context, names []string) error {
 	f.signalProcesses(os.Kill, names)
 	for _, name := range names {
 		err := RetryUntilSuccess(ctx, func() error {
-			if pid, _ := f.findProcess(name); pid != 0 {
-				return fmt.Errorf("process %s (ID %d) is still running", name, pid)
+			if f.isRunning(name) {
+				return fmt.Errorf("process %s is still running", name)
 			}
 			return nil
 		})
@@ -117,7 +133,7 @@ func (f *Federation) cancelOnExit(ctx context.Context, cancel context.CancelCaus
 		names, _ := f.listProcesses()
 		time.Sleep(time.Second) // The last ID file may still be empty.
 		for _, name := range names {
-			if pid, _ := f.findProcess(name); pid == 0 {
+			if !f.isRunning(name) {
 				cancel(fmt.Errorf("process %s exited", name))
 			}
 		}

@@ -48,15 +48,18 @@ type admission struct {
 	Admitted  bool   `json:"admitted"`
 }
 
-func (s *state) getProxyFlags(site string) []string {
-	host := s.getHost(site)
+func (f *Federation) getProxyFlags(current *state, site string) []string {
+	if f.Backend != nil {
+		return nil
+	}
+	host := current.getHost(site)
 	return []string{"--proxy", "http://" + net.JoinHostPort(host, wan.ProxyPort), "--no-proxy", host}
 }
 
 // prepareSite creates site's disks and returns the flags that 'init' and 'site join' share.
 func (f *Federation) prepareSite(current *state, site string) ([]string, error) {
 	topology := current.Topology.Sites[current.Topology.findSite(site)]
-	flags := append(current.getProxyFlags(site), "--config-dir", f.getPath("sites", site, "config"),
+	flags := append(f.getProxyFlags(current, site), "--config-dir", f.getPath("sites", site, "config"),
 		"--host", current.getHost(site), "--pledge", topology.getPledge(), "--allow-shared-device",
 		"--metrics-address", net.JoinHostPort(current.getHost(site), coreMetricsPort))
 	if !current.Topology.HideLinkRates {
@@ -108,6 +111,9 @@ func (f *Federation) initializeSite(ctx context.Context, current *state, site st
 	}
 	if period := current.Topology.RepairGracePeriod; period != "" {
 		flags = append(flags, "--repair-grace-period", period)
+	}
+	if count := current.Topology.IndexShardCount; count != 0 {
+		flags = append(flags, "--index-shards", strconv.Itoa(count))
 	}
 	if period := current.Topology.RetentionPeriod; period != "" {
 		flags = append(flags, "--retention-period", period)
@@ -185,7 +191,7 @@ func (f *Federation) enrollUser(ctx context.Context, current *state, site, name,
 		return err
 	}
 	defer os.Remove(tokenFile)
-	_, err = f.RunCommand(ctx, profile, append([]string{"login", "--token-file", tokenFile}, current.getProxyFlags(site)...)...)
+	_, err = f.RunCommand(ctx, profile, append([]string{"login", "--token-file", tokenFile}, f.getProxyFlags(current, site)...)...)
 	return err
 }
 
@@ -217,7 +223,7 @@ func (f *Federation) AddSite(ctx context.Context, site SiteTopology, excludedInv
 		// Running sites come first. The others may be restarting.
 		var stopped []string
 		for _, name := range stored.getLiveSites() {
-			if pid, _ := f.findProcess(getProcessName(name, "core")); pid != 0 {
+			if f.isRunning(getProcessName(name, "core")) {
 				members.addSite(name)
 			} else {
 				stopped = append(stopped, name)

@@ -104,6 +104,10 @@ func (f *Federation) createState(topology Topology, publishRoot string) (*state,
 		}
 	}
 	current := &state{FormatVersion: stateFormatVersion, PublishRoot: publishRoot, Topology: topology, DiskIDs: map[string]string{}}
+	if f.Backend != nil {
+		current.Subnet = cmp.Or(f.Subnet, "127.0.1")
+		return current, f.saveState(current)
+	}
 	// A subnet is free if its control address is.
 	for attempt := 0; ; attempt++ {
 		current.Subnet = cmp.Or(f.Subnet, fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(256)))
@@ -117,11 +121,13 @@ func (f *Federation) createState(topology Topology, publishRoot string) (*state,
 }
 
 func (f *Federation) startNetwork(ctx context.Context, current *state) error {
-	if err := f.startProcess(networkProcess, "sim", "network", "--dir", f.Directory); err != nil {
-		return err
+	if f.Backend == nil {
+		if err := f.startProcess(networkProcess, "sim", "network", "--dir", f.Directory); err != nil {
+			return err
+		}
 	}
 	return RetryUntilSuccess(ctx, func() error {
-		_, err := syncNetwork(current)
+		_, err := f.syncNetwork(current)
 		return err
 	})
 }

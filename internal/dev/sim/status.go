@@ -70,8 +70,8 @@ func (f *Federation) GetStatus() (Status, error) {
 		return Status{}, err
 	}
 	var traffic map[string]wan.Traffic
-	if pid, _ := f.findProcess(networkProcess); pid != 0 {
-		if traffic, err = syncNetwork(current); err != nil {
+	if f.Backend != nil || f.isRunning(networkProcess) {
+		if traffic, err = f.syncNetwork(current); err != nil {
 			return Status{}, err
 		}
 	}

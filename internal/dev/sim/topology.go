@@ -29,6 +29,8 @@ type Topology struct {
 	LinkMbit          *float64 `toml:"link_mbit"`
 	RepairGracePeriod string   `toml:"repair_grace_period"`
 	RetentionPeriod   string   `toml:"retention_period"`
+	// IndexShardCount is the --index-shards of the founding site, unless it is 0.
+	IndexShardCount int `toml:"index_shards"`
 	// ScrubInterval is the scrub_interval of every store.
 	ScrubInterval string `toml:"scrub_interval"`
 	// HideLinkRates sets up the sites without --link-mbit, so that writers must discover slow links.

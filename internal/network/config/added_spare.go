@@ -3,7 +3,6 @@ package config
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -98,7 +97,7 @@ func (n *Node) SealAllStoppedNodes() error {
 	nodes, err := n.ListSiteNodes()
 	for _, node := range nodes {
 		if len(node.SpareDirectories) > 0 {
-			err = errors.Join(err, sealIfStopped(node.Path, node.OpenState()))
+			err = errors.Join(err, n.sealIfStopped(node.Path, node.OpenState()))
 		}
 	}
 	return err
@@ -120,7 +119,7 @@ func (n *Node) resealWithoutDisk(diskPath string, removeSpare func(*Node) error)
 		_, _ = identity.LoadCredentials(state)
 		err := removeSpare(node)
 		if err == nil {
-			err = sealIfStopped(node.Path, state)
+			err = n.sealIfStopped(node.Path, state)
 		}
 		if err != nil {
 			return err
@@ -152,7 +151,7 @@ func (n *Node) EraseForeignShares(diskPath string) error {
 
 // sealIfStopped replaces the sealing key of the node at configPath, and erases the shares in the spares that have
 // left that file. It leaves this to a node that is running, or whose state this process cannot read.
-func sealIfStopped(configPath string, state *statedir.Store) error {
+func (n *Node) sealIfStopped(configPath string, state *statedir.Store) error {
 	lock, err := statedir.LockDirectory(filepath.Dir(configPath))
 	if err != nil {
 		return err
@@ -165,7 +164,7 @@ func sealIfStopped(configPath string, state *statedir.Store) error {
 	if trust, err := identity.LoadTrust(state); err != nil || !node.CanSealState(trust.GetDirectory()) {
 		return nil
 	}
-	listener, err := net.Listen("tcp", node.ListenAddress) // The port excludes the node from its state.
+	listener, err := n.Host.Listen(node.ListenAddress) // The port excludes the node from its state.
 	if err != nil {
 		return nil
 	}

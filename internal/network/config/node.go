@@ -15,6 +15,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/blockdevice"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/host"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/quantity"
@@ -37,6 +38,8 @@ var NodeRoles = []principal.Role{principal.RoleCore, principal.RoleGateway, prin
 type Node struct {
 	// Path is the file that LoadNode read.
 	Path string `toml:"-"`
+	// Host is set by the command that has loaded the file.
+	Host host.Host `toml:"-"`
 
 	Version int            `toml:"version"`
 	Role    principal.Role `toml:"role"`

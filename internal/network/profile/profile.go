@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/host"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
@@ -97,7 +98,10 @@ func SaveSettings(directory string, settings Settings) error {
 
 // Open opens the profile in directory, or the default profile if directory is "". It renews
 // the certificate if that is due, and again whenever it is until Close.
-func Open(directory string) (*Profile, error) {
+func Open(directory string) (*Profile, error) { return OpenOnHost(host.Host{}, directory) }
+
+// OpenOnHost is Open with the network of machine.
+func OpenOnHost(machine host.Host, directory string) (*Profile, error) {
 	directory = ResolveDirectory(directory)
 	settingsPath := filepath.Join(directory, settingsFile)
 	var settings Settings
@@ -110,6 +114,7 @@ func Open(directory string) (*Profile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", settingsPath, err)
 	}
+	proxy.Host = machine
 	state := statedir.New(directory)
 	credentials, err := identity.LoadCredentials(state)
 	if err != nil {

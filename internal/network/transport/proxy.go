@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/host"
 )
 
 // maxProxyResponseSize bounds the header of a reply to CONNECT, in bytes.
@@ -22,6 +23,9 @@ const maxProxyResponseSize = 8 << 10
 // Proxy routes outbound connections through an HTTP CONNECT proxy. The zero value connects
 // directly. Environment variables are never consulted.
 type Proxy struct {
+	// Host opens the connections.
+	Host host.Host
+
 	url     *url.URL
 	noProxy []string
 	logins  *loginLimiter
@@ -65,9 +69,8 @@ func (p Proxy) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil || strings.ContainsAny(address, " \r\n") {
 		return nil, fmt.Errorf("address %q is not of the form HOST:PORT", address)
 	}
-	var dialer net.Dialer
 	if p.isDirect(address) {
-		return dialer.DialContext(ctx, "tcp", address)
+		return p.Host.Dial(ctx, address)
 	}
 	releaseLogin, err := p.logins.reserveLogin(address)
 	if err != nil {
@@ -79,7 +82,7 @@ func (p Proxy) Dial(ctx context.Context, address string) (net.Conn, error) {
 			releaseLogin()
 		}
 	}()
-	connection, err := dialer.DialContext(ctx, "tcp", p.url.Host)
+	connection, err := p.Host.Dial(ctx, p.url.Host)
 	if err == nil {
 		stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
 		err = p.requestTunnel(connection, address)

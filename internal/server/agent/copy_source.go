@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch"
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -34,7 +35,7 @@ func (a *agent) newCopyEngine() *fetch.Engine {
 
 // OpenFile implements content.Source.
 func (s *copySource) OpenFile(_ context.Context, file *pb.FileVersion) (content.BlockReader, error) {
-	open, _ := s.openersByHash.LoadOrStore(string(file.Hash), sync.OnceValues(func() (*copyReader, error) {
+	open, _ := s.openersByHash.LoadOrStore(string(file.Hash), once.NewValues(func() (*copyReader, error) {
 		return s.openReader(file)
 	}))
 	return open.(func() (*copyReader, error))()

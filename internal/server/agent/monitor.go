@@ -69,7 +69,9 @@ func (a *agent) setCollection(collection *pb.Collection, firstScanDelay time.Dur
 		rescanRequests: make(chan struct{}, 1), verificationRequests: make(chan struct{}, 1),
 	}
 	var err error
-	if m.watcher, err = dataset.NewWatcher(m.handleEvent); err != nil {
+	if a.runtime.Config.Host.LacksNotifications {
+		m.watcher = &dataset.Watcher{}
+	} else if m.watcher, err = dataset.NewWatcher(m.handleEvent); err != nil {
 		a.runtime.Logger.Warn("notifications are unavailable; only scheduled scans find changes", "collection", u.name, "error", err)
 	}
 	var ctx context.Context

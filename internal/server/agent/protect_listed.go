@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 )
@@ -86,7 +86,7 @@ func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget
 	byteCount, batchesByKind := 0, j.newRetentionBatches(ctx, 0, true)
 	releasedByKind := make([][]*pb.FileVersion, len(batchesByKind))
 	// saveTarget reports the refusal. No other error prevents the cancellation of a release.
-	isRegionRefused := sync.OnceValue(func() bool {
+	isRegionRefused := once.NewValue(func() bool {
 		return errcode.Get(j.newRegionPolicy(j.request, target).checkRequestedRegion(ctx)) == errcode.Placement
 	})
 	// The mark precedes the pins, because it refuses a repetition that would undo a later release.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/region"
@@ -120,7 +121,7 @@ func (a *agent) narrowCollection(
 
 func (p *regionPolicy) beginNarrowing(ctx context.Context) error {
 	p.core, p.refusals = pb.NewRegionsClient(p.agent.runtime.Core), &regionRefusals{}
-	p.loadRules = sync.OnceValue(func() error {
+	p.loadRules = once.NewValue(func() error {
 		_, err := p.requestRegions(ctx, nil, 0)
 		if err == nil && !p.isForPublish {
 			err = p.repeatNarrowings(ctx)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"slices"
@@ -33,7 +32,7 @@ const (
 
 // startMetricsServer serves metrics, health and profiles until stop is called.
 func (r *Runtime) startMetricsServer() (stop func(), _ error) {
-	listener, err := net.Listen("tcp", r.Config.MetricsAddress)
+	listener, err := r.Config.Host.Listen(r.Config.MetricsAddress)
 	if err != nil {
 		return nil, fmt.Errorf("metrics_address = %q: %w", r.Config.MetricsAddress, err)
 	}

@@ -96,6 +96,7 @@ func NewRuntime(configuration *config.Node, credentials *identity.Credentials, t
 	if err != nil {
 		return nil, err
 	}
+	proxy.Host = configuration.Host
 	dialer := transport.NewDialer(credentials, trust, proxy)
 	if err := dialer.SetRedirects(os.Getenv(transport.RedirectVariable)); err != nil {
 		return nil, err

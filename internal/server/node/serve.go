@@ -42,7 +42,7 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) (result erro
 	var listener net.Listener
 	if r.Principal.Role != principal.RoleAgent {
 		var err error
-		if listener, err = net.Listen("tcp", r.Config.ListenAddress); err != nil {
+		if listener, err = r.Config.Host.Listen(r.Config.ListenAddress); err != nil {
 			return fmt.Errorf("listen_address = %q: %w", r.Config.ListenAddress, err)
 		}
 		defer listener.Close()

@@ -69,12 +69,21 @@ func Start(t testing.TB, topology sim.Topology) *Federation {
 // StartExecutable is Start with another binary for nodes and commands. The caller has called AcquireSlot.
 func StartExecutable(t testing.TB, topology sim.Topology, executable string) *Federation {
 	t.Helper()
+	return startFederation(t, topology, &sim.Federation{Executable: executable, Attached: true})
+}
+
+// StartBackend is StartExecutable with backend in place of processes.
+func StartBackend(t testing.TB, topology sim.Topology, backend sim.Backend) *Federation {
+	t.Helper()
+	return startFederation(t, topology, &sim.Federation{Backend: backend})
+}
+
+func startFederation(t testing.TB, topology sim.Topology, handle *sim.Federation) *Federation {
+	t.Helper()
 	directory, err := os.MkdirTemp("", "fedstore-test-")
 	require.NoError(t, err)
-	federation := &Federation{
-		Federation:  &sim.Federation{Directory: filepath.Join(directory, "sim"), Executable: executable, Attached: true},
-		PublishRoot: filepath.Join(directory, "data"),
-	}
+	handle.Directory = filepath.Join(directory, "sim")
+	federation := &Federation{Federation: handle, PublishRoot: filepath.Join(directory, "data")}
 	t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 		defer cancel()

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -78,7 +79,7 @@ func (s *service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStre
 	proposals, proposalContext := errgroup.WithContext(ctx)
 	proposals.SetLimit(maxStagingBatchCount)
 	d.proposals = proposals
-	d.prepareReuse = sync.OnceValue(func() error { return s.waitForFailureDetector(proposalContext) })
+	d.prepareReuse = once.NewValue(func() error { return s.waitForFailureDetector(proposalContext) })
 	err = d.stageScopes(proposalContext, listScopes(request.Paths, request.TraversedDirectories))
 	if err == nil {
 		err = d.sendProgress(&pb.StageScanProgress{IsCompared: true}, 0)
