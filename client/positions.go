@@ -1,13 +1,16 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/profile"
 )
@@ -16,20 +19,21 @@ import (
 // so that a replica answers only once it has applied those writes.
 //
 // On disk, each position is an empty file named GROUP-INDEX, and the greatest index of a group
-// counts. A writer creates its file before it removes smaller ones, so concurrent processes need no
+// counts. A file is on the disk before smaller ones are removed, so concurrent processes need no
 // lock and never lose a position. A read-only profile cannot know what other processes have written, so
 // its lookups are linearizable.
 type positionStore struct {
 	// directory is empty if the positions are kept only in memory.
-	directory  string
-	isReadOnly func() bool
+	directory     string
+	isReadOnly    func() bool
+	syncDirectory func(path string) error
 
 	mutex   sync.Mutex
 	indexes map[uint32]uint64
 }
 
 func newPositionStore(profileDirectory string) *positionStore {
-	s := &positionStore{indexes: map[uint32]uint64{}}
+	s := &positionStore{indexes: map[uint32]uint64{}, syncDirectory: statedir.SyncDirectory}
 	s.isReadOnly = sync.OnceValue(func() bool { return s.directory != "" && !profile.IsWritable(s.directory) })
 	if profileDirectory != "" {
 		s.directory = filepath.Join(profileDirectory, profile.PositionsDirectory)
@@ -49,12 +53,22 @@ func (s *positionStore) mergeFiles() {
 		if _, err := fmt.Sscanf(entry.Name(), "%d-%d", &group, &index); err != nil {
 			continue
 		}
-		if previous, ok := found[group]; ok {
+		if previous, ok := found[group]; ok && s.syncFiles() == nil {
 			_ = os.Remove(s.getPath(group, min(previous, index))) // An outdated file is harmless.
 		}
 		found[group] = max(found[group], index)
 		s.indexes[group] = max(s.indexes[group], index)
 	}
+}
+
+// syncFiles makes the position files and their directory survive a power loss, where directories can be synced.
+func (s *positionStore) syncFiles() error {
+	for _, directory := range []string{s.directory, filepath.Dir(s.directory)} {
+		if err := s.syncDirectory(directory); err != nil && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
+	return nil
 }
 
 // dropAbandonedPositions forgets the positions of a restore that was undone, which no replica will reach.
@@ -86,12 +100,15 @@ func (s *positionStore) recordPositions(positions []*pb.Position) error {
 			paths = append(paths, s.getPath(position.GetGroup(), position.GetIndex()))
 		}
 	}
-	if s.directory == "" || len(paths) == 0 {
+	if s.directory == "" || len(positions) == 0 {
 		return nil
 	}
 	err := os.MkdirAll(s.directory, 0o700)
 	for i := 0; i < len(paths) && err == nil; i++ {
 		err = os.WriteFile(paths[i], nil, 0o600)
+	}
+	if err == nil {
+		err = s.syncFiles() // Also without paths: another process may not have synced its greater position yet.
 	}
 	if err != nil && profile.IsWritable(s.directory) {
 		return fmt.Errorf("the change is committed, but the profile cannot record it, so the next lookup may not show it yet: %w", err)

@@ -1,12 +1,33 @@
 package client
 
 import (
+	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
+
+func TestPositionIsSyncedBeforeTheWriteReturns(t *testing.T) {
+	store, syncedPaths := newPositionStore(t.TempDir()), map[string]bool{}
+	store.syncDirectory = func(directory string) error {
+		entries, err := os.ReadDir(directory)
+		for _, entry := range entries {
+			syncedPaths[filepath.Join(directory, entry.Name())] = true
+		}
+		return err
+	}
+	require.NoError(t, store.recordPositions([]*pb.Position{{Group: 1, Index: 7}}))
+	require.Equal(t, map[string]bool{store.directory: true, store.getPath(1, 7): true}, syncedPaths)
+
+	store.syncDirectory = func(string) error { return syscall.EIO }
+	require.ErrorIs(t, store.recordPositions([]*pb.Position{{Group: 1, Index: 9}}), syscall.EIO)
+	store.getConsistency()
+	require.FileExists(t, store.getPath(1, 7))
+}
 
 func TestLookupIncludesTheWritesOfAnotherProcess(t *testing.T) {
 	directory := t.TempDir()
