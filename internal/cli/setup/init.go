@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -38,9 +39,6 @@ func newInitCommand(environment *command.Environment) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			plan, err := flags.planInstallation(environment, siteName)
-			if err == nil {
-				err = plan.requireEmptyState()
-			}
 			if err != nil {
 				return err
 			}
@@ -48,8 +46,8 @@ func newInitCommand(environment *command.Environment) *cobra.Command {
 				FederationId: strings.ToLower(rand.Text()), Sites: []*pb.Site{plan.site}, IndexShardCount: shardCount,
 				RepairGracePeriodNs: int64(gracePeriod), RetentionPeriodNs: int64(retentionPeriod),
 			}
-			if err := createFederation(plan, founding); err != nil {
-				return errors.Join(err, plan.eraseState(), eraseLabels(plan.store, founding.FederationId))
+			if err := initializeSite(plan, founding); err != nil {
+				return err
 			}
 			return environment.PrintResult(map[string]any{"federation_id": founding.FederationId, "site": siteName, "config_files": plan.getConfigPaths()},
 				fmt.Sprintf("Created a federation with site %s. %s", siteName, plan.formatNextSteps()))
@@ -75,25 +73,52 @@ func eraseLabels(store *config.Node, federationID string) (err error) {
 	return err
 }
 
+// initializeSite can be repeated after a failure or an interruption.
+func initializeSite(plan *installation, founding *pb.Directory) error {
+	isComplete, err := plan.recoverInit(founding)
+	if err != nil {
+		return err
+	}
+	if !isComplete {
+		if err := plan.requireEmptyState(); err != nil {
+			return err
+		}
+		if err := createFederation(plan, founding); err != nil {
+			return errors.Join(err, plan.removePendingInit(), plan.eraseState(), eraseLabels(plan.store, founding.FederationId))
+		}
+	}
+	return plan.removePendingInit()
+}
+
+func newCreationCommand(founding *pb.Directory) *pb.MembershipCommand {
+	return &pb.MembershipCommand{Command: &pb.MembershipCommand_CreateFederation{CreateFederation: founding}}
+}
+
+// previewDirectory validates founding in a trial run, and returns the directory to cache. Its version is 0, so
+// the replica's own replaces it.
+func previewDirectory(founding *pb.Directory) (*pb.Directory, error) {
+	trial, entry := kv.NewMemory(), kv.LogEntry{TimeNanos: time.Now().UnixNano(), Version: version.Supported}
+	if _, err := membership.Apply(trial, entry, newCreationCommand(proto.CloneOf(founding))); err != nil {
+		return nil, err
+	}
+	return membership.GetDirectory(trial)
+}
+
 func createFederation(plan *installation, founding *pb.Directory) error {
 	authority, err := identity.NewAuthority(plan.site.Name)
 	if err != nil {
 		return err
 	}
 	plan.site.CaCertificate = authority.GetCertificate().Raw
-	creation := &pb.MembershipCommand{Command: &pb.MembershipCommand_CreateFederation{CreateFederation: founding}}
-	// A trial run validates the command and yields the directory to cache. Its version is 0, so
-	// the replica's own replaces it.
-	trial := kv.NewMemory()
-	if _, err := membership.Apply(trial, kv.LogEntry{TimeNanos: time.Now().UnixNano(), Version: version.Supported}, creation); err != nil {
-		return err
-	}
-	directory, err := membership.GetDirectory(trial)
+	directory, err := previewDirectory(founding)
 	if err != nil {
 		return err
 	}
-	encoded, err := membership.EncodeCommand(creation)
+	encoded, err := membership.EncodeCommand(newCreationCommand(founding))
 	if err != nil {
+		return err
+	}
+	if err := plan.savePendingInit(founding, false); err != nil {
 		return err
 	}
 	if err := labelDisks(directory, plan.store, nil); err != nil {
@@ -110,6 +135,9 @@ func createFederation(plan *installation, founding *pb.Directory) error {
 	}
 	if err := consensus.Bootstrap(replica, [][]byte{encoded}); err != nil {
 		return fmt.Errorf("create the metadata replica: %w", err)
+	}
+	if err := plan.savePendingInit(founding, true); err != nil {
+		return err
 	}
 	return plan.writeFiles(authority, directory)
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
@@ -118,24 +119,37 @@ func isInstalled(configPath string, node *config.Node) bool {
 	return configError == nil || credentialsError == nil
 }
 
+func (i *installation) listStateDirectories() (directories []string) {
+	for _, node := range i.getNodes() {
+		directories = slices.Concat(directories, node.StateDirectories, node.SpareDirectories)
+	}
+	return directories
+}
+
 // requireEmptyState refuses disks that hold the state of any site.
 func (i *installation) requireEmptyState() error {
-	for _, node := range i.getNodes() {
-		for _, directory := range slices.Concat(node.StateDirectories, node.SpareDirectories) {
-			if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-				return errcode.New(errcode.Conflict, "%q holds the keys or metadata of a site; use other disks, or erase them if that site is no longer needed", directory)
-			}
+	for _, directory := range i.listStateDirectories() {
+		if holdsState(directory) {
+			return errcode.New(errcode.Conflict, "%q holds the keys or metadata of a site; use other disks, or erase them if that site is no longer needed", directory)
 		}
 	}
 	return nil
 }
 
+// holdsState ignores what an interrupted first write leaves: directories, and the temporary files of statedir.
+func holdsState(directory string) bool {
+	return fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+		if path == "." || err == nil && (entry.IsDir() || strings.HasPrefix(entry.Name(), ".partial-")) {
+			return nil
+		}
+		return fs.ErrExist
+	}) != nil
+}
+
 // eraseState undoes a failed installation whose state directories were empty.
 func (i *installation) eraseState() (err error) {
-	for _, node := range i.getNodes() {
-		for _, directory := range slices.Concat(node.StateDirectories, node.SpareDirectories) {
-			err = errors.Join(err, os.RemoveAll(directory))
-		}
+	for _, directory := range i.listStateDirectories() {
+		err = errors.Join(err, os.RemoveAll(directory))
 	}
 	return err
 }
