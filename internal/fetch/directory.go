@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch/descriptors"
 	"github.com/fedstore/fedstore/internal/fetch/destination"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -42,7 +43,8 @@ type DirectoryRequest struct {
 	// PreserveModes ignores the umask, which otherwise applies to the entries of a project.
 	PreserveModes bool
 	Counters      *Counters
-	// ReportRecheck, if set, is called when the project has changed. Earlier reports are then void.
+	// ReportRecheck, if set, is called when the project has changed, or space has been reclaimed.
+	// Earlier reports are then void.
 	ReportRecheck func(error)
 	// ReportLeftover, if set, is called, concurrently, for each entry of a project's directories that the
 	// fetched version lacks and that the fetch did not write.
@@ -97,7 +99,11 @@ func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) (
 		}
 		err = d.fetchVersion(ctx)
 		output = d.output
-		if !isOvertaken(err) || recheckCount == maxRecheckCount {
+		canRetry := isOvertaken(err)
+		if destination.IsFull(err) && d.tree != nil {
+			canRetry, err = d.reclaimSpace(ctx, err)
+		}
+		if !canRetry || recheckCount == maxRecheckCount {
 			break
 		}
 		request.Counters.resetListing()
@@ -169,10 +175,14 @@ func (d *directoryFetch) openTree(ctx context.Context) (err error) {
 			Overwrite: d.request.Overwrite, AppliesUmask: isProject && !d.request.PreserveModes, RecordsWrites: isProject,
 			LockTimeout: d.timeout, Progress: d.progress,
 		})
+		if err == nil && d.source == SourceDurable {
+			d.output.LoadReceipts(getQueryID(d.query))
+		}
 	}
 	if err == nil && d.tree == nil {
 		options := destination.TreeOptions{
 			Path: d.query.GetPath(), IsFiltered: d.filter.isFiltered(), ReportFailure: d.reportPathFailure,
+			ReportWarning: d.request.ReportWarning,
 		}
 		if isProject {
 			options.ReportLeftover = d.request.ReportLeftover
@@ -272,7 +282,8 @@ func (j *job) sharesStripe(next *pb.Entry) bool {
 
 // startJob runs d.next as soon as there is room for it.
 func (d *directoryFetch) startJob(ctx context.Context) error {
-	started, weight := d.next, min(max(d.nextWeight, maxActiveWeight/maxActiveJobCount), maxActiveWeight)
+	jobCount := int64(min(maxActiveJobCount, descriptors.MaxJobCount))
+	started, weight := d.next, min(max(d.nextWeight, maxActiveWeight/jobCount), maxActiveWeight)
 	if err := d.active.Acquire(ctx, weight); err != nil {
 		return err
 	}

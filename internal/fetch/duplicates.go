@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 
 	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -22,6 +23,9 @@ type original struct {
 	path   []byte
 	// finished is closed when the file is complete or has failed.
 	finished <-chan struct{}
+	copyID   uint64
+	// hasFailed is valid once finished is closed.
+	hasFailed bool
 }
 
 // originalTable finds files whose content an earlier file of the fetch has. It remembers
@@ -56,16 +60,22 @@ func (t *originalTable) findOriginal(f *file, finished <-chan struct{}) *origina
 	if t.originals == nil {
 		t.originals = cache.New[content.Hash, *original](maxOriginalCount)
 	}
-	t.originals.Set(hash, &original{parent: f.parent, path: f.entry.GetPath(), finished: finished})
+	f.asOriginal = &original{parent: f.parent, path: f.entry.GetPath(), finished: finished, copyID: getCopyID(f.entry)}
+	t.originals.Set(hash, f.asOriginal)
 	return nil
 }
 
 // copyDuplicate completes f from the local copy of its original, and reports whether it could. The
-// listing that named f was authorized, as for a skipped file.
+// listing that named f was authorized, as for a skipped file. A present f needs only that its durable copy has been read.
 func (d *directoryFetch) copyDuplicate(ctx context.Context, f *file) bool {
 	<-f.original.finished
+	if f.output.IsPresent {
+		return !f.original.hasFailed && f.original.copyID == getCopyID(f.entry)
+	}
 	// The transfer that follows a failure reports any cause that persists.
-	if f.output.CopyFrom(ctx, f.original.parent, f.original.path) != nil {
+	if err := f.output.CopyFrom(ctx, f.original.parent, f.original.path); errors.Is(err, destination.ErrNoSource) {
+		return false
+	} else if err != nil {
 		f.output.Discard()
 		f.clearBlocks()
 		return false

@@ -22,6 +22,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch/descriptors"
 	"github.com/fedstore/fedstore/internal/fetch/stripereader"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/network/keyclient"
@@ -29,6 +30,9 @@ import (
 
 // maxSilence is the time without a byte after which a request is abandoned and retried.
 const maxSilence = 10 * time.Second
+
+// pageReadSocketCount estimates the stores that the read of a stripe's pages asks.
+const pageReadSocketCount = 4
 
 // PageStream is the reply of Catalog.ResolveFetch.
 type PageStream interface {
@@ -75,6 +79,10 @@ type Engine struct {
 	smallReads *semaphore.Weighted
 	// readAheadMemory bounds the buffers of range reads, in bytes.
 	readAheadMemory *semaphore.Weighted
+	// originSockets and pageSockets have one unit for each request to an origin, and each read of a stripe's pages.
+	originSockets, pageSockets *semaphore.Weighted
+	// wrapSink, if set, injects faults of the output directory.
+	wrapSink func(sink) sink
 	// seedRequests holds the requests for pack seeds that are in progress.
 	seedRequests singleflight.Group
 	// seedGrantedName is the name of the latest request for a pack seed, or nil if it was refused.
@@ -88,6 +96,8 @@ type Engine struct {
 func NewEngine(federation Federation, timeout time.Duration) *Engine {
 	return &Engine{
 		federation: federation, timeout: timeout, stripes: stripereader.New(),
+		originSockets:   semaphore.NewWeighted(int64(descriptors.MaxOriginSocketCount)),
+		pageSockets:     semaphore.NewWeighted(int64(max(descriptors.MaxPageSocketCount/pageReadSocketCount, 1))),
 		readAheadMemory: semaphore.NewWeighted(math.MaxInt64),
 		smallReads:      semaphore.NewWeighted(smallReadCapacity), agents: map[agentID]*agentState{},
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
-	"github.com/fedstore/fedstore/internal/fetch/destination"
 )
 
 // maxDenialRetryCount bounds the passes without progress that repeat a denied fragment read. A store
@@ -107,10 +106,10 @@ func (j *job) removeFinishedFiles() {
 	})
 }
 
-// failFile keeps the partial file only if a later fetch can resume it, and the disk has room for it.
+// failFile keeps the partial file if a later fetch can resume it, or an earlier one wrote it, perhaps from another source.
 func (j *job) failFile(f *file, err error) {
 	code := errcode.Get(err)
-	if (code == errcode.Unavailable || code == errcode.Other || isOvertaken(err)) && !destination.IsFatal(err) {
+	if code == errcode.Unavailable || code == errcode.Other || isOvertaken(err) || f.hasEarlierBlocks {
 		f.sink.Suspend()
 	} else {
 		f.sink.Discard()

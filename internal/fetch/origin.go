@@ -245,6 +245,10 @@ func recordOriginError(files []*file, err error) {
 func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBatch, share *flowwindow.Share, idleTimeout time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	if err := j.originSockets.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer j.originSockets.Release(1)
 	reader := &timedReader{agent: agent, transfer: j.transfer, timeout: idleTimeout, cancel: cancel}
 	reader.startTimer()
 	defer reader.stopTimer()

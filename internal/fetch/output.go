@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/fetch/destination"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
@@ -26,12 +27,16 @@ type outputState struct {
 	parent *destination.Directory
 	// original is set if an earlier file of the fetch has the same content.
 	original *original
+	// asOriginal is set if later files of the fetch may have this one as their original.
+	asOriginal *original
 	// output is nil until the file is prepared, and after it has failed.
 	output       *destination.File
 	attemptIndex int
 	// presentSize is the number of bytes that an interrupted fetch has written.
 	presentSize uint64
-	needsRetry  bool
+	// hasEarlierBlocks is set if an interrupted fetch has written blocks, even if they do not count as present.
+	hasEarlierBlocks bool
+	needsRetry       bool
 }
 
 // writeFiles returns when each of files is on the disk, or has been reported as failed.
@@ -39,7 +44,7 @@ func (d *directoryFetch) writeFiles(ctx context.Context, j *job, files []*file) 
 	for len(files) > 0 {
 		pending := d.prepareFiles(ctx, files)
 		var unlock func()
-		for waitCount := 0; unlock == nil && len(pending) > 0 && waitCount < maxAttemptCount; waitCount++ {
+		for waitCount := 0; unlock == nil && slices.ContainsFunc(pending, (*file).isAbsent) && waitCount < maxAttemptCount; waitCount++ {
 			if unlock = d.tree.LockFiles(ctx, files[0].entry.GetPath()); unlock == nil {
 				pending = d.prepareFiles(ctx, pending)
 			}
@@ -57,6 +62,8 @@ func (d *directoryFetch) writeFiles(ctx context.Context, j *job, files []*file) 
 			}
 			if err := f.output.Wait(); err != nil {
 				d.reportFailure(f, err)
+			} else if d.needsCopyCheck(f.output) {
+				d.countFile(f.getSize(), true)
 			}
 		}
 		if unlock != nil {
@@ -66,7 +73,7 @@ func (d *directoryFetch) writeFiles(ctx context.Context, j *job, files []*file) 
 	}
 }
 
-// prepareFiles returns those of files that must be written.
+// prepareFiles returns those of files that must be written, or whose durable copy must be read.
 func (d *directoryFetch) prepareFiles(ctx context.Context, files []*file) []*file {
 	var nextIndex atomic.Int64
 	var workers sync.WaitGroup
@@ -78,7 +85,19 @@ func (d *directoryFetch) prepareFiles(ctx context.Context, files []*file) []*fil
 		})
 	}
 	workers.Wait()
-	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.output == nil || f.output.IsPresent })
+	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool {
+		return f.output == nil || f.output.IsPresent && (!d.needsCopyCheck(f.output) || f.missingCount == 0)
+	})
+}
+
+func (f *file) isAbsent() bool { return !f.output.IsPresent }
+
+func (d *directoryFetch) countFile(size uint64, isSkipped bool) {
+	d.counters.FileCount.Add(1)
+	d.counters.TotalBytes.Add(size)
+	if isSkipped {
+		d.counters.SkippedCount.Add(1)
+	}
 }
 
 func (d *directoryFetch) prepareFile(ctx context.Context, f *file) {
@@ -90,18 +109,27 @@ func (d *directoryFetch) prepareFile(ctx context.Context, f *file) {
 		return
 	}
 	size := f.entry.GetFile().GetSize()
+	var firstReceipt uint64
+	if d.source == SourceDurable {
+		firstReceipt = getFirstReceipt(f.entry)
+	}
 	output, err := f.parent.Prepare(ctx, destination.Request{
 		Path: f.entry.GetPath(), Version: f.entry.GetFile(), IsPrivate: f.attemptIndex >= sharedAttemptCount,
 		ReportPresent: func(blockIndex uint64) {
-			f.markReceived(blockIndex)
-			f.presentSize += content.BlockSize
+			f.hasEarlierBlocks = true
+			if d.source != SourceDurable || d.tree.HasReceipt(firstReceipt+blockIndex) {
+				f.markReceived(blockIndex)
+				f.presentSize += content.BlockSize
+			}
 		},
 		ReportDurable: func(output *destination.File) {
-			d.counters.FileCount.Add(1)
-			d.counters.TotalBytes.Add(size)
+			if d.needsCopyCheck(output) {
+				return
+			}
 			// The listing that named a skipped file was itself authorized.
-			if output.IsPresent && !output.IsOwn {
-				d.counters.SkippedCount.Add(1)
+			isSkipped := output.IsPresent && !output.IsOwn
+			d.countFile(size, isSkipped)
+			if isSkipped {
 				d.counters.PresentBytes.Add(size)
 			}
 		},
@@ -111,6 +139,19 @@ func (d *directoryFetch) prepareFile(ctx context.Context, f *file) {
 		return
 	}
 	f.output, f.sink = output, output
+	if d.wrapSink != nil {
+		f.sink = d.wrapSink(f.sink)
+	}
+	if d.needsCopyCheck(output) {
+		f.sink = discardSink{}
+		for blockIndex := range f.endBlock {
+			if d.tree.HasReceipt(firstReceipt+blockIndex) && f.markReceived(blockIndex) {
+				d.counters.PresentBytes.Add(size)
+			}
+		}
+	} else if d.source == SourceDurable {
+		f.sink = receiptSink{sink: f.sink, tree: d.tree, firstReceipt: firstReceipt}
+	}
 }
 
 func (d *directoryFetch) reportFailure(f *file, err error) {
@@ -122,6 +163,12 @@ func (d *directoryFetch) reportFailure(f *file, err error) {
 	f.attemptIndex++
 	f.needsRetry = isContended && f.attemptIndex < maxAttemptCount
 	if !f.needsRetry {
+		if f.asOriginal != nil {
+			f.asOriginal.hasFailed = true
+		}
+		if errcode.Get(err) == errcode.Unavailable && !f.entry.GetIsCopyLost() {
+			d.tree.RetainReceipts()
+		}
 		f.parent.RecordFailure(f.entry.GetPath(), f.entry.GetFile())
 		d.reportPathFailure(f.entry.GetPath(), err)
 	}

@@ -167,7 +167,13 @@ func (j *job) loadPages(pages []*nodeRead) {
 	running.SetLimit(maxConcurrentPageStripeCount)
 	for _, task := range plan.tasks {
 		task.bypassesWindow = true
-		running.Go(task.runTask)
+		running.Go(func() error {
+			if err := j.pageSockets.Acquire(j.ctx, 1); err != nil {
+				return err
+			}
+			defer j.pageSockets.Release(1)
+			return task.runTask()
+		})
 	}
 	_ = running.Wait()
 }

@@ -94,7 +94,7 @@ func TestOutputDirectory(t *testing.T) {
 		"shared-locks": testSharedLocks, "local-locks": testLocalLocks, "power-loss": testPowerLoss,
 		"lost-writeback": testLostWriteback, "failed-sync": testFailedSync, "full": testFullDestination,
 		"folded-case": testFoldedCase, "modes": testModes, "types": testTypeChanges, "overtaken": testOvertaken,
-		"subset": testSubset,
+		"subset": testSubset, "descriptors": testDescriptorLimit,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -218,8 +218,11 @@ func testFullDestination(t *testing.T, s *session) {
 	for _, path := range []string{"/large", ""} {
 		messages := string(s.RequireExit(t, 1, s.reader, "fetch", s.project+":"+s.collection+path, output).Stderr)
 		require.Equal(t, 1, strings.Count(messages, "no space left on device"), messages)
-		require.Empty(t, findTemporaryFiles(t, output))
+		require.Len(t, findTemporaryFiles(t, output), 1)
 	}
+	require.NoError(t, syscall.Mount("tmpfs", output, "tmpfs", syscall.MS_REMOUNT, "size=8m"))
+	s.fetchProject(0, output)
+	s.requireFetched(output)
 }
 
 func testFoldedCase(t *testing.T, s *session) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path"
@@ -16,8 +17,12 @@ import (
 // copyStepSize is the number of bytes that are copied between two reports of progress.
 const copyStepSize = 64 << 20
 
+// ErrNoSource means that CopyFrom could not open its source, and has changed nothing.
+var ErrNoSource = errors.New("the source of a local copy cannot be opened")
+
 // CopyFrom completes and commits a regular file with the content of sourcePath, a child of
-// sourceParent. It verifies the copy. After an error, the caller must call Discard before it writes blocks.
+// sourceParent. It verifies the copy. After an error, the caller must call Discard before it writes blocks,
+// unless the error is ErrNoSource.
 func (f *File) CopyFrom(ctx context.Context, sourceParent *Directory, sourcePath []byte) error {
 	var source *os.File
 	copyStep := f.copyRange
@@ -36,7 +41,7 @@ func (f *File) CopyFrom(ctx context.Context, sourceParent *Directory, sourcePath
 		return err
 	})
 	if err != nil {
-		return err
+		return errors.Join(ErrNoSource, err)
 	}
 	defer source.Close()
 	if f.hasManyBlocks() {
@@ -78,7 +83,7 @@ func (f *File) copySparseRange(source *os.File, offset, size int64) error {
 		if _, err := io.ReadFull(source, block); err != nil {
 			return err
 		}
-		if err := f.WriteBlock(uint64(offset/content.BlockSize), block); err != nil {
+		if err := f.writeContent(uint64(offset/content.BlockSize), block); err != nil {
 			return err
 		}
 	}

@@ -107,7 +107,12 @@ func (d *Directory) openInParent(parent *openDirectory, mode openMode) (*openDir
 		return open, err
 	}
 	d.isCreated = d.isCreated || d.tree.writeLog.hasEntry(createdDirectory, d.path, 0, time.Time{})
-	if err := d.restrictMode(open); err != nil {
+	allowedBits := fs.FileMode(d.version.GetMode()) &^ d.parent.clearedChildBits
+	if d.isCreated {
+		allowedBits = d.getIndexedMode()
+	}
+	forbiddenBits := (otherReadBits | otherSearchBits) &^ allowedBits
+	if err := d.tree.acceptRefusal(d.restrictMode(open), d.path, open.handle, forbiddenBits); err != nil {
 		open.closeDirectory()
 		return nil, fmt.Errorf("restrict directory %q to mode %04o: %w", d.path, d.version.GetMode(), err)
 	}
@@ -219,6 +224,9 @@ func (d *Directory) recordFailure(partialNames ...string) {
 }
 
 func (d *Directory) finishDirectory(open *openDirectory) error {
+	if d.parent == nil {
+		d.tree.endReceipts(true)
+	}
 	if err := d.checkDistinctNames(open); err != nil {
 		return err
 	}
@@ -230,8 +238,8 @@ func (d *Directory) finishDirectory(open *openDirectory) error {
 		return err
 	}
 	if d.version != nil {
-		// Another user's directory keeps its attributes. restrictMode has checked its mode.
-		err = ignoreError(d.setAttributes(open), fs.ErrPermission)
+		// Another user's directory keeps its attributes. openInParent has checked its mode.
+		err = d.tree.acceptRefusal(d.setAttributes(open), d.path, open.handle, 0)
 	}
 	d.tree.syncDirectory(d.path, handle, getDevice(open.info))
 	if d.parent == nil {

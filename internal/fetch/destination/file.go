@@ -88,6 +88,11 @@ func (f *File) classifyError(err error) error {
 
 // WriteBlock writes one verified block. In a file of several blocks, one of zeros becomes a hole.
 func (f *File) WriteBlock(blockIndex uint64, data []byte) error {
+	defer f.releaseExcessDescriptors()
+	return f.writeContent(blockIndex, data)
+}
+
+func (f *File) writeContent(blockIndex uint64, data []byte) error {
 	switch entryType := f.version.GetType(); {
 	case entryType == pb.EntryType_ENTRY_TYPE_SYMLINK && !f.hasManyBlocks():
 		return f.withParent(func(parent *openDirectory) error { return f.createSymlink(parent, string(data)) })
@@ -189,7 +194,7 @@ func (f *File) createSymlink(parent *openDirectory, target string) error {
 	}
 	// A link cannot be opened for an fsync.
 	f.tree.syncer.needsFinalSync.Store(true)
-	err := parent.setSymlinkTime(name, f.getModificationTime())
+	err := f.tree.acceptRefusal(parent.setSymlinkTime(name, f.getModificationTime()), f.path, parent.handle, 0)
 	if err == nil && f.replace {
 		err = f.renameToFinalName(parent, name)
 	}
@@ -210,6 +215,9 @@ func (f *File) Commit(ctx context.Context) error {
 		return f.classifyError(err)
 	}
 	if f.isResumed {
+		if err := f.openPartial(); err != nil {
+			return err
+		}
 		isCorrect, err := f.matchesStoredHash(ctx, f.partial)
 		if err != nil && ctx.Err() != nil {
 			return err
@@ -219,13 +227,16 @@ func (f *File) Commit(ctx context.Context) error {
 			return f.classifyError(cmp.Or(err, ErrResumeMismatch))
 		}
 	}
-	if err := f.withParent(f.finishPartial); err != nil {
-		f.Discard()
+	if err := f.withParent(f.finishAttributes); err != nil {
+		if !IsFull(err) {
+			f.Discard()
+		}
 		return err
 	}
 	f.removeMarkers()
 	partial, name := f.partial, f.partialName
 	f.partial, f.partialName, f.isResumed = nil, "", false
+	f.countOpenPartial(-1)
 	f.syncs.Add(1)
 	isPublished := false
 	f.tree.syncer.addItem(&syncItem{
@@ -238,7 +249,7 @@ func (f *File) Commit(ctx context.Context) error {
 		finish: func(err error) {
 			defer f.syncs.Done()
 			// After a failed writeback, the page cache has bytes that the disk lacks.
-			if !isPublished && (!errors.Is(err, ErrContended) || name != f.getSharedName()) {
+			if !isPublished && (!errors.Is(err, ErrContended) && !IsFull(err) || name != f.getSharedName()) {
 				f.removePartial(name)
 			}
 			f.finishFile(f.classifyError(err))

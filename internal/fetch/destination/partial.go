@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/fetch/descriptors"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
@@ -78,7 +79,15 @@ func (f *File) openPartial() error {
 			f.partialName = ""
 			return ErrContended
 		}
+		if err := f.restrictPartial(partial); err != nil {
+			_ = partial.Close()
+			if !f.isResumed {
+				_ = parent.removeStaleFile(f.partialName, true)
+			}
+			return err
+		}
 		f.partial = partial
+		f.countOpenPartial(1)
 		return nil
 	})
 }
@@ -137,11 +146,27 @@ func (f *File) renameToFinalName(parent *openDirectory, name string) error {
 	return parent.root.Rename(name, f.getName())
 }
 
+func (f *File) countOpenPartial(change int64) {
+	if f.hasManyBlocks() {
+		f.tree.openPartialCount.Add(change)
+	}
+}
+
+// releaseExcessDescriptors suspends f while too many files wait for further blocks, as after a store's failure.
+func (f *File) releaseExcessDescriptors() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.hasManyBlocks() && f.tree.openPartialCount.Load() > int64(descriptors.MaxPartialCount) {
+		f.Suspend()
+	}
+}
+
 // Suspend closes the partial file and keeps it, for a later WriteBlock or a later fetch.
 func (f *File) Suspend() {
 	f.closeMarkers()
 	if f.partial != nil {
 		_ = f.partial.Close() // Commit hashes what the disk has of a resumed file, which detects a lost write.
+		f.countOpenPartial(-1)
 		f.partial, f.isResumed, f.isExtended = nil, f.partialName != "", false
 	}
 }

@@ -20,10 +20,11 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/absolutepath"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch/descriptors"
 )
 
 // maxOpenDirectoryCount bounds the idle directories that stay open, at two descriptors each.
-const maxOpenDirectoryCount = 128
+var maxOpenDirectoryCount = min(max(descriptors.MaxDirectoryCount, 4), 128)
 
 // Options configure a Root.
 type Options struct {
@@ -55,7 +56,10 @@ type Root struct {
 	platform     platformState
 	syncer       *syncer
 	writeLog     *writeLog
+	receipts     receiptLog
 	hasTree      bool
+	// openPartialCount counts the open partial files of several blocks that are not committed.
+	openPartialCount atomic.Int64
 
 	mutex       sync.Mutex
 	directories map[*Directory]*openDirectory
@@ -96,6 +100,7 @@ func (r *Root) Close() error {
 	for _, open := range r.directories {
 		open.closeDirectory()
 	}
+	_ = r.receipts.file.Close() // It may be nil.
 	r.top.closeDirectory()
 	return err
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch/descriptors"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 
 // maxUnsyncedCount bounds the descriptors that wait for a sync in this process.
 var (
-	maxUnsyncedCount = max(min(getDescriptorLimit()/2, 16<<10), 1)
+	maxUnsyncedCount = min(descriptors.MaxUnsyncedCount, 16<<10)
 	unsyncedSlots    = semaphore.NewWeighted(int64(maxUnsyncedCount))
 )
 
@@ -38,7 +39,7 @@ var errFileSystemSync = errors.New("write the output file system to its disk")
 
 // IsFatal reports whether err concerns the whole output file system, so that other files would fail too.
 func IsFatal(err error) bool {
-	return isFull(err) || errors.Is(err, syscall.EROFS) || errors.Is(err, errFileSystemSync)
+	return IsFull(err) || errors.Is(err, syscall.EROFS) || errors.Is(err, errFileSystemSync)
 }
 
 // SyncFileSystem syncs the file system of path. It returns errors.ErrUnsupported except on Linux.
@@ -167,7 +168,7 @@ func (s *syncer) syncBatch(batch []*syncItem) {
 	}
 	var covered []*syncItem
 	var fsyncs errgroup.Group
-	fsyncs.SetLimit(maxFsyncCount)
+	fsyncs.SetLimit(min(maxFsyncCount, descriptors.MaxDirectoryCount))
 	for _, item := range batch {
 		if isLarge && s.trustsSyncfs && item.device == getDevice(s.top.info) || batchErr != nil {
 			covered = append(covered, item)

@@ -88,16 +88,14 @@ func setDescriptorTime(descriptor int, modificationTime time.Time) error {
 
 // setAttributes sets the mtime and mode of open.
 func (f *File) setAttributes(open *os.File, _ *openDirectory, _ string) error {
-	if err := setDescriptorTime(int(open.Fd()), f.getModificationTime()); err != nil {
-		return err
-	}
-	return open.Chmod(f.getMode())
+	timeErr := setDescriptorTime(int(open.Fd()), f.getModificationTime())
+	return wrapAttributeError(open.Chmod(f.getMode()), timeErr)
 }
 
 // finishPartial reports delayed write errors and sets the attributes. It keeps the lock.
 func (f *File) finishPartial(parent *openDirectory) error {
 	if descriptor := int(f.partial.Fd()); f.partialName == "" {
-		err := errors.Join(parent.correctMode(descriptor, uint32(f.getMode())),
+		err := wrapAttributeError(parent.correctMode(descriptor, uint32(f.getMode())),
 			setDescriptorTime(descriptor, f.getModificationTime()))
 		// A FUSE server that sets attributes by path finds none. The next attempt uses a named partial file.
 		if errors.Is(err, unix.ENOENT) {

@@ -16,10 +16,8 @@ func (*File) linkUnnamed(*openDirectory, *os.File) error     { return errors.Err
 
 // setAttributes sets the mtime and mode of the entry name of parent.
 func (f *File) setAttributes(_ *os.File, parent *openDirectory, name string) error {
-	if err := parent.root.Chtimes(name, time.Time{}, f.getModificationTime()); err != nil {
-		return err
-	}
-	return parent.root.Chmod(name, f.getMode())
+	timeErr := parent.root.Chtimes(name, time.Time{}, f.getModificationTime())
+	return wrapAttributeError(parent.root.Chmod(name, f.getMode()), timeErr)
 }
 
 // finishPartial syncs first, because a delayed write would change the mtime.

@@ -42,7 +42,8 @@ func getDevice(info fs.FileInfo) uint64 {
 	return uint64(info.Sys().(*syscall.Stat_t).Dev) //nolint:unconvert // Its type differs between systems.
 }
 
-func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+// IsFull reports whether err means that a disk or a quota is exhausted.
+func IsFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 // syncDescriptor accepts that some network file systems cannot sync a directory. Their server
 // commits each change to one before it replies.
@@ -51,12 +52,6 @@ func syncDescriptor(file *os.File, isDirectory bool) error {
 		return ignoreError(file.Sync(), unix.EINVAL, errors.ErrUnsupported)
 	}
 	return file.Sync()
-}
-
-func getDescriptorLimit() int {
-	limit := unix.Rlimit{Cur: 256}
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	return int(min(limit.Cur, 1<<20))
 }
 
 // getUmask prefers /proc, because umask(2) changes the mask for all threads.

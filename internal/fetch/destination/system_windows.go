@@ -12,10 +12,10 @@ func tryLock(*os.File, lockMode) lockState { return lockUnsupported }
 func isHardLinked(fs.FileInfo) bool        { return false }
 func isSparse(fs.FileInfo) bool            { return false }
 func getDevice(fs.FileInfo) uint64         { return 0 }
-func getDescriptorLimit() int              { return 8 << 10 }
 func getUmask() fs.FileMode                { return 0 }
 
-func isFull(err error) bool {
+// IsFull reports whether err means that a disk or a quota is exhausted.
+func IsFull(err error) bool {
 	return errors.Is(err, windows.ERROR_DISK_FULL) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL)
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -23,6 +24,8 @@ type TreeOptions struct {
 	IsFiltered bool
 	// ReportFailure is called for each directory that fails.
 	ReportFailure func(path []byte, err error)
+	// ReportWarning, if set, is called for the first entry that is written although its attributes cannot be set.
+	ReportWarning func(path []byte, err error)
 	// ReportLeftover, if set, is called for each entry beneath Path that the listing lacks, except
 	// directly in the output directory.
 	ReportLeftover func(path []byte)
@@ -42,14 +45,15 @@ type Tree struct {
 	// failedDirectories has, by path, the arguments of AddFailedEntry that are directories.
 	failedDirectories map[string]*pb.FileVersion
 	// syncs counts the directories that the syncer holds.
-	syncs sync.WaitGroup
+	syncs              sync.WaitGroup
+	hasReportedRefusal atomic.Bool
 }
 
 // NewTree starts a listing, after the previous Tree has been closed. Once ctx has ended, no directory
 // is finished.
 func (r *Root) NewTree(ctx context.Context, options TreeOptions) *Tree {
 	r.isExclusive.Store(r.wasEmpty && !r.hasTree)
-	r.hasTree = true
+	r.hasTree, r.receipts.isRetained = true, false
 	r.writeLog.beginListing()
 	t := &Tree{Root: r, ctx: ctx, treeOptions: options, failedDirectories: map[string]*pb.FileVersion{}}
 	t.topNode = &Directory{tree: t, path: ".", isCreated: r.wasAbsent}
@@ -172,6 +176,7 @@ func (t *Tree) EndListing() {
 
 // Close waits until the finished directories are on the disk, or have been reported as failed.
 func (t *Tree) Close() {
+	t.endReceipts(false)
 	t.syncer.requestFlush()
 	t.syncs.Wait()
 }

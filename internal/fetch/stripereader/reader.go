@@ -17,6 +17,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/fetch/descriptors"
 	"github.com/fedstore/fedstore/internal/fetch/flowwindow"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/peerhealth"
@@ -74,6 +75,8 @@ type Reader struct {
 	window *flowwindow.Window
 	// longRuns has one unit for each long run with chunks that the window has not admitted.
 	longRuns *semaphore.Weighted
+	// sockets has one unit for each group of each admitted chunk, which may ask all of them.
+	sockets *semaphore.Weighted
 	// stores is keyed by address, and latency covers all of them.
 	stores  peerhealth.Table
 	latency peerhealth.Latency
@@ -81,7 +84,10 @@ type Reader struct {
 
 // New returns a Reader.
 func New() *Reader {
-	return &Reader{window: flowwindow.New(windowOptions), longRuns: semaphore.NewWeighted(maxLongRunCount)}
+	return &Reader{
+		window: flowwindow.New(windowOptions), longRuns: semaphore.NewWeighted(maxLongRunCount),
+		sockets: semaphore.NewWeighted(int64(descriptors.MaxBlockSocketCount)),
+	}
 }
 
 // stripeRead is the state of one call of Read.
@@ -152,9 +158,22 @@ func (s *stripeRead) acquireLongRun(ctx context.Context) (isAcquired bool) {
 	return s.reader.longRuns.Acquire(ctx, 1) == nil
 }
 
+func (s *stripeRead) getSocketCount() int64 {
+	return int64(min(len(s.Stripe.GetGroups()), descriptors.MaxBlockSocketCount))
+}
+
+// acquireShare also acquires getSocketCount sockets.
 func (s *stripeRead) acquireShare(ctx context.Context, next *chunk) (*flowwindow.Share, error) {
 	defer s.reader.window.WatchProgress(s.ReportProgress)()
-	return s.reader.window.Acquire(ctx, int64(next.weight))
+	share, err := s.reader.window.Acquire(ctx, int64(next.weight))
+	if err == nil {
+		err = s.reader.sockets.Acquire(ctx, s.getSocketCount())
+	}
+	if err != nil {
+		share.Release()
+		return nil, err
+	}
+	return share, nil
 }
 
 // startChunks starts each chunk of a run as soon as the window admits it, until ctx ends.
@@ -173,6 +192,9 @@ func (s *stripeRead) startChunks(ctx context.Context, chunks []*chunk) {
 		}
 		s.running.Go(func() {
 			defer share.Release()
+			if share != nil {
+				defer s.reader.sockets.Release(s.getSocketCount())
+			}
 			if err := s.readChunk(ctx, next, share); err != nil {
 				s.abort(err)
 			}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -96,11 +98,13 @@ func (d *Dialer) getBulkPool(target Target) (*http.Transport, error) {
 	if d.bulkPools[target] == nil {
 		d.bulkPools[target] = &http.Transport{
 			DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				d.closeExcessConnections()
 				secure, err := d.dialTLS(ctx, target, protocolBulk)
 				if err != nil {
 					return nil, err
 				}
-				return uploadConnection{secure}, nil
+				d.bulkConnectionCount.Add(1)
+				return &uploadConnection{secure, sync.OnceFunc(func() { d.bulkConnectionCount.Add(-1) })}, nil
 			},
 			DisableCompression:  true,
 			MaxIdleConnsPerHost: maxIdleConnectionCount,
@@ -110,8 +114,29 @@ func (d *Dialer) getBulkPool(target Target) (*http.Transport, error) {
 	return d.bulkPools[target], nil
 }
 
+// closeExcessConnections closes the idle bulk connections once all take a quarter of the process's descriptors.
+func (d *Dialer) closeExcessConnections() {
+	if d.bulkConnectionCount.Load() < int64(getConnectionCapacity()/2) {
+		return
+	}
+	d.mutex.RLock()
+	pools := slices.Collect(maps.Values(d.bulkPools))
+	d.mutex.RUnlock()
+	for _, pool := range pools {
+		pool.CloseIdleConnections()
+	}
+}
+
 // uploadConnection makes net/http write a request body in batches, and not 32 KiB at a time.
-type uploadConnection struct{ net.Conn }
+type uploadConnection struct {
+	net.Conn
+	reportClose func()
+}
+
+func (c uploadConnection) Close() error {
+	defer c.reportClose()
+	return c.Conn.Close()
+}
 
 func (c uploadConnection) ReadFrom(source io.Reader) (int64, error) { return copyInBatches(c, source) }
 

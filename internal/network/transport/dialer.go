@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -58,6 +59,9 @@ type Dialer struct {
 	proxy       Proxy
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
+
+	// bulkConnectionCount includes the idle connections.
+	bulkConnectionCount atomic.Int64
 
 	mutex          sync.RWMutex
 	rpcConnections map[laneKey]*grpc.ClientConn
