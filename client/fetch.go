@@ -56,8 +56,8 @@ type FetchOptions struct {
 	Overwrite bool
 	// PreserveModes ignores the umask, which otherwise applies to the entries of a project.
 	PreserveModes bool
-	// ReportRecheck, if set, is called when an update overtakes the fetch of a project. Every entry is
-	// then checked against the new version, and the earlier failures and leftovers are void.
+	// ReportRecheck, if set, is called when an update overtakes the fetch of a project, or stale partial
+	// files have been removed from a full disk. Every entry is then checked again, and the earlier failures and leftovers are void.
 	ReportRecheck func(error)
 	// ReportLeftover, if set, is called, concurrently, for each entry in a fetched directory of a project
 	// that the version lacks and that this call did not write.
@@ -70,7 +70,7 @@ type FetchOptions struct {
 	// call may be concurrent with the other callbacks.
 	ReportFallback func(error)
 	// ReportWarning, if set, is called for each entry of a snapshot whose copy has been released, and for the
-	// first that was saved without a snapshot.
+	// first that was saved without a snapshot, and the first whose mode or mtime cannot be set.
 	ReportWarning func(FileFailure)
 }
 

@@ -73,6 +73,13 @@ func isSuccess(result attempt) bool { return result.err == nil }
 func (r *run) fetchTree(site, target, subdirectory string, flags ...string) attempt {
 	directory := r.t.TempDir()
 	result := r.runAttempt(site, 0, append([]string{"fetch", target, directory}, flags...)...)
+	if result.err != nil {
+		// A durable fetch that can be resumed keeps its receipts.
+		receiptPaths, _ := filepath.Glob(filepath.Join(directory, ".fedstore-0000000000000000-*.partial"))
+		for _, receiptPath := range receiptPaths {
+			_ = os.Remove(receiptPath) // readOutput reports a file that remains.
+		}
+	}
 	var err error
 	result.tree, err = readOutput(directory, subdirectory)
 	if err = errors.Join(err, os.RemoveAll(directory)); err != nil {

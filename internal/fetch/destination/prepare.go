@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pagecache"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
@@ -143,7 +144,7 @@ func (f *File) inspectContent(ctx context.Context, parent *openDirectory, info f
 // matchesStoredHash hashes what the disk has of file. After a failed writeback, the page cache keeps
 // the bytes that were lost, and a later fsync succeeds.
 func (f *File) matchesStoredHash(ctx context.Context, file *os.File) (bool, error) {
-	if err := evictCachedPages(file); err != nil {
+	if err := pagecache.EvictPages(file); err != nil {
 		return false, err
 	}
 	return f.matchesHash(ctx, file)

@@ -181,19 +181,6 @@ func startWriteback(file *os.File) {
 	}
 }
 
-// evictCachedPages writes the dirty pages of file, and makes the next read go to the disk.
-func evictCachedPages(file *os.File) error {
-	err := unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) {
-		err = unix.Fsync(int(file.Fd()))
-	}
-	if err != nil {
-		return os.NewSyscallError("sync_file_range", err)
-	}
-	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
-	return nil
-}
-
 // trustsSyncfs reports whether syncfs makes every file durable and reports failed writebacks,
 // which it does from Linux 5.8 on. Overlay, FUSE and network file systems do not promise that.
 func trustsSyncfs(directory *os.File) bool {

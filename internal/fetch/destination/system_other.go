@@ -46,6 +46,5 @@ func (d *openDirectory) renameExclusive(oldName, newName string) error {
 func preallocateSpace(*os.File, int64, int64) {}
 func punchHole(*os.File, int64, int64)        {}
 func startWriteback(*os.File)                 {}
-func evictCachedPages(*os.File) error         { return nil }
 func trustsSyncfs(*os.File) bool              { return false }
 func syncFileSystem(*os.File) error           { return errors.ErrUnsupported }
