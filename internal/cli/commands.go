@@ -19,5 +19,6 @@ var commandSets = []func(*cobra.Command, *command.Environment){
 	operator.AddCommands,
 	recovery.AddCommands,
 	setup.AddCommands,
+	setup.AddRestoreCommands,
 	simulator.AddCommands,
 }

@@ -16,6 +16,7 @@ import (
 	v4 "github.com/aws/smithy-go/aws-http-auth/v4"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
@@ -41,7 +42,7 @@ func newLongLivedS3Client(t *testing.T, federation *simtest.Federation) s3Client
 	require.NoError(t, err)
 	client := s3Client{Endpoint: output.Endpoint, CertificatePEM: string(certificate)}
 	userName, _, _ := strings.Cut(sim.GetUser(ownerSite), "@")
-	client.AccessKeyID, client.SecretAccessKey = issuer.IssueKeys(userName, 0, time.Now().AddDate(90, 0, 0))
+	client.AccessKeyID, client.SecretAccessKey = issuer.IssueKeys(principal.Principal{Name: userName}, time.Now().AddDate(90, 0, 0))
 	return client
 }
 

@@ -573,9 +573,11 @@ func (x *SuspendedCollection) GetHasAgent() bool {
 }
 
 type PathRegion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Path   []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	// The core has refused to begin this recorded narrowing again.
+	Refusal       *Failure `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +624,13 @@ func (x *PathRegion) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *PathRegion) GetRefusal() *Failure {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
 }
 
 type DescribeCollectionRequest struct {
@@ -797,8 +806,10 @@ type RestoreRecordRequest struct {
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	// Begin the recorded narrowings again.
 	AppliesRegions bool `protobuf:"varint,2,opt,name=applies_regions,json=appliesRegions,proto3" json:"applies_regions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of the current History.
+	FirstIndex    uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreRecordRequest) Reset() {
@@ -843,6 +854,13 @@ func (x *RestoreRecordRequest) GetAppliesRegions() bool {
 		return x.AppliesRegions
 	}
 	return false
+}
+
+func (x *RestoreRecordRequest) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
 }
 
 type RestoreRecord struct {
@@ -941,11 +959,12 @@ const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.fedstore.v1.CollectionR\n" +
 	"collection\x12\x1b\n" +
-	"\thas_agent\x18\x02 \x01(\bR\bhasAgent\"8\n" +
+	"\thas_agent\x18\x02 \x01(\bR\bhasAgent\"h\n" +
 	"\n" +
 	"PathRegion\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"a\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12.\n" +
+	"\arefusal\x18\x03 \x01(\v2\x14.fedstore.v1.FailureR\arefusal\"a\n" +
 	"\x19DescribeCollectionRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -957,12 +976,14 @@ const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12!\n" +
 	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"=\n" +
 	"\x16CheckCollectionRequest\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\"_\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\"\x80\x01\n" +
 	"\x14RestoreRecordRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12'\n" +
-	"\x0fapplies_regions\x18\x02 \x01(\bR\x0eappliesRegions\"B\n" +
+	"\x0fapplies_regions\x18\x02 \x01(\bR\x0eappliesRegions\x12\x1f\n" +
+	"\vfirst_index\x18\x03 \x01(\x04R\n" +
+	"firstIndex\"B\n" +
 	"\rRestoreRecord\x121\n" +
 	"\aregions\x18\x01 \x03(\v2\x17.fedstore.v1.PathRegionR\aregions2\x84\x04\n" +
 	"\n" +
@@ -1012,7 +1033,8 @@ var file_fedstore_v1_suspension_proto_goTypes = []any{
 	(*CredentialRevocation)(nil),      // 19: fedstore.v1.CredentialRevocation
 	(*Project)(nil),                   // 20: fedstore.v1.Project
 	(*Collection)(nil),                // 21: fedstore.v1.Collection
-	(*Empty)(nil),                     // 22: fedstore.v1.Empty
+	(*Failure)(nil),                   // 22: fedstore.v1.Failure
+	(*Empty)(nil),                     // 23: fedstore.v1.Empty
 }
 var file_fedstore_v1_suspension_proto_depIdxs = []int32{
 	15, // 0: fedstore.v1.SuspensionCommand.actor:type_name -> fedstore.v1.Subject
@@ -1027,27 +1049,28 @@ var file_fedstore_v1_suspension_proto_depIdxs = []int32{
 	7,  // 9: fedstore.v1.RestoreStatus.collection:type_name -> fedstore.v1.SuspendedCollection
 	20, // 10: fedstore.v1.RestoreStatus.project:type_name -> fedstore.v1.Project
 	21, // 11: fedstore.v1.SuspendedCollection.collection:type_name -> fedstore.v1.Collection
-	8,  // 12: fedstore.v1.CollectionDetails.regions:type_name -> fedstore.v1.PathRegion
-	8,  // 13: fedstore.v1.RestoreRecord.regions:type_name -> fedstore.v1.PathRegion
-	5,  // 14: fedstore.v1.Suspension.GetRestoreStatus:input_type -> fedstore.v1.RestoreStatusRequest
-	9,  // 15: fedstore.v1.Suspension.DescribeCollection:input_type -> fedstore.v1.DescribeCollectionRequest
-	1,  // 16: fedstore.v1.Suspension.ConfirmSite:input_type -> fedstore.v1.ConfirmSiteRequest
-	2,  // 17: fedstore.v1.Suspension.ConfirmNames:input_type -> fedstore.v1.ConfirmNamesRequest
-	3,  // 18: fedstore.v1.Suspension.ApproveNames:input_type -> fedstore.v1.ApproveNamesRequest
-	11, // 19: fedstore.v1.Suspension.CheckCollection:input_type -> fedstore.v1.CheckCollectionRequest
-	12, // 20: fedstore.v1.RestoreRecords.ApplyRestoreRecord:input_type -> fedstore.v1.RestoreRecordRequest
-	6,  // 21: fedstore.v1.Suspension.GetRestoreStatus:output_type -> fedstore.v1.RestoreStatus
-	10, // 22: fedstore.v1.Suspension.DescribeCollection:output_type -> fedstore.v1.CollectionDetails
-	4,  // 23: fedstore.v1.Suspension.ConfirmSite:output_type -> fedstore.v1.ConfirmationResult
-	4,  // 24: fedstore.v1.Suspension.ConfirmNames:output_type -> fedstore.v1.ConfirmationResult
-	4,  // 25: fedstore.v1.Suspension.ApproveNames:output_type -> fedstore.v1.ConfirmationResult
-	22, // 26: fedstore.v1.Suspension.CheckCollection:output_type -> fedstore.v1.Empty
-	13, // 27: fedstore.v1.RestoreRecords.ApplyRestoreRecord:output_type -> fedstore.v1.RestoreRecord
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	22, // 12: fedstore.v1.PathRegion.refusal:type_name -> fedstore.v1.Failure
+	8,  // 13: fedstore.v1.CollectionDetails.regions:type_name -> fedstore.v1.PathRegion
+	8,  // 14: fedstore.v1.RestoreRecord.regions:type_name -> fedstore.v1.PathRegion
+	5,  // 15: fedstore.v1.Suspension.GetRestoreStatus:input_type -> fedstore.v1.RestoreStatusRequest
+	9,  // 16: fedstore.v1.Suspension.DescribeCollection:input_type -> fedstore.v1.DescribeCollectionRequest
+	1,  // 17: fedstore.v1.Suspension.ConfirmSite:input_type -> fedstore.v1.ConfirmSiteRequest
+	2,  // 18: fedstore.v1.Suspension.ConfirmNames:input_type -> fedstore.v1.ConfirmNamesRequest
+	3,  // 19: fedstore.v1.Suspension.ApproveNames:input_type -> fedstore.v1.ApproveNamesRequest
+	11, // 20: fedstore.v1.Suspension.CheckCollection:input_type -> fedstore.v1.CheckCollectionRequest
+	12, // 21: fedstore.v1.RestoreRecords.ApplyRestoreRecord:input_type -> fedstore.v1.RestoreRecordRequest
+	6,  // 22: fedstore.v1.Suspension.GetRestoreStatus:output_type -> fedstore.v1.RestoreStatus
+	10, // 23: fedstore.v1.Suspension.DescribeCollection:output_type -> fedstore.v1.CollectionDetails
+	4,  // 24: fedstore.v1.Suspension.ConfirmSite:output_type -> fedstore.v1.ConfirmationResult
+	4,  // 25: fedstore.v1.Suspension.ConfirmNames:output_type -> fedstore.v1.ConfirmationResult
+	4,  // 26: fedstore.v1.Suspension.ApproveNames:output_type -> fedstore.v1.ConfirmationResult
+	23, // 27: fedstore.v1.Suspension.CheckCollection:output_type -> fedstore.v1.Empty
+	13, // 28: fedstore.v1.RestoreRecords.ApplyRestoreRecord:output_type -> fedstore.v1.RestoreRecord
+	22, // [22:29] is the sub-list for method output_type
+	15, // [15:22] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_suspension_proto_init() }

@@ -1,8 +1,6 @@
 package principal
 
 import (
-	"math"
-
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -31,9 +29,10 @@ func VerifyNotRevoked(site *pb.Site, principal Principal) error {
 }
 
 // ClearUndoneGeneration gives principal generation 0, which every revocation covers, if its credentials were issued
-// in a history that directory does not continue: after a restore that was undone. math.MaxUint64 is no log index.
+// in a history that directory does not continue: after a restore that was undone. VerifyHistory makes this
+// unnecessary for the restores from federation version 4 on.
 func ClearUndoneGeneration(principal Principal, directory *pb.Directory) Principal {
-	if principal.Generation != math.MaxUint64 && raftgroup.IsUndoneIndex(principal.Generation, directory) {
+	if principal.Generation != AuthorityGeneration && raftgroup.IsUndoneIndex(principal.Generation, directory) {
 		principal.Generation = 0
 	}
 	return principal

@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -179,6 +180,9 @@ func (a *Authority) IssueAt(principal principal.Principal, key ed25519.PublicKey
 	subject := pkix.Name{Organization: []string{principal.Site}, OrganizationalUnit: []string{string(principal.Role)}, CommonName: principal.Name}
 	if principal.Generation > 0 {
 		subject.SerialNumber = strconv.FormatUint(principal.Generation, 10)
+	}
+	if history := principal.History.Encode(); history != nil {
+		subject.Locality = []string{hex.EncodeToString(history)}
 	}
 	return x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		Subject:     subject,

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
+	"encoding/hex"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -20,7 +22,8 @@ type Certificate struct {
 }
 
 // ParseCertificate parses a DER certificate whose subject has the site as its organization, the
-// role as its organizational unit, the name as its common name, and any generation as its serial number.
+// role as its organizational unit, the name as its common name, any generation as its serial number, and any
+// history as its locality.
 func ParseCertificate(encoded []byte) (*Certificate, error) {
 	parsed, err := x509.ParseCertificate(encoded)
 	if err != nil {
@@ -33,7 +36,9 @@ func ParseCertificate(encoded []byte) (*Certificate, error) {
 	}
 	holder := principal.Principal{Site: subject.Organization[0], Role: principal.Role(subject.OrganizationalUnit[0]), Name: subject.CommonName}
 	holder.Generation, err = strconv.ParseUint(cmp.Or(subject.SerialNumber, "0"), 10, 64)
-	if err := cmp.Or(err, validatePrincipal(holder)); err != nil {
+	history, historyErr := hex.DecodeString(strings.Join(subject.Locality, ""))
+	holder.History = principal.DecodeHistoryID(history)
+	if err := cmp.Or(err, historyErr, validatePrincipal(holder)); err != nil {
 		return nil, errcode.New(errcode.Denied, "certificate subject: %w", err)
 	}
 	return &Certificate{Certificate: parsed, Principal: holder, Key: key}, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 )
 
@@ -54,6 +55,17 @@ func (t *Trust) AbandonHistory(directory *pb.Directory) (err error) {
 	t.snapshot.Store(newTrustSnapshot(directory))
 	close(current.replaced)
 	return err
+}
+
+// VerifyNotRevoked returns errcode.Denied if the directory shows that a revocation or a restore has ended the
+// credentials of subject. It may precede their history, of which only a core can tell whether it was undone.
+func (t *Trust) VerifyNotRevoked(subject principal.Principal) error {
+	snapshot := t.snapshot.Load()
+	directory, site := snapshot.directory, snapshot.sites[subject.Site]
+	if subject.Generation > directory.GetVersion() {
+		return principal.VerifyNotRevoked(site, principal.ClearUndoneGeneration(subject, directory))
+	}
+	return principal.VerifyCredentials(directory, site, subject)
 }
 
 // IsAbandoned reports whether logIndex is of the history that AbandonHistory has left.

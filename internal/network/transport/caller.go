@@ -52,15 +52,15 @@ func (*caller) AuthType() string { return "fedstore" }
 // verifyCertificate checks the issuer and the validity period once for each authority of the site, and
 // revocations each time.
 func (c *caller) verifyCertificate(ctx context.Context) error {
-	subject := principal.ClearUndoneGeneration(c.certificate.Principal, c.trust.GetDirectory())
+	subject := c.certificate.Principal
 	site := c.trust.GetSite(subject.Site)
 	if verified := c.verifiedAuthority.Load(); verified != nil && bytes.Equal(*verified, site.GetCaCertificate()) {
-		return principal.VerifyNotRevoked(site, subject)
+		return c.trust.VerifyNotRevoked(subject)
 	}
 	err := c.trust.Verify(ctx, c.certificate)
 	if err == nil && site != nil {
 		c.verifiedAuthority.Store(&site.CaCertificate)
-		return principal.VerifyNotRevoked(site, subject)
+		return c.trust.VerifyNotRevoked(subject)
 	}
 	return err
 }

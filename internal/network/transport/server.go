@@ -59,6 +59,7 @@ type Server struct {
 	publicMethods map[string]bool
 	checkServing  func(fullMethodName string) error
 	checkCaller   CallerCheck
+	checkRequest  RequestCheck
 	orderCall     CallOrderer
 	relay         Relay
 	observer      Observer
@@ -110,6 +111,9 @@ func (s *Server) newRPCServer(limits rpcLimits) *grpc.Server {
 				return nil, err
 			}
 			defer release()
+			if err := s.BindRequestCheck(ctx, info.FullMethod)(request); err != nil {
+				return nil, err
+			}
 			return s.serveUnary(ctx, info.FullMethod, request, handler)
 		}),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
@@ -122,6 +126,7 @@ func (s *Server) newRPCServer(limits rpcLimits) *grpc.Server {
 				defer budgeted.releaseRequest()
 				stream = budgeted
 			}
+			stream = checkedStream{stream, s.BindRequestCheck(stream.Context(), info.FullMethod)}
 			return s.serveStream(service, stream, info.FullMethod, handler)
 		}),
 	}

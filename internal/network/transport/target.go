@@ -67,5 +67,8 @@ func GetStoreTarget(group *pb.Group) Target {
 
 // ToSubject encodes principal for an authorization request.
 func ToSubject(principal principal.Principal) *pb.Subject {
-	return &pb.Subject{Site: principal.Site, Role: string(principal.Role), Name: principal.Name, Generation: principal.Generation}
+	return &pb.Subject{
+		Site: principal.Site, Role: string(principal.Role), Name: principal.Name,
+		Generation: principal.Generation, HistoryId: principal.History.Encode(),
+	}
 }

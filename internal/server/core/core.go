@@ -25,6 +25,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/server/core/logwitness"
 	"github.com/fedstore/fedstore/internal/server/core/ordering"
+	"github.com/fedstore/fedstore/internal/server/core/suspension"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/state/access"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -66,6 +67,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	}
 	replica.Register(runtime.Server)
 	ordering.Register(runtime.Server, replica)
+	suspension.Register(runtime.Server, replica)
 	logwitness.Register(runtime.Server, replica, commandIndexes)
 	runtime.AddWarnings(replica.ListDiskWarnings)
 	runtime.ServeReports(func() (staleness time.Duration) {

@@ -47,7 +47,9 @@ func (e *enrollment) EnrollUser(ctx context.Context, request *pb.EnrollUserReque
 	if err != nil {
 		return nil, err
 	}
-	user.Generation = record.Version
+	if err := e.setGeneration(ctx, &user, record.Version); err != nil {
+		return nil, err
+	}
 	return e.issueCertificate(ctx, user, redemption.PublicKey)
 }
 
@@ -86,7 +88,7 @@ func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeReque
 			return nil, err
 		}
 	}
-	if enrolled.Generation, err = e.registerNode(ctx, caller, request); err != nil {
+	if err := e.registerNode(ctx, caller, request, &enrolled); err != nil {
 		return nil, err
 	}
 	response, err := e.issueCertificate(ctx, enrolled, request.PublicKey)
@@ -96,17 +98,20 @@ func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeReque
 	return response, err
 }
 
-// registerNode records an enrolment by caller, and returns the generation of the new credentials.
+// registerNode records an enrolment by caller, and sets the generation of enrolled.
 func (e *enrollment) registerNode(
-	ctx context.Context, caller principal.Principal, request *pb.EnrollNodeRequest,
-) (generation uint64, err error) {
+	ctx context.Context, caller principal.Principal, request *pb.EnrollNodeRequest, enrolled *principal.Principal,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 	defer cancel()
 	record, err := pb.NewInstancesClient(e.runtime.Core).RegisterNode(ctx, &pb.RegisterNodeRequest{
 		Role: request.Role, Name: request.Name, PublicKey: request.PublicKey, Owner: transport.ToSubject(caller),
 		Replace: request.Replace,
 	})
-	return record.GetGeneration(), err
+	if err != nil {
+		return err
+	}
+	return e.setGeneration(ctx, enrolled, record.Generation)
 }
 
 // RenewCertificate accepts an expired certificate, so that a machine that was off for months needs

@@ -88,7 +88,9 @@ func (e *enrollment) SignIn(request *pb.SignInRequest, stream grpc.ServerStreami
 	if err != nil {
 		return err
 	}
-	user.Generation = record.Version
+	if err := e.setGeneration(ctx, &user, record.Version); err != nil {
+		return err
+	}
 	response, err := e.issueSessionCertificate(ctx, user, request.PublicKey, authenticated.refreshToken)
 	if err != nil {
 		return err

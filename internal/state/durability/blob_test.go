@@ -200,7 +200,7 @@ func (f blobFixture) stageFiles(files ...*pb.FileVersion) []uint32 {
 // sweepBlobs lets delay pass, requires that a sweep is due, and sweeps the parts and traces.
 func (f blobFixture) sweepBlobs(delay time.Duration) {
 	f.entry.TimeNanos += int64(delay)
-	dueID, err := durability.FindDueSweep(f.state, f.entry.TimeNanos)
+	dueID, err := durability.FindDueSweep(f.state, f.entry.TimeNanos, nil)
 	require.NoError(f.t, err)
 	require.EqualValues(f.t, collectionID, dueID)
 	sweeper, err := durability.NewSweeper(f.state.Clone(), collectionID, f.entry.TimeNanos)

@@ -25,9 +25,12 @@ func (t *transaction) scheduleSweep(collectionID uint64, dueNanos int64) error {
 	return t.setValue(encodeKey(prefixSweep, uint64(dueNanos), collectionID), appendNumbers(nil, t.entry.Index))
 }
 
-// FindDueSweep returns a collection whose sweep is due at nowNanos, or 0.
-func FindDueSweep(reader kv.Reader, nowNanos int64) (collectionID uint64, err error) {
+// FindDueSweep returns a collection whose sweep is due at nowNanos, or 0. isSuspended may be nil.
+func FindDueSweep(reader kv.Reader, nowNanos int64, isSuspended func(uint64) bool) (collectionID uint64, err error) {
 	err = kv.ScanRange(reader, encodeKey(prefixSweep), encodeKey(prefixSweep, uint64(nowNanos)), func(key, _ []byte) error {
+		if isSuspended != nil && isSuspended(decodeNumber(key, 1)) {
+			return nil
+		}
 		collectionID = decodeNumber(key, 1)
 		return kv.ErrStopScan
 	})

@@ -222,7 +222,7 @@ func (m *snapshotModel) runMaintenance() bool {
 		m.finishSweep()
 		return true
 	}
-	collectionID, err := durability.FindDueSweep(m.state, m.nowNanos)
+	collectionID, err := durability.FindDueSweep(m.state, m.nowNanos, nil)
 	require.NoError(m.t, err)
 	if collectionID != 0 {
 		m.beginSweep()

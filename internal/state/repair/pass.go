@@ -170,9 +170,14 @@ type job struct {
 	placements []*pb.GroupPlacement
 	// requiredRegions bind new groups in addition to the stripe's own region.
 	requiredRegions []string
+	// isSuspended is from Input.IsSuspended. keepsSites limits new groups to the stripe's current sites.
+	isSuspended, keepsSites bool
 }
 
-func (p *pass) isInRequiredRegions(job *job, target *pb.Group) bool {
+func (p *pass) isSitePermitted(job *job, target *pb.Group) bool {
+	if job.keepsSites && !slices.ContainsFunc(job.stripe.Groups, func(group *pb.Group) bool { return group.Site == target.Site }) {
+		return false
+	}
 	return !slices.ContainsFunc(job.requiredRegions, func(region string) bool {
 		return !p.table.IsInRegion(target.Site, job.stripe.CollectionId, region)
 	})
@@ -194,9 +199,11 @@ func (p *pass) loadJob(stripeID uint64) (*job, error) {
 	if result.requiredRegions, err = p.restoredRegions.ListRegions(stripe); err != nil {
 		return nil, err
 	}
+	result.isSuspended = p.input.IsSuspended != nil && p.input.IsSuspended(stripe.CollectionId)
+	result.keepsSites = result.isSuspended
 	ownerSite, isPublished := p.input.GetOwnerSite(stripe.CollectionId)
 	p.planner.OwnerSite = ownerSite
-	if site := p.table.GetSite(ownerSite); isPublished && site != nil && placement.IsOnline(site.State) {
+	if site := p.table.GetSite(ownerSite); isPublished && !result.isSuspended && site != nil && placement.IsOnline(site.State) {
 		result.ownerSite = site
 	}
 	return result, nil
@@ -204,7 +211,7 @@ func (p *pass) loadJob(stripeID uint64) (*job, error) {
 
 // reservePlacement charges pending to the table and adds it to the job's proposal, unless it is illegal.
 func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
-	if pending.Method != pb.RepairMethod_REPAIR_METHOD_LOCAL && !p.isInRequiredRegions(job, pending.Group) {
+	if pending.Method != pb.RepairMethod_REPAIR_METHOD_LOCAL && !p.isSitePermitted(job, pending.Group) {
 		return false
 	}
 	generation := job.stripe.Groups[pending.GroupIndex].Generation
@@ -240,6 +247,7 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 	}
 	var supplierGroupIndex uint32
 	for _, groupIndex := range groupIndexes {
+		job.keepsSites = job.isSuspended && (margin > 0 || slices.ContainsFunc(job.stripe.PendingGroups, isRebuild))
 		target, load := p.selectTarget(job, groupIndex)
 		if isDeferred, isWaiting := p.deferForRemovedDisk(job, groupIndex, target); isDeferred {
 			isBlocked = isBlocked || isWaiting
@@ -268,6 +276,10 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 	return isBlocked, nil
 }
 
+func isRebuild(pending *pb.GroupPlacement) bool {
+	return pending.Method != pb.RepairMethod_REPAIR_METHOD_LOCAL && pending.Method != pb.RepairMethod_REPAIR_METHOD_COPY
+}
+
 func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool, _ error) {
 	for _, groupIndex := range groupIndexes {
 		source := p.table.GetSite(job.stripe.Groups[groupIndex].Site)
@@ -294,7 +306,7 @@ func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool, _ er
 
 // scheduleRoom serves a group whose best target is nil or keeps failing, and reports whether it must wait for that.
 func (p *pass) scheduleRoom(job *job, groupIndex int, target *pb.Group) (isBlocked bool, _ error) {
-	if target != nil && !p.hasFailedAt(target.Site, target.Store) {
+	if job.keepsSites || target != nil && !p.hasFailedAt(target.Site, target.Store) {
 		return false, nil
 	}
 	if target == nil && p.scheduleExchange(job, groupIndex) {
@@ -351,7 +363,7 @@ func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad 
 		p.candidateCounts[store.Id]++ // legal, but listed only if no partner is
 	}
 	for _, target := range p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
-		if !p.isInRequiredRegions(job, target) {
+		if !p.isSitePermitted(job, target) {
 			continue
 		}
 		store := p.table.GetStore(target.Site, target.Store)

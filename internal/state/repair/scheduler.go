@@ -107,6 +107,9 @@ type Input struct {
 	LeaderSite string
 	// GetOwnerSite returns the site of a collection's agent, and whether the agent still publishes it.
 	GetOwnerSite func(collectionID uint64) (site string, isPublished bool)
+	// IsSuspended, if set, reports whether a collection awaits its confirmation after a restore, which may have lost a
+	// narrower region. Its stripes are not regenerated, and get a new site only while they have no margin.
+	IsSuspended func(collectionID uint64) bool
 	// ListWithheldStores, if set, returns the stores of table that are to receive no group in this pass.
 	ListWithheldStores func(table *durability.SiteTable) []*pb.StorageStore
 }

@@ -166,6 +166,7 @@ func TestEveryCallChecksThePeerRole(t *testing.T) {
 	f := newFixture(t)
 	f.registerCollection("data")
 	stat := &pb.StatRequest{Name: "data"}
+	const callerHeader = "fedstore-caller-bin"
 	withoutGeneration := metadata.AppendToOutgoingContext(f.ctx, callerHeader, alice.Site, callerHeader, string(alice.Role), callerHeader, alice.Name)
 	asAlice := metadata.AppendToOutgoingContext(withoutGeneration, callerHeader, "0")
 	for _, subject := range []principal.Principal{newPrincipal(principal.RoleAdmin, "alice"), storeNode, gatewayNode} {

@@ -1,17 +1,16 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -22,9 +21,6 @@ import (
 )
 
 const (
-	// callerHeader holds the site, role, name and generation of the caller of a forwarded request.
-	// Only a core may send it.
-	callerHeader = "fedstore-caller-bin"
 	// Listings have their own connection, so that they never delay an authorization.
 	unaryLane  = "catalog"
 	streamLane = "catalog-stream"
@@ -54,15 +50,10 @@ func (s *server) beginRequest(ctx context.Context, roles ...principal.Role) (*re
 	if err == nil {
 		return &request{server: s, caller: caller, canForward: true}, nil
 	}
-	fields := metadata.ValueFromIncomingContext(ctx, callerHeader)
-	if _, coreErr := transport.RequirePeer(ctx, principal.RoleCore); coreErr != nil || len(fields) != 4 || !slices.Contains(roles, principal.Role(fields[1])) {
-		return nil, err
+	caller, headerErr := transport.GetForwardedCaller(ctx)
+	if !slices.Contains(roles, caller.Role) {
+		return nil, cmp.Or(headerErr, err)
 	}
-	generation, err := strconv.ParseUint(fields[3], 10, 64)
-	if err != nil {
-		return nil, errcode.New(errcode.Invalid, "the generation in header %s: %w", callerHeader, err)
-	}
-	caller = principal.Principal{Site: fields[0], Role: principal.Role(fields[1]), Name: fields[2], Generation: generation}
 	return &request{server: s, caller: caller}, nil
 }
 
@@ -87,8 +78,7 @@ func (s *server) connectToCore(siteName, lane string) (pb.CatalogClient, error) 
 // ends after maxLeaderSilence unless stopTimer is called first.
 func (r *request) beginForwarding(ctx context.Context, lagging *laggingError) (_ context.Context, stopTimer func() bool) {
 	r.canForward = false
-	ctx = metadata.AppendToOutgoingContext(ctx, callerHeader, r.caller.Site, callerHeader, string(r.caller.Role), callerHeader, r.caller.Name,
-		callerHeader, strconv.FormatUint(r.caller.Generation, 10))
+	ctx = transport.ForwardCaller(ctx, r.caller)
 	if !lagging.isOptional {
 		return ctx, func() bool { return true }
 	}

@@ -95,9 +95,14 @@ func (s *server) serveLookups(ctx context.Context, connection *transport.LookupC
 		return // The client's gRPC call reports the cause.
 	}
 	r.mustNotWait = true
+	endedContext, cancel := context.WithCancel(ctx)
+	cancel() // The check must not wait either.
+	checkRequest := s.runtime.Server.BindRequestCheck(endedContext, pb.Catalog_Stat_FullMethodName)
 	var replies []byte
 	for message, reply := new(pb.StatRequest), new(pb.StatReply); err == nil && connection.ReadMessage(message) == nil; reply.Reset() {
-		if reply.Response, err = r.statPath(ctx, message); err != nil {
+		if checkRequest(message) != nil {
+			reply.Failure = errcode.ToFailure(errWouldWait)
+		} else if reply.Response, err = r.statPath(ctx, message); err != nil {
 			reply.Failure = errcode.ToFailure(err)
 		}
 		if replies, err = transport.AppendMessage(replies, reply); err == nil && (!connection.HasBufferedInput() || len(replies) > maxReplyBatchBytes) {

@@ -59,6 +59,6 @@ func (s *service) planRepairs(scheduler *repair.Scheduler) (repair.Plan, error) 
 	defer view.Close()
 	return scheduler.PlanPass(repair.Input{
 		Reader: view, NowNanos: s.replica.GetUnixNanos(), LeaderSite: s.site, GetOwnerSite: getOwnerSite,
-		ListWithheldStores: s.drainTargets.listWithheldStores,
+		ListWithheldStores: s.drainTargets.listWithheldStores, IsSuspended: s.newSuspensionCheck(),
 	})
 }

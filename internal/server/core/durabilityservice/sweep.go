@@ -29,7 +29,8 @@ func isBatchFull(pathCount, pathBytes int) bool {
 func (s *service) runSweeps(ctx context.Context) {
 	for range timing.Repeat(ctx, retentionInterval, timing.FixedDelay) {
 		for s.replica.IsLeader(raftgroup.Durability) {
-			collectionID, err := durability.FindDueSweep(s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos())
+			collectionID, err := durability.FindDueSweep(
+				s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos(), s.newSuspensionCheck())
 			if err == nil && collectionID != 0 {
 				err = s.sweepCollection(ctx, collectionID)
 			}

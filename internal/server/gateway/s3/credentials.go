@@ -9,9 +9,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"io/fs"
-	"strings"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 )
 
@@ -19,7 +19,9 @@ const (
 	signingKeyFile = "s3-key"
 	// An access key ID is accessKeyPrefix, whose digit is the format version, and the base-32 encoding
 	// of the expiry in Unix seconds (8 bytes), a nonce, the generation of the user's credentials
-	// (8 bytes) and the user's name. Version 1 has no generation.
+	// (8 bytes) and the user's name. Version 1 has no generation. Version 3 has the history of the generation
+	// (16 bytes) before the name, and is issued only for credentials that have one.
+	version3Prefix  = "FS3"
 	accessKeyPrefix = "FS2"
 	version1Prefix  = "FS1"
 	nonceSize       = 4
@@ -45,12 +47,15 @@ func LoadIssuer(state *statedir.Store) (*Issuer, error) {
 func RemoveSigningKey(state *statedir.Store) error { return state.Remove(signingKeyFile) }
 
 // IssueKeys returns new credentials for a user of the gateway's site.
-func (i *Issuer) IssueKeys(userName string, generation uint64, expiry time.Time) (accessKeyID, secretKey string) {
+func (i *Issuer) IssueKeys(user principal.Principal, expiry time.Time) (accessKeyID, secretKey string) {
 	nonce := make([]byte, nonceSize)
 	_, _ = rand.Read(nonce)
 	fields := append(binary.BigEndian.AppendUint64(nil, uint64(expiry.Unix())), nonce...)
-	fields = append(binary.BigEndian.AppendUint64(fields, generation), userName...)
-	accessKeyID = accessKeyPrefix + accessKeyEncoding.EncodeToString(fields)
+	prefix, fields := accessKeyPrefix, binary.BigEndian.AppendUint64(fields, user.Generation)
+	if history := user.History.Encode(); history != nil {
+		prefix, fields = version3Prefix, append(fields, history...)
+	}
+	accessKeyID = prefix + accessKeyEncoding.EncodeToString(append(fields, user.Name...))
 	return accessKeyID, i.deriveSecretKey(accessKeyID)
 }
 
@@ -62,23 +67,27 @@ func (i *Issuer) deriveSecretKey(accessKeyID string) string {
 type accessKey struct {
 	id, userName string
 	generation   uint64
+	history      principal.HistoryID
 	expiry       time.Time
 }
 
 // decodeAccessKeyID does not authenticate anything; only a valid signature does.
 func decodeAccessKeyID(accessKeyID string) (_ accessKey, isValid bool) {
-	encoded, hasGeneration := strings.CutPrefix(accessKeyID, accessKeyPrefix)
-	nameOffset := 8 + nonceSize + 8
-	if !hasGeneration {
-		encoded, nameOffset = strings.TrimPrefix(accessKeyID, version1Prefix), 8+nonceSize
-	}
-	fields, err := accessKeyEncoding.DecodeString(encoded)
-	if encoded == accessKeyID || err != nil || len(fields) <= nameOffset {
+	const generationOffset = 8 + nonceSize
+	const historyOffset = generationOffset + 8
+	prefix := accessKeyID[:min(len(accessKeyID), len(accessKeyPrefix))]
+	nameOffset, isKnown := map[string]int{
+		version1Prefix: generationOffset, accessKeyPrefix: historyOffset,
+		version3Prefix: historyOffset + len(principal.HistoryID{}),
+	}[prefix]
+	fields, err := accessKeyEncoding.DecodeString(accessKeyID[len(prefix):])
+	if !isKnown || err != nil || len(fields) <= nameOffset {
 		return accessKey{}, false
 	}
 	key := accessKey{id: accessKeyID, userName: string(fields[nameOffset:]), expiry: time.Unix(int64(binary.BigEndian.Uint64(fields)), 0)}
-	if hasGeneration {
-		key.generation = binary.BigEndian.Uint64(fields[8+nonceSize:])
+	if nameOffset >= historyOffset {
+		key.generation = binary.BigEndian.Uint64(fields[generationOffset:])
+		key.history = principal.DecodeHistoryID(fields[historyOffset:nameOffset])
 	}
 	return key, true
 }

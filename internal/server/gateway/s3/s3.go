@@ -97,7 +97,10 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 		}
 	}
 	c := &call{Handler: h, response: response, request: request, query: query, key: key}
-	if c.user, err = h.clients.Acquire(principal.Principal{Site: h.site, Role: principal.RoleUser, Name: key.userName, Generation: key.generation}); err != nil {
+	user := principal.Principal{
+		Site: h.site, Role: principal.RoleUser, Name: key.userName, Generation: key.generation, History: key.history,
+	}
+	if c.user, err = h.clients.Acquire(user); err != nil {
 		return err
 	}
 	defer c.user.Release()

@@ -10,11 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/principal"
 )
 
 // newPresignedRequest returns a request that is valid for a minute from signingTime.
 func newPresignedRequest(issuer *Issuer, signingTime time.Time) (*http.Request, url.Values) {
-	accessKeyID, secretKey := issuer.IssueKeys("alice", 7, signingTime.Add(time.Hour))
+	accessKeyID, secretKey := issuer.IssueKeys(principal.Principal{Name: "alice", Generation: 7}, signingTime.Add(time.Hour))
 	request := httptest.NewRequest(http.MethodGet, "https://gateway.example/study/file", nil)
 	query := url.Values{
 		"X-Amz-Algorithm": {signatureAlgorithm}, "X-Amz-Credential": {accessKeyID + signingTime.Format("/20060102/") + "region/s3/aws4_request"},
@@ -34,7 +35,7 @@ func TestSignatureCoversTheRequestAndExpires(t *testing.T) {
 	_, err = issuer.authenticateRequest(request, query, now.Add(2*time.Minute))
 	require.ErrorContains(t, err, "has expired")
 
-	otherKeyID, _ := issuer.IssueKeys("bob", 7, now.Add(time.Hour))
+	otherKeyID, _ := issuer.IssueKeys(principal.Principal{Name: "bob", Generation: 7}, now.Add(time.Hour))
 	for _, change := range []func(){
 		func() { request.URL.Path += "2" }, func() { request.Host = "other.example" }, func() { request.Method = http.MethodHead },
 		func() { query.Set("X-Amz-Expires", "61") }, func() { query.Set("prefix", "") }, func() { query.Set("X-Amz-Signature", "") },
@@ -54,7 +55,7 @@ func TestVersion1AccessKeyHasTheOldestGeneration(t *testing.T) {
 }
 
 func FuzzAuthorizationHeader(f *testing.F) {
-	accessKeyID, _ := (&Issuer{}).IssueKeys("alice", 7, time.Now())
+	accessKeyID, _ := (&Issuer{}).IssueKeys(principal.Principal{Name: "alice", Generation: 7}, time.Now())
 	f.Add(signatureAlgorithm + " Credential=" + accessKeyID + "/20300101/region/s3/aws4_request, SignedHeaders=host, Signature=00")
 	f.Add(signatureAlgorithm + " Credential=FS1/a/b/s3/aws4_request,SignedHeaders=host")
 	f.Fuzz(func(t *testing.T, header string) {

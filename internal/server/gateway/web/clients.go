@@ -113,7 +113,7 @@ func (p *Clients) Close() {
 
 // VerifyNotRevoked returns errcode.Denied if the cached directory revokes the client's principal.
 func (c *Client) VerifyNotRevoked() error {
-	return principal.VerifyNotRevoked(c.Profile.Trust.GetSite(c.Profile.Principal.Site), c.Profile.Principal)
+	return c.Profile.Trust.VerifyNotRevoked(c.Profile.Principal)
 }
 
 // VerifyGateway returns errcode.Denied if the gateway itself is revoked. The cores cannot tell, because it calls

@@ -160,9 +160,9 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 	case *pb.MembershipCommand_SetUserDisabled:
 		return t.setUserDisabled(command.SetUserDisabled)
 	case *pb.MembershipCommand_RedeemToken:
-		return t.redeemToken(command.RedeemToken)
+		return t.setGeneration(t.redeemToken(command.RedeemToken))
 	case *pb.MembershipCommand_SignInUser:
-		return t.signInUser(command.SignInUser)
+		return t.setGeneration(t.signInUser(command.SignInUser))
 	case *pb.MembershipCommand_RegisterPublisher:
 		return t.registerPublisher(command.RegisterPublisher)
 	case *pb.MembershipCommand_RevokeCredentials:

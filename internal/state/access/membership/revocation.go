@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -66,16 +64,14 @@ func (t *transaction) revokeUser(name string) error {
 		return err
 	}
 	t.addRevocation(principal.RoleUser, name)
-	err = kv.ScanPrefix(t, getMemberKey(publisherPrefix, t.actorSite, ""), func(_, value []byte) error {
-		publisher := &pb.Publisher{}
-		err := proto.Unmarshal(value, publisher)
-		if err == nil && publisher.Owner == user.Address {
-			t.addRevocation(principal.RoleAgent, publisher.Name)
-		}
-		return err
-	})
+	publishers, err := ListPublishers(t, t.actorSite)
 	if err != nil {
 		return err
+	}
+	for _, publisher := range publishers {
+		if publisher.Owner == user.Address {
+			t.addRevocation(principal.RoleAgent, publisher.Name)
+		}
 	}
 	if t.entry.Version >= version.V3 {
 		user.MayBindAccount = false

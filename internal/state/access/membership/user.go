@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
 )
 
@@ -65,6 +66,15 @@ func GetPublisher(reader kv.Reader, site, name string) (*pb.Publisher, error) {
 	return publisher, nil
 }
 
+// ListPublishers returns the agents of site in order of name.
+func ListPublishers(reader kv.Reader, site string) (publishers []*pb.Publisher, _ error) {
+	err := kv.ScanPrefix(reader, getMemberKey(publisherPrefix, site, ""), func(_, value []byte) error {
+		publishers = append(publishers, &pb.Publisher{})
+		return proto.Unmarshal(value, publishers[len(publishers)-1])
+	})
+	return publishers, err
+}
+
 // VerifyEnabled returns errcode.Denied for a disabled user.
 func VerifyEnabled(user *pb.User) error {
 	if user.GetDisabled() {
@@ -83,8 +93,24 @@ func (t *transaction) getEnabledUser(name string) (*pb.User, error) {
 }
 
 func (t *transaction) saveUser(name string, user *pb.User) (*pb.User, error) {
+	// A restore may have lost an earlier user with this name, whose credentials would act for the new one.
+	if user.Version == 0 && t.entry.Version >= version.V4 && raftgroup.IsLaterHistory(t.entry.Index, 0) {
+		t.addRevocation(principal.RoleUser, name)
+		if _, err := t.saveDirectory(); err != nil {
+			return nil, err
+		}
+	}
 	user.Version = t.entry.Index
 	return user, kv.SetMessage(t, getMemberKey(userPrefix, t.actorSite, name), user)
+}
+
+// setGeneration makes the index of a login the generation of its credentials, so that a restore which loses the login
+// ends them. It changes only the command's result.
+func (t *transaction) setGeneration(user *pb.User, err error) (*pb.User, error) {
+	if err == nil && t.entry.Version >= version.V4 {
+		user.Version = t.entry.Index
+	}
+	return user, err
 }
 
 func validateUserName(name string) error {

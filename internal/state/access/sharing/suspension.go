@@ -16,7 +16,7 @@ import (
 // The keys of these tables begin with History.first_index, so a restore voids them without a write.
 const (
 	tableConfirmation = 'C' // collection or project ID -> empty
-	tableActivity     = 'D' // user -> time at which the user last confirmed or received a suspended name
+	tableActivity     = 'Y' // user -> time at which the user last confirmed or received a suspended name
 	tableNameApproval = 'E' // site, 0x00, ApproveNamesRequest.owners -> TransferApproval
 )
 

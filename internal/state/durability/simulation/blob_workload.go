@@ -77,7 +77,7 @@ func (b *blobWorkload) stepSweeper() {
 	case b.stepCount < b.sweeper.waitUntilStep:
 	case len(b.sweepCommands) > 0:
 		b.callSnapshots(&b.sweeper, b.sweepCommands[0], func(*pb.SnapshotResult) { b.sweepCommands = b.sweepCommands[1:] })
-	case requireValue(durability.FindDueSweep(b.log.GetStaleView(), b.getTimeNanos())) != 0:
+	case requireValue(durability.FindDueSweep(b.log.GetStaleView(), b.getTimeNanos(), nil)) != 0:
 		b.callSnapshots(&b.sweeper, &pb.SnapshotCommand{Command: &pb.SnapshotCommand_BeginSweep{BeginSweep: &pb.Empty{}}}, b.planSweep)
 	}
 }

@@ -1,0 +1,160 @@
+package setup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/network/profile"
+)
+
+// readStatus returns at least one part.
+func (r *restoreCommand) readStatus(
+	ctx context.Context, admin *profile.Profile, request *pb.RestoreStatusRequest,
+) (parts []*pb.RestoreStatus, _ error) {
+	ctx, cancel := r.WithTimeout(ctx)
+	defer cancel()
+	stream, err := pb.NewSuspensionClient(admin.Core).GetRestoreStatus(ctx, request)
+	for err == nil {
+		var part *pb.RestoreStatus
+		if part, err = stream.Recv(); err == nil {
+			parts = append(parts, part)
+		}
+	}
+	if errors.Is(err, io.EOF) && len(parts) > 0 {
+		return parts, nil
+	}
+	return nil, err
+}
+
+type restoredUser struct {
+	User     string `json:"user"`
+	Disabled bool   `json:"disabled"`
+}
+
+type restoredAgent struct {
+	Name  string `json:"name"`
+	Owner string `json:"owner"`
+}
+
+// siteRestoreStatus has users, agents and revocations only if the site was suspended when the command began.
+type siteRestoreStatus struct {
+	Site               string            `json:"site"`
+	Suspended          bool              `json:"suspended"`
+	Users              []restoredUser    `json:"users"`
+	Agents             []restoredAgent   `json:"agents"`
+	RevokedCredentials []string          `json:"revoked_credentials"`
+	SuspendedSites     []string          `json:"suspended_sites"`
+	NameCounts         map[string]uint32 `json:"suspended_name_counts"`
+}
+
+func (r *restoreCommand) runForSite(ctx context.Context, admin *profile.Profile) error {
+	parts, err := r.readStatus(ctx, admin, &pb.RestoreStatusRequest{})
+	if err != nil {
+		return err
+	}
+	reply, site := parts[0], admin.Principal.Site
+	status := siteRestoreStatus{
+		Site: site, Suspended: slices.Contains(reply.SuspendedSites, site), Users: []restoredUser{}, Agents: []restoredAgent{},
+		RevokedCredentials: []string{}, SuspendedSites: append([]string{}, reply.SuspendedSites...),
+		NameCounts: maps.Collect(maps.All(reply.NameCounts)),
+	}
+	lines := []string{"site " + site + " is not suspended"}
+	if status.Suspended && r.confirms {
+		ctx, cancel := r.WithTimeout(ctx)
+		defer cancel()
+		request := &pb.ConfirmSiteRequest{HistoryId: reply.History.GetId()}
+		if _, err := pb.NewSuspensionClient(admin.Core).ConfirmSite(ctx, request); err != nil {
+			return err
+		}
+		status.Suspended, lines[0] = false, "confirmed site "+site
+		status.SuspendedSites = slices.DeleteFunc(status.SuspendedSites, func(other string) bool { return other == site })
+	} else if status.Suspended {
+		lines[0] = "site " + site + " is suspended; repeat any later 'user disable', 'user revoke-credentials' and " +
+			"'site create-admin --revoke-others', then run 'fedstore restore confirm --config FILE'"
+	}
+	for _, user := range reply.Users {
+		status.Users, lines = append(status.Users, restoredUser{user.Address, user.Disabled}), append(lines, "  user "+user.Address)
+		if user.Disabled {
+			lines[len(lines)-1] += " (disabled)"
+		}
+	}
+	for _, agent := range reply.Agents {
+		status.Agents = append(status.Agents, restoredAgent{agent.Name, agent.Owner})
+		lines = append(lines, "  agent "+agent.Name+" of "+agent.Owner)
+	}
+	for _, revocation := range reply.Revocations {
+		status.RevokedCredentials = append(status.RevokedCredentials, revocation.Role+" "+revocation.Name)
+		lines = append(lines, "  revoked: earlier credentials of "+revocation.Role+" "+revocation.Name)
+	}
+	if len(status.SuspendedSites) > 0 {
+		lines = append(lines, "suspended sites: "+strings.Join(status.SuspendedSites, ", "))
+	}
+	for _, owner := range slices.Sorted(maps.Keys(status.NameCounts)) {
+		lines = append(lines, fmt.Sprintf("suspended names of %s: %d", owner, status.NameCounts[owner]))
+	}
+	return r.PrintResult(status, strings.Join(lines, "\n"))
+}
+
+type absentOwnerName struct {
+	Name  string `json:"name"`
+	Type  string `json:"type"`
+	Owner string `json:"owner"`
+}
+
+// absentOwnersStatus has the counts only after an approval.
+type absentOwnersStatus struct {
+	Names         []absentOwnerName `json:"names"`
+	ApprovalCount uint32            `json:"approval_count,omitempty"`
+	RequiredCount uint32            `json:"required_count,omitempty"`
+}
+
+// runForAbsentOwners succeeds for a recorded approval, as `site expel` does.
+func (r *restoreCommand) runForAbsentOwners(ctx context.Context, admin *profile.Profile) error {
+	parts, err := r.readStatus(ctx, admin, &pb.RestoreStatusRequest{Owners: &r.owners})
+	if err != nil {
+		return err
+	}
+	status, lines := absentOwnersStatus{Names: []absentOwnerName{}}, []string{"suspended names of absent owners:"}
+	for _, part := range parts[1:] {
+		name := absentOwnerName{part.Project.GetName(), "project", part.Project.GetOwner()}
+		if collection := part.Collection.GetCollection(); collection != nil {
+			name = absentOwnerName{collection.Name, "collection", collection.Owner}
+		}
+		status.Names, lines = append(status.Names, name), append(lines, "  "+name.Type+" "+name.Name+" of "+name.Owner)
+	}
+	if len(status.Names) == 0 {
+		return r.PrintResult(status, nothingSuspendedText)
+	}
+	request := &pb.ApproveNamesRequest{HistoryId: parts[0].History.GetId(), Owners: r.owners, NewOwner: r.newOwner}
+	for hasMore := r.confirms; hasMore; {
+		callContext, cancel := r.WithTimeout(ctx)
+		result, err := pb.NewSuspensionClient(admin.Core).ApproveNames(callContext, request)
+		cancel()
+		if err != nil {
+			return err
+		}
+		status.ApprovalCount, status.RequiredCount = result.ApprovalCount, result.RequiredApprovalCount
+		lines[0], hasMore = r.describeApproval(result), len(result.Names) > 0 && result.RemainingCount > 0
+	}
+	return r.PrintResult(status, strings.Join(lines, "\n"))
+}
+
+func (r *restoreCommand) describeApproval(result *pb.ConfirmationResult) string {
+	switch {
+	case result.RemainingCount > 0:
+		return fmt.Sprintf("%d of %d sites have approved; these stay suspended until the others run the same command:",
+			result.ApprovalCount, result.RequiredApprovalCount)
+	case len(result.Names) == 0:
+		return "another command has confirmed or transferred these meanwhile:"
+	case r.newOwner != "":
+		return "transferred to " + r.newOwner + ", who must now run 'fedstore restore confirm':"
+	default:
+		return "confirmed:"
+	}
+}

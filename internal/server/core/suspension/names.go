@@ -1,0 +1,155 @@
+package suspension
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// nameCheck is one check of the references of a call. What does not exist is left to the handler.
+type nameCheck struct {
+	*service
+	*call
+	reader  kv.Reader
+	history *pb.History
+	// user is NAME@SITE of the user as whom the subject acts.
+	user string
+}
+
+func (n *nameCheck) checkReferences(ctx context.Context) error {
+	if len(n.names)+len(n.collectionIDs) == 0 {
+		return nil
+	}
+	if n.user = n.subject.GetAddress(); n.subject.Role == principal.RoleAgent {
+		publisher, err := membership.GetPublisher(n.reader, n.subject.Site, n.subject.Name)
+		if err != nil {
+			return err
+		}
+		n.user = publisher.Owner
+	}
+	var project *pb.Project
+	var tagName string
+	var collections []*pb.Collection
+	for _, taggedName := range n.names {
+		name, tag, _ := names.ParseTaggedName(taggedName) // The handler reports an invalid name.
+		access, err := sharing.FindAccess(n.reader, n.user, name)
+		switch {
+		case access == nil || err != nil:
+		case access.Project != nil:
+			project, tagName, err = access.Project, tag, n.checkProject(access)
+		default:
+			collections = append(collections, access.Collection)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	ids := slices.Clone(n.collectionIDs)
+	for _, collection := range collections {
+		ids = append(ids, collection.Id)
+	}
+	isWholeProject := len(ids)+len(n.stripeIDs) == 0
+	for _, stripeID := range n.stripeIDs {
+		stripe, err := durability.GetStripeWithoutHashes(n.replica.GetReader(raftgroup.Durability), stripeID)
+		if err != nil {
+			return err
+		}
+		// The handler may still find a stripe that this replica lacks.
+		ids, isWholeProject = append(ids, stripe.GetCollectionId()), isWholeProject || stripe == nil
+	}
+	for _, id := range slices.Compact(ids) {
+		if err := n.checkCollection(id, project); err != nil {
+			return err
+		}
+	}
+	if project == nil || !isWholeProject || n.exemptions&ignoresItems != 0 {
+		return nil
+	}
+	return n.checkItems(ctx, project, tagName)
+}
+
+func (n *nameCheck) isRefused(id uint64, owner string) (bool, error) {
+	if owner == n.user && n.exemptions&servesOwner != 0 {
+		return false, nil
+	}
+	return sharing.IsSuspended(n.reader, n.history, id)
+}
+
+func newSuspendedError(kind, name, owner string) error {
+	return errcode.New(errcode.Denied, "%s %q is suspended after a restore of the metadata, until its owner %s checks it "+
+		"with 'fedstore restore status' and runs 'fedstore restore confirm'", kind, name, owner)
+}
+
+func (n *nameCheck) checkProject(access *sharing.Access) error {
+	if isRefused, err := n.isRefused(access.Project.Id, access.Project.Owner); err != nil || !isRefused {
+		return err
+	}
+	if access.Role == sharing.RoleNone {
+		return sharing.NewHiddenNameError(n.user, access.Name)
+	}
+	return newSuspendedError("project", access.Name, access.Project.Owner)
+}
+
+// checkCollection tells an outsider nothing about the collection with id. project is that of the request, or nil.
+func (n *nameCheck) checkCollection(id uint64, project *pb.Project) error {
+	if isSuspended, err := sharing.IsSuspended(n.reader, n.history, id); err != nil || !isSuspended {
+		return err
+	}
+	collection, err := sharing.GetCollection(n.reader, id)
+	if errcode.Get(err) == errcode.NotFound {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if isRefused, err := n.isRefused(id, collection.Owner); err != nil || !isRefused {
+		return err
+	}
+	switch {
+	case slices.Contains(project.GetCollectionIds(), id):
+		_, err = sharing.GetAccess(n.reader, n.user, project.Name)
+	case collection.Owner == n.user || slices.Contains(n.names, collection.Name):
+		_, err = sharing.GetAccess(n.reader, n.user, collection.Name)
+	default:
+		err = errcode.New(errcode.Denied, "collection %d is not shared with %s", id, n.user)
+	}
+	if err != nil {
+		return err
+	}
+	return newSuspendedError("collection", collection.Name, collection.Owner)
+}
+
+// checkItems checks each collection that has items within the request's path, so that no result is silently partial.
+func (n *nameCheck) checkItems(ctx context.Context, project *pb.Project, tagName string) error {
+	ids := project.CollectionIds
+	if len(n.path) > 0 {
+		name, _ := names.SplitProjectPath(n.path)
+		id, err := sharing.GetCollectionID(n.reader, name)
+		if err != nil || !slices.Contains(ids, id) {
+			return err
+		}
+		ids = []uint64{id}
+	}
+	for _, id := range ids {
+		refusal := n.checkCollection(id, project)
+		if errcode.Get(refusal) == errcode.Denied {
+			if isEmpty, err := n.isItemSetEmpty(ctx, project, tagName, id); err != nil {
+				return err
+			} else if isEmpty {
+				continue
+			}
+		}
+		if refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
