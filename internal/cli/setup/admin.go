@@ -3,7 +3,6 @@ package setup
 import (
 	"context"
 	"fmt"
-	"math"
 
 	"github.com/spf13/cobra"
 
@@ -73,14 +72,19 @@ func loadGatewayConfig(environment *command.Environment, path string) (*config.N
 	return node, err
 }
 
-func issueAdminCredentials(site string, authority *identity.Authority, generation uint64) (*identity.Credentials, error) {
-	admin := principal.Principal{Site: site, Role: principal.RoleAdmin, Name: membership.AdminName, Generation: generation}
+func issueAdminCredentials(
+	site string, authority *identity.Authority, generation uint64, history *pb.History,
+) (*identity.Credentials, error) {
+	admin := principal.Principal{
+		Site: site, Role: principal.RoleAdmin, Name: membership.AdminName,
+		Generation: generation, History: principal.DecodeHistoryID(history.GetId()),
+	}
 	return authority.IssueCredentials(admin, identity.CertificateLifetime)
 }
 
 // createAdminProfile issues credentials that no revocation in directory covers.
 func createAdminProfile(profileDirectory string, settings profile.Settings, site string, authority *identity.Authority, directory *pb.Directory) error {
-	credentials, err := issueAdminCredentials(site, authority, directory.GetVersion())
+	credentials, err := issueAdminCredentials(site, authority, directory.GetVersion(), directory.GetHistory())
 	if err != nil {
 		return err
 	}
@@ -96,7 +100,7 @@ func openTemporaryAdmin(
 		return nil, err
 	}
 	proxy.Host = gateway.Host
-	credentials, err := issueAdminCredentials(gateway.Site, authority, math.MaxUint64)
+	credentials, err := issueAdminCredentials(gateway.Site, authority, principal.AuthorityGeneration, nil)
 	if err != nil {
 		return nil, err
 	}

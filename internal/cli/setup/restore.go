@@ -64,9 +64,9 @@ func newRestoreCommand(r *restoreCommand, name, summary string) *cobra.Command {
 
 func (r *restoreCommand) openProfile() (*profile.Profile, error) {
 	if r.configPath == "" {
-		return profile.Open(r.ProfileDirectory)
+		return r.OpenProfile()
 	}
-	gateway, err := loadGatewayConfig(r.configPath)
+	gateway, err := loadGatewayConfig(r.Environment, r.configPath)
 	if err != nil {
 		return nil, err
 	}
