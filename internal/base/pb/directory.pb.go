@@ -475,7 +475,7 @@ type Directory struct {
 	SkippedIndexes []*SkippedIndexes `protobuf:"bytes,72,rep,name=skipped_indexes,json=skippedIndexes,proto3" json:"skipped_indexes,omitempty"`
 	// The latest transfers and unpublications, newest first, so that every node can tell a restore.
 	NameChanges []*NameChange `protobuf:"bytes,73,rep,name=name_changes,json=nameChanges,proto3" json:"name_changes,omitempty"`
-	// The latest withdrawals from other users' projects, newest first, for the same purpose.
+	// The latest withdrawals from other users' projects, newest first. Only federation version 3 writes them.
 	SealedWithdrawals []*SealedWithdrawal `protobuf:"bytes,74,rep,name=sealed_withdrawals,json=sealedWithdrawals,proto3" json:"sealed_withdrawals,omitempty"`
 	// Unset until the first restore under federation version 4.
 	History       *History `protobuf:"bytes,80,opt,name=history,proto3" json:"history,omitempty"`
@@ -830,9 +830,12 @@ type NameChange struct {
 	// Of a transfer: NAME@SITE.
 	NewOwner string `protobuf:"bytes,3,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
 	// Of an unpublication: the collection's new incarnation.
-	Incarnation   uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Of a transfer of a collection that was registered after a restore: a hash of its agent, root and name, which
+	// identifies it in a history that has it under another ID.
+	RegistrationDigest []byte `protobuf:"bytes,5,opt,name=registration_digest,json=registrationDigest,proto3" json:"registration_digest,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NameChange) Reset() {
@@ -891,6 +894,13 @@ func (x *NameChange) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *NameChange) GetRegistrationDigest() []byte {
+	if x != nil {
+		return x.RegistrationDigest
+	}
+	return nil
 }
 
 // SkippedIndexes lie between two histories. Only a restore that was undone can have used them.
@@ -1200,13 +1210,14 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1e\n" +
 	"\n" +
 	"ciphertext\x18\x03 \x01(\fR\n" +
-	"ciphertext\"\x81\x01\n" +
+	"ciphertext\"\xb8\x01\n" +
 	"\n" +
 	"NameChange\x12\x17\n" +
 	"\aname_id\x18\x01 \x01(\x04R\x06nameId\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\tnew_owner\x18\x03 \x01(\tR\bnewOwner\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"V\n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x125\n" +
+	"\x13registration_digest\x18\x05 \x01(\fB\x04\x88\xb5\x18\x04R\x12registrationDigest\"V\n" +
 	"\x0eSkippedIndexes\x12\x1f\n" +
 	"\vknown_index\x18\x01 \x01(\x04R\n" +
 	"knownIndex\x12#\n" +

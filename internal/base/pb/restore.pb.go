@@ -206,6 +206,131 @@ func (x *ArchivedBackup) GetDurabilityIndex() uint64 {
 	return 0
 }
 
+// RestoreSources describes the states of all Raft groups that a core can send.
+type RestoreSources struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By group. That of a group which the replica has not received is empty.
+	ReplicaStates []*RaftAppliedState `protobuf:"bytes,1,rep,name=replica_states,json=replicaStates,proto3" json:"replica_states,omitempty"`
+	// The replica has found, or has been told, that replicas differ.
+	HasMismatch bool `protobuf:"varint,2,opt,name=has_mismatch,json=hasMismatch,proto3" json:"has_mismatch,omitempty"`
+	// Of the core's newest own backup, if any.
+	BackupPath    []byte              `protobuf:"bytes,3,opt,name=backup_path,json=backupPath,proto3" json:"backup_path,omitempty"`
+	BackupStates  []*RaftAppliedState `protobuf:"bytes,4,rep,name=backup_states,json=backupStates,proto3" json:"backup_states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreSources) Reset() {
+	*x = RestoreSources{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreSources) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreSources) ProtoMessage() {}
+
+func (x *RestoreSources) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreSources.ProtoReflect.Descriptor instead.
+func (*RestoreSources) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RestoreSources) GetReplicaStates() []*RaftAppliedState {
+	if x != nil {
+		return x.ReplicaStates
+	}
+	return nil
+}
+
+func (x *RestoreSources) GetHasMismatch() bool {
+	if x != nil {
+		return x.HasMismatch
+	}
+	return false
+}
+
+func (x *RestoreSources) GetBackupPath() []byte {
+	if x != nil {
+		return x.BackupPath
+	}
+	return nil
+}
+
+func (x *RestoreSources) GetBackupStates() []*RaftAppliedState {
+	if x != nil {
+		return x.BackupStates
+	}
+	return nil
+}
+
+type SourceGroupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// RestoreSources.backup_path, or empty for the replica.
+	BackupPath    []byte `protobuf:"bytes,2,opt,name=backup_path,json=backupPath,proto3" json:"backup_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceGroupRequest) Reset() {
+	*x = SourceGroupRequest{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceGroupRequest) ProtoMessage() {}
+
+func (x *SourceGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceGroupRequest.ProtoReflect.Descriptor instead.
+func (*SourceGroupRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SourceGroupRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *SourceGroupRequest) GetBackupPath() []byte {
+	if x != nil {
+		return x.BackupPath
+	}
+	return nil
+}
+
 // StoredStripes is one part of the stripes of which a store has a file.
 type StoredStripes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -221,7 +346,7 @@ type StoredStripes struct {
 
 func (x *StoredStripes) Reset() {
 	*x = StoredStripes{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[3]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +358,7 @@ func (x *StoredStripes) String() string {
 func (*StoredStripes) ProtoMessage() {}
 
 func (x *StoredStripes) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[3]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +371,7 @@ func (x *StoredStripes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredStripes.ProtoReflect.Descriptor instead.
 func (*StoredStripes) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredStripes) GetStripeIds() []uint64 {
@@ -286,7 +411,7 @@ type ManifestCopy struct {
 
 func (x *ManifestCopy) Reset() {
 	*x = ManifestCopy{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +423,7 @@ func (x *ManifestCopy) String() string {
 func (*ManifestCopy) ProtoMessage() {}
 
 func (x *ManifestCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[4]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +436,7 @@ func (x *ManifestCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestCopy.ProtoReflect.Descriptor instead.
 func (*ManifestCopy) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ManifestCopy) GetStripe() *Stripe {
@@ -344,7 +469,7 @@ type GetManifestCopyRequest struct {
 
 func (x *GetManifestCopyRequest) Reset() {
 	*x = GetManifestCopyRequest{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +481,7 @@ func (x *GetManifestCopyRequest) String() string {
 func (*GetManifestCopyRequest) ProtoMessage() {}
 
 func (x *GetManifestCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[5]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +494,7 @@ func (x *GetManifestCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManifestCopyRequest.ProtoReflect.Descriptor instead.
 func (*GetManifestCopyRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetManifestCopyRequest) GetStripeId() uint64 {
@@ -389,7 +514,7 @@ type CheckKeptGroupRequest struct {
 
 func (x *CheckKeptGroupRequest) Reset() {
 	*x = CheckKeptGroupRequest{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +526,7 @@ func (x *CheckKeptGroupRequest) String() string {
 func (*CheckKeptGroupRequest) ProtoMessage() {}
 
 func (x *CheckKeptGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[6]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +539,7 @@ func (x *CheckKeptGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptGroupRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptGroupRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckKeptGroupRequest) GetStripeId() uint64 {
@@ -441,7 +566,7 @@ type CheckHistoryRequest struct {
 
 func (x *CheckHistoryRequest) Reset() {
 	*x = CheckHistoryRequest{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +578,7 @@ func (x *CheckHistoryRequest) String() string {
 func (*CheckHistoryRequest) ProtoMessage() {}
 
 func (x *CheckHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[7]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +591,7 @@ func (x *CheckHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CheckHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckHistoryRequest) GetLogIndex() uint64 {
@@ -486,7 +611,7 @@ type CheckHistoryResponse struct {
 
 func (x *CheckHistoryResponse) Reset() {
 	*x = CheckHistoryResponse{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +623,7 @@ func (x *CheckHistoryResponse) String() string {
 func (*CheckHistoryResponse) ProtoMessage() {}
 
 func (x *CheckHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +636,7 @@ func (x *CheckHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHistoryResponse.ProtoReflect.Descriptor instead.
 func (*CheckHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckHistoryResponse) GetReplacement() *Directory {
@@ -532,7 +657,7 @@ type AgentRegistrations struct {
 
 func (x *AgentRegistrations) Reset() {
 	*x = AgentRegistrations{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +669,7 @@ func (x *AgentRegistrations) String() string {
 func (*AgentRegistrations) ProtoMessage() {}
 
 func (x *AgentRegistrations) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +682,7 @@ func (x *AgentRegistrations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRegistrations.ProtoReflect.Descriptor instead.
 func (*AgentRegistrations) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AgentRegistrations) GetRegistrations() map[string]*AgentRegistrations_Registration {
@@ -577,7 +702,7 @@ type AgentNarrowings struct {
 
 func (x *AgentNarrowings) Reset() {
 	*x = AgentNarrowings{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +714,7 @@ func (x *AgentNarrowings) String() string {
 func (*AgentNarrowings) ProtoMessage() {}
 
 func (x *AgentNarrowings) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +727,7 @@ func (x *AgentNarrowings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentNarrowings.ProtoReflect.Descriptor instead.
 func (*AgentNarrowings) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AgentNarrowings) GetNarrowings() []*AgentNarrowings_Narrowing {
@@ -624,7 +749,7 @@ type WithdrawalDetails struct {
 
 func (x *WithdrawalDetails) Reset() {
 	*x = WithdrawalDetails{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +761,7 @@ func (x *WithdrawalDetails) String() string {
 func (*WithdrawalDetails) ProtoMessage() {}
 
 func (x *WithdrawalDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +774,7 @@ func (x *WithdrawalDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalDetails.ProtoReflect.Descriptor instead.
 func (*WithdrawalDetails) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WithdrawalDetails) GetRecord() *AuditRecord {
@@ -677,7 +802,7 @@ type AgentRegistrations_Registration struct {
 
 func (x *AgentRegistrations_Registration) Reset() {
 	*x = AgentRegistrations_Registration{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +814,7 @@ func (x *AgentRegistrations_Registration) String() string {
 func (*AgentRegistrations_Registration) ProtoMessage() {}
 
 func (x *AgentRegistrations_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +827,7 @@ func (x *AgentRegistrations_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRegistrations_Registration.ProtoReflect.Descriptor instead.
 func (*AgentRegistrations_Registration) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{9, 0}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *AgentRegistrations_Registration) GetCollection() *Collection {
@@ -731,7 +856,7 @@ type AgentNarrowings_Narrowing struct {
 
 func (x *AgentNarrowings_Narrowing) Reset() {
 	*x = AgentNarrowings_Narrowing{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[15]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +868,7 @@ func (x *AgentNarrowings_Narrowing) String() string {
 func (*AgentNarrowings_Narrowing) ProtoMessage() {}
 
 func (x *AgentNarrowings_Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[15]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +881,7 @@ func (x *AgentNarrowings_Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentNarrowings_Narrowing.ProtoReflect.Descriptor instead.
 func (*AgentNarrowings_Narrowing) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{10, 0}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *AgentNarrowings_Narrowing) GetRegion() string {
@@ -784,7 +909,7 @@ var File_fedstore_v1_restore_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"L\n" +
+	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"L\n" +
 	"\x15ReplicaExtractRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -797,7 +922,17 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\x0eArchivedBackup\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\faccess_index\x18\x02 \x01(\x04R\vaccessIndex\x12)\n" +
-	"\x10durability_index\x18\x03 \x01(\x04R\x0fdurabilityIndex\"y\n" +
+	"\x10durability_index\x18\x03 \x01(\x04R\x0fdurabilityIndex\"\xde\x01\n" +
+	"\x0eRestoreSources\x12D\n" +
+	"\x0ereplica_states\x18\x01 \x03(\v2\x1d.fedstore.v1.RaftAppliedStateR\rreplicaStates\x12!\n" +
+	"\fhas_mismatch\x18\x02 \x01(\bR\vhasMismatch\x12\x1f\n" +
+	"\vbackup_path\x18\x03 \x01(\fR\n" +
+	"backupPath\x12B\n" +
+	"\rbackup_states\x18\x04 \x03(\v2\x1d.fedstore.v1.RaftAppliedStateR\fbackupStates\"K\n" +
+	"\x12SourceGroupRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
+	"\vbackup_path\x18\x02 \x01(\fR\n" +
+	"backupPath\"y\n" +
 	"\rStoredStripes\x12\x1d\n" +
 	"\n" +
 	"stripe_ids\x18\x01 \x03(\x04R\tstripeIds\x12\x19\n" +
@@ -845,10 +980,12 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"withdrawal\x18\x02 \x01(\v2\x1e.fedstore.v1.ProjectWithdrawalR\n" +
 	"withdrawal2T\n" +
 	"\x10DirectoryWitness\x12@\n" +
-	"\x12GetCachedDirectory\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory2\xb1\x01\n" +
+	"\x12GetCachedDirectory\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory2\xce\x02\n" +
 	"\x0eReplicaWitness\x12[\n" +
 	"\x11GetReplicaExtract\x12\".fedstore.v1.ReplicaExtractRequest\x1a .fedstore.v1.ReplicaExtractChunk0\x01\x12B\n" +
-	"\x0fGetNewestBackup\x12\x12.fedstore.v1.Empty\x1a\x1b.fedstore.v1.ArchivedBackup2\xb6\x02\n" +
+	"\x0fGetNewestBackup\x12\x12.fedstore.v1.Empty\x1a\x1b.fedstore.v1.ArchivedBackup\x12E\n" +
+	"\x12ListRestoreSources\x12\x12.fedstore.v1.Empty\x1a\x1b.fedstore.v1.RestoreSources\x12T\n" +
+	"\x0fReadSourceGroup\x12\x1f.fedstore.v1.SourceGroupRequest\x1a\x1e.fedstore.v1.RaftSnapshotChunk0\x012\xb6\x02\n" +
 	"\rStripeWitness\x12E\n" +
 	"\x11ListStoredStripes\x12\x12.fedstore.v1.Empty\x1a\x1a.fedstore.v1.StoredStripes0\x01\x12A\n" +
 	"\x10SaveManifestCopy\x12\x19.fedstore.v1.ManifestCopy\x1a\x12.fedstore.v1.Empty\x12Q\n" +
@@ -869,64 +1006,74 @@ func file_fedstore_v1_restore_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_restore_proto_rawDescData
 }
 
-var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_fedstore_v1_restore_proto_goTypes = []any{
 	(*ReplicaExtractRequest)(nil),           // 0: fedstore.v1.ReplicaExtractRequest
 	(*ReplicaExtractChunk)(nil),             // 1: fedstore.v1.ReplicaExtractChunk
 	(*ArchivedBackup)(nil),                  // 2: fedstore.v1.ArchivedBackup
-	(*StoredStripes)(nil),                   // 3: fedstore.v1.StoredStripes
-	(*ManifestCopy)(nil),                    // 4: fedstore.v1.ManifestCopy
-	(*GetManifestCopyRequest)(nil),          // 5: fedstore.v1.GetManifestCopyRequest
-	(*CheckKeptGroupRequest)(nil),           // 6: fedstore.v1.CheckKeptGroupRequest
-	(*CheckHistoryRequest)(nil),             // 7: fedstore.v1.CheckHistoryRequest
-	(*CheckHistoryResponse)(nil),            // 8: fedstore.v1.CheckHistoryResponse
-	(*AgentRegistrations)(nil),              // 9: fedstore.v1.AgentRegistrations
-	(*AgentNarrowings)(nil),                 // 10: fedstore.v1.AgentNarrowings
-	(*WithdrawalDetails)(nil),               // 11: fedstore.v1.WithdrawalDetails
-	nil,                                     // 12: fedstore.v1.ManifestCopy.BlobsEntry
-	(*AgentRegistrations_Registration)(nil), // 13: fedstore.v1.AgentRegistrations.Registration
-	nil,                                     // 14: fedstore.v1.AgentRegistrations.RegistrationsEntry
-	(*AgentNarrowings_Narrowing)(nil),       // 15: fedstore.v1.AgentNarrowings.Narrowing
-	(*Stripe)(nil),                          // 16: fedstore.v1.Stripe
-	(*Directory)(nil),                       // 17: fedstore.v1.Directory
-	(*AuditRecord)(nil),                     // 18: fedstore.v1.AuditRecord
-	(*ProjectWithdrawal)(nil),               // 19: fedstore.v1.ProjectWithdrawal
-	(*Blob)(nil),                            // 20: fedstore.v1.Blob
-	(*Collection)(nil),                      // 21: fedstore.v1.Collection
-	(*Empty)(nil),                           // 22: fedstore.v1.Empty
+	(*RestoreSources)(nil),                  // 3: fedstore.v1.RestoreSources
+	(*SourceGroupRequest)(nil),              // 4: fedstore.v1.SourceGroupRequest
+	(*StoredStripes)(nil),                   // 5: fedstore.v1.StoredStripes
+	(*ManifestCopy)(nil),                    // 6: fedstore.v1.ManifestCopy
+	(*GetManifestCopyRequest)(nil),          // 7: fedstore.v1.GetManifestCopyRequest
+	(*CheckKeptGroupRequest)(nil),           // 8: fedstore.v1.CheckKeptGroupRequest
+	(*CheckHistoryRequest)(nil),             // 9: fedstore.v1.CheckHistoryRequest
+	(*CheckHistoryResponse)(nil),            // 10: fedstore.v1.CheckHistoryResponse
+	(*AgentRegistrations)(nil),              // 11: fedstore.v1.AgentRegistrations
+	(*AgentNarrowings)(nil),                 // 12: fedstore.v1.AgentNarrowings
+	(*WithdrawalDetails)(nil),               // 13: fedstore.v1.WithdrawalDetails
+	nil,                                     // 14: fedstore.v1.ManifestCopy.BlobsEntry
+	(*AgentRegistrations_Registration)(nil), // 15: fedstore.v1.AgentRegistrations.Registration
+	nil,                                     // 16: fedstore.v1.AgentRegistrations.RegistrationsEntry
+	(*AgentNarrowings_Narrowing)(nil),       // 17: fedstore.v1.AgentNarrowings.Narrowing
+	(*RaftAppliedState)(nil),                // 18: fedstore.v1.RaftAppliedState
+	(*Stripe)(nil),                          // 19: fedstore.v1.Stripe
+	(*Directory)(nil),                       // 20: fedstore.v1.Directory
+	(*AuditRecord)(nil),                     // 21: fedstore.v1.AuditRecord
+	(*ProjectWithdrawal)(nil),               // 22: fedstore.v1.ProjectWithdrawal
+	(*Blob)(nil),                            // 23: fedstore.v1.Blob
+	(*Collection)(nil),                      // 24: fedstore.v1.Collection
+	(*Empty)(nil),                           // 25: fedstore.v1.Empty
+	(*RaftSnapshotChunk)(nil),               // 26: fedstore.v1.RaftSnapshotChunk
 }
 var file_fedstore_v1_restore_proto_depIdxs = []int32{
-	16, // 0: fedstore.v1.ManifestCopy.stripe:type_name -> fedstore.v1.Stripe
-	12, // 1: fedstore.v1.ManifestCopy.blobs:type_name -> fedstore.v1.ManifestCopy.BlobsEntry
-	17, // 2: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.Directory
-	14, // 3: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
-	15, // 4: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
-	18, // 5: fedstore.v1.WithdrawalDetails.record:type_name -> fedstore.v1.AuditRecord
-	19, // 6: fedstore.v1.WithdrawalDetails.withdrawal:type_name -> fedstore.v1.ProjectWithdrawal
-	20, // 7: fedstore.v1.ManifestCopy.BlobsEntry.value:type_name -> fedstore.v1.Blob
-	21, // 8: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
-	13, // 9: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
-	22, // 10: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
-	0,  // 11: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
-	22, // 12: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
-	22, // 13: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
-	4,  // 14: fedstore.v1.StripeWitness.SaveManifestCopy:input_type -> fedstore.v1.ManifestCopy
-	5,  // 15: fedstore.v1.StripeWitness.GetManifestCopy:input_type -> fedstore.v1.GetManifestCopyRequest
-	6,  // 16: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
-	7,  // 17: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
-	17, // 18: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
-	1,  // 19: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
-	2,  // 20: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
-	3,  // 21: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
-	22, // 22: fedstore.v1.StripeWitness.SaveManifestCopy:output_type -> fedstore.v1.Empty
-	4,  // 23: fedstore.v1.StripeWitness.GetManifestCopy:output_type -> fedstore.v1.ManifestCopy
-	22, // 24: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
-	8,  // 25: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	18, // 0: fedstore.v1.RestoreSources.replica_states:type_name -> fedstore.v1.RaftAppliedState
+	18, // 1: fedstore.v1.RestoreSources.backup_states:type_name -> fedstore.v1.RaftAppliedState
+	19, // 2: fedstore.v1.ManifestCopy.stripe:type_name -> fedstore.v1.Stripe
+	14, // 3: fedstore.v1.ManifestCopy.blobs:type_name -> fedstore.v1.ManifestCopy.BlobsEntry
+	20, // 4: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.Directory
+	16, // 5: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
+	17, // 6: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
+	21, // 7: fedstore.v1.WithdrawalDetails.record:type_name -> fedstore.v1.AuditRecord
+	22, // 8: fedstore.v1.WithdrawalDetails.withdrawal:type_name -> fedstore.v1.ProjectWithdrawal
+	23, // 9: fedstore.v1.ManifestCopy.BlobsEntry.value:type_name -> fedstore.v1.Blob
+	24, // 10: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
+	15, // 11: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
+	25, // 12: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
+	0,  // 13: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
+	25, // 14: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
+	25, // 15: fedstore.v1.ReplicaWitness.ListRestoreSources:input_type -> fedstore.v1.Empty
+	4,  // 16: fedstore.v1.ReplicaWitness.ReadSourceGroup:input_type -> fedstore.v1.SourceGroupRequest
+	25, // 17: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
+	6,  // 18: fedstore.v1.StripeWitness.SaveManifestCopy:input_type -> fedstore.v1.ManifestCopy
+	7,  // 19: fedstore.v1.StripeWitness.GetManifestCopy:input_type -> fedstore.v1.GetManifestCopyRequest
+	8,  // 20: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
+	9,  // 21: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
+	20, // 22: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
+	1,  // 23: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
+	2,  // 24: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
+	3,  // 25: fedstore.v1.ReplicaWitness.ListRestoreSources:output_type -> fedstore.v1.RestoreSources
+	26, // 26: fedstore.v1.ReplicaWitness.ReadSourceGroup:output_type -> fedstore.v1.RaftSnapshotChunk
+	5,  // 27: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
+	25, // 28: fedstore.v1.StripeWitness.SaveManifestCopy:output_type -> fedstore.v1.Empty
+	6,  // 29: fedstore.v1.StripeWitness.GetManifestCopy:output_type -> fedstore.v1.ManifestCopy
+	25, // 30: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
+	10, // 31: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_restore_proto_init() }
@@ -936,6 +1083,7 @@ func file_fedstore_v1_restore_proto_init() {
 	}
 	file_fedstore_v1_audit_proto_init()
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_consensus_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_sharing_proto_init()
@@ -945,7 +1093,7 @@ func file_fedstore_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_restore_proto_rawDesc), len(file_fedstore_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -125,8 +125,10 @@ var DirectoryWitness_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	ReplicaWitness_GetReplicaExtract_FullMethodName = "/fedstore.v1.ReplicaWitness/GetReplicaExtract"
-	ReplicaWitness_GetNewestBackup_FullMethodName   = "/fedstore.v1.ReplicaWitness/GetNewestBackup"
+	ReplicaWitness_GetReplicaExtract_FullMethodName  = "/fedstore.v1.ReplicaWitness/GetReplicaExtract"
+	ReplicaWitness_GetNewestBackup_FullMethodName    = "/fedstore.v1.ReplicaWitness/GetNewestBackup"
+	ReplicaWitness_ListRestoreSources_FullMethodName = "/fedstore.v1.ReplicaWitness/ListRestoreSources"
+	ReplicaWitness_ReadSourceGroup_FullMethodName    = "/fedstore.v1.ReplicaWitness/ReadSourceGroup"
 )
 
 // ReplicaWitnessClient is the client API for ReplicaWitness service.
@@ -136,7 +138,10 @@ const (
 // ReplicaWitness is served by cores.
 type ReplicaWitnessClient interface {
 	GetReplicaExtract(ctx context.Context, in *ReplicaExtractRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReplicaExtractChunk], error)
+	// For the `core restore` of release 6960906.
 	GetNewestBackup(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ArchivedBackup, error)
+	ListRestoreSources(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RestoreSources, error)
+	ReadSourceGroup(ctx context.Context, in *SourceGroupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RaftSnapshotChunk], error)
 }
 
 type replicaWitnessClient struct {
@@ -176,6 +181,35 @@ func (c *replicaWitnessClient) GetNewestBackup(ctx context.Context, in *Empty, o
 	return out, nil
 }
 
+func (c *replicaWitnessClient) ListRestoreSources(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RestoreSources, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreSources)
+	err := c.cc.Invoke(ctx, ReplicaWitness_ListRestoreSources_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaWitnessClient) ReadSourceGroup(ctx context.Context, in *SourceGroupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RaftSnapshotChunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &ReplicaWitness_ServiceDesc.Streams[1], ReplicaWitness_ReadSourceGroup_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[SourceGroupRequest, RaftSnapshotChunk]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ReplicaWitness_ReadSourceGroupClient = grpc.ServerStreamingClient[RaftSnapshotChunk]
+
 // ReplicaWitnessServer is the server API for ReplicaWitness service.
 // All implementations must embed UnimplementedReplicaWitnessServer
 // for forward compatibility.
@@ -183,7 +217,10 @@ func (c *replicaWitnessClient) GetNewestBackup(ctx context.Context, in *Empty, o
 // ReplicaWitness is served by cores.
 type ReplicaWitnessServer interface {
 	GetReplicaExtract(*ReplicaExtractRequest, grpc.ServerStreamingServer[ReplicaExtractChunk]) error
+	// For the `core restore` of release 6960906.
 	GetNewestBackup(context.Context, *Empty) (*ArchivedBackup, error)
+	ListRestoreSources(context.Context, *Empty) (*RestoreSources, error)
+	ReadSourceGroup(*SourceGroupRequest, grpc.ServerStreamingServer[RaftSnapshotChunk]) error
 	mustEmbedUnimplementedReplicaWitnessServer()
 }
 
@@ -199,6 +236,12 @@ func (UnimplementedReplicaWitnessServer) GetReplicaExtract(*ReplicaExtractReques
 }
 func (UnimplementedReplicaWitnessServer) GetNewestBackup(context.Context, *Empty) (*ArchivedBackup, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetNewestBackup not implemented")
+}
+func (UnimplementedReplicaWitnessServer) ListRestoreSources(context.Context, *Empty) (*RestoreSources, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRestoreSources not implemented")
+}
+func (UnimplementedReplicaWitnessServer) ReadSourceGroup(*SourceGroupRequest, grpc.ServerStreamingServer[RaftSnapshotChunk]) error {
+	return status.Error(codes.Unimplemented, "method ReadSourceGroup not implemented")
 }
 func (UnimplementedReplicaWitnessServer) mustEmbedUnimplementedReplicaWitnessServer() {}
 func (UnimplementedReplicaWitnessServer) testEmbeddedByValue()                        {}
@@ -250,6 +293,35 @@ func _ReplicaWitness_GetNewestBackup_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ReplicaWitness_ListRestoreSources_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaWitnessServer).ListRestoreSources(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ReplicaWitness_ListRestoreSources_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaWitnessServer).ListRestoreSources(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ReplicaWitness_ReadSourceGroup_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(SourceGroupRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ReplicaWitnessServer).ReadSourceGroup(m, &grpc.GenericServerStream[SourceGroupRequest, RaftSnapshotChunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ReplicaWitness_ReadSourceGroupServer = grpc.ServerStreamingServer[RaftSnapshotChunk]
+
 // ReplicaWitness_ServiceDesc is the grpc.ServiceDesc for ReplicaWitness service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -261,11 +333,20 @@ var ReplicaWitness_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "GetNewestBackup",
 			Handler:    _ReplicaWitness_GetNewestBackup_Handler,
 		},
+		{
+			MethodName: "ListRestoreSources",
+			Handler:    _ReplicaWitness_ListRestoreSources_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "GetReplicaExtract",
 			Handler:       _ReplicaWitness_GetReplicaExtract_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadSourceGroup",
+			Handler:       _ReplicaWitness_ReadSourceGroup_Handler,
 			ServerStreams: true,
 		},
 	},
