@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -118,6 +119,8 @@ func (s *source) OpenFile(ctx context.Context, file *pb.FileVersion) (content.Bl
 	}
 	if s.purpose == purposeRegeneration {
 		file = s.agent.locateOriginal(ctx, file)
+	} else if names.IsUnlinkedFile(string(file.Path)) { // A project may have pinned it through an earlier release.
+		return nil, s.agent.handleReadError(file, syscall.ENOENT)
 	}
 	reader := &fileReader{agent: s.agent, ctx: ctx, file: file}
 	root, err := s.getRoot(file.CollectionId)
