@@ -141,9 +141,13 @@ func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.
 	job.Cache, job.WorkCount = database.GetCollection(update.collection.Id), &u.workCount
 	if err = u.reconcileCache(ctx, update, job.Cache); err == nil {
 		job.FileCalls = &u.fileCalls
-		defer u.fileCalls.BeginCall(".").End()
-		if job.Root, err = dataset.OpenRoot(a.runtime.Config.PublishRoots, root); err != nil {
+		call := u.fileCalls.BeginCall(".")
+		job.Root, err = dataset.OpenRoot(a.runtime.Config.PublishRoots, root)
+		call.End()
+		if err != nil {
 			err = fmt.Errorf("open directory %q: %w", root, err)
+		} else if err = scan.DistrustUnsyncedFiles(ctx, job); err != nil {
+			job.Root.Close()
 		}
 	}
 	if err != nil {

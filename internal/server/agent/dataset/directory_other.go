@@ -45,3 +45,5 @@ func (File) IsSparse() bool                           { return false }
 func (File) IsHole(int64, int) bool                   { return false }
 func (*Directory) IsLocal() bool                      { return false }
 func (*Directory) GetBirthTime(string) time.Time      { return time.Time{} }
+func (*Directory) GetMountSessionID() string          { return "" }
+func (Mount) IsLocal() bool                           { return false }

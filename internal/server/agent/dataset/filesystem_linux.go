@@ -27,7 +27,11 @@ func getFileSystemTraits(descriptor int) fileSystemTraits {
 	if _, err := retryInterrupted(func() (int, error) { return 0, unix.Fstatfs(descriptor, &fileSystem) }); err != nil {
 		return fileSystemTraits{}
 	}
-	switch uint32(fileSystem.Type) {
+	return getTypeTraits(uint32(fileSystem.Type))
+}
+
+func getTypeTraits(magic uint32) fileSystemTraits {
+	switch magic {
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfsMagic:
 		return fileSystemTraits{ctimeSupport: CtimeReliable, hasPersistentInodes: true, isLocal: true}
 	case unix.OVERLAYFS_SUPER_MAGIC:

@@ -1,7 +1,10 @@
 package dataset
 
 import (
+	"crypto/rand"
 	"fmt"
+	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,4 +38,28 @@ func (d *Directory) IdentifyMount() (Mount, error) {
 	var fileSystem unix.Statfs_t
 	_, err = retryInterrupted(func() (int, error) { return 0, unix.Fstatfs(d.descriptor, &fileSystem) })
 	return Mount{Identity: fmt.Sprintf("%x %x %d", fileSystem.Type, fileSystem.Fsid.Val, stat.Inode)}, err
+}
+
+// IsLocal is Directory.IsLocal for the directory that m was taken from.
+func (m Mount) IsLocal() bool {
+	var magic int64
+	_, _ = fmt.Sscanf(m.Identity, "%x", &magic) // An unknown mount is not local.
+	return getTypeTraits(uint32(magic)).isLocal
+}
+
+// getBootID returns, without /proc, a value that changes with each process.
+var getBootID = sync.OnceValue(func() string {
+	if bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id"); err == nil {
+		return string(bootID)
+	}
+	return rand.Text()
+})
+
+// GetMountSessionID returns a value that changes with each boot and, from Linux 6.8, whenever the file system of d is
+// mounted again. Earlier kernels may reuse a mount's number.
+func (d *Directory) GetMountSessionID() string {
+	var stat unix.Statx_t
+	const flags, mask = unix.AT_EMPTY_PATH | unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID | unix.STATX_MNT_ID_UNIQUE
+	_ = unix.Statx(d.descriptor, "", flags, mask, &stat) // The number then stays 0.
+	return fmt.Sprint(getBootID(), stat.Mnt_id)
 }

@@ -15,8 +15,8 @@ import (
 // canDefer reports whether the file at path, which its record old does not prove unchanged, probably is.
 // entry is that of its inode. Both may be nil.
 func (s *scanner) canDefer(path string, old *statcache.Record, stat dataset.Stat, entry *statcache.PathRecord) bool {
-	if !s.isDeferring || stat.Type != pb.EntryType_ENTRY_TYPE_FILE || s.targets[path]&(ScopeContent|ScopeVerified) != 0 ||
-		s.needsOnlyInspection(path, old, stat) {
+	if !s.isDeferring || stat.Type != pb.EntryType_ENTRY_TYPE_FILE || s.targets[path]&ScopeVerified != 0 ||
+		s.mustHash(path) || s.needsOnlyInspection(path, old, stat) {
 		return false
 	}
 	if old == nil && entry != nil && stat.Omissions&dataset.OmitsHardLinks != 0 {

@@ -125,7 +125,7 @@ func (s *scanner) needsOnlyInspection(path string, old *statcache.Record, stat d
 }
 
 func (s *scanner) isUnchanged(path string, old *statcache.Record, stat dataset.Stat) bool {
-	return old != nil && old.IsCurrent(stat) && s.targets[path]&ScopeContent == 0
+	return old != nil && old.IsCurrent(stat) && !s.mustHash(path)
 }
 
 // isReadForCount selects the files that only their content shows to be changed, and the links and small

@@ -16,8 +16,7 @@ func (s *scanner) getDeviceID(stat dataset.Stat) uint64 {
 
 // findInode returns the entry of the inode index for a regular file, or nil if it has none or must be read anyway.
 func (s *scanner) findInode(path string, stat dataset.Stat) (*statcache.PathRecord, error) {
-	if !s.hasRecords || s.Mode == ModeCount || stat.Type != pb.EntryType_ENTRY_TYPE_FILE ||
-		s.targets[path]&ScopeContent != 0 {
+	if !s.hasRecords || s.Mode == ModeCount || stat.Type != pb.EntryType_ENTRY_TYPE_FILE || s.mustHash(path) {
 		return nil, nil
 	}
 	return s.snapshot.FindInode(s.getDeviceID(stat), stat.Inode)

@@ -31,11 +31,13 @@ var (
 		"the file system that contained the published directory is no longer mounted: "+confirmationHint)
 	errOtherMount = errcode.New(errcode.Other,
 		"the directory has none of its indexed files, and their file system may not be mounted: "+confirmationHint)
+	errClearedMount = errcode.New(errcode.Other,
+		"the directory is on another file system than in its last scan: "+confirmationHint)
 )
 
 // IsMissingRootError reports whether a scan has returned err because the root's file system may not be mounted.
 func IsMissingRootError(err error) bool {
-	return slices.ContainsFunc([]error{errEmptyRoot, errUnmounted, errUnmountedAbove, errOtherMount},
+	return slices.ContainsFunc([]error{errEmptyRoot, errUnmounted, errUnmountedAbove, errOtherMount, errClearedMount},
 		func(target error) bool { return errors.Is(err, target) })
 }
 
@@ -92,10 +94,27 @@ func (s *scanner) checkMountIdentity(path string) error {
 	if recorded.Identity != "" && current.Depth > recorded.Depth {
 		return errUnmountedAbove
 	}
+	if recorded.Identity != "" && current.Depth == recorded.Depth {
+		if err := s.checkClearedMount(path); err != nil {
+			return err
+		}
+	}
 	if err := s.mountProbes.runProbe(path, current, s.probeRecordedFiles); err != nil {
 		return err
 	}
 	return s.recordMount(path, directory)
+}
+
+// checkClearedMount returns errClearedMount if the index has nothing of the mount that was recorded at path. After an
+// unpublication, only snapshots may have its files.
+func (s *scanner) checkClearedMount(path string) error {
+	for _, err := range s.snapshot.ListRecords(dataset.JoinPath(path, "")) {
+		return err
+	}
+	if record, err := s.snapshot.GetRecord(path); err != nil || record != nil {
+		return err
+	}
+	return errClearedMount
 }
 
 // probeRecordedFiles returns errOtherMount if a file beneath path is absent, and none has its recorded size and mtime.
@@ -188,7 +207,7 @@ func (s *scanner) recordMountPoint(path string, directory *dataset.Directory) er
 
 func (s *scanner) recordMount(path string, directory *dataset.Directory) error {
 	if mount, err := directory.IdentifyMount(); err == nil && s.Mode != ModeCount {
-		return s.Cache.SetMount(path, mount)
+		return errors.Join(s.Cache.SetMount(path, mount), s.beginMountSession(path, directory))
 	}
 	return nil // Listing the directory reports any error.
 }

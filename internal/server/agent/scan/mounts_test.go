@@ -144,3 +144,42 @@ func TestEntryWhoseStatIsDeniedFailsAlone(t *testing.T) {
 	require.Equal(t, []string{"remote"}, f.failures)
 	require.Contains(t, f.index, "new")
 }
+
+func TestOtherMountIsReportedAfterTheIndexWasCleared(t *testing.T) {
+	for _, mountPoint := range []string{"instrument", ""} {
+		f := newFixture(t)
+		f.indexesParents = true
+		unmount := mountFileSystem(t, t.TempDir(), f.getPath(mountPoint), "", syscall.MS_BIND)
+		f.writeFile("kept", 1, 1)
+		f.writeFile(mountPoint+"/frame", 1, 1)
+		require.NoError(t, f.runScan(Job{ConfirmDeletions: true}))
+		for path := range f.index {
+			require.NoError(t, f.cache.ApplyChanges([]statcache.Change{{Path: path}}, nil))
+		}
+		clear(f.index)
+		unmount()
+		mountFileSystem(t, t.TempDir(), f.getPath(mountPoint), "", syscall.MS_BIND)
+		f.writeFile(mountPoint+"/log", 1, 1)
+		for range 2 {
+			if err := f.runScan(Job{}); mountPoint == "" {
+				require.True(t, IsMissingRootError(err), "error: %v", err)
+			} else {
+				require.Equal(t, []string{mountPoint}, f.failures)
+			}
+		}
+		require.NoError(t, f.runScan(Job{ConfirmDeletions: true}))
+		require.NoError(t, f.runScan(Job{}))
+		require.Empty(t, f.failures)
+		require.Equal(t, f.listExpectedEntries(), f.index)
+	}
+}
+
+func TestMountThatWasIndexedAsEmptyMayBeReplaced(t *testing.T) {
+	f := newFixture(t, "kept")
+	for range 2 {
+		unmount := mountFileSystem(t, t.TempDir(), f.getPath("scratch"), "", syscall.MS_BIND)
+		require.NoError(t, f.runScan(Job{}))
+		require.Empty(t, f.failures)
+		unmount()
+	}
+}

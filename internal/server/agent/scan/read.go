@@ -152,7 +152,7 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 	keepsHash := e.needsOnlyInspection(pending.path, pending.record, pending.stat) && !e.mayHideWrites(pending.stat)
 	// A file with its recorded stat is not recalled from tape as a precaution.
 	if old := pending.record; old != nil && (old.IsInspected || old.IsPartlyInspected && !keepsHash) &&
-		old.HasSameStat(pending.stat) && e.targets[pending.path]&ScopeContent == 0 && descriptor.MayBeOffline() {
+		old.HasSameStat(pending.stat) && !e.mustHash(pending.path) && descriptor.MayBeOffline() {
 		return nil, errOffline
 	}
 	// A greater size may come from a rewrite, so only a file that changes in every attempt counts as growing.

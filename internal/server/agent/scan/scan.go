@@ -80,6 +80,8 @@ type Job struct {
 	IndexesParents bool
 	// ConfirmDeletions treats absent files as deleted even where a file system may be unmounted.
 	ConfirmDeletions bool
+	// Rehashes applies ScopeContent to every file.
+	Rehashes bool
 	// IsBackground marks a scan that no command waits for. It accepts the cached attributes of a network
 	// file system, and reports a growing file as unstable instead of indexing its scanned length.
 	IsBackground bool
@@ -250,6 +252,9 @@ func (s *scanner) runPasses(ctx context.Context) error {
 	}
 	return s.runPass(ctx, s.examineDeferredPaths)
 }
+
+// mustHash reports whether the file at path is hashed even if its metadata is unchanged.
+func (s *scanner) mustHash(path string) bool { return s.Rehashes || s.targets[path]&ScopeContent != 0 }
 
 // isBeneathTarget reports whether the subtree of another target covers path.
 func (s *scanner) isBeneathTarget(path string) bool {

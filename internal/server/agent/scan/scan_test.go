@@ -109,6 +109,7 @@ func (f *fixture) runScan(job Job, paths ...string) error {
 		}
 		return f.cache.ApplyChanges(changes, nil)
 	}
+	require.NoError(f.t, DistrustUnsyncedFiles(context.Background(), job))
 	if len(paths) == 0 {
 		return ScanPaths(context.Background(), job, WholeTree)
 	}

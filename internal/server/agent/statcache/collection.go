@@ -22,6 +22,7 @@ const (
 	keyLinkText       = 'l' // then the hash
 	keyMountPoint     = 'm' // then the path
 	keyMount          = 'M' // then the path
+	keyMountSession   = 'n' // then the path
 	keyRecord         = 'r' // then the path
 	keyRootRecord     = 'R'
 	keyReconciled     = 's'
