@@ -24,6 +24,8 @@ type PublishOptions struct {
 	// ConfirmDeletions applies deletions that are otherwise withheld because a file system may be
 	// unmounted.
 	ConfirmDeletions bool
+	// Rehash reads every file, and so finds a write that changed no attribute. It recalls files from tape.
+	Rehash bool
 	// ReportProgress, if set, is called with the totals so far.
 	ReportProgress func(PublishResult)
 	// ReportFailure, if set, is called for each entry that could not be indexed.
@@ -68,7 +70,7 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 		return PublishResult{}, err
 	}
 	request := &pb.PublishRequest{
-		Name: collection, Root: []byte(root), Region: options.Region,
+		Name: collection, Root: []byte(root), Region: options.Region, Rehash: options.Rehash,
 		DryRun: options.DryRun, ConfirmDeletions: options.ConfirmDeletions, ExpectedPublicKey: agentKey,
 	}
 	if len(agentKey) > 0 {
@@ -77,6 +79,7 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 	if err := c.setExclusions(ctx, request, options); err != nil {
 		return PublishResult{}, err
 	}
+	needsRepublish := request.Rehash || request.Move
 	var result PublishResult
 	var earlierChangedCount uint64
 	var failures *failureSummary
@@ -88,6 +91,9 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 			failures = &failureSummary{report: reportFailure}
 			if !options.DryRun {
 				earlierChangedCount = result.ChangedCount
+			}
+			if needsRepublish {
+				return agent.Republish(ctx, request)
 			}
 			return agent.Publish(ctx, request)
 		},
@@ -114,6 +120,10 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 		// The counts do not tell which changes were committed.
 		getDurableWork: func() uint64 { return 0 },
 	}.runCall(ctx, c)
+	if needsRepublish && errcode.IsUnimplemented(err) {
+		err = errcode.New(errcode.Unavailable, "the release of agent %s has neither --rehash nor --move; upgrade it",
+			c.profile.AgentName)
+	}
 	if err != nil {
 		return result, err
 	}

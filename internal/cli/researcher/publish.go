@@ -57,6 +57,7 @@ func (c commands) newPublishCommand() *cobra.Command {
 	flags.StringVar(&options.Region, "region", "", "legal region of durable copies (default: the site's)")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "count the changes without making them")
 	flags.BoolVar(&options.ConfirmDeletions, "confirm-deletions", false, "apply deletions that look like an unmounted file system")
+	flags.BoolVar(&options.Rehash, "rehash", false, "read every file, also one whose attributes are unchanged")
 	cobra.CheckErr(publish.MarkFlagRequired("name"))
 	return publish
 }

@@ -30,6 +30,11 @@ var errUnstable = errcode.New(errcode.Unavailable, "skipped because it is being 
 
 var errUnmatchedPattern = errors.New("the exclusion pattern matches nothing in the published directory")
 
+// Republish implements pb.AgentServer.
+func (a *agent) Republish(request *pb.PublishRequest, stream pb.Agent_RepublishServer) error {
+	return a.Publish(request, stream)
+}
+
 // Publish implements pb.AgentServer.
 func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServer) error {
 	ctx := stream.Context()
@@ -94,6 +99,7 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 			reporter.counts.OmissionCounts[i].Store(0)
 		}
 		job := scan.Job{ConfirmDeletions: confirmsDeletions, Counts: &reporter.counts, ReportFailure: reporter.addFailure}
+		job.Rehashes = request.Rehash
 		job.ReportUnstable = func(path string) {
 			reporter.addWarning(path, errUnstable)
 			a.queueChange(request.Name, path, 0)
