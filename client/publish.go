@@ -26,6 +26,9 @@ type PublishOptions struct {
 	ConfirmDeletions bool
 	// Rehash reads every file, and so finds a write that changed no attribute. It recalls files from tape.
 	Rehash bool
+	// Move binds the user's existing collection to the profile's agent and to directory. Its entries, copies, projects,
+	// exclusions and regions stay. An entry that directory lacks is a failure, unless ConfirmDeletions is set.
+	Move bool
 	// ReportProgress, if set, is called with the totals so far.
 	ReportProgress func(PublishResult)
 	// ReportFailure, if set, is called for each entry that could not be indexed.
@@ -70,7 +73,7 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 		return PublishResult{}, err
 	}
 	request := &pb.PublishRequest{
-		Name: collection, Root: []byte(root), Region: options.Region, Rehash: options.Rehash,
+		Name: collection, Root: []byte(root), Region: options.Region, Rehash: options.Rehash, Move: options.Move,
 		DryRun: options.DryRun, ConfirmDeletions: options.ConfirmDeletions, ExpectedPublicKey: agentKey,
 	}
 	if len(agentKey) > 0 {

@@ -55,6 +55,7 @@ func TestRecordLog(t *testing.T) {
 	createCollections(t, federation, func(int) {})
 	createProjects(t, federation)
 	replaceSite(t, federation)
+	runMoveCommands(t, federation)
 	runOtherCommands(t, federation)
 	terminateNode(t, federation, "core")
 	require.NoError(t, federation.Stop(t.Context()))

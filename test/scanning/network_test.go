@@ -26,8 +26,10 @@ func TestNetworkFileSystems(t *testing.T) {
 	}
 	federation := simtest.Start(t, sim.NewTopology(7))
 	// The last check loses a site.
-	for i, check := range []func(*collection){checkAttributeCache, checkCoarseClock, checkChangedOwner, checkTape} {
-		name := []string{"cached", "coarse", "owner", "tape"}[i]
+	for i, check := range []func(*collection){
+		checkAttributeCache, checkCoarseClock, checkChangedOwner, checkRehash, checkRenameDuringHashing, checkTape,
+	} {
+		name := []string{"cached", "coarse", "owner", "rehash", "rename", "tape"}[i]
 		t.Run(name, func(t *testing.T) {
 			root := filepath.Join(federation.PublishRoot, name)
 			require.NoError(t, os.Mkdir(root, 0o755))

@@ -32,7 +32,7 @@ func TestPublish(t *testing.T) {
 	for name, check := range map[string]func(*collection){
 		"credentials": checkCredentials, "exclusions": checkExclusions, "snapshots": checkSnapshotDirectories,
 		"directories": checkDirectories, "acl": checkACL, "omissions": checkOmissions, "mtime": checkMtime,
-		"mapping": checkMapping, "growing": checkGrowingFile,
+		"mapping": checkMapping, "growing": checkGrowingFile, "instrument": checkInstrument,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

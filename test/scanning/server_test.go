@@ -23,6 +23,8 @@ type fileServer struct {
 	directory string
 	// hasCoarseClock gives timestamps of whole seconds from a clock that is a minute behind.
 	hasCoarseClock bool
+	// hasConstantTimes hides every write that keeps the size, yet passes as a server with a ctime.
+	hasConstantTimes atomic.Bool
 	// While isOnTape is set, files have no blocks, and opening one is instant but a read waits for recalled.
 	isOnTape    atomic.Bool
 	recalled    chan struct{}
@@ -58,6 +60,9 @@ func (s *fileServer) convertAttributes(attributes *fuse.Attr) {
 	if s.hasCoarseClock {
 		attributes.Ctime, attributes.Ctimensec = attributes.Ctime-60, 0
 		attributes.Mtime, attributes.Mtimensec = attributes.Mtime-60, 0
+	}
+	if s.hasConstantTimes.Load() {
+		attributes.Mtime, attributes.Mtimensec, attributes.Ctime, attributes.Ctimensec = 1, 1, 2, 1
 	}
 	if s.isOnTape.Load() {
 		attributes.Blocks, attributes.Blksize = 0, 4096

@@ -50,6 +50,21 @@ func ParseExclusion(root, text string) (Exclusion, error) {
 	return Exclusion{globs: globs, matchesPath: strings.Contains(glob, "/"), onlyDirectories: onlyDirectories}, nil
 }
 
+// ListRelativeExclusions returns, for each of patterns that is an absolute path beneath root, a pattern that matches
+// the same entries beneath any root.
+func ListRelativeExclusions(root string, patterns []string) (relativePatterns []string) {
+	for _, text := range patterns {
+		if exclusion, err := ParseExclusion(root, text); err == nil && len(exclusion.globs) > 1 {
+			pattern := "/" + exclusion.globs[1]
+			if exclusion.onlyDirectories {
+				pattern += "/"
+			}
+			relativePatterns = append(relativePatterns, pattern)
+		}
+	}
+	return relativePatterns
+}
+
 // MatchesEntry reports whether the pattern excludes the entry at entryPath, regardless of its ancestors.
 func (e Exclusion) MatchesEntry(entryPath string, isDirectory bool) bool {
 	if entryPath == "" || e.onlyDirectories && !isDirectory {

@@ -58,6 +58,7 @@ func (c commands) newPublishCommand() *cobra.Command {
 	flags.BoolVar(&options.DryRun, "dry-run", false, "count the changes without making them")
 	flags.BoolVar(&options.ConfirmDeletions, "confirm-deletions", false, "apply deletions that look like an unmounted file system")
 	flags.BoolVar(&options.Rehash, "rehash", false, "read every file, also one whose attributes are unchanged")
+	flags.BoolVar(&options.Move, "move", false, "bind your existing collection to this agent and DIR")
 	cobra.CheckErr(publish.MarkFlagRequired("name"))
 	return publish
 }

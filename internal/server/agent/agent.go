@@ -8,6 +8,7 @@ package agent
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -57,6 +58,8 @@ type agent struct {
 
 	mutex sync.Mutex
 	epoch *epoch
+	// shardEpochs has the latest epoch in each other shard.
+	shardEpochs map[uint32]*epoch
 	// owner is NAME@SITE of the user that the agent publishes for; empty until an epoch has begun.
 	owner string
 	// collections holds the agent's collections by ID. The messages are immutable.
@@ -74,7 +77,12 @@ type epoch struct {
 	// stop ends the session, and ended is closed when it has ended.
 	stop  context.CancelFunc
 	ended chan struct{}
+	// shard is valid once the epoch has begun. parent is nil in the agent's own shard.
+	shard  uint32
+	parent *epoch
 }
+
+func newEpoch() *epoch { return &epoch{begun: make(chan struct{}), ended: make(chan struct{})} }
 
 // New registers the agent's handlers on runtime.Server.
 func New(runtime *node.Runtime) (node.Service, error) {
@@ -86,7 +94,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	a := &agent{
 		runtime: runtime, cache: cache,
 		catalog: pb.NewCatalogClient(runtime.Core), bulkCatalog: pb.NewCatalogClient(bulkConnection), publishing: pb.NewPublishingClient(bulkConnection),
-		collections: map[uint64]*pb.Collection{}, updaters: map[string]*updater{},
+		collections: map[uint64]*pb.Collection{}, updaters: map[string]*updater{}, shardEpochs: map[uint32]*epoch{},
 		rescanLimiter: rate.NewLimiter(rate.Limit(runtime.Config.GetRescanFilesPerSecond()), rescanBurstFileCount),
 		hashLimiter:   rate.NewLimiter(backgroundBytesPerSecond, backgroundBytesPerSecond/10),
 		metrics:       newMetrics(runtime.Metrics),
@@ -137,8 +145,8 @@ func (a *agent) startBackground(work func(context.Context)) bool {
 func (a *agent) getEpoch(ctx context.Context) (*epoch, error) {
 	a.mutex.Lock()
 	if a.epoch == nil || a.epoch.hasEnded() {
-		next := &epoch{begun: make(chan struct{}), ended: make(chan struct{})}
-		if !a.startBackground(func(ctx context.Context) { a.runEpoch(ctx, next) }) {
+		next := newEpoch()
+		if !a.startBackground(func(ctx context.Context) { a.runEpoch(ctx, next, a.beginSession) }) {
 			a.mutex.Unlock()
 			return nil, errStopping
 		}
@@ -146,11 +154,15 @@ func (a *agent) getEpoch(ctx context.Context) (*epoch, error) {
 	}
 	current := a.epoch
 	a.mutex.Unlock()
+	return current, current.waitUntilBegun(ctx)
+}
+
+func (e *epoch) waitUntilBegun(ctx context.Context) error {
 	select {
-	case <-current.begun:
-		return current, current.err
+	case <-e.begun:
+		return e.err
 	case <-ctx.Done():
-		return nil, errcode.New(errcode.Unavailable, "the agent has not reached the metadata core: %w", ctx.Err())
+		return errcode.New(errcode.Unavailable, "the agent has not reached the metadata core: %w", ctx.Err())
 	}
 }
 
@@ -163,11 +175,13 @@ func (e *epoch) hasEnded() bool {
 	}
 }
 
-func (a *agent) runEpoch(ctx context.Context, current *epoch) {
+func (a *agent) runEpoch(
+	ctx context.Context, current *epoch, beginSession func(context.Context, *epoch) (*publisher.Session, error),
+) {
 	defer close(current.ended)
 	ctx, current.stop = context.WithCancel(ctx)
 	defer current.stop()
-	current.session, current.err = a.beginSession(ctx)
+	current.session, current.err = beginSession(ctx, current)
 	close(current.begun)
 	if current.err != nil {
 		return
@@ -177,7 +191,10 @@ func (a *agent) runEpoch(ctx context.Context, current *epoch) {
 	}
 }
 
-func (a *agent) beginSession(ctx context.Context) (*publisher.Session, error) {
+func (a *agent) beginSession(ctx context.Context, current *epoch) (*publisher.Session, error) {
+	a.mutex.Lock()
+	known := maps.Clone(a.collections)
+	a.mutex.Unlock()
 	session, response, err := publisher.Begin(ctx, a.publishing)
 	if err != nil {
 		return nil, err
@@ -195,22 +212,32 @@ func (a *agent) beginSession(ctx context.Context) (*publisher.Session, error) {
 			a.queueChange(collection.Name, "", scan.ScopeSubtree)
 		}
 	}
+	a.markMovedCollections(known, response.Collections)
+	current.shard = response.GetPublisher().GetShard()
 	a.mutex.Lock()
 	a.owner = response.GetPublisher().GetOwner()
 	a.mutex.Unlock()
+	return session, a.resumeCache(current, response)
+}
+
+func (a *agent) resumeCache(current *epoch, response *pb.BeginEpochResponse) error {
 	database, err := a.cache.Acquire()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer database.Release()
 	// An error fails the database, and its empty replacement has nothing to resume.
-	_ = database.Resume(a.newCheckpoint(response.LastBatchEpoch, response.LastBatchSequence))
-	return session, nil
+	_ = database.Resume(a.newCheckpoint(current, response.LastBatchEpoch, response.LastBatchSequence))
+	return nil
 }
 
-func (a *agent) newCheckpoint(epochNumber, sequence uint64) statcache.Checkpoint {
+func (a *agent) newCheckpoint(current *epoch, epochNumber, sequence uint64) statcache.Checkpoint {
 	name := a.runtime.Trust.GetDirectory().GetFederationId() + "/" + a.runtime.Principal.GetAddress()
-	return statcache.Checkpoint{Publisher: name, Epoch: epochNumber, Sequence: sequence}
+	checkpoint := statcache.Checkpoint{Publisher: name, Epoch: epochNumber, Sequence: sequence}
+	if current.parent != nil {
+		checkpoint.Shard = &current.shard
+	}
+	return checkpoint
 }
 
 // getOwner waits until the agent knows its owner and its collections.

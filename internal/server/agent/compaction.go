@@ -87,7 +87,7 @@ func (a *agent) runCompactions(ctx context.Context) {
 		a.mutex.Lock()
 		collections := slices.Collect(maps.Values(a.collections))
 		a.mutex.Unlock()
-		for _, collection := range collections {
+		for _, collection := range slices.DeleteFunc(collections, a.isTransferred) {
 			err := a.getUpdater(collection.Name).compactionLock.runAutomatic(ctx, func(ctx context.Context) error {
 				return protect.Compact(ctx, protect.Compaction{
 					Runtime: a.runtime, Collection: collection, Request: &pb.PlanCompactionRequest{},

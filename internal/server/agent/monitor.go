@@ -53,11 +53,16 @@ type monitor struct {
 func (a *agent) setCollection(collection *pb.Collection, firstScanDelay time.Duration) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.setCollectionLocked(collection, firstScanDelay)
+}
+
+func (a *agent) setCollectionLocked(collection *pb.Collection, firstScanDelay time.Duration) {
 	u, old := a.getUpdaterLocked(collection.Name), a.collections[collection.Id]
 	// After a restore, a name may have another ID.
 	maps.DeleteFunc(a.collections, func(_ uint64, other *pb.Collection) bool { return other.Name == collection.Name })
 	a.collections[collection.Id] = collection
-	if u.monitor != nil && (collection.Unpublished || collection.Incarnation != old.GetIncarnation()) {
+	if u.monitor != nil && (collection.Unpublished || collection.Incarnation != old.GetIncarnation() ||
+		collection.MoveCount != old.GetMoveCount()) {
 		u.monitor.stop()
 		u.monitor = nil
 	}

@@ -67,7 +67,7 @@ func (j *protectJob) scanTarget(
 			return err
 		}
 		// The core refuses this empty batch after a restore, an unpublish or another process's epoch.
-		sendErr := (&batcher{updater: u, session: current.session, collection: collection}).sendBatch(ctx)
+		sendErr := (&batcher{updater: u, epoch: current, collection: collection}).sendBatch(ctx)
 		confirmScan = func(ctx context.Context) error {
 			_, err := current.session.Flush(ctx)
 			if err = cmp.Or(sendErr, err); err != nil && current.hasEnded() {

@@ -52,6 +52,9 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	if _, err := dataset.NewFilter("/", request.Excludes, nil); err != nil {
 		return err
 	}
+	if request.Move && request.DryRun {
+		return errcode.New(errcode.Invalid, "--move cannot be combined with --dry-run")
+	}
 	updater := a.getUpdater(request.Name)
 	call := updater.fileCalls.BeginCall(string(request.Root))
 	root, err := dataset.ResolveRoot(a.runtime.Config.PublishRoots, string(request.Root))
@@ -70,6 +73,11 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 		return err
 	}
 	reporter := &publishReporter{stream: stream, updater: updater}
+	if request.Move {
+		if err := updater.moveCollection(ctx, request, root, reporter); err != nil {
+			return err
+		}
+	}
 	stopReports := timing.RepeatInBackground(progressInterval, reporter.sendProgress)
 	if err := a.narrowCollection(ctx, request, root, reporter); err != nil {
 		stopReports()

@@ -18,6 +18,9 @@ const reconcileBatchCount = 4096
 
 // reconcileCache makes the records of a collection equal its index, unless they are known to.
 func (u *updater) reconcileCache(ctx context.Context, update indexUpdate, cache statcache.Collection) error {
+	if err := cache.BeginMove(update.collection.MoveCount); err != nil {
+		return err
+	}
 	isReconciled, err := cache.IsReconciled(update.collection.Incarnation)
 	if err != nil || isReconciled {
 		return err
@@ -32,7 +35,7 @@ func (u *updater) reconcileCache(ctx context.Context, update indexUpdate, cache 
 	// A later epoch may have found the index changed by another process since the listing began.
 	u.agent.mutex.Lock()
 	defer u.agent.mutex.Unlock()
-	if u.agent.epoch != update.epoch {
+	if update.epoch.hasEnded() {
 		return update.epoch.session.GetError()
 	}
 	return cache.MarkReconciled(update.collection.Incarnation)

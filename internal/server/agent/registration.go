@@ -19,16 +19,21 @@ import (
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 )
 
-// No core tells an agent of an unpublish or a transfer. The agent learns of them from a refused batch, which ends
+// No core tells an agent of an unpublish, a transfer or a move. The agent learns of them from a refused batch, which ends
 // its epoch, or from refreshCollection.
 
-var errTransferred = errors.New("it has been transferred, so its agent no longer indexes it")
+var errTransferred = errors.New("it has been transferred or moved, so this agent no longer indexes it; " +
+	"its owner can bind it to an agent with 'fedstore publish --move'")
 
-// isTransferred reports whether collection, which may be nil, has another owner than the agent.
+// isTransferred reports whether collection, which may be nil, has another owner than the agent, or another agent.
 func (a *agent) isTransferred(collection *pb.Collection) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return collection != nil && collection.Owner != a.owner
+	return collection != nil && (collection.Owner != a.owner || collection.MoveCount > 0 && !a.isAgentOf(collection))
+}
+
+func (a *agent) isAgentOf(collection *pb.Collection) bool {
+	return collection.AgentSite == a.runtime.Principal.Site && collection.AgentName == a.runtime.Principal.Name
 }
 
 // readCollection returns the owner's collection with name, read linearizably, or nil if the owner cannot see the
@@ -45,8 +50,8 @@ func (a *agent) readCollection(ctx context.Context, name string) (*pb.Collection
 		return nil, errcode.New(errcode.Conflict, "name %q is in use by a project", name)
 	}
 	collection := info.Collections[0]
-	if self := a.runtime.Principal; collection.AgentSite != self.Site || collection.AgentName != self.Name {
-		return nil, errcode.New(errcode.Conflict, "collection %q belongs to agent %q of site %s",
+	if !a.isAgentOf(collection) {
+		return nil, errcode.New(errcode.Conflict, "collection %q belongs to agent %q of site %s; --move binds it to this one",
 			name, collection.AgentName, collection.AgentSite)
 	}
 	return collection, nil
@@ -80,7 +85,7 @@ func (a *agent) previewRegistration(
 		collection.Owner, err = a.getOwner(ctx)
 	case string(current.Root) != root:
 		return nil, errcode.New(errcode.Conflict,
-			"collection %q has root %q, not %q: unpublish it first, or choose another name", request.Name, current.Root, root)
+			"collection %q has root %q, not %q: pass --move, unpublish it first, or choose another name", request.Name, current.Root, root)
 	default:
 		collection = current
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,24 +90,46 @@ func (a *agent) getUpdaterLocked(name string) *updater {
 // runExclusive calls update while no other runs for the collection, and again if it lost its epoch
 // or its cache.
 func (u *updater) runExclusive(ctx context.Context, update func(*epoch) error) error {
-	select {
-	case u.lock <- struct{}{}:
-		defer func() { <-u.lock }()
-	case <-ctx.Done():
-		return ctx.Err()
+	unlock, err := u.acquireLock(ctx)
+	if err != nil {
+		return err
 	}
+	defer unlock()
 	for attempt := 1; ; attempt++ {
-		current, err := u.agent.getEpoch(ctx)
+		parent, err := u.agent.getEpoch(ctx)
 		if err != nil {
 			return err
 		}
-		if err = u.refreshCollection(ctx); err == nil {
-			err = update(current)
-		}
-		if err == nil || attempt == maxUpdateAttemptCount || !current.hasEnded() && !errors.Is(err, statcache.ErrFailed) {
+		err = u.attemptUpdate(ctx, parent, update)
+		mayRepeat := parent.hasEnded() || errors.Is(err, statcache.ErrFailed) || errors.Is(err, errOtherShard)
+		if err == nil || attempt == maxUpdateAttemptCount || !mayRepeat {
 			return err
 		}
 	}
+}
+
+func (u *updater) acquireLock(ctx context.Context) (unlock func(), _ error) {
+	select {
+	case u.lock <- struct{}{}:
+		return func() { <-u.lock }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// attemptUpdate calls update with the epoch of the collection's shard. If that has ended, so has parent afterwards.
+func (u *updater) attemptUpdate(ctx context.Context, parent *epoch, update func(*epoch) error) error {
+	if err := u.refreshCollection(ctx); err != nil {
+		return err
+	}
+	current, err := u.agent.getCollectionEpoch(ctx, parent, u.agent.findCollection(u.name))
+	if err == nil {
+		err = update(current)
+	}
+	if current != nil && current.hasEnded() {
+		<-cmp.Or(current.parent, current).ended
+	}
+	return err
 }
 
 // prepareJob reconciles the cache, within runExclusive, and returns the job for update. The caller
@@ -116,6 +139,9 @@ func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.
 	// The core would refuse its batches, and so end the epoch of the other collections.
 	if a.isTransferred(update.collection) {
 		return job, nil, errcode.New(errcode.Denied, "collection %q: %w", u.name, errTransferred)
+	}
+	if !update.epoch.coversCollection(update.collection) {
+		return job, nil, errOtherShard
 	}
 	if !job.IsBackground && job.Mode != scan.ModeCount {
 		if err := u.checkRootAlias(root); err != nil {
@@ -180,7 +206,7 @@ func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Posi
 		return nil, job.Tasks.RunTask(ctx, scanPaths)
 	}
 	session := update.epoch.session
-	batches := &batcher{updater: u, session: session, collection: update.collection}
+	batches := &batcher{updater: u, epoch: update.epoch, collection: update.collection}
 	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
 		if update.observeChanges != nil {
 			update.observeChanges(changes)
@@ -235,7 +261,7 @@ func (a *agent) findPrivatePaths(root string) ([]string, error) {
 // batcher packs the changes of concurrent scan workers into batches.
 type batcher struct {
 	updater    *updater
-	session    *publisher.Session
+	epoch      *epoch
 	collection *pb.Collection
 
 	mutex   sync.Mutex
@@ -275,9 +301,9 @@ func (b *batcher) sendPending(ctx context.Context) error {
 // sendBatch requires b.mutex, or that b is not yet shared.
 func (b *batcher) sendBatch(ctx context.Context) error {
 	batch, changes := b.builder.TakeBatch(b.collection.Id), b.changes
-	batch.Incarnation, b.changes = new(b.collection.Incarnation), nil
+	batch.Incarnation, batch.MoveCount, b.changes = new(b.collection.Incarnation), b.collection.MoveCount, nil
 	if b.err == nil {
-		b.err = b.session.Send(ctx, batch, func() { b.storeBatch(batch, changes) })
+		b.err = b.epoch.session.Send(ctx, batch, func() { b.storeBatch(batch, changes) })
 	}
 	return b.err
 }
@@ -290,7 +316,7 @@ func (b *batcher) storeBatch(batch *pb.ChangeBatch, changes []statcache.Change) 
 	a.metrics.committedChanges.Add(float64(len(changes)))
 	if database, err := a.cache.Acquire(); err == nil {
 		defer database.Release()
-		checkpoint := a.newCheckpoint(batch.Epoch, batch.Sequence)
+		checkpoint := a.newCheckpoint(b.epoch, batch.Epoch, batch.Sequence)
 		_ = database.GetCollection(b.collection.Id).ApplyChanges(changes, &checkpoint)
 	}
 }

@@ -29,6 +29,10 @@ func applyChanges(tx kv.Writer, changes *pb.IndexChanges) error {
 	if _, err := kv.GetMessage(tx, publisherKey, &state); err != nil {
 		return err
 	}
+	moveCount, err := getMoveCount(tx, changes.CollectionId)
+	if err != nil {
+		return err
+	}
 	nextSequence := uint64(1)
 	if state.LastBatchEpoch == state.Epoch {
 		nextSequence = state.LastBatchSequence + 1
@@ -43,6 +47,8 @@ func applyChanges(tx kv.Writer, changes *pb.IndexChanges) error {
 		return nil
 	case changes.Sequence > nextSequence:
 		return errcode.New(errcode.Unavailable, "batch has sequence %d, expected %d", changes.Sequence, nextSequence)
+	case changes.MoveCount < moveCount:
+		return errcode.New(errcode.Conflict, "collection %d has moved since batch %d was sent", changes.CollectionId, changes.Sequence)
 	case changes.Incarnation < state.Incarnations[changes.CollectionId]:
 		return errcode.New(errcode.Conflict, "collection %d was unpublished after batch %d was sent", changes.CollectionId, changes.Sequence)
 	}
@@ -51,10 +57,13 @@ func applyChanges(tx kv.Writer, changes *pb.IndexChanges) error {
 	if err := ScanChanges(changes.PackedChanges, entryPrefix, checkChange); err != nil {
 		return err
 	}
+	if err := advanceMoveCount(tx, &state, changes.CollectionId, changes.MoveCount); err != nil {
+		return err
+	}
 	if err := advanceIncarnation(tx, &state, changes.CollectionId, changes.Incarnation); err != nil {
 		return err
 	}
-	err := ScanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
+	err = ScanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
 		if len(value) == 0 {
 			return tx.Delete(key)
 		}
@@ -78,9 +87,16 @@ func checkChange(key, value []byte) error {
 }
 
 func clearCollection(tx kv.Writer, target *pb.IndexIncarnation) error {
+	// The command that raised the move count had at least this incarnation.
+	if moveCount, err := getMoveCount(tx, target.CollectionId); err != nil || target.MoveCount < moveCount {
+		return err
+	}
 	key := makeKey(prefixPublisher, target.PublisherId)
 	var state pb.IndexPublisherState
 	if _, err := kv.GetMessage(tx, key, &state); err != nil {
+		return err
+	}
+	if err := advanceMoveCount(tx, &state, target.CollectionId, target.MoveCount); err != nil {
 		return err
 	}
 	if err := advanceIncarnation(tx, &state, target.CollectionId, target.Incarnation); err != nil {
@@ -91,6 +107,11 @@ func clearCollection(tx kv.Writer, target *pb.IndexIncarnation) error {
 
 // GetIncarnation returns the incarnation of collection to which its entries in reader belong.
 func GetIncarnation(reader kv.Reader, collection *pb.Collection) (uint64, error) {
+	if moveCount, err := getMoveCount(reader, collection.Id); err != nil {
+		return 0, err
+	} else if moveCount != collection.MoveCount {
+		return findLatestIncarnation(reader, collection.Id)
+	}
 	var state pb.IndexPublisherState
 	_, err := kv.GetMessage(reader, makeKey(prefixPublisher, collection.PublisherId), &state)
 	return state.Incarnations[collection.Id], err
@@ -102,12 +123,16 @@ func advanceIncarnation(tx kv.Writer, state *pb.IndexPublisherState, collectionI
 	if incarnation <= state.Incarnations[collectionID] {
 		return nil
 	}
+	setIncarnation(state, collectionID, incarnation)
+	entryPrefix := makeKey(prefixEntry, collectionID)
+	return tx.DeleteRange(entryPrefix, kv.GetPrefixEnd(entryPrefix))
+}
+
+func setIncarnation(state *pb.IndexPublisherState, collectionID, incarnation uint64) {
 	if state.Incarnations == nil {
 		state.Incarnations = map[uint64]uint64{}
 	}
 	state.Incarnations[collectionID] = incarnation
-	entryPrefix := makeKey(prefixEntry, collectionID)
-	return tx.DeleteRange(entryPrefix, kv.GetPrefixEnd(entryPrefix))
 }
 
 // PrepareRestore fences every publisher of a state from a backup, so that each begins a new epoch

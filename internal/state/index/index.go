@@ -19,6 +19,7 @@ import (
 const (
 	prefixEntry     = 'e' // collection ID, path -> packed version
 	prefixItem      = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version, or empty for a tombstone
+	prefixMoveCount = 'm' // collection ID -> varint
 	prefixPublisher = 'p' // publisher ID -> IndexPublisherState
 	prefixPruneMark = 'q' // project ID, collection ID -> IndexPruneMark
 )

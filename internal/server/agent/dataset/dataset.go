@@ -81,6 +81,9 @@ type Event struct {
 	IsRemoval bool
 }
 
+// Fd implements pagecache.File.
+func (f File) Fd() uintptr { return uintptr(f) }
+
 // IsAbsent reports whether err proves that no entry of the expected type exists at a path. A path
 // through a symbolic link does not exist. Any other error says nothing about existence.
 func IsAbsent(err error) bool {

@@ -61,7 +61,12 @@ type pendingBatch struct {
 // Begin starts a new epoch, which fences all earlier sessions of the publisher. It retries while
 // the core is unavailable. The caller must then call Run.
 func Begin(ctx context.Context, client pb.PublishingClient) (*Session, *pb.BeginEpochResponse, error) {
-	request := &pb.BeginEpochRequest{RequestId: []byte(rand.Text())}
+	return BeginInShard(ctx, client, nil)
+}
+
+// BeginInShard is Begin for the collections in shard, whose epochs are separate. nil is the publisher's own shard.
+func BeginInShard(ctx context.Context, client pb.PublishingClient, shard *uint32) (*Session, *pb.BeginEpochResponse, error) {
+	request := &pb.BeginEpochRequest{RequestId: []byte(rand.Text()), Shard: shard}
 	var err error
 	for range retry.Default.IterateAttempts(ctx) {
 		var response *pb.BeginEpochResponse

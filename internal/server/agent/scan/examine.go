@@ -62,6 +62,7 @@ func (e *examiner) examinePath(path string, old *statcache.Record) error {
 		e.addResult(path, old, nil)
 	case isDirectory:
 		return e.examineDirectory(path, stat, old)
+	case old != nil && old.Type.IsDirectory() && e.withholdDeletion(path, old):
 	case e.mayHideWrites(stat) && (e.Mode != ModeCount || isReadForCount(stat, old)):
 		e.pending = append(e.pending, pendingPath{knownPath{path, old}, stat})
 	case e.isUnchanged(path, old, stat) && old.IsInspected:
@@ -187,7 +188,7 @@ func (e *examiner) handleStatError(path string, old *statcache.Record, err error
 	case dataset.IsAbsent(err):
 		e.noteAbsence(path)
 		// The mount is checked again, because it may have gone since the directory was entered.
-		if !e.reportMissingMount(path) && (old.IsExamined() || !e.reportEmptyAncestor(path)) {
+		if !e.reportMissingMount(path) && !e.withholdDeletion(path, old) && (old.IsExamined() || !e.reportEmptyAncestor(path)) {
 			record = nil
 		}
 	case e.directoryErr != nil || errors.Is(err, fs.ErrPermission) && !isSearchable(e.directory):

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
+	"github.com/fedstore/fedstore/internal/base/pagecache"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
@@ -168,6 +169,9 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 		}
 	}
 	attributes, err := file.GetAttributes()
+	if err == nil && e.Rehashes { // The cached pages of a network file system are valid as long as its attributes are.
+		err = pagecache.EvictPages(descriptor)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
@@ -57,12 +58,19 @@ func scanWithRounds(ctx context.Context, job Job, targets map[string]Scope) (err
 	if err := job.Cache.DeleteListings(); err != nil { // An interrupted scan may have left some.
 		return err
 	}
-	defer func() { err = cmp.Or(err, job.Tasks.runEffect(job.Cache.DeleteListings)) }()
+	var hasFailed atomic.Bool
+	defer func() {
+		if err == nil && targets[""]&ScopeSubtree != 0 && !hasFailed.Load() {
+			err = job.Tasks.runEffect(func() error { return finishMove(ctx, job) })
+		}
+		err = cmp.Or(err, job.Tasks.runEffect(job.Cache.DeleteListings))
+	}()
 	startTime, skippedPaths, roundTargets := time.Now(), &pathSet{}, targets
 	for roundIndex := 0; len(roundTargets) > 0; roundIndex++ {
 		s := newScanner(job, roundTargets)
 		s.isRound, s.startTime, s.skippedPaths = roundIndex > 0, startTime, skippedPaths
 		s.ReportFailure = func(path string, err error) {
+			hasFailed.Store(true)
 			if skippedPaths.addPath(path) {
 				job.ReportFailure(path, err)
 			}

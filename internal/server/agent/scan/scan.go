@@ -138,10 +138,11 @@ type scanner struct {
 	// targets holds the paths to examine. The path of the root is empty.
 	targets map[string]Scope
 
-	snapshot   *statcache.Snapshot
-	hasRecords bool
-	rootDevice uint64
-	workers    *errgroup.Group
+	snapshot      *statcache.Snapshot
+	hasRecords    bool
+	isMovePending bool
+	rootDevice    uint64
+	workers       *errgroup.Group
 	// readers hash the files of both passes. pendingSlots bounds their paths, and readerSlots those that run.
 	readers                   *errgroup.Group
 	readerContext             context.Context
@@ -189,6 +190,9 @@ func (s *scanner) runScan(ctx context.Context) error {
 	call.End()
 	if err != nil {
 		return wrapReadError("read the metadata of the published directory", err)
+	}
+	if s.isMovePending, err = s.Cache.IsMovePending(); err != nil {
+		return err
 	}
 	s.rootDevice = rootStat.Device
 	s.isDeferring = s.Mode == ModeIndex || s.Mode == ModeDetect && s.ReportDeferral != nil

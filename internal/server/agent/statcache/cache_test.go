@@ -36,11 +36,11 @@ func TestRecordsStayReconciledOnlyAtTheirCheckpoint(t *testing.T) {
 	record := &Record{Hash: content.Hash{1}, IsTrusted: true, Stat: dataset.Stat{Type: 2, Mode: 0o777, Size: 1 << 40, MtimeNanos: -1, CtimeNanos: 5, Inode: 1 << 63}}
 	useCache(t, directories, func(_ *Cache, database *Database) {
 		require.NoError(t, database.GetCollection(1).MarkReconciled(0))
-		require.NoError(t, database.GetCollection(1).ApplyChanges([]Change{{Path: "file", Record: record}}, &Checkpoint{"agent", 3, 7}))
+		require.NoError(t, database.GetCollection(1).ApplyChanges([]Change{{Path: "file", Record: record}}, &Checkpoint{"agent", 3, 7, nil}))
 	})
 	for _, sequence := range []uint64{7, 8} {
 		useCache(t, directories, func(_ *Cache, database *Database) {
-			require.NoError(t, database.Resume(Checkpoint{"agent", 3, sequence}))
+			require.NoError(t, database.Resume(Checkpoint{"agent", 3, sequence, nil}))
 			isReconciled, err := database.GetCollection(1).IsReconciled(0)
 			require.NoError(t, err)
 			require.Equal(t, sequence == 7, isReconciled)

@@ -14,7 +14,9 @@ import (
 
 // A key starts with one of these bytes. All but the checkpoint continue with a collection ID.
 const (
-	keyCheckpoint     = 'c'
+	keyMoveCount      = 'b'
+	keyPendingMove    = 'B'
+	keyCheckpoint     = 'c' // then the shard, unless it is the publisher's
 	keyListing        = 'd' // then the path
 	keyHash           = 'h' // then a prefix of the hash, and the path
 	keyHashCheckpoint = 'H'
@@ -38,6 +40,15 @@ type Checkpoint struct {
 	// Publisher distinguishes agents and federations.
 	Publisher       string
 	Epoch, Sequence uint64
+	// Shard is nil for the publisher's own. Each has its own checkpoint.
+	Shard *uint32
+}
+
+func (c Checkpoint) getKey() []byte {
+	if c.Shard == nil {
+		return []byte{keyCheckpoint}
+	}
+	return binary.BigEndian.AppendUint32([]byte{keyCheckpoint}, *c.Shard)
 }
 
 func (c Checkpoint) encodeValue() []byte {
@@ -58,13 +69,13 @@ type Change struct {
 // Resume begins an epoch in which the index is at checkpoint. If the records are at any other, no
 // collection remains reconciled.
 func (d *Database) Resume(checkpoint Checkpoint) error {
-	stored, err := d.getValue([]byte{keyCheckpoint})
+	stored, err := d.getValue(checkpoint.getKey())
 	if err != nil || bytes.Equal(stored, checkpoint.encodeValue()) {
 		return err
 	}
 	return d.commitBatch(func(batch *pebble.Batch) {
 		_ = batch.DeleteRange([]byte{keyReconciled}, []byte{keyReconciled + 1}, nil)
-		_ = batch.Set([]byte{keyCheckpoint}, checkpoint.encodeValue(), nil)
+		_ = batch.Set(checkpoint.getKey(), checkpoint.encodeValue(), nil)
 	})
 }
 
@@ -122,7 +133,7 @@ func (c Collection) ApplyChanges(changes []Change, checkpoint *Checkpoint) error
 			}
 		}
 		if checkpoint != nil {
-			_ = batch.Set([]byte{keyCheckpoint}, checkpoint.encodeValue(), nil)
+			_ = batch.Set(checkpoint.getKey(), checkpoint.encodeValue(), nil)
 		}
 	})
 }

@@ -22,7 +22,11 @@ const (
 // IndexHashes brings the index of FindPathByHash and FindPathByName up to date, with two keys for each file.
 // Scans do not maintain it, since only repair uses it, and only after a file has changed.
 func (c Collection) IndexHashes(ctx context.Context) error {
-	checkpoint, err := c.database.getValue([]byte{keyCheckpoint})
+	var checkpoint []byte // of all shards
+	err := c.scanRange([]byte{keyCheckpoint}, []byte{keyCheckpoint + 1}, func(_, value []byte) error {
+		checkpoint = append(checkpoint, value...)
+		return nil
+	})
 	if err != nil {
 		return err
 	}

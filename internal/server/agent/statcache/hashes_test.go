@@ -22,7 +22,7 @@ func TestHashIndexFollowsRenamesAndOmitsDirectories(t *testing.T) {
 			{[]Change{{Path: "a/old"}, {Path: "a/renamed", Record: file}}, "a/renamed"},
 			{[]Change{{Path: "a/renamed"}}, ""},
 		} {
-			require.NoError(t, collection.ApplyChanges(step.changes, &Checkpoint{"agent", 1, uint64(sequence)}))
+			require.NoError(t, collection.ApplyChanges(step.changes, &Checkpoint{"agent", 1, uint64(sequence), nil}))
 			require.NoError(t, collection.IndexHashes(t.Context()))
 			path, err := collection.FindPathByHash(file.Hash)
 			require.NoError(t, err)

@@ -78,8 +78,10 @@ func (s *server) UnpublishCollection(ctx context.Context, message *pb.ChangeName
 	return &pb.ChangeNameResponse{Positions: []*pb.Position{position}}, nil
 }
 
-// clearCollection deletes the entries of the collection's earlier incarnations.
+// clearCollection deletes the entries of the collection's earlier incarnations, and fences the batches from before
+// its last move.
 func (s *server) clearCollection(ctx context.Context, collection *pb.Collection) error {
 	target := &pb.IndexIncarnation{PublisherId: collection.PublisherId, CollectionId: collection.Id, Incarnation: collection.Incarnation}
+	target.MoveCount = collection.MoveCount
 	return s.proposeIndex(ctx, collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: target}})
 }

@@ -38,6 +38,7 @@ func (w *publisherWindows) getWindow(publisherID uint64) *semaphore.Weighted {
 
 // pendingBatch has been proposed, and holds windowBytes of its publisher's window.
 type pendingBatch struct {
+	group       raftgroup.ID
 	sequence    uint64
 	windowBytes int64
 	future      *consensus.Future
@@ -68,7 +69,7 @@ func (s *server) PublishChanges(stream grpc.BidiStreamingServer[pb.ChangeBatch, 
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		position := &pb.Position{Group: raftgroup.GetIndexID(publisher.Shard), Index: committed.Index}
+		position := &pb.Position{Group: batch.group, Index: committed.Index}
 		if err := stream.Send(&pb.ChangeAcknowledgement{Sequence: batch.sequence, Position: position}); err != nil {
 			return err
 		}
@@ -95,7 +96,9 @@ func (r *request) proposeBatches(ctx context.Context, receive func() (*pb.Change
 			return err
 		}
 		// The window admits no more batches than the channel holds.
-		pending <- pendingBatch{sequence: message.Sequence, windowBytes: weight, future: r.replica.ProposeAsync(ctx, proposal)}
+		pending <- pendingBatch{
+			group: proposal.Group, sequence: message.Sequence, windowBytes: weight, future: r.replica.ProposeAsync(ctx, proposal),
+		}
 	}
 }
 
@@ -119,13 +122,17 @@ func (r *request) prepareBatch(ctx context.Context, message *pb.ChangeBatch) (co
 			return err
 		case collection.GetPublisherId() != publisher.Id || collection.GetOwner() != publisher.Owner:
 			return errcode.New(errcode.Denied, "agent %q does not publish collection %d for %s", publisher.Name, message.CollectionId, publisher.Owner)
+		case message.MoveCount != collection.MoveCount:
+			return errcode.New(errcode.Conflict, "collection %q has move count %d, not %d: it has moved during the scan, "+
+				"or the agent's release has no --move and needs an upgrade", collection.Name, collection.MoveCount, message.MoveCount)
 		case collection.Unpublished:
 			return errcode.New(errcode.NotFound, "collection %q is unpublished", collection.Name)
 		case message.Incarnation != nil && *message.Incarnation != collection.Incarnation:
 			return errcode.New(errcode.NotFound, "collection %q was unpublished after the scan of batch %d: it has "+
 				"incarnation %d, not %d", collection.Name, message.Sequence, collection.Incarnation, *message.Incarnation)
 		}
-		changes.PublisherId, changes.Incarnation, shard = publisher.Id, collection.Incarnation, publisher.Shard
+		changes.PublisherId, changes.Incarnation, shard = publisher.Id, collection.Incarnation, collection.Shard
+		changes.MoveCount = collection.MoveCount
 		return nil
 	})
 	if err != nil {

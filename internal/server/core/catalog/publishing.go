@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -34,14 +35,15 @@ func (s *server) RegisterCollection(ctx context.Context, message *pb.RegisterCol
 		return nil, err
 	}
 	options := &pb.CollectionOptions{AgentSite: publisher.Site, AgentName: publisher.Name, Root: message.Root, Excludes: message.Excludes, Region: message.Region}
+	options.Moves = message.Moves
 	result, position, err := s.proposeSharing(ctx, nil, &pb.SharingCommand{
 		User: publisher.Owner, Actor: transport.ToSubject(r.caller), Name: message.Name, Command: &pb.SharingCommand_RegisterCollection{RegisterCollection: options},
 	})
 	if err != nil {
 		return nil, err
 	}
-	// An interrupted unpublish may have left entries.
-	if result.Collection.Incarnation > 0 {
+	// An interrupted unpublish may have left entries, and the agent before a move may have batches on their way.
+	if result.Collection.Incarnation > 0 || result.Collection.MoveCount > 0 {
 		if err := s.clearCollection(ctx, result.Collection); err != nil {
 			return nil, err
 		}
@@ -54,7 +56,14 @@ func (s *server) BeginEpoch(ctx context.Context, message *pb.BeginEpochRequest) 
 	if err != nil {
 		return nil, err
 	}
-	proposal := newIndexProposal(publisher.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_BeginEpoch{BeginEpoch: publisher.Id}})
+	shard := publisher.Shard
+	if message.Shard != nil {
+		shard = *message.Shard
+		if shardCount := s.runtime.Trust.GetDirectory().GetIndexShardCount(); shard >= shardCount {
+			return nil, errcode.New(errcode.Invalid, "shard is %d, expected less than %d", shard, shardCount)
+		}
+	}
+	proposal := newIndexProposal(shard, &pb.IndexCommand{Command: &pb.IndexCommand_BeginEpoch{BeginEpoch: publisher.Id}})
 	if proposal.RequestID, err = deriveRequestID(r.caller.GetAddress(), "BeginEpoch", message); err != nil {
 		return nil, err
 	}

@@ -30,6 +30,9 @@ func (m *mutation) registerCollection(options *pb.CollectionOptions) (*pb.Sharin
 	if publisher.Owner != m.command.User {
 		return nil, errcode.New(errcode.Denied, "agent %q of site %s does not publish for %s", publisher.Name, publisher.Site, m.command.User)
 	}
+	if options.Moves {
+		return m.moveCollection(publisher, options)
+	}
 	access, err := findAccess(m.tx, m.command.User, name)
 	if err != nil {
 		return nil, err
@@ -43,10 +46,10 @@ func (m *mutation) registerCollection(options *pb.CollectionOptions) (*pb.Sharin
 		case collection == nil || access.Role != RoleOwner:
 			return nil, newNameInUseError(name)
 		case collection.PublisherId != publisher.Id:
-			return nil, errcode.New(errcode.Conflict, "collection %q belongs to agent %q of site %s: publish through that agent, or choose another name",
+			return nil, errcode.New(errcode.Conflict, "collection %q belongs to agent %q of site %s: publish through that agent, pass --move, or choose another name",
 				name, collection.AgentName, collection.AgentSite)
 		case !collection.Unpublished && !bytes.Equal(collection.Root, options.Root):
-			return nil, errcode.New(errcode.Conflict, "collection %q has root %q, not %q: unpublish it first, or choose another name",
+			return nil, errcode.New(errcode.Conflict, "collection %q has root %q, not %q: pass --move, unpublish it first, or choose another name",
 				name, collection.Root, options.Root)
 		}
 	}

@@ -1,0 +1,56 @@
+package agent
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// moveCollection binds the collection of request to this agent and root. The same log entry adds the request's
+// exclusions, so that no background scan precedes them.
+func (u *updater) moveCollection(ctx context.Context, request *pb.PublishRequest, root string, reporter *publishReporter) error {
+	a := u.agent
+	if monitor := a.getMonitor(u.name); monitor != nil {
+		monitor.interruptRound()
+	}
+	unlock, err := u.acquireLock(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	response, err := a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{
+		Name: u.name, Root: []byte(root), Excludes: listAddedExclusions(request, &pb.Collection{}),
+		Moves: true, ChangesOptions: true,
+	})
+	if u.isRegistrationUnconfirmed = err != nil; err != nil {
+		// The move may have committed, and readers then need this agent even if the command is not repeated.
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.startBackground(func(ctx context.Context) { _ = u.runExclusive(ctx, func(*epoch) error { return nil }) })
+		return err
+	}
+	a.recordRegistrations(response.Position.GetIndex(), response.Collection)
+	a.setCollection(response.Collection, a.runtime.Config.GetRescanInterval())
+	reporter.addPosition(response.Position, response.Created)
+	return nil
+}
+
+// markMovedCollections stops the work on those of known that the core no longer lists for this agent. known was read
+// before listed, and a collection that has been registered since is not among them. A moved collection then counts as
+// transferred and unpublished.
+func (a *agent) markMovedCollections(known map[uint64]*pb.Collection, listed []*pb.Collection) {
+	for _, collection := range listed {
+		delete(known, collection.Id)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for id, collection := range known {
+		if a.collections[id] == collection {
+			moved := proto.CloneOf(collection)
+			moved.Owner, moved.Unpublished = "", true
+			a.setCollectionLocked(moved, 0)
+		}
+	}
+}
