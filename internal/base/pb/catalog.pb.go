@@ -160,7 +160,11 @@ type Entry struct {
 	// root and covers all blocks, so that a client of version 1 says to upgrade. A blob of one block has no ranges.
 	Blob *Blob `protobuf:"bytes,130,opt,name=blob,proto3" json:"blob,omitempty"`
 	// The item stays in the manifest of a frozen project or a tag, but cannot be read.
-	IsWithdrawn   bool `protobuf:"varint,90,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
+	IsWithdrawn bool `protobuf:"varint,90,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
+	// Only with include_link_targets, for a symbolic link whose target the index has.
+	LinkTarget *LinkTarget `protobuf:"bytes,200,opt,name=link_target,json=linkTarget,proto3" json:"link_target,omitempty"`
+	// With is_withdrawn: the reason for sharing the item is unknown, and its owner can add it by name.
+	IsWithheld    bool `protobuf:"varint,201,opt,name=is_withheld,json=isWithheld,proto3" json:"is_withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,10 +332,25 @@ func (x *Entry) GetIsWithdrawn() bool {
 	return false
 }
 
+func (x *Entry) GetLinkTarget() *LinkTarget {
+	if x != nil {
+		return x.LinkTarget
+	}
+	return nil
+}
+
+func (x *Entry) GetIsWithheld() bool {
+	if x != nil {
+		return x.IsWithheld
+	}
+	return false
+}
+
 type GetNameRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Consistency   *Consistency           `protobuf:"bytes,2,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	ListsWithheld bool                   `protobuf:"varint,200,opt,name=lists_withheld,json=listsWithheld,proto3" json:"lists_withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,11 +399,21 @@ func (x *GetNameRequest) GetConsistency() *Consistency {
 	return nil
 }
 
+func (x *GetNameRequest) GetListsWithheld() bool {
+	if x != nil {
+		return x.ListsWithheld
+	}
+	return false
+}
+
 // NameInfo is a collection, or a project with the collections that it draws on.
 type NameInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Project       *Project               `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
-	Collections   []*Collection          `protobuf:"bytes,2,rep,name=collections,proto3" json:"collections,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Project     *Project               `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
+	Collections []*Collection          `protobuf:"bytes,2,rep,name=collections,proto3" json:"collections,omitempty"`
+	// With lists_withheld: the first 1,000 items that are withheld, and the number of all.
+	WithheldPaths [][]byte `protobuf:"bytes,200,rep,name=withheld_paths,json=withheldPaths,proto3" json:"withheld_paths,omitempty"`
+	WithheldCount uint64   `protobuf:"varint,201,opt,name=withheld_count,json=withheldCount,proto3" json:"withheld_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +460,20 @@ func (x *NameInfo) GetCollections() []*Collection {
 		return x.Collections
 	}
 	return nil
+}
+
+func (x *NameInfo) GetWithheldPaths() [][]byte {
+	if x != nil {
+		return x.WithheldPaths
+	}
+	return nil
+}
+
+func (x *NameInfo) GetWithheldCount() uint64 {
+	if x != nil {
+		return x.WithheldCount
+	}
+	return 0
 }
 
 type ListNamesResponse struct {
@@ -489,7 +532,8 @@ type ResolveLinkChainRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Project    string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
 	Collection string                 `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
-	// The first is resolved through the others. Each must be an item of the project.
+	// The first is resolved in the project. Each must be an item of it. text may be empty, except for a core of
+	// federation version 3, which follows only these links.
 	Links         []*PinnedLink `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -793,6 +837,8 @@ type ListRequest struct {
 	MarksChainLinks bool `protobuf:"varint,8,opt,name=marks_chain_links,json=marksChainLinks,proto3" json:"marks_chain_links,omitempty"`
 	// Sets ListPage.region_check. The path must select one collection.
 	RequiredRegion string `protobuf:"bytes,9,opt,name=required_region,json=requiredRegion,proto3" json:"required_region,omitempty"`
+	// Sets Entry.link_target.
+	IncludeLinkTargets bool `protobuf:"varint,200,opt,name=include_link_targets,json=includeLinkTargets,proto3" json:"include_link_targets,omitempty"`
 	// As in ResolveFetchRequest.
 	AtNs       int64   `protobuf:"varint,50,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
 	SnapshotId *uint64 `protobuf:"varint,51,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
@@ -895,6 +941,13 @@ func (x *ListRequest) GetRequiredRegion() string {
 		return x.RequiredRegion
 	}
 	return ""
+}
+
+func (x *ListRequest) GetIncludeLinkTargets() bool {
+	if x != nil {
+		return x.IncludeLinkTargets
+	}
+	return false
 }
 
 func (x *ListRequest) GetAtNs() int64 {
@@ -1806,10 +1859,10 @@ var File_fedstore_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x1afedstore/v1/scanning.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
+	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x16fedstore/v1/link.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x1afedstore/v1/scanning.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xbb\x05\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\x98\x06\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x18\n" +
@@ -1834,13 +1887,20 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\ris_unverified\x186 \x01(\bR\fisUnverified\x12\"\n" +
 	"\ris_chain_link\x187 \x01(\bR\visChainLink\x12&\n" +
 	"\x04blob\x18\x82\x01 \x01(\v2\x11.fedstore.v1.BlobR\x04blob\x12!\n" +
-	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"`\n" +
+	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\x129\n" +
+	"\vlink_target\x18\xc8\x01 \x01(\v2\x17.fedstore.v1.LinkTargetR\n" +
+	"linkTarget\x12 \n" +
+	"\vis_withheld\x18\xc9\x01 \x01(\bR\n" +
+	"isWithheld\"\x88\x01\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
-	"\vconsistency\x18\x02 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\"u\n" +
+	"\vconsistency\x18\x02 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\x12&\n" +
+	"\x0elists_withheld\x18\xc8\x01 \x01(\bR\rlistsWithheld\"\xc5\x01\n" +
 	"\bNameInfo\x12.\n" +
 	"\aproject\x18\x01 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x129\n" +
-	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\"\x80\x01\n" +
+	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12&\n" +
+	"\x0ewithheld_paths\x18\xc8\x01 \x03(\fR\rwithheldPaths\x12&\n" +
+	"\x0ewithheld_count\x18\xc9\x01 \x01(\x04R\rwithheldCount\"\x80\x01\n" +
 	"\x11ListNamesResponse\x129\n" +
 	"\vcollections\x18\x01 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x120\n" +
 	"\bprojects\x18\x02 \x03(\v2\x14.fedstore.v1.ProjectR\bprojects\"\x82\x01\n" +
@@ -1866,7 +1926,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fitem_version\x18\x02 \x01(\x04R\vitemVersion\x12$\n" +
 	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01B\x0e\n" +
-	"\f_snapshot_id\"\x96\x04\n" +
+	"\f_snapshot_id\"\xc9\x04\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -1877,7 +1937,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"startAfter\x12$\n" +
 	"\x0eis_for_protect\x18\a \x01(\bR\fisForProtect\x12*\n" +
 	"\x11marks_chain_links\x18\b \x01(\bR\x0fmarksChainLinks\x12'\n" +
-	"\x0frequired_region\x18\t \x01(\tR\x0erequiredRegion\x12\x13\n" +
+	"\x0frequired_region\x18\t \x01(\tR\x0erequiredRegion\x121\n" +
+	"\x14include_link_targets\x18\xc8\x01 \x01(\bR\x12includeLinkTargets\x12\x13\n" +
 	"\x05at_ns\x182 \x01(\x03R\x04atNs\x12$\n" +
 	"\vsnapshot_id\x183 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01\x12<\n" +
@@ -2040,22 +2101,23 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*Failure)(nil),                 // 26: fedstore.v1.Failure
 	(PinKind)(0),                    // 27: fedstore.v1.PinKind
 	(*Blob)(nil),                    // 28: fedstore.v1.Blob
-	(*Project)(nil),                 // 29: fedstore.v1.Project
-	(*Collection)(nil),              // 30: fedstore.v1.Collection
-	(*PinnedLink)(nil),              // 31: fedstore.v1.PinnedLink
-	(*Stripe)(nil),                  // 32: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),                // 33: fedstore.v1.KeyEpoch
-	(*Subject)(nil),                 // 34: fedstore.v1.Subject
-	(*ProjectPath)(nil),             // 35: fedstore.v1.ProjectPath
-	(*Grant)(nil),                   // 36: fedstore.v1.Grant
-	(*MirroringOptions)(nil),        // 37: fedstore.v1.MirroringOptions
-	(*FileFailure)(nil),             // 38: fedstore.v1.FileFailure
-	(*ItemCounts)(nil),              // 39: fedstore.v1.ItemCounts
-	(*LocateRangesRequest)(nil),     // 40: fedstore.v1.LocateRangesRequest
-	(*ReadAuditRequest)(nil),        // 41: fedstore.v1.ReadAuditRequest
-	(*ResolvedLink)(nil),            // 42: fedstore.v1.ResolvedLink
-	(*LocateRangesResponse)(nil),    // 43: fedstore.v1.LocateRangesResponse
-	(*AuditPage)(nil),               // 44: fedstore.v1.AuditPage
+	(*LinkTarget)(nil),              // 29: fedstore.v1.LinkTarget
+	(*Project)(nil),                 // 30: fedstore.v1.Project
+	(*Collection)(nil),              // 31: fedstore.v1.Collection
+	(*PinnedLink)(nil),              // 32: fedstore.v1.PinnedLink
+	(*Stripe)(nil),                  // 33: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),                // 34: fedstore.v1.KeyEpoch
+	(*Subject)(nil),                 // 35: fedstore.v1.Subject
+	(*ProjectPath)(nil),             // 36: fedstore.v1.ProjectPath
+	(*Grant)(nil),                   // 37: fedstore.v1.Grant
+	(*MirroringOptions)(nil),        // 38: fedstore.v1.MirroringOptions
+	(*FileFailure)(nil),             // 39: fedstore.v1.FileFailure
+	(*ItemCounts)(nil),              // 40: fedstore.v1.ItemCounts
+	(*LocateRangesRequest)(nil),     // 41: fedstore.v1.LocateRangesRequest
+	(*ReadAuditRequest)(nil),        // 42: fedstore.v1.ReadAuditRequest
+	(*ResolvedLink)(nil),            // 43: fedstore.v1.ResolvedLink
+	(*LocateRangesResponse)(nil),    // 44: fedstore.v1.LocateRangesResponse
+	(*AuditPage)(nil),               // 45: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	23, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
@@ -2064,96 +2126,97 @@ var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	26, // 3: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
 	27, // 4: fedstore.v1.Entry.pin_kind:type_name -> fedstore.v1.PinKind
 	28, // 5: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
-	1,  // 6: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	29, // 7: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	30, // 8: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	30, // 9: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	29, // 10: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
-	31, // 11: fedstore.v1.ResolveLinkChainRequest.links:type_name -> fedstore.v1.PinnedLink
-	1,  // 12: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
-	2,  // 13: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
-	8,  // 14: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
-	26, // 15: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
-	1,  // 16: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
-	10, // 17: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
-	26, // 18: fedstore.v1.RegionCheck.failure:type_name -> fedstore.v1.Failure
-	2,  // 19: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
-	12, // 20: fedstore.v1.ListPage.region_check:type_name -> fedstore.v1.RegionCheck
-	10, // 21: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
-	10, // 22: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 23: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	30, // 24: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	32, // 25: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	33, // 26: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	33, // 27: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
-	10, // 28: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
-	34, // 29: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	0,  // 30: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	24, // 31: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	22, // 32: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	32, // 33: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	30, // 34: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
-	35, // 35: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	36, // 36: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	37, // 37: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
-	29, // 38: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	23, // 39: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	38, // 40: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	36, // 41: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	38, // 42: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
-	39, // 43: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
-	30, // 44: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
-	23, // 45: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	26, // 46: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 47: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 48: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	7,  // 49: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	11, // 50: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	6,  // 51: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
-	14, // 52: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	40, // 53: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
-	16, // 54: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	18, // 55: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	18, // 56: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	18, // 57: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	18, // 58: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	18, // 59: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
-	18, // 60: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
-	18, // 61: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
-	18, // 62: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	18, // 63: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	18, // 64: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	20, // 65: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	20, // 66: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	41, // 67: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	41, // 68: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 69: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 70: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	8,  // 71: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	13, // 72: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	42, // 73: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
-	15, // 74: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	43, // 75: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
-	17, // 76: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	19, // 77: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	19, // 78: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	19, // 79: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	19, // 80: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	19, // 81: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
-	19, // 82: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
-	19, // 83: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
-	19, // 84: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	19, // 85: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	19, // 86: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	21, // 87: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	21, // 88: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	44, // 89: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	44, // 90: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	69, // [69:91] is the sub-list for method output_type
-	47, // [47:69] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	29, // 6: fedstore.v1.Entry.link_target:type_name -> fedstore.v1.LinkTarget
+	1,  // 7: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
+	30, // 8: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	31, // 9: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	31, // 10: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	30, // 11: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	32, // 12: fedstore.v1.ResolveLinkChainRequest.links:type_name -> fedstore.v1.PinnedLink
+	1,  // 13: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
+	2,  // 14: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
+	8,  // 15: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
+	26, // 16: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
+	1,  // 17: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
+	10, // 18: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
+	26, // 19: fedstore.v1.RegionCheck.failure:type_name -> fedstore.v1.Failure
+	2,  // 20: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
+	12, // 21: fedstore.v1.ListPage.region_check:type_name -> fedstore.v1.RegionCheck
+	10, // 22: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
+	10, // 23: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 24: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
+	31, // 25: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	33, // 26: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	34, // 27: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	34, // 28: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
+	10, // 29: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
+	35, // 30: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	0,  // 31: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	24, // 32: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	22, // 33: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	33, // 34: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	31, // 35: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
+	36, // 36: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	37, // 37: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	38, // 38: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
+	30, // 39: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	23, // 40: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	39, // 41: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	37, // 42: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	39, // 43: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
+	40, // 44: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
+	31, // 45: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
+	23, // 46: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	26, // 47: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 48: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 49: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	7,  // 50: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	11, // 51: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	6,  // 52: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
+	14, // 53: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	41, // 54: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
+	16, // 55: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	18, // 56: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	18, // 57: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	18, // 58: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	18, // 59: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	18, // 60: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
+	18, // 61: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
+	18, // 62: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
+	18, // 63: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	18, // 64: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	18, // 65: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	20, // 66: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	20, // 67: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	42, // 68: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	42, // 69: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 70: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 71: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	8,  // 72: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	13, // 73: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	43, // 74: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
+	15, // 75: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	44, // 76: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
+	17, // 77: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	19, // 78: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	19, // 79: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	19, // 80: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	19, // 81: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	19, // 82: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
+	19, // 83: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
+	19, // 84: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
+	19, // 85: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	19, // 86: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	19, // 87: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	21, // 88: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	21, // 89: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	45, // 90: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	45, // 91: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	70, // [70:92] is the sub-list for method output_type
+	48, // [48:70] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -2165,6 +2228,7 @@ func file_fedstore_v1_catalog_proto_init() {
 	file_fedstore_v1_blob_proto_init()
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_keys_proto_init()
+	file_fedstore_v1_link_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_mirroring_proto_init()
 	file_fedstore_v1_scanning_proto_init()

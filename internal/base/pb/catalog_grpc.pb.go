@@ -53,7 +53,7 @@ type CatalogClient interface {
 	ListNames(ctx context.Context, in *Consistency, opts ...grpc.CallOption) (*ListNamesResponse, error)
 	Stat(ctx context.Context, in *StatRequest, opts ...grpc.CallOption) (*StatResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListPage], error)
-	// ResolveLinkChain is linearizable, and calls Scanning.ResolvePinnedLink.
+	// ResolveLinkChain is linearizable. It asks the agent for targets that the index lacks.
 	ResolveLinkChain(ctx context.Context, in *ResolveLinkChainRequest, opts ...grpc.CallOption) (*ResolvedLink, error)
 	// ResolveFetch is linearizable, recursive and audited.
 	ResolveFetch(ctx context.Context, in *ResolveFetchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FetchPage], error)
@@ -383,7 +383,7 @@ type CatalogServer interface {
 	ListNames(context.Context, *Consistency) (*ListNamesResponse, error)
 	Stat(context.Context, *StatRequest) (*StatResponse, error)
 	List(*ListRequest, grpc.ServerStreamingServer[ListPage]) error
-	// ResolveLinkChain is linearizable, and calls Scanning.ResolvePinnedLink.
+	// ResolveLinkChain is linearizable. It asks the agent for targets that the index lacks.
 	ResolveLinkChain(context.Context, *ResolveLinkChainRequest) (*ResolvedLink, error)
 	// ResolveFetch is linearizable, recursive and audited.
 	ResolveFetch(*ResolveFetchRequest, grpc.ServerStreamingServer[FetchPage]) error

@@ -31,6 +31,7 @@ type IndexCommand struct {
 	//	*IndexCommand_ClearCollection
 	//	*IndexCommand_StageItems
 	//	*IndexCommand_PruneItems
+	//	*IndexCommand_ChangeLinkTargets
 	Command       isIndexCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -118,6 +119,15 @@ func (x *IndexCommand) GetPruneItems() *IndexPruning {
 	return nil
 }
 
+func (x *IndexCommand) GetChangeLinkTargets() *IndexLinkTargets {
+	if x != nil {
+		if x, ok := x.Command.(*IndexCommand_ChangeLinkTargets); ok {
+			return x.ChangeLinkTargets
+		}
+	}
+	return nil
+}
+
 type isIndexCommand_Command interface {
 	isIndexCommand_Command()
 }
@@ -144,6 +154,10 @@ type IndexCommand_PruneItems struct {
 	PruneItems *IndexPruning `protobuf:"bytes,5,opt,name=prune_items,json=pruneItems,proto3,oneof"`
 }
 
+type IndexCommand_ChangeLinkTargets struct {
+	ChangeLinkTargets *IndexLinkTargets `protobuf:"bytes,200,opt,name=change_link_targets,json=changeLinkTargets,proto3,oneof"`
+}
+
 func (*IndexCommand_BeginEpoch) isIndexCommand_Command() {}
 
 func (*IndexCommand_ApplyChanges) isIndexCommand_Command() {}
@@ -153,6 +167,8 @@ func (*IndexCommand_ClearCollection) isIndexCommand_Command() {}
 func (*IndexCommand_StageItems) isIndexCommand_Command() {}
 
 func (*IndexCommand_PruneItems) isIndexCommand_Command() {}
+
+func (*IndexCommand_ChangeLinkTargets) isIndexCommand_Command() {}
 
 type IndexPublisherState struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -299,8 +315,9 @@ type IndexChanges struct {
 	CollectionId uint64                 `protobuf:"varint,4,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
 	Incarnation  uint64                 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Package index defines the encoding.
-	PackedChanges []byte `protobuf:"bytes,6,opt,name=packed_changes,json=packedChanges,proto3" json:"packed_changes,omitempty"`
-	MoveCount     uint64 `protobuf:"varint,40,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	PackedChanges []byte        `protobuf:"bytes,6,opt,name=packed_changes,json=packedChanges,proto3" json:"packed_changes,omitempty"`
+	LinkTargets   []*LinkTarget `protobuf:"bytes,200,rep,name=link_targets,json=linkTargets,proto3" json:"link_targets,omitempty"`
+	MoveCount     uint64        `protobuf:"varint,40,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +390,13 @@ func (x *IndexChanges) GetIncarnation() uint64 {
 func (x *IndexChanges) GetPackedChanges() []byte {
 	if x != nil {
 		return x.PackedChanges
+	}
+	return nil
+}
+
+func (x *IndexChanges) GetLinkTargets() []*LinkTarget {
+	if x != nil {
+		return x.LinkTargets
 	}
 	return nil
 }
@@ -722,6 +746,130 @@ func (x *IndexPruning) GetIsLast() bool {
 	return false
 }
 
+// IndexLinkTargets stores targets that no batch has brought, and deletes unreferenced ones.
+type IndexLinkTargets struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Targets      []*LinkTarget          `protobuf:"bytes,2,rep,name=targets,proto3" json:"targets,omitempty"`
+	// Each is deleted unless an entry after read_index has stored it again.
+	DeletedHashes [][]byte `protobuf:"bytes,3,rep,name=deleted_hashes,json=deletedHashes,proto3" json:"deleted_hashes,omitempty"`
+	ReadIndex     uint64   `protobuf:"varint,4,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexLinkTargets) Reset() {
+	*x = IndexLinkTargets{}
+	mi := &file_fedstore_v1_index_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexLinkTargets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexLinkTargets) ProtoMessage() {}
+
+func (x *IndexLinkTargets) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_index_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexLinkTargets.ProtoReflect.Descriptor instead.
+func (*IndexLinkTargets) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_index_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *IndexLinkTargets) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *IndexLinkTargets) GetTargets() []*LinkTarget {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+func (x *IndexLinkTargets) GetDeletedHashes() [][]byte {
+	if x != nil {
+		return x.DeletedHashes
+	}
+	return nil
+}
+
+func (x *IndexLinkTargets) GetReadIndex() uint64 {
+	if x != nil {
+		return x.ReadIndex
+	}
+	return 0
+}
+
+type IndexLinkRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without its hash.
+	Target *LinkTarget `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// The entry that last stored a target with this hash.
+	LogIndex      uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexLinkRecord) Reset() {
+	*x = IndexLinkRecord{}
+	mi := &file_fedstore_v1_index_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexLinkRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexLinkRecord) ProtoMessage() {}
+
+func (x *IndexLinkRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_index_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexLinkRecord.ProtoReflect.Descriptor instead.
+func (*IndexLinkRecord) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_index_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *IndexLinkRecord) GetTarget() *LinkTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *IndexLinkRecord) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 type IndexStageResult_Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without the items of type PARENT_DIRECTORY, which parent_count counts.
@@ -738,7 +886,7 @@ type IndexStageResult_Run struct {
 
 func (x *IndexStageResult_Run) Reset() {
 	*x = IndexStageResult_Run{}
-	mi := &file_fedstore_v1_index_proto_msgTypes[10]
+	mi := &file_fedstore_v1_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +898,7 @@ func (x *IndexStageResult_Run) String() string {
 func (*IndexStageResult_Run) ProtoMessage() {}
 
 func (x *IndexStageResult_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_index_proto_msgTypes[10]
+	mi := &file_fedstore_v1_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +959,7 @@ type IndexPruning_Item struct {
 
 func (x *IndexPruning_Item) Reset() {
 	*x = IndexPruning_Item{}
-	mi := &file_fedstore_v1_index_proto_msgTypes[11]
+	mi := &file_fedstore_v1_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +971,7 @@ func (x *IndexPruning_Item) String() string {
 func (*IndexPruning_Item) ProtoMessage() {}
 
 func (x *IndexPruning_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_index_proto_msgTypes[11]
+	mi := &file_fedstore_v1_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +1005,7 @@ var File_fedstore_v1_index_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/index.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\"\xc4\x02\n" +
+	"\x17fedstore/v1/index.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/link.proto\x1a\x19fedstore/v1/options.proto\"\x9c\x03\n" +
 	"\fIndexCommand\x12!\n" +
 	"\vbegin_epoch\x18\x01 \x01(\x04H\x00R\n" +
 	"beginEpoch\x12@\n" +
@@ -866,7 +1014,8 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\vstage_items\x18\x04 \x01(\v2\x17.fedstore.v1.IndexStageH\x00R\n" +
 	"stageItems\x12<\n" +
 	"\vprune_items\x18\x05 \x01(\v2\x19.fedstore.v1.IndexPruningH\x00R\n" +
-	"pruneItemsB\t\n" +
+	"pruneItems\x12V\n" +
+	"\x13change_link_targets\x18\xc8\x01 \x01(\v2\x1d.fedstore.v1.IndexLinkTargetsB\x04\x88\xb5\x18\x04H\x00R\x11changeLinkTargetsB\t\n" +
 	"\acommand\"\x9e\x02\n" +
 	"\x13IndexPublisherState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
@@ -881,14 +1030,15 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
 	"\fpublisher_id\x18\x03 \x01(\x04R\vpublisherId\x12#\n" +
 	"\n" +
-	"move_count\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"\xf6\x01\n" +
+	"move_count\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"\xb9\x02\n" +
 	"\fIndexChanges\x12!\n" +
 	"\fpublisher_id\x18\x01 \x01(\x04R\vpublisherId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
 	"\rcollection_id\x18\x04 \x01(\x04R\fcollectionId\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12%\n" +
-	"\x0epacked_changes\x18\x06 \x01(\fR\rpackedChanges\x12#\n" +
+	"\x0epacked_changes\x18\x06 \x01(\fR\rpackedChanges\x12A\n" +
+	"\flink_targets\x18\xc8\x01 \x03(\v2\x17.fedstore.v1.LinkTargetB\x04\x88\xb5\x18\x04R\vlinkTargets\x12#\n" +
 	"\n" +
 	"move_count\x18( \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"x\n" +
 	"\bIndexRun\x12\x16\n" +
@@ -928,7 +1078,16 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x1a5\n" +
 	"\x04Item\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x19\n" +
-	"\bstage_id\x18\x02 \x01(\x04R\astageIdB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\bstage_id\x18\x02 \x01(\x04R\astageId\"\xb0\x01\n" +
+	"\x10IndexLinkTargets\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x121\n" +
+	"\atargets\x18\x02 \x03(\v2\x17.fedstore.v1.LinkTargetR\atargets\x12%\n" +
+	"\x0edeleted_hashes\x18\x03 \x03(\fR\rdeletedHashes\x12\x1d\n" +
+	"\n" +
+	"read_index\x18\x04 \x01(\x04R\treadIndex\"_\n" +
+	"\x0fIndexLinkRecord\x12/\n" +
+	"\x06target\x18\x01 \x01(\v2\x17.fedstore.v1.LinkTargetR\x06target\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndexB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_index_proto_rawDescOnce sync.Once
@@ -942,7 +1101,7 @@ func file_fedstore_v1_index_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_index_proto_rawDescData
 }
 
-var file_fedstore_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fedstore_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fedstore_v1_index_proto_goTypes = []any{
 	(*IndexCommand)(nil),         // 0: fedstore.v1.IndexCommand
 	(*IndexPublisherState)(nil),  // 1: fedstore.v1.IndexPublisherState
@@ -953,27 +1112,34 @@ var file_fedstore_v1_index_proto_goTypes = []any{
 	(*IndexStageResult)(nil),     // 6: fedstore.v1.IndexStageResult
 	(*IndexPruneMark)(nil),       // 7: fedstore.v1.IndexPruneMark
 	(*IndexPruning)(nil),         // 8: fedstore.v1.IndexPruning
-	nil,                          // 9: fedstore.v1.IndexPublisherState.IncarnationsEntry
-	(*IndexStageResult_Run)(nil), // 10: fedstore.v1.IndexStageResult.Run
-	(*IndexPruning_Item)(nil),    // 11: fedstore.v1.IndexPruning.Item
-	(*FileVersion)(nil),          // 12: fedstore.v1.FileVersion
+	(*IndexLinkTargets)(nil),     // 9: fedstore.v1.IndexLinkTargets
+	(*IndexLinkRecord)(nil),      // 10: fedstore.v1.IndexLinkRecord
+	nil,                          // 11: fedstore.v1.IndexPublisherState.IncarnationsEntry
+	(*IndexStageResult_Run)(nil), // 12: fedstore.v1.IndexStageResult.Run
+	(*IndexPruning_Item)(nil),    // 13: fedstore.v1.IndexPruning.Item
+	(*LinkTarget)(nil),           // 14: fedstore.v1.LinkTarget
+	(*FileVersion)(nil),          // 15: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_index_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.IndexCommand.apply_changes:type_name -> fedstore.v1.IndexChanges
 	2,  // 1: fedstore.v1.IndexCommand.clear_collection:type_name -> fedstore.v1.IndexIncarnation
 	5,  // 2: fedstore.v1.IndexCommand.stage_items:type_name -> fedstore.v1.IndexStage
 	8,  // 3: fedstore.v1.IndexCommand.prune_items:type_name -> fedstore.v1.IndexPruning
-	9,  // 4: fedstore.v1.IndexPublisherState.incarnations:type_name -> fedstore.v1.IndexPublisherState.IncarnationsEntry
-	4,  // 5: fedstore.v1.IndexStage.runs:type_name -> fedstore.v1.IndexRun
-	12, // 6: fedstore.v1.IndexStage.files:type_name -> fedstore.v1.FileVersion
-	10, // 7: fedstore.v1.IndexStageResult.runs:type_name -> fedstore.v1.IndexStageResult.Run
-	7,  // 8: fedstore.v1.IndexPruning.mark:type_name -> fedstore.v1.IndexPruneMark
-	11, // 9: fedstore.v1.IndexPruning.items:type_name -> fedstore.v1.IndexPruning.Item
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 4: fedstore.v1.IndexCommand.change_link_targets:type_name -> fedstore.v1.IndexLinkTargets
+	11, // 5: fedstore.v1.IndexPublisherState.incarnations:type_name -> fedstore.v1.IndexPublisherState.IncarnationsEntry
+	14, // 6: fedstore.v1.IndexChanges.link_targets:type_name -> fedstore.v1.LinkTarget
+	4,  // 7: fedstore.v1.IndexStage.runs:type_name -> fedstore.v1.IndexRun
+	15, // 8: fedstore.v1.IndexStage.files:type_name -> fedstore.v1.FileVersion
+	12, // 9: fedstore.v1.IndexStageResult.runs:type_name -> fedstore.v1.IndexStageResult.Run
+	7,  // 10: fedstore.v1.IndexPruning.mark:type_name -> fedstore.v1.IndexPruneMark
+	13, // 11: fedstore.v1.IndexPruning.items:type_name -> fedstore.v1.IndexPruning.Item
+	14, // 12: fedstore.v1.IndexLinkTargets.targets:type_name -> fedstore.v1.LinkTarget
+	14, // 13: fedstore.v1.IndexLinkRecord.target:type_name -> fedstore.v1.LinkTarget
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_index_proto_init() }
@@ -982,6 +1148,7 @@ func file_fedstore_v1_index_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_link_proto_init()
 	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_index_proto_msgTypes[0].OneofWrappers = []any{
 		(*IndexCommand_BeginEpoch)(nil),
@@ -989,6 +1156,7 @@ func file_fedstore_v1_index_proto_init() {
 		(*IndexCommand_ClearCollection)(nil),
 		(*IndexCommand_StageItems)(nil),
 		(*IndexCommand_PruneItems)(nil),
+		(*IndexCommand_ChangeLinkTargets)(nil),
 	}
 	file_fedstore_v1_index_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
@@ -997,7 +1165,7 @@ func file_fedstore_v1_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_index_proto_rawDesc), len(file_fedstore_v1_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -99,6 +99,8 @@ const (
 	LinkEventKind_LINK_EVENT_KIND_FILE LinkEventKind = 3
 	// Undoes FILE.
 	LinkEventKind_LINK_EVENT_KIND_DIRECTORY LinkEventKind = 4
+	// A request has named the subtree at path, in a collection with unrecorded targets. From federation version 4 on.
+	LinkEventKind_LINK_EVENT_KIND_CONFIRMED LinkEventKind = 5
 )
 
 // Enum value maps for LinkEventKind.
@@ -109,6 +111,7 @@ var (
 		2: "LINK_EVENT_KIND_NAMED",
 		3: "LINK_EVENT_KIND_FILE",
 		4: "LINK_EVENT_KIND_DIRECTORY",
+		5: "LINK_EVENT_KIND_CONFIRMED",
 	}
 	LinkEventKind_value = map[string]int32{
 		"LINK_EVENT_KIND_LINK":      0,
@@ -116,6 +119,7 @@ var (
 		"LINK_EVENT_KIND_NAMED":     2,
 		"LINK_EVENT_KIND_FILE":      3,
 		"LINK_EVENT_KIND_DIRECTORY": 4,
+		"LINK_EVENT_KIND_CONFIRMED": 5,
 	}
 )
 
@@ -663,13 +667,14 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\x14PATH_RULE_KIND_FIXED\x10\x02\x12\x19\n" +
 	"\x15PATH_RULE_KIND_LEGACY\x10\x03\x12\x1a\n" +
 	"\x16PATH_RULE_KIND_REMOVED\x10\x04\x12\x1d\n" +
-	"\x19PATH_RULE_KIND_CHAIN_LINK\x10\x05*\x99\x01\n" +
+	"\x19PATH_RULE_KIND_CHAIN_LINK\x10\x05*\xb8\x01\n" +
 	"\rLinkEventKind\x12\x18\n" +
 	"\x14LINK_EVENT_KIND_LINK\x10\x00\x12\x1a\n" +
 	"\x16LINK_EVENT_KIND_TARGET\x10\x01\x12\x19\n" +
 	"\x15LINK_EVENT_KIND_NAMED\x10\x02\x12\x18\n" +
 	"\x14LINK_EVENT_KIND_FILE\x10\x03\x12\x1d\n" +
-	"\x19LINK_EVENT_KIND_DIRECTORY\x10\x04*[\n" +
+	"\x19LINK_EVENT_KIND_DIRECTORY\x10\x04\x12\x1d\n" +
+	"\x19LINK_EVENT_KIND_CONFIRMED\x10\x05*[\n" +
 	"\n" +
 	"LinkPolicy\x12\x16\n" +
 	"\x12LINK_POLICY_REFUSE\x10\x00\x12\x1b\n" +

@@ -335,6 +335,8 @@ type ChangeBatch struct {
 	// The incarnation of the collection whose index the scan assumed. The core refuses any other. Agents before
 	// federation version 3 omit it.
 	Incarnation *uint64 `protobuf:"varint,6,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	// Of the symbolic links in files. The core ignores them before federation version 4.
+	LinkTargets []*LinkTarget `protobuf:"bytes,200,rep,name=link_targets,json=linkTargets,proto3" json:"link_targets,omitempty"`
 	// The Collection.move_count that the scan assumed. The core refuses any other.
 	MoveCount     uint64 `protobuf:"varint,40,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -413,6 +415,13 @@ func (x *ChangeBatch) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *ChangeBatch) GetLinkTargets() []*LinkTarget {
+	if x != nil {
+		return x.LinkTargets
+	}
+	return nil
+}
+
 func (x *ChangeBatch) GetMoveCount() uint64 {
 	if x != nil {
 		return x.MoveCount
@@ -476,7 +485,7 @@ var File_fedstore_v1_publishing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/publishing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x19fedstore/v1/sharing.proto\"\xb6\x01\n" +
+	"\x1cfedstore/v1/publishing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x16fedstore/v1/link.proto\x1a\x19fedstore/v1/sharing.proto\"\xb6\x01\n" +
 	"\x19RegisterCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
@@ -505,14 +514,15 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\x14registration_indexes\x18\a \x03(\v28.fedstore.v1.BeginEpochResponse.RegistrationIndexesEntryR\x13registrationIndexes\x1aF\n" +
 	"\x18RegistrationIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8f\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcc\x02\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
 	"\rcollection_id\x18\x03 \x01(\x04R\fcollectionId\x12#\n" +
 	"\rdeleted_paths\x18\x04 \x03(\fR\fdeletedPaths\x12.\n" +
 	"\x05files\x18\x05 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12%\n" +
-	"\vincarnation\x18\x06 \x01(\x04H\x00R\vincarnation\x88\x01\x01\x12\x1d\n" +
+	"\vincarnation\x18\x06 \x01(\x04H\x00R\vincarnation\x88\x01\x01\x12;\n" +
+	"\flink_targets\x18\xc8\x01 \x03(\v2\x17.fedstore.v1.LinkTargetR\vlinkTargets\x12\x1d\n" +
 	"\n" +
 	"move_count\x18( \x01(\x04R\tmoveCountB\x0e\n" +
 	"\f_incarnation\"f\n" +
@@ -551,6 +561,7 @@ var file_fedstore_v1_publishing_proto_goTypes = []any{
 	(*Position)(nil),                   // 8: fedstore.v1.Position
 	(*Publisher)(nil),                  // 9: fedstore.v1.Publisher
 	(*FileVersion)(nil),                // 10: fedstore.v1.FileVersion
+	(*LinkTarget)(nil),                 // 11: fedstore.v1.LinkTarget
 }
 var file_fedstore_v1_publishing_proto_depIdxs = []int32{
 	7,  // 0: fedstore.v1.RegisterCollectionResponse.collection:type_name -> fedstore.v1.Collection
@@ -559,18 +570,19 @@ var file_fedstore_v1_publishing_proto_depIdxs = []int32{
 	9,  // 3: fedstore.v1.BeginEpochResponse.publisher:type_name -> fedstore.v1.Publisher
 	6,  // 4: fedstore.v1.BeginEpochResponse.registration_indexes:type_name -> fedstore.v1.BeginEpochResponse.RegistrationIndexesEntry
 	10, // 5: fedstore.v1.ChangeBatch.files:type_name -> fedstore.v1.FileVersion
-	8,  // 6: fedstore.v1.ChangeAcknowledgement.position:type_name -> fedstore.v1.Position
-	0,  // 7: fedstore.v1.Publishing.RegisterCollection:input_type -> fedstore.v1.RegisterCollectionRequest
-	2,  // 8: fedstore.v1.Publishing.BeginEpoch:input_type -> fedstore.v1.BeginEpochRequest
-	4,  // 9: fedstore.v1.Publishing.PublishChanges:input_type -> fedstore.v1.ChangeBatch
-	1,  // 10: fedstore.v1.Publishing.RegisterCollection:output_type -> fedstore.v1.RegisterCollectionResponse
-	3,  // 11: fedstore.v1.Publishing.BeginEpoch:output_type -> fedstore.v1.BeginEpochResponse
-	5,  // 12: fedstore.v1.Publishing.PublishChanges:output_type -> fedstore.v1.ChangeAcknowledgement
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 6: fedstore.v1.ChangeBatch.link_targets:type_name -> fedstore.v1.LinkTarget
+	8,  // 7: fedstore.v1.ChangeAcknowledgement.position:type_name -> fedstore.v1.Position
+	0,  // 8: fedstore.v1.Publishing.RegisterCollection:input_type -> fedstore.v1.RegisterCollectionRequest
+	2,  // 9: fedstore.v1.Publishing.BeginEpoch:input_type -> fedstore.v1.BeginEpochRequest
+	4,  // 10: fedstore.v1.Publishing.PublishChanges:input_type -> fedstore.v1.ChangeBatch
+	1,  // 11: fedstore.v1.Publishing.RegisterCollection:output_type -> fedstore.v1.RegisterCollectionResponse
+	3,  // 12: fedstore.v1.Publishing.BeginEpoch:output_type -> fedstore.v1.BeginEpochResponse
+	5,  // 13: fedstore.v1.Publishing.PublishChanges:output_type -> fedstore.v1.ChangeAcknowledgement
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_publishing_proto_init() }
@@ -580,6 +592,7 @@ func file_fedstore_v1_publishing_proto_init() {
 	}
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_link_proto_init()
 	file_fedstore_v1_sharing_proto_init()
 	file_fedstore_v1_publishing_proto_msgTypes[2].OneofWrappers = []any{}
 	file_fedstore_v1_publishing_proto_msgTypes[4].OneofWrappers = []any{}

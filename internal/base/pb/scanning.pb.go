@@ -94,8 +94,11 @@ type ScanRequest struct {
 	// For ResolveLinks: follows the indexed version of each link and directory instead of the present one.
 	UsesIndexedLinks bool `protobuf:"varint,5,opt,name=uses_indexed_links,json=usesIndexedLinks,proto3" json:"uses_indexed_links,omitempty"`
 	// For ResolvePinnedLink, which also serves collections that the agent no longer publishes.
-	Root          []byte        `protobuf:"bytes,6,opt,name=root,proto3" json:"root,omitempty"`
-	PinnedLinks   []*PinnedLink `protobuf:"bytes,7,rep,name=pinned_links,json=pinnedLinks,proto3" json:"pinned_links,omitempty"`
+	Root        []byte        `protobuf:"bytes,6,opt,name=root,proto3" json:"root,omitempty"`
+	PinnedLinks []*PinnedLink `protobuf:"bytes,7,rep,name=pinned_links,json=pinnedLinks,proto3" json:"pinned_links,omitempty"`
+	// For ReadLinkTargets, which also needs root and collection: any versions of symbolic links.
+	Links         []*FileVersion `protobuf:"bytes,200,rep,name=links,proto3" json:"links,omitempty"`
+	Collection    string         `protobuf:"bytes,201,opt,name=collection,proto3" json:"collection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +180,20 @@ func (x *ScanRequest) GetPinnedLinks() []*PinnedLink {
 		return x.PinnedLinks
 	}
 	return nil
+}
+
+func (x *ScanRequest) GetLinks() []*FileVersion {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
 }
 
 // PinnedLink is a project's version of the symbolic link at a path of its collection.
@@ -339,6 +356,7 @@ type ScanProgress struct {
 	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// ResolveLinks sends each link once, in the order of the request.
 	Link          *ResolvedLink `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`
+	LinkTarget    *LinkTarget   `protobuf:"bytes,200,opt,name=link_target,json=linkTarget,proto3" json:"link_target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,15 +412,22 @@ func (x *ScanProgress) GetLink() *ResolvedLink {
 	return nil
 }
 
+func (x *ScanProgress) GetLinkTarget() *LinkTarget {
+	if x != nil {
+		return x.LinkTarget
+	}
+	return nil
+}
+
 var File_fedstore_v1_scanning_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\n" +
-	"\x1afedstore/v1/scanning.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"Z\n" +
+	"\x1afedstore/v1/scanning.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/link.proto\"Z\n" +
 	"\x11DirectoryIdentity\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\x04R\x06device\x12\x14\n" +
-	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\xac\x02\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\xfe\x02\n" +
 	"\vScanRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12#\n" +
@@ -411,7 +436,11 @@ const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"callerRoot\x12,\n" +
 	"\x12uses_indexed_links\x18\x05 \x01(\bR\x10usesIndexedLinks\x12\x12\n" +
 	"\x04root\x18\x06 \x01(\fR\x04root\x12:\n" +
-	"\fpinned_links\x18\a \x03(\v2\x17.fedstore.v1.PinnedLinkR\vpinnedLinks\"4\n" +
+	"\fpinned_links\x18\a \x03(\v2\x17.fedstore.v1.PinnedLinkR\vpinnedLinks\x12/\n" +
+	"\x05links\x18\xc8\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05links\x12\x1f\n" +
+	"\n" +
+	"collection\x18\xc9\x01 \x01(\tR\n" +
+	"collection\"4\n" +
 	"\n" +
 	"PinnedLink\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
@@ -424,14 +453,17 @@ const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\x15traversed_directories\x18\x05 \x03(\fR\x14traversedDirectories\x12#\n" +
 	"\rabsent_target\x18\x06 \x01(\fR\fabsentTarget\x12\x1f\n" +
 	"\vis_external\x18\a \x01(\bR\n" +
-	"isExternal\"\x8f\x01\n" +
+	"isExternal\"\xca\x01\n" +
 	"\fScanProgress\x12\x1d\n" +
 	"\n" +
 	"work_count\x18\x01 \x01(\x04R\tworkCount\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12-\n" +
-	"\x04link\x18\x03 \x01(\v2\x19.fedstore.v1.ResolvedLinkR\x04link2\xe1\x01\n" +
+	"\x04link\x18\x03 \x01(\v2\x19.fedstore.v1.ResolvedLinkR\x04link\x129\n" +
+	"\vlink_target\x18\xc8\x01 \x01(\v2\x17.fedstore.v1.LinkTargetR\n" +
+	"linkTarget2\xab\x02\n" +
 	"\bScanning\x12B\n" +
-	"\tScanPaths\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01\x12E\n" +
+	"\tScanPaths\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01\x12H\n" +
+	"\x0fReadLinkTargets\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01\x12E\n" +
 	"\fResolveLinks\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01\x12J\n" +
 	"\x11ResolvePinnedLink\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
@@ -454,24 +486,30 @@ var file_fedstore_v1_scanning_proto_goTypes = []any{
 	(*PinnedLink)(nil),        // 2: fedstore.v1.PinnedLink
 	(*ResolvedLink)(nil),      // 3: fedstore.v1.ResolvedLink
 	(*ScanProgress)(nil),      // 4: fedstore.v1.ScanProgress
-	(*Position)(nil),          // 5: fedstore.v1.Position
+	(*FileVersion)(nil),       // 5: fedstore.v1.FileVersion
+	(*Position)(nil),          // 6: fedstore.v1.Position
+	(*LinkTarget)(nil),        // 7: fedstore.v1.LinkTarget
 }
 var file_fedstore_v1_scanning_proto_depIdxs = []int32{
-	0, // 0: fedstore.v1.ScanRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
-	2, // 1: fedstore.v1.ScanRequest.pinned_links:type_name -> fedstore.v1.PinnedLink
-	5, // 2: fedstore.v1.ScanProgress.position:type_name -> fedstore.v1.Position
-	3, // 3: fedstore.v1.ScanProgress.link:type_name -> fedstore.v1.ResolvedLink
-	1, // 4: fedstore.v1.Scanning.ScanPaths:input_type -> fedstore.v1.ScanRequest
-	1, // 5: fedstore.v1.Scanning.ResolveLinks:input_type -> fedstore.v1.ScanRequest
-	1, // 6: fedstore.v1.Scanning.ResolvePinnedLink:input_type -> fedstore.v1.ScanRequest
-	4, // 7: fedstore.v1.Scanning.ScanPaths:output_type -> fedstore.v1.ScanProgress
-	4, // 8: fedstore.v1.Scanning.ResolveLinks:output_type -> fedstore.v1.ScanProgress
-	4, // 9: fedstore.v1.Scanning.ResolvePinnedLink:output_type -> fedstore.v1.ScanProgress
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0,  // 0: fedstore.v1.ScanRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
+	2,  // 1: fedstore.v1.ScanRequest.pinned_links:type_name -> fedstore.v1.PinnedLink
+	5,  // 2: fedstore.v1.ScanRequest.links:type_name -> fedstore.v1.FileVersion
+	6,  // 3: fedstore.v1.ScanProgress.position:type_name -> fedstore.v1.Position
+	3,  // 4: fedstore.v1.ScanProgress.link:type_name -> fedstore.v1.ResolvedLink
+	7,  // 5: fedstore.v1.ScanProgress.link_target:type_name -> fedstore.v1.LinkTarget
+	1,  // 6: fedstore.v1.Scanning.ScanPaths:input_type -> fedstore.v1.ScanRequest
+	1,  // 7: fedstore.v1.Scanning.ReadLinkTargets:input_type -> fedstore.v1.ScanRequest
+	1,  // 8: fedstore.v1.Scanning.ResolveLinks:input_type -> fedstore.v1.ScanRequest
+	1,  // 9: fedstore.v1.Scanning.ResolvePinnedLink:input_type -> fedstore.v1.ScanRequest
+	4,  // 10: fedstore.v1.Scanning.ScanPaths:output_type -> fedstore.v1.ScanProgress
+	4,  // 11: fedstore.v1.Scanning.ReadLinkTargets:output_type -> fedstore.v1.ScanProgress
+	4,  // 12: fedstore.v1.Scanning.ResolveLinks:output_type -> fedstore.v1.ScanProgress
+	4,  // 13: fedstore.v1.Scanning.ResolvePinnedLink:output_type -> fedstore.v1.ScanProgress
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_scanning_proto_init() }
@@ -480,6 +518,7 @@ func file_fedstore_v1_scanning_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_link_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

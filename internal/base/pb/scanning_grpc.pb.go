@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Scanning_ScanPaths_FullMethodName         = "/fedstore.v1.Scanning/ScanPaths"
+	Scanning_ReadLinkTargets_FullMethodName   = "/fedstore.v1.Scanning/ReadLinkTargets"
 	Scanning_ResolveLinks_FullMethodName      = "/fedstore.v1.Scanning/ResolveLinks"
 	Scanning_ResolvePinnedLink_FullMethodName = "/fedstore.v1.Scanning/ResolvePinnedLink"
 )
@@ -32,6 +33,9 @@ const (
 type ScanningClient interface {
 	// ScanPaths fails unless the index equals the file system within the paths.
 	ScanPaths(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanProgress], error)
+	// ReadLinkTargets sends the targets of those links whose texts are in the stat cache, the file system or a durable copy.
+	ReadLinkTargets(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanProgress], error)
+	// ResolveLinks follows links in the file system, which may have targets that the index lacks.
 	ResolveLinks(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanProgress], error)
 	// ResolvePinnedLink follows the link at the only path through pinned_links. Every other entry counts as a directory.
 	ResolvePinnedLink(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanProgress], error)
@@ -64,9 +68,28 @@ func (c *scanningClient) ScanPaths(ctx context.Context, in *ScanRequest, opts ..
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Scanning_ScanPathsClient = grpc.ServerStreamingClient[ScanProgress]
 
+func (c *scanningClient) ReadLinkTargets(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Scanning_ServiceDesc.Streams[1], Scanning_ReadLinkTargets_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ScanRequest, ScanProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Scanning_ReadLinkTargetsClient = grpc.ServerStreamingClient[ScanProgress]
+
 func (c *scanningClient) ResolveLinks(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Scanning_ServiceDesc.Streams[1], Scanning_ResolveLinks_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Scanning_ServiceDesc.Streams[2], Scanning_ResolveLinks_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +108,7 @@ type Scanning_ResolveLinksClient = grpc.ServerStreamingClient[ScanProgress]
 
 func (c *scanningClient) ResolvePinnedLink(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Scanning_ServiceDesc.Streams[2], Scanning_ResolvePinnedLink_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Scanning_ServiceDesc.Streams[3], Scanning_ResolvePinnedLink_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +133,9 @@ type Scanning_ResolvePinnedLinkClient = grpc.ServerStreamingClient[ScanProgress]
 type ScanningServer interface {
 	// ScanPaths fails unless the index equals the file system within the paths.
 	ScanPaths(*ScanRequest, grpc.ServerStreamingServer[ScanProgress]) error
+	// ReadLinkTargets sends the targets of those links whose texts are in the stat cache, the file system or a durable copy.
+	ReadLinkTargets(*ScanRequest, grpc.ServerStreamingServer[ScanProgress]) error
+	// ResolveLinks follows links in the file system, which may have targets that the index lacks.
 	ResolveLinks(*ScanRequest, grpc.ServerStreamingServer[ScanProgress]) error
 	// ResolvePinnedLink follows the link at the only path through pinned_links. Every other entry counts as a directory.
 	ResolvePinnedLink(*ScanRequest, grpc.ServerStreamingServer[ScanProgress]) error
@@ -125,6 +151,9 @@ type UnimplementedScanningServer struct{}
 
 func (UnimplementedScanningServer) ScanPaths(*ScanRequest, grpc.ServerStreamingServer[ScanProgress]) error {
 	return status.Error(codes.Unimplemented, "method ScanPaths not implemented")
+}
+func (UnimplementedScanningServer) ReadLinkTargets(*ScanRequest, grpc.ServerStreamingServer[ScanProgress]) error {
+	return status.Error(codes.Unimplemented, "method ReadLinkTargets not implemented")
 }
 func (UnimplementedScanningServer) ResolveLinks(*ScanRequest, grpc.ServerStreamingServer[ScanProgress]) error {
 	return status.Error(codes.Unimplemented, "method ResolveLinks not implemented")
@@ -164,6 +193,17 @@ func _Scanning_ScanPaths_Handler(srv interface{}, stream grpc.ServerStream) erro
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Scanning_ScanPathsServer = grpc.ServerStreamingServer[ScanProgress]
 
+func _Scanning_ReadLinkTargets_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ScanRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ScanningServer).ReadLinkTargets(m, &grpc.GenericServerStream[ScanRequest, ScanProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Scanning_ReadLinkTargetsServer = grpc.ServerStreamingServer[ScanProgress]
+
 func _Scanning_ResolveLinks_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ScanRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -197,6 +237,11 @@ var Scanning_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ScanPaths",
 			Handler:       _Scanning_ScanPaths_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadLinkTargets",
+			Handler:       _Scanning_ReadLinkTargets_Handler,
 			ServerStreams: true,
 		},
 		{
