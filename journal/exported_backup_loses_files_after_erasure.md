@@ -36,15 +36,20 @@ the restore replaces each blob that is still lost, if it finds every range of a 
 backup's base blob. Runs recovered a file of 1.2 GiB in two stripes, and one that a compaction had then moved. The
 sources still wait for the last export, since a commit does not require the copy.
 
-**Still open.** A later blob that reuses blocks of a version which the backup lacks has ranges in ordinary stripes,
-which have no copy. Copying every manifest would add a round of disk writes to each commit. For the same reason, a copy of
-format 1 gets the later blob only if its own path was uploaded, and not if it was linked to a duplicate. A backup of
-federation version 1 resumes at that version, which has no blobs. A copy omits
-blobs beyond 16,384 further ranges, and compactions by cbb6760 left no copies.
+**Reused blocks and duplicates** are in ordinary stripes, which had no copy, and copying every manifest would add a round of disk
+writes to each commit. A protect now plans no base for content that it saves again. Refusing duplicates as well was planned, but a
+hash has one blob, so such a file would have stayed in record format 1. Instead, from version 4 on, `Apply` marks every stripe of the
+replacing content, and the core copies those manifests, and again before it deletes the source. The restore finds a lost copy of
+format 1 by its hash rather than its path, and also links it to a blob of the backup itself.
+
+The tests had passed every manifest to the restore, also those of which no store has a copy. They now pass only the marked ones.
+
+**What remains** is reported by `core restore` as lost: a copy omits blobs beyond 16,384 further ranges, compactions by cbb6760 left no
+copies, and a record of format 1 is found only with the same blocks.
 
 **Tests.** `TestRestoreFollowsSuccessiveCompactions`, `TestCopiedManifestsEndTheRetentionOfSources`,
 `TestRestoreRecoversATargetAtLaterSitesAndStores`, `TestOnlyAStoredBackupEndsTheRetentionForThePreviousOne`, `testErasure`,
 `test/reproductions/loss/exported_backup_loses_files_after_erasure.py`, and
 `backup_lacks_store_of_compacted_stripe.py` and `backup_lacks_resaved_content.py` beside it;
-`TestRestoreFindsContentThatWasSavedAgain`, `TestRestoreFindsACopyOfFormat1ThatWasSavedAgain`, and
-`TestRestoreFindsContentThatWasSavedAgainOnALaterBase`, an expected failure.
+`TestRestoreFindsContentThatWasSavedAgain`, `TestRestoreFindsACopyOfFormat1ThatWasSavedAgain`,
+`TestRestoreFindsContentThatWasSavedAgainOnALaterBase` and `TestRestoreFindsCopiesOfFormat1ThatWereLinkedToADuplicate`.

@@ -24,4 +24,4 @@ The items of a commit are stored as they arrive, so a salt within them would hav
 carries the salts beside the items, and only the blob's header keeps one: 14 bytes per blob with its tag and length,
 computed and not measured. The payload does not grow.
 
-Labels of format 1 are released, and stay without a salt.
+Labels of format 1 [got a salt later](unsalted_capsule_confirms_guesses.md).

@@ -720,9 +720,11 @@ type PlanCompactionRequest struct {
 	MaxSourceCounts map[string]uint32 `protobuf:"bytes,6,rep,name=max_source_counts,json=maxSourceCounts,proto3" json:"max_source_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The agent gives each record of format 1 an Extent.label_salt, so a requested compaction also selects the stripes
 	// in which several have none.
-	SaltsLabels   bool `protobuf:"varint,240,opt,name=salts_labels,json=saltsLabels,proto3" json:"salts_labels,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SaltsLabels bool `protobuf:"varint,240,opt,name=salts_labels,json=saltsLabels,proto3" json:"salts_labels,omitempty"`
+	// That of the last response that had any.
+	UnsaltedCursors map[string]uint64 `protobuf:"bytes,241,rep,name=unsalted_cursors,json=unsaltedCursors,proto3" json:"unsalted_cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PlanCompactionRequest) Reset() {
@@ -804,6 +806,13 @@ func (x *PlanCompactionRequest) GetSaltsLabels() bool {
 	return false
 }
 
+func (x *PlanCompactionRequest) GetUnsaltedCursors() map[string]uint64 {
+	if x != nil {
+		return x.UnsaltedCursors
+	}
+	return nil
+}
+
 type PlanCompactionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if there is no work.
@@ -814,9 +823,11 @@ type PlanCompactionResponse struct {
 	HasMore      bool   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	LastStripeId uint64 `protobuf:"varint,4,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
 	// Without a plan: a lost stripe that has garbage or is in a wider region, or 0.
-	LostStripeId  uint64 `protobuf:"varint,5,opt,name=lost_stripe_id,json=lostStripeId,proto3" json:"lost_stripe_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostStripeId uint64 `protobuf:"varint,5,opt,name=lost_stripe_id,json=lostStripeId,proto3" json:"lost_stripe_id,omitempty"`
+	// By region, the stripe ID below which none needs label salts.
+	UnsaltedCursors map[string]uint64 `protobuf:"bytes,240,rep,name=unsalted_cursors,json=unsaltedCursors,proto3" json:"unsalted_cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PlanCompactionResponse) Reset() {
@@ -882,6 +893,13 @@ func (x *PlanCompactionResponse) GetLostStripeId() uint64 {
 		return x.LostStripeId
 	}
 	return 0
+}
+
+func (x *PlanCompactionResponse) GetUnsaltedCursors() map[string]uint64 {
+	if x != nil {
+		return x.UnsaltedCursors
+	}
+	return nil
 }
 
 type SwitchStripesRequest struct {
@@ -1367,7 +1385,7 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\x0eCompactionPlan\x12-\n" +
 	"\asources\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\asources\x127\n" +
 	"\atargets\x18\x02 \x03(\v2\x1d.fedstore.v1.CompactionTargetR\atargets\x12%\n" +
-	"\x0eregion_version\x18\x03 \x01(\x04R\rregionVersion\"\xc0\x03\n" +
+	"\x0eregion_version\x18\x03 \x01(\x04R\rregionVersion\"\xe9\x04\n" +
 	"\x15PlanCompactionRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12!\n" +
 	"\fis_requested\x18\x02 \x01(\bR\visRequested\x12>\n" +
@@ -1375,16 +1393,24 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\x12skipped_stripe_ids\x18\x04 \x03(\x04R\x10skippedStripeIds\x12$\n" +
 	"\x0elast_stripe_id\x18\x05 \x01(\x04R\flastStripeId\x12c\n" +
 	"\x11max_source_counts\x18\x06 \x03(\v27.fedstore.v1.PlanCompactionRequest.MaxSourceCountsEntryR\x0fmaxSourceCounts\x12\"\n" +
-	"\fsalts_labels\x18\xf0\x01 \x01(\bR\vsaltsLabels\x1aB\n" +
+	"\fsalts_labels\x18\xf0\x01 \x01(\bR\vsaltsLabels\x12c\n" +
+	"\x10unsalted_cursors\x18\xf1\x01 \x03(\v27.fedstore.v1.PlanCompactionRequest.UnsaltedCursorsEntryR\x0funsaltedCursors\x1aB\n" +
 	"\x14MaxSourceCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xca\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aB\n" +
+	"\x14UnsaltedCursorsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf4\x02\n" +
 	"\x16PlanCompactionResponse\x12/\n" +
 	"\x04plan\x18\x01 \x01(\v2\x1b.fedstore.v1.CompactionPlanR\x04plan\x12\x18\n" +
 	"\ablocker\x18\x02 \x01(\tR\ablocker\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12$\n" +
 	"\x0elast_stripe_id\x18\x04 \x01(\x04R\flastStripeId\x12$\n" +
-	"\x0elost_stripe_id\x18\x05 \x01(\x04R\flostStripeId\"r\n" +
+	"\x0elost_stripe_id\x18\x05 \x01(\x04R\flostStripeId\x12d\n" +
+	"\x10unsalted_cursors\x18\xf0\x01 \x03(\v28.fedstore.v1.PlanCompactionResponse.UnsaltedCursorsEntryR\x0funsaltedCursors\x1aB\n" +
+	"\x14UnsaltedCursorsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"r\n" +
 	"\x14SwitchStripesRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12;\n" +
@@ -1433,7 +1459,7 @@ func file_fedstore_v1_compaction_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_compaction_proto_rawDescData
 }
 
-var file_fedstore_v1_compaction_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_fedstore_v1_compaction_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fedstore_v1_compaction_proto_goTypes = []any{
 	(*StripeShape)(nil),                  // 0: fedstore.v1.StripeShape
 	(*GarbageMark)(nil),                  // 1: fedstore.v1.GarbageMark
@@ -1456,38 +1482,42 @@ var file_fedstore_v1_compaction_proto_goTypes = []any{
 	(*CompactionStatus)(nil),             // 18: fedstore.v1.CompactionStatus
 	nil,                                  // 19: fedstore.v1.DeleteReplacedStripesCommand.BackupLogIndexesEntry
 	nil,                                  // 20: fedstore.v1.PlanCompactionRequest.MaxSourceCountsEntry
-	(*PackItem)(nil),                     // 21: fedstore.v1.PackItem
-	(*ByteRange)(nil),                    // 22: fedstore.v1.ByteRange
-	(*Stripe)(nil),                       // 23: fedstore.v1.Stripe
-	(*NarrowRegionRequest)(nil),          // 24: fedstore.v1.NarrowRegionRequest
-	(*Position)(nil),                     // 25: fedstore.v1.Position
+	nil,                                  // 21: fedstore.v1.PlanCompactionRequest.UnsaltedCursorsEntry
+	nil,                                  // 22: fedstore.v1.PlanCompactionResponse.UnsaltedCursorsEntry
+	(*PackItem)(nil),                     // 23: fedstore.v1.PackItem
+	(*ByteRange)(nil),                    // 24: fedstore.v1.ByteRange
+	(*Stripe)(nil),                       // 25: fedstore.v1.Stripe
+	(*NarrowRegionRequest)(nil),          // 26: fedstore.v1.NarrowRegionRequest
+	(*Position)(nil),                     // 27: fedstore.v1.Position
 }
 var file_fedstore_v1_compaction_proto_depIdxs = []int32{
 	19, // 0: fedstore.v1.DeleteReplacedStripesCommand.backup_log_indexes:type_name -> fedstore.v1.DeleteReplacedStripesCommand.BackupLogIndexesEntry
 	3,  // 1: fedstore.v1.DeleteReplacedStripesCommand.exported_backup:type_name -> fedstore.v1.ExportedBackup
-	21, // 2: fedstore.v1.CompactedRecord.item:type_name -> fedstore.v1.PackItem
-	22, // 3: fedstore.v1.CompactedRecord.source_ranges:type_name -> fedstore.v1.ByteRange
+	23, // 2: fedstore.v1.CompactedRecord.item:type_name -> fedstore.v1.PackItem
+	24, // 3: fedstore.v1.CompactedRecord.source_ranges:type_name -> fedstore.v1.ByteRange
 	7,  // 4: fedstore.v1.CompactionTarget.records:type_name -> fedstore.v1.CompactedRecord
-	23, // 5: fedstore.v1.CompactionPlan.sources:type_name -> fedstore.v1.Stripe
+	25, // 5: fedstore.v1.CompactionPlan.sources:type_name -> fedstore.v1.Stripe
 	8,  // 6: fedstore.v1.CompactionPlan.targets:type_name -> fedstore.v1.CompactionTarget
-	24, // 7: fedstore.v1.PlanCompactionRequest.narrowing:type_name -> fedstore.v1.NarrowRegionRequest
+	26, // 7: fedstore.v1.PlanCompactionRequest.narrowing:type_name -> fedstore.v1.NarrowRegionRequest
 	20, // 8: fedstore.v1.PlanCompactionRequest.max_source_counts:type_name -> fedstore.v1.PlanCompactionRequest.MaxSourceCountsEntry
-	9,  // 9: fedstore.v1.PlanCompactionResponse.plan:type_name -> fedstore.v1.CompactionPlan
-	4,  // 10: fedstore.v1.SwitchStripesRequest.command:type_name -> fedstore.v1.SwitchStripesCommand
-	25, // 11: fedstore.v1.CompactProgress.position:type_name -> fedstore.v1.Position
-	10, // 12: fedstore.v1.Compactions.PlanCompaction:input_type -> fedstore.v1.PlanCompactionRequest
-	12, // 13: fedstore.v1.Compactions.SwitchStripes:input_type -> fedstore.v1.SwitchStripesRequest
-	13, // 14: fedstore.v1.Compactions.FinishCompaction:input_type -> fedstore.v1.FinishCompactionRequest
-	15, // 15: fedstore.v1.Backups.RequestBackup:input_type -> fedstore.v1.BackupPosition
-	11, // 16: fedstore.v1.Compactions.PlanCompaction:output_type -> fedstore.v1.PlanCompactionResponse
-	25, // 17: fedstore.v1.Compactions.SwitchStripes:output_type -> fedstore.v1.Position
-	14, // 18: fedstore.v1.Compactions.FinishCompaction:output_type -> fedstore.v1.FinishCompactionResponse
-	15, // 19: fedstore.v1.Backups.RequestBackup:output_type -> fedstore.v1.BackupPosition
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	21, // 9: fedstore.v1.PlanCompactionRequest.unsalted_cursors:type_name -> fedstore.v1.PlanCompactionRequest.UnsaltedCursorsEntry
+	9,  // 10: fedstore.v1.PlanCompactionResponse.plan:type_name -> fedstore.v1.CompactionPlan
+	22, // 11: fedstore.v1.PlanCompactionResponse.unsalted_cursors:type_name -> fedstore.v1.PlanCompactionResponse.UnsaltedCursorsEntry
+	4,  // 12: fedstore.v1.SwitchStripesRequest.command:type_name -> fedstore.v1.SwitchStripesCommand
+	27, // 13: fedstore.v1.CompactProgress.position:type_name -> fedstore.v1.Position
+	10, // 14: fedstore.v1.Compactions.PlanCompaction:input_type -> fedstore.v1.PlanCompactionRequest
+	12, // 15: fedstore.v1.Compactions.SwitchStripes:input_type -> fedstore.v1.SwitchStripesRequest
+	13, // 16: fedstore.v1.Compactions.FinishCompaction:input_type -> fedstore.v1.FinishCompactionRequest
+	15, // 17: fedstore.v1.Backups.RequestBackup:input_type -> fedstore.v1.BackupPosition
+	11, // 18: fedstore.v1.Compactions.PlanCompaction:output_type -> fedstore.v1.PlanCompactionResponse
+	27, // 19: fedstore.v1.Compactions.SwitchStripes:output_type -> fedstore.v1.Position
+	14, // 20: fedstore.v1.Compactions.FinishCompaction:output_type -> fedstore.v1.FinishCompactionResponse
+	15, // 21: fedstore.v1.Backups.RequestBackup:output_type -> fedstore.v1.BackupPosition
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_compaction_proto_init() }
@@ -1505,7 +1535,7 @@ func file_fedstore_v1_compaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_compaction_proto_rawDesc), len(file_fedstore_v1_compaction_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1098,7 +1098,7 @@ type FileCapsuleRequest struct {
 	Capsule      []byte                 `protobuf:"bytes,6,opt,name=capsule,proto3" json:"capsule,omitempty"`
 	// Set for the capsule of a blob, whose record ID is stripe_id and this offset. path is then not in the label.
 	RecordOffset *uint32 `protobuf:"varint,150,opt,name=record_offset,json=recordOffset,proto3,oneof" json:"record_offset,omitempty"`
-	// Blob.label_salt, if record_offset is set.
+	// Blob.label_salt if record_offset is set, and otherwise Extent.label_salt.
 	LabelSalt     []byte `protobuf:"bytes,151,opt,name=label_salt,json=labelSalt,proto3" json:"label_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

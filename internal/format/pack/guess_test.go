@@ -10,23 +10,34 @@ import (
 	"github.com/fedstore/fedstore/internal/format/threshold"
 )
 
-// An expected failure: see journal/unsalted_capsule_confirms_guesses.md.
-func TestCapsuleConfirmsNoGuess(t *testing.T) {
-	epoch, file, extent := generateKey(t).Epoch, newFile("diagnosis", 8), &pb.Extent{StripeId: stripeID, BlockCount: 1}
-	capsule := sealRecord(t, epoch.GetPublicKey(), pack.Seed{1}, file, extent)[:pack.CapsuleSize]
+func TestCapsuleConfirmsNoGuessWithoutItsSalt(t *testing.T) {
+	epoch, file, salt := generateKey(t).Epoch, newFile("diagnosis", 8), pack.NewLabelSalt()
+	newExtent := func(salt []byte) *pb.Extent { return &pb.Extent{StripeId: stripeID, BlockCount: 1, LabelSalt: salt} }
+	capsule := sealRecord(t, epoch.GetPublicKey(), pack.Seed{1}, file, newExtent(salt))[:pack.CapsuleSize]
 
 	// The reader has the capsule and the public epoch, and neither the seed nor a key share.
 	sharing, err := threshold.ParseSharing(epoch)
 	require.NoError(t, err)
-	var confirmedHashes [][]byte
-	for firstByte := range 256 {
-		guess := newFile("diagnosis", 8)
-		guess.Hash[0] = byte(firstByte)
-		labelled := threshold.LabelledCapsule{Capsule: capsule, Label: pack.AppendFileLabel(nil, guess, extent)}
-		if sharing.VerifyCapsules([]threshold.LabelledCapsule{labelled})[0] != nil {
-			confirmedHashes = append(confirmedHashes, guess.Hash)
+	listConfirmedHashes := func(guessedSalt []byte) (hashes [][]byte) {
+		for firstByte := range 256 {
+			guess := newFile("diagnosis", 8)
+			guess.Hash[0] = byte(firstByte)
+			labelled := threshold.LabelledCapsule{Capsule: capsule, Label: pack.AppendFileLabel(nil, guess, newExtent(guessedSalt))}
+			if sharing.VerifyCapsules([]threshold.LabelledCapsule{labelled})[0] != nil {
+				hashes = append(hashes, guess.Hash)
+			}
 		}
+		return hashes
 	}
-	require.Equal(t, [][]byte{file.Hash}, confirmedHashes, "the expected failure is absent; update the known issues")
-	t.Skip("expected failure: a capsule of record format 1 confirms a guess of the file's hash")
+	require.Empty(t, listConfirmedHashes(nil))
+	require.Empty(t, listConfirmedHashes(pack.NewLabelSalt()), "the salt of a neighbour")
+	require.Equal(t, [][]byte{file.Hash}, listConfirmedHashes(salt))
+	require.Equal(t, pack.DeriveKey(pack.Seed{1}, file, newExtent(nil)), pack.DeriveKey(pack.Seed{1}, file, newExtent(salt)))
+}
+
+func TestSaltedLabelHasItsStoredFormat(t *testing.T) {
+	file, extent := newFile("diagnosis", 8), &pb.Extent{StripeId: stripeID}
+	expected := pack.AppendFileLabel([]byte("fedstore salt v1\x0c0123456789ab"), file, extent)
+	extent.LabelSalt = []byte("0123456789ab")
+	require.Equal(t, expected, pack.AppendFileLabel(nil, file, extent))
 }

@@ -31,6 +31,8 @@ const (
 	CapsuleSize = threshold.CapsuleSize
 	// TagSize is the number of bytes by which a segment is longer than its frame.
 	TagSize = 16
+	// LabelSaltSize is the size in bytes of pb.Extent.label_salt, if that is set.
+	LabelSaltSize = 12
 
 	nonceSize = 12
 )
@@ -67,8 +69,23 @@ func AppendPackLabel(dst []byte, stripeID uint64) []byte {
 }
 
 // AppendFileLabel appends the label of a record. It binds the file's collection, hash and path,
-// and the extent's stripe and first block.
+// and the extent's stripe, first block and salt, if any.
 func AppendFileLabel(dst []byte, file *pb.FileVersion, extent *pb.Extent) []byte {
+	if salt := extent.GetLabelSalt(); len(salt) > 0 {
+		dst = append(binary.AppendUvarint(append(dst, "fedstore salt v1"...), uint64(len(salt))), salt...)
+	}
+	return appendUnsaltedLabel(dst, file, extent)
+}
+
+// NewLabelSalt returns a random salt. Anyone can verify a capsule against a label, so without a salt the reader of
+// another record of the stripe can confirm a guess of the file's hash.
+func NewLabelSalt() []byte {
+	salt := make([]byte, LabelSaltSize)
+	rand.Read(salt)
+	return salt
+}
+
+func appendUnsaltedLabel(dst []byte, file *pb.FileVersion, extent *pb.Extent) []byte {
 	dst = append(dst, "fedstore file v1"...)
 	dst = binary.BigEndian.AppendUint64(dst, extent.GetStripeId())
 	dst = binary.BigEndian.AppendUint64(dst, extent.GetFirstBlock())
@@ -79,12 +96,8 @@ func AppendFileLabel(dst []byte, file *pb.FileVersion, extent *pb.Extent) []byte
 
 // DeriveKey returns the key of the record of extent.
 func DeriveKey(seed Seed, file *pb.FileVersion, extent *pb.Extent) Key {
-	return deriveLabelKey(seed, AppendFileLabel(make([]byte, 0, 192), file, extent))
-}
-
-func deriveLabelKey(seed Seed, label []byte) Key {
 	mac := hmac.New(sha256.New, seed[:])
-	mac.Write(label)
+	mac.Write(appendUnsaltedLabel(make([]byte, 0, 192), file, extent))
 	return Key(mac.Sum(nil))
 }
 
@@ -119,7 +132,7 @@ func (s *Sealer) AppendCapsule(dst []byte, file *pb.FileVersion, extent *pb.Exte
 		panic(errcode.New(errcode.Other, "extent names stripe %d, expected %d", extent.GetStripeId(), s.stripeID))
 	}
 	label := AppendFileLabel(make([]byte, 0, 192), file, extent)
-	key := deriveLabelKey(s.seed, label)
+	key := DeriveKey(s.seed, file, extent)
 	return s.publicKey.AppendCapsule(dst, (*threshold.Secret)(&key), label)
 }
 

@@ -132,6 +132,7 @@ func newFileItem(capsule FileCapsule) *item {
 		StripeId:     capsule.Extent.GetStripeId(),
 		FirstBlock:   capsule.Extent.GetFirstBlock(),
 		Capsule:      capsule.Capsule,
+		LabelSalt:    capsule.Extent.GetLabelSalt(),
 	}
 	if capsule.Blob != nil {
 		recordID := blob.GetRootRecordID(capsule.Blob)
@@ -145,7 +146,8 @@ func newFileItem(capsule FileCapsule) *item {
 func GetLabel(request *pb.FileCapsuleRequest) []byte {
 	if request.RecordOffset == nil {
 		file := &pb.FileVersion{CollectionId: request.CollectionId, Path: request.Path, Hash: request.Hash}
-		return pack.AppendFileLabel(nil, file, &pb.Extent{StripeId: request.StripeId, FirstBlock: request.FirstBlock})
+		extent := &pb.Extent{StripeId: request.StripeId, FirstBlock: request.FirstBlock, LabelSalt: request.LabelSalt}
+		return pack.AppendFileLabel(nil, file, extent)
 	}
 	if len(request.Hash) != content.HashSize {
 		return nil

@@ -203,7 +203,9 @@ func (w *copyWriter) saveRecord(stripe *pb.Stripe, item *pb.PackItem, plan *blob
 	var saved *Blob
 	var err error
 	if isUsed {
-		saved, err = w.blobs.createBlob(stripe, item, plan)
+		if saved, err = w.blobs.createBlob(stripe, item, plan); err == nil && plan.existing != nil {
+			err = w.blobs.addSuccessors(copyContent{blob: saved})
+		}
 	} else if err = w.saveHashTrace(w.collectionID, file.Hash, stripe.Id); err == nil && !item.Abandoned {
 		saved, err = w.blobs.findBlob(w.collectionID, file.Hash)
 	}

@@ -61,7 +61,7 @@ func (t *transaction) linkCopies(caller sessionCaller, command *pb.LinkCopiesCom
 			return err
 		}
 	}
-	if err := t.markSuperseded(w.blobs.references); err != nil {
+	if err := w.blobs.markSuperseded(); err != nil {
 		return err
 	}
 	return errors.Join(w.blobs.finishBlobs(), w.saveActivity(), t.saveSession(caller, session))

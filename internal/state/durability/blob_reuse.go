@@ -140,7 +140,12 @@ func (j *ReuseJudge) PlanBlob(
 	if err := j.planParts(plan, file, region); err != nil {
 		return nil, err
 	}
-	if err := j.planPredecessor(plan, tree, file, region); err != nil || plan.Predecessor == nil && plan.Parts == nil {
+	// Content that is saved again reuses no blocks, so that the restore of an earlier backup needs only its own records.
+	durableCopy, err := tree.FindCopy(file)
+	if err == nil && existing == nil && durableCopy == nil {
+		err = j.planPredecessor(plan, tree, file, region)
+	}
+	if err != nil || plan.Predecessor == nil && plan.Parts == nil {
 		return nil, err
 	}
 	return plan, nil

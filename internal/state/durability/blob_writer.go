@@ -21,11 +21,13 @@ type blobWriter struct {
 	// changedByKey has the headers that flushBlobs stores.
 	changedByKey map[blobKey]*Blob
 	references   referenceChanges
+	// successorIDs are the results of addSuccessors, in ascending order.
+	successorIDs []uint64
 }
 
 // newBlobWriter returns a writer whose cursor the caller must close.
 func (t *transaction) newBlobWriter() *blobWriter {
-	return &blobWriter{t, NewBlobCursor(t.tx), map[blobKey]*Blob{}, referenceChanges{}}
+	return &blobWriter{t, NewBlobCursor(t.tx), map[blobKey]*Blob{}, referenceChanges{}, nil}
 }
 
 // findBlob returns the header with the changes of this command, or nil.

@@ -94,7 +94,7 @@ func (w *copyWriter) saveItems(stripe *pb.Stripe, items []*pb.PackItem, plans []
 	if err := errors.Join(t.indexOriginalStripe(stripe, len(items)), t.saveStripe(stripe)); err != nil {
 		return err
 	}
-	return errors.Join(t.markSuperseded(references, stripe.Id), t.applyReferenceChanges(references))
+	return errors.Join(w.blobs.markSuperseded(stripe.Id), t.applyReferenceChanges(references))
 }
 
 func (w *copyWriter) saveExtent(stripe *pb.Stripe, item *pb.PackItem, isNew bool) (err error) {

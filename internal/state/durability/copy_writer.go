@@ -145,6 +145,11 @@ func (w *copyWriter) canKeepContent(existing *pb.DurableCopy, file *pb.FileVersi
 }
 
 func (w *copyWriter) setContent(durableCopy *pb.DurableCopy, saved copyContent) error {
+	if durableCopy.IsBlob || len(durableCopy.Extents) > 0 {
+		if err := w.blobs.addSuccessors(saved); err != nil {
+			return err
+		}
+	}
 	if err := w.leaveSharedBlob(durableCopy, saved); err != nil {
 		return err
 	}

@@ -13,12 +13,14 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/pack"
 )
 
 // The items of a stripe are one value: the collection ID, then for each item the integers below as
 // unsigned varints, the path suffix and the hash. Every replica receives it through the log, so
 // paths, offsets and times are stored as differences from the previous item. The items of
-// format 2 start with recordMarker, and each ends with the output of appendRecord.
+// format 2 start with recordMarker, and each ends with the output of appendRecord. Those of format 1 with label
+// salts start with saltMarker, and each ends with its salt.
 const (
 	fieldSharedPathLength = iota
 	fieldSuffixLength
@@ -32,16 +34,19 @@ const (
 	itemFieldCount
 )
 
-// recordMarker is a varint that is not minimal, so no collection ID starts with it.
-const recordMarker = "\x80\x00"
+// The markers are varints that are not minimal, so no collection ID starts with them.
+const recordMarker, saltMarker = "\x80\x00", "\x80\x80\x00"
 
 var errMalformedItems = errors.New("pack items are malformed")
 
-// EncodeItems encodes the items of one stripe of collectionID. Every hash must be 32 bytes long.
+// EncodeItems encodes the items of one stripe of collectionID. Every hash must be 32 bytes long, and either no extent
+// or each must have a label salt.
 func EncodeItems(collectionID uint64, items []*pb.PackItem) []byte {
 	encoded, hasRecords := make([]byte, 0, 64*len(items)), len(items) > 0 && items[0].GetRecord() != nil
 	if hasRecords {
 		encoded = append(encoded, recordMarker...)
+	} else if len(items) > 0 && len(items[0].GetExtent().GetLabelSalt()) > 0 {
+		encoded = append(encoded, saltMarker...)
 	}
 	encoded = binary.AppendUvarint(encoded, collectionID)
 	var previous *pb.PackItem
@@ -73,6 +78,8 @@ func EncodeItems(collectionID uint64, items []*pb.PackItem) []byte {
 		encoded = append(append(encoded, path[sharedLength:]...), file.GetHash()...)
 		if hasRecords {
 			encoded = appendRecord(encoded, item.GetRecord())
+		} else {
+			encoded = append(encoded, extent.GetLabelSalt()...)
 		}
 		previous = item
 	}
@@ -136,6 +143,7 @@ func decodeItems(encoded []byte, stripeID uint64, visit func(*pb.PackItem) error
 // scanEncodedItems is decodeItems, and also passes the slice of encoded that holds each item's hash.
 func scanEncodedItems(encoded []byte, stripeID uint64, visit func(_ *pb.PackItem, encodedHash []byte) error) error {
 	encoded, hasRecords := bytes.CutPrefix(encoded, []byte(recordMarker))
+	encoded, hasSalts := bytes.CutPrefix(encoded, []byte(saltMarker))
 	collectionID, length := binary.Uvarint(encoded)
 	if length <= 0 {
 		return errMalformedItems
@@ -167,6 +175,13 @@ func scanEncodedItems(encoded []byte, stripeID uint64, visit func(_ *pb.PackItem
 		mtimeNanos += int64(fields[fieldMtimeDifference]>>1) ^ -int64(fields[fieldMtimeDifference]&1)
 		offset += fields[fieldOffsetDifference]
 		var record *pb.BlobRecord
+		var salt []byte
+		if hasSalts {
+			if len(encoded) < pack.LabelSaltSize {
+				return errMalformedItems
+			}
+			salt, encoded = bytes.Clone(encoded[:pack.LabelSaltSize]), encoded[pack.LabelSaltSize:]
+		}
 		if hasRecords {
 			if record, encoded = decodeRecord(encoded); record == nil {
 				return errMalformedItems
@@ -177,7 +192,7 @@ func scanEncodedItems(encoded []byte, stripeID uint64, visit func(_ *pb.PackItem
 				CollectionId: collectionID, Path: path, Hash: pathAndHash[pathLength:], Size: fields[fieldSize],
 				Type: pb.EntryType(fields[fieldTypeAndAbandoned] / 2), Mode: uint32(fields[fieldMode]), MtimeNs: mtimeNanos,
 			},
-			Extent:    &pb.Extent{StripeId: stripeID, Offset: offset, FirstBlock: fields[fieldFirstBlock], BlockCount: fields[fieldBlockCount]},
+			Extent:    &pb.Extent{StripeId: stripeID, Offset: offset, FirstBlock: fields[fieldFirstBlock], BlockCount: fields[fieldBlockCount], LabelSalt: salt},
 			Abandoned: fields[fieldTypeAndAbandoned]%2 == 1,
 			Record:    record,
 		}, encodedHash)

@@ -3,7 +3,6 @@ package durability
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -16,17 +15,6 @@ import (
 
 // From version.V3 on, a stripe whose content a protect has saved again is replaced too, and a replaced
 // stripe also stays for the last exported backup, and while its successor has no margin.
-
-// markSuperseded records the stripes that lose references because their content is now in targetIDs. Earlier
-// backups need such a stripe even if a release takes its last reference.
-func (t *transaction) markSuperseded(references referenceChanges, targetIDs ...uint64) (err error) {
-	for _, stripeID := range slices.Sorted(maps.Keys(references)) {
-		if references[stripeID] < 0 && t.entry.Version >= version.V3 {
-			err = errors.Join(err, t.setValue(encodeKey(prefixSuperseded, stripeID), appendNumbers(nil, targetIDs...)))
-		}
-	}
-	return err
-}
 
 // isResaving reports whether the content that stripe loses in this entry moves to another stripe of its region.
 func (t *transaction) isResaving(stripe *pb.Stripe) bool {

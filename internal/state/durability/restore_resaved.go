@@ -1,8 +1,10 @@
 package durability
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -48,7 +50,7 @@ func describeBlobs(reader kv.Reader, stripeID uint64) (map[uint64]*pb.Blob, erro
 	})
 }
 
-// noteResavedContent keeps target for ReplaceBlobs if it has another record of content that is still lost.
+// noteResavedContent keeps target for ReplaceBlobs if it may have a range of content that is still lost.
 func (r *TargetRecovery) noteResavedContent(target *laterStripe) error {
 	for _, item := range target.items {
 		if item.Record == nil || item.Abandoned {
@@ -58,46 +60,80 @@ func (r *TargetRecovery) noteResavedContent(target *laterStripe) error {
 		if err != nil {
 			return err
 		}
-		if lost == nil {
+		if lost == nil && !target.manifest.Stripe.SupersedesStripes {
 			continue
 		}
 		originID := getOriginRecord(item).OriginStripeId
 		if !slices.Contains(r.stripesByOrigin[originID], target) {
 			r.stripesByOrigin[originID] = append(r.stripesByOrigin[originID], target)
 		}
-		if target.manifest.Blobs[item.Extent.Offset] != nil && (lost.blob == nil || !lost.blob.hasRootIn(item)) {
+		if lost != nil && target.manifest.Blobs[item.Extent.Offset] != nil && (lost.blob == nil || !lost.blob.hasRootIn(item)) {
 			r.resavedRoots = append(r.resavedRoots, resavedRoot{target, item})
 		}
 	}
 	return nil
 }
 
-// lostContent is a blob of the backup, or else a copy of format 1.
+// lostContent is a blob of the backup or, if that is nil, a copy of format 1.
 type lostContent struct {
-	blob        *Blob
-	durableCopy *pb.DurableCopy
-	region      string
+	blob   *Blob
+	region string
 }
 
-// findLostContent returns nil unless the backup has the file of item in a deleted stripe that target may replace.
-func (r *TargetRecovery) findLostContent(item *pb.PackItem, target *laterStripe) (*lostContent, error) {
-	file, lost := item.File, &lostContent{}
-	var stripeIDs []uint64
-	var err error
-	if lost.blob, err = GetBlob(r.tx, file.CollectionId, file.Hash); lost.blob != nil && lost.blob.Size == file.Size {
-		lost.region = lost.blob.Region
-		stripeIDs, err = lost.blob.ListStripeIDs(r.tx)
-	} else if lost.blob == nil && err == nil && r.entry.Version >= version.V2 { // Version 1 has no blobs.
-		lost.durableCopy, err = GetCopy(r.tx, file.CollectionId, file.Path, file.Hash)
-		if lost.durableCopy != nil && lost.durableCopy.File.Size == file.Size {
-			lost.region = lost.durableCopy.Region
-			stripeIDs, err = ListCopyStripeIDs(r.tx, lost.durableCopy)
+// findLostContent returns nil unless the backup has the content of item in a deleted stripe that target may replace.
+func (r *TargetRecovery) findLostContent(item *pb.PackItem, target *laterStripe) (lost *lostContent, _ error) {
+	file := item.File
+	isReplaced := func(stripeID uint64) bool { return r.isDeleted[stripeID] && target.replacesSource(stripeID) }
+	blob, err := GetBlob(r.tx, file.CollectionId, file.Hash)
+	if blob != nil && blob.Size == file.Size {
+		var stripeIDs []uint64
+		if stripeIDs, err = blob.ListStripeIDs(r.tx); slices.ContainsFunc(stripeIDs, isReplaced) {
+			lost = &lostContent{blob, blob.Region}
 		}
 	}
-	if !slices.ContainsFunc(stripeIDs, func(id uint64) bool { return r.isDeleted[id] && target.replacesSource(id) }) {
+	if blob != nil || err != nil || r.entry.Version < version.V2 { // Version 1 has no blobs.
+		return lost, err
+	}
+	for _, saved := range r.extentFiles[newBlobKey(file.CollectionId, file.Hash)] {
+		durableCopy, err := r.findLostCopy(saved, isReplaced)
+		if err != nil {
+			return nil, err
+		}
+		if durableCopy != nil && saved.Size == file.Size && (lost == nil || bytes.Equal(saved.Path, file.Path)) {
+			lost = &lostContent{region: durableCopy.Region}
+		}
+	}
+	return lost, nil
+}
+
+// findLostCopy returns the copy of file if it has an extent in a stripe for which isLost is true, or nil.
+func (r *TargetRecovery) findLostCopy(file *pb.FileVersion, isLost func(stripeID uint64) bool) (*pb.DurableCopy, error) {
+	durableCopy, err := GetCopy(r.tx, file.CollectionId, file.Path, file.Hash)
+	if !slices.ContainsFunc(durableCopy.GetExtents(), func(extent *pb.Extent) bool { return isLost(extent.StripeId) }) {
 		return nil, err
 	}
-	return lost, err
+	return durableCopy, err
+}
+
+// linkLostCopy gives the copy of file, if it is of format 1 and still lost, the blob of its hash inside its region.
+func (r *TargetRecovery) linkLostCopy(blobs *blobWriter, file *pb.FileVersion) error {
+	isDeleted := func(stripeID uint64) bool { return r.isDeleted[stripeID] }
+	durableCopy, err := r.findLostCopy(file, isDeleted)
+	if durableCopy == nil {
+		return err
+	}
+	blob, err := blobs.findBlob(file.CollectionId, file.Hash)
+	if blob == nil || blob.Size != file.Size || !blobs.table.IsInside(file.CollectionId, blob.Region, durableCopy.Region) {
+		return err
+	}
+	if stripeIDs, err := blob.ListStripeIDs(r.tx); err != nil || slices.ContainsFunc(stripeIDs, isDeleted) {
+		return err
+	}
+	if err := blobs.detachCopy(durableCopy); err != nil {
+		return err
+	}
+	blobs.attachCopy(durableCopy, blob)
+	return blobs.saveCopy(durableCopy)
 }
 
 // resavedRoot is an item of stripe with the root of a later blob.
@@ -122,6 +158,13 @@ func (r *TargetRecovery) ReplaceBlobs() error {
 		}
 		if err := r.replaceBlob(blobs, root); err != nil {
 			return err
+		}
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(r.extentFiles), func(a, b blobKey) int { return bytes.Compare(a[:], b[:]) }) {
+		for _, file := range r.extentFiles[key] {
+			if err := r.linkLostCopy(blobs, file); err != nil {
+				return err
+			}
 		}
 	}
 	return errors.Join(blobs.finishBlobs(), r.recordRecoveredStripes(t), t.flushTable())
@@ -180,14 +223,7 @@ func (r *TargetRecovery) replaceBlob(blobs *blobWriter, root resavedRoot) error 
 	if !isInside(created.Region) {
 		created.Region = lost.region
 	}
-	if lost.durableCopy == nil {
-		return nil
-	}
-	if err := blobs.detachCopy(lost.durableCopy); err != nil {
-		return err
-	}
-	blobs.attachCopy(lost.durableCopy, created)
-	return blobs.saveCopy(lost.durableCopy)
+	return nil
 }
 
 // loadBaseRanges returns the ranges of the base of item that are in no deleted stripe, if the backup has that blob.

@@ -43,6 +43,8 @@ type TargetRecovery struct {
 	sourceIDs    map[blobKey][]uint64
 	isDeleted    map[uint64]bool
 	savedStripes []savedLaterStripe
+	// extentFiles has the files of their items of format 1.
+	extentFiles map[blobKey][]*pb.FileVersion
 	// resavedRoots and stripesByOrigin, which has the holders of each origin stripe's records, serve ReplaceBlobs.
 	resavedRoots    []resavedRoot
 	stripesByOrigin map[uint64][]*laterStripe
@@ -67,13 +69,16 @@ type savedLaterStripe struct {
 func NewTargetRecovery(tx kv.Writer, entry kv.LogEntry, deletedIDs []uint64) (*TargetRecovery, error) {
 	r := &TargetRecovery{
 		tx: tx, entry: entry, sourceIDs: map[blobKey][]uint64{}, isDeleted: map[uint64]bool{},
-		stripesByOrigin: map[uint64][]*laterStripe{},
+		stripesByOrigin: map[uint64][]*laterStripe{}, extentFiles: map[blobKey][]*pb.FileVersion{},
 	}
 	for _, stripeID := range deletedIDs {
 		r.isDeleted[stripeID] = true
 		err := ScanPackItems(tx, stripeID, func(item *pb.PackItem) error {
 			key := newBlobKey(item.File.CollectionId, item.File.Hash)
 			r.sourceIDs[key] = append(r.sourceIDs[key], stripeID)
+			if item.Record == nil {
+				r.extentFiles[key] = append(r.extentFiles[key], item.File)
+			}
 			return nil
 		})
 		if err != nil {

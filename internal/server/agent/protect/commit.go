@@ -24,6 +24,9 @@ func (p *jobPipeline) uploadAndCommit(ctx context.Context, reserved *reservedStr
 		return err
 	}
 	defer payload.closeReaders()
+	if plan.formatVersion == 0 && saltsLabels(p.job.Runtime) {
+		payload.addLabelSalts()
+	}
 	if plan.signals != nil {
 		plan.signals.sealed.fire()
 	}

@@ -61,7 +61,7 @@ func Compact(ctx context.Context, job Compaction) error {
 			return fetch.NewEngine(fetch.NewRemote(runtime.Core, runtime.Dialer, runtime.Trust), coreTimeout)
 		}), readPacer, writePacer}
 	request := job.Request
-	request.CollectionId = job.Collection.Id
+	request.CollectionId, request.SaltsLabels = job.Collection.Id, saltsLabels(runtime)
 	var firstFailure error
 	refusalByRegion := map[string]error{}
 	for conflictCount := 0; len(request.SkippedStripeIds) < maxSkippedStripeCount; {
@@ -70,6 +70,9 @@ func Compact(ctx context.Context, job Compaction) error {
 			return errcode.FromRPC(err)
 		}
 		request.LastStripeId = cmp.Or(request.LastStripeId, response.LastStripeId)
+		if response.UnsaltedCursors != nil {
+			request.UnsaltedCursors = response.UnsaltedCursors
+		}
 		if response.Plan == nil && !response.HasMore {
 			if response.LostStripeId != 0 {
 				return newLostStripeError(response.LostStripeId, job)
@@ -258,6 +261,9 @@ func (c *compactor) writeTarget(
 	payload, err := copied.newPayload(targetIndex, stripe.Id, reservation.FederationPublicKey)
 	if err != nil {
 		return err
+	}
+	if saltsLabels(pipeline.job.Runtime) {
+		payload.addLabelSalts()
 	}
 	paced := pacedPayload{payload, func(ctx context.Context, byteCount uint64) error {
 		defer c.reportWhileWaiting()()

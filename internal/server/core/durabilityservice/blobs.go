@@ -135,6 +135,9 @@ func (s *service) LinkCopies(ctx context.Context, request *pb.LinkCopiesRequest)
 	}
 	err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
 	if err == nil {
+		err = s.copyManifests(context.WithoutCancel(ctx), result.SupersedingStripeIds)
+	}
+	if err == nil {
 		err = s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
 	}
 	return &pb.LinkCopiesResponse{LogIndex: logIndex, RefusedIndexes: result.RefusedIndexes}, err

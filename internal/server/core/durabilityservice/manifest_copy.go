@@ -2,12 +2,17 @@ package durabilityservice
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -17,6 +22,9 @@ import (
 
 // manifestCopyTimeout bounds the delay of a switch by one target. Its stores have just acknowledged their uploads.
 const manifestCopyTimeout = 5 * time.Second
+
+// maxConcurrentManifestCount keeps the manifests in flight, of up to 1 MiB each, within manifestCopyTimeout.
+const maxConcurrentManifestCount = 8
 
 // copyTargetManifests sends the manifests of the targets of request to their stores, and reports whether enough
 // sites have each. It leaves the refusal of an invalid request to the switch.
@@ -40,11 +48,54 @@ func (s *service) copyTargetManifests(ctx context.Context, request *pb.SwitchStr
 	return areCopied, nil
 }
 
-// copySupersedingManifest follows the commit of a stripe that has saved content again, also if its writer has left.
-func (s *service) copySupersedingManifest(ctx context.Context, stripeID uint64) error {
-	manifest, err := s.getManifestCopy(stripeID)
-	if manifest != nil && err == nil {
-		s.sendManifestCopy(context.WithoutCancel(ctx), manifest)
+// copyManifests sends the manifests of those stripes that still exist to their stores, for at most manifestCopyTimeout.
+func (s *service) copyManifests(ctx context.Context, stripeIDs []uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, manifestCopyTimeout)
+	defer cancel()
+	var tasks errgroup.Group
+	tasks.SetLimit(maxConcurrentManifestCount)
+	for _, stripeID := range stripeIDs {
+		if ctx.Err() != nil {
+			break
+		}
+		tasks.Go(func() error {
+			manifest, err := s.getManifestCopy(stripeID)
+			if manifest != nil && err == nil {
+				s.sendManifestCopy(ctx, manifest)
+			}
+			return err
+		})
+	}
+	return tasks.Wait()
+}
+
+// copySuccessorManifests precedes the deletion of the stripes that were replaced by switchIndex, and repeats the copies
+// that may have failed. A store that refuses them again does not block an erasure.
+func (s *service) copySuccessorManifests(ctx context.Context, switchIndex uint64) error {
+	state, err := s.openSnapshot()
+	if err != nil {
+		return err
+	}
+	isSuccessor := map[uint64]bool{}
+	err = durability.ScanReplacedStripes(state, func(replacedIndex uint64, replaced *pb.ReplacedStripe) error {
+		if replacedIndex > switchIndex {
+			return kv.ErrStopScan
+		}
+		retention := durability.CheckReplacedDeletion(state, state.table, replacedIndex, replaced, s.replica.GetUnixNanos())
+		if durability.IsRetention(retention) {
+			return nil
+		}
+		stripeIDs, err := durability.ListUncopiedSuccessors(state, replaced)
+		for _, stripeID := range stripeIDs {
+			isSuccessor[stripeID] = true
+		}
+		return errors.Join(retention, err)
+	})
+	state.Close()
+	for batch := range slices.Chunk(slices.Sorted(maps.Keys(isSuccessor)), maxConcurrentManifestCount) {
+		if err == nil {
+			err = errors.Join(s.copyManifests(ctx, batch), ctx.Err())
+		}
 	}
 	return err
 }

@@ -76,6 +76,9 @@ func (s *service) deleteReplacedStripes(ctx context.Context, switchIndex uint64)
 		}
 		return slices.Sorted(maps.Keys(indexBySite)), nil
 	}
+	if err := s.copySuccessorManifests(ctx, durability.GetBackedUpIndex(indexBySite)); err != nil {
+		return nil, err
+	}
 	for {
 		batchContext, cancel := context.WithTimeout(ctx, passTimeout)
 		result, logIndex, err := s.proposeCommand(batchContext, &pb.DurabilityCommand{

@@ -12,9 +12,11 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
@@ -233,6 +235,9 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 			return nil, err
 		}
 	}
+	if err := s.checkExtentSalts(stripe, request.Items); err != nil {
+		return nil, err
+	}
 	for _, acknowledgement := range request.Acknowledgements {
 		acknowledgement.Signature = nil
 	}
@@ -252,9 +257,9 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 		err = s.confirmCommit(ctx, stripe.Id, logIndex)
 	}
 	if result.GetSupersedesStripes() {
-		err = errors.Join(err, s.copySupersedingManifest(ctx, stripe.Id))
+		result.SupersedingStripeIds = append(result.SupersedingStripeIds, stripe.Id)
 	}
-	if err != nil {
+	if err := errors.Join(err, s.copyManifests(context.WithoutCancel(ctx), result.GetSupersedingStripeIds())); err != nil {
 		return nil, err
 	}
 	return &pb.CommitStripeResponse{
@@ -297,6 +302,24 @@ func checkLabelSalt(stripe *pb.Stripe, item *pb.PackItem) error {
 	if size := len(item.GetRecord().GetLabelSalt()); size != expectedSize {
 		return errcode.New(errcode.Invalid, "label_salt of item %q has %d bytes; expected %d",
 			item.GetFile().GetPath(), size, expectedSize)
+	}
+	return nil
+}
+
+// checkExtentSalts requires that no extent has a label salt, or each one of a stripe of format 1.
+func (s *service) checkExtentSalts(stripe *pb.Stripe, items []*pb.PackItem) error {
+	expectedSize := 0
+	if len(items) > 0 && len(items[0].GetExtent().GetLabelSalt()) > 0 && stripe.FormatVersion != blob.FormatVersion {
+		expectedSize = pack.LabelSaltSize
+	}
+	if expectedSize > 0 && s.replica.GetVersion(raftgroup.Durability) < version.V4 {
+		return errcode.New(errcode.Unavailable, "the manifests have yet to activate version %d", version.V4)
+	}
+	for _, item := range items {
+		if size := len(item.GetExtent().GetLabelSalt()); size != expectedSize {
+			return errcode.New(errcode.Invalid, "label_salt of the extent of %q has %d bytes; expected %d",
+				item.GetFile().GetPath(), size, expectedSize)
+		}
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/format/threshold"
 	"github.com/fedstore/fedstore/internal/network/identity"
@@ -197,7 +198,7 @@ func (s *service) decideFiles(
 	var checked []*decision // by index in check.Files
 	for i, capsule := range held.share.VerifyCapsules(capsules) {
 		if capsule == nil {
-			decisions[i].failure = errcode.ToFailure(s.explainInvalidCapsule(held, requests[i], capsules[i]))
+			decisions[i].failure = errcode.ToFailure(s.explainInvalidCapsule(ctx, held, requests[i], capsules[i]))
 			continue
 		}
 		decisions[i].capsule = capsule
@@ -224,7 +225,7 @@ func (s *service) decideFiles(
 // explainInvalidCapsule tells damage from a request in an epoch of the wrong key, which is what a
 // client of version 1 sends when a fetch needs several keys.
 func (s *service) explainInvalidCapsule(
-	requested *heldShare, request *pb.FileCapsuleRequest, capsule threshold.LabelledCapsule,
+	ctx context.Context, requested *heldShare, request *pb.FileCapsuleRequest, capsule threshold.LabelledCapsule,
 ) error {
 	for _, other := range s.shares.listShares() {
 		epoch := other.stored.GetEpoch()
@@ -235,6 +236,10 @@ func (s *service) explainInvalidCapsule(
 					"upgrade fedstore to read files under several keys", request.GetPath(), epoch.GetKeyId(),
 				requested.stored.GetEpoch().GetKeyId())
 		}
+	}
+	if request.RecordOffset == nil && transport.GetCallerVersion(ctx) < version.V4 {
+		return errcode.New(errcode.Corrupt, "the key capsule of %q in stripe %d has a salted label, or is damaged; "+
+			"upgrade fedstore to read it", request.GetPath(), request.GetStripeId())
 	}
 	return errcode.New(errcode.Corrupt, "key capsule is damaged or was not made for block %d of %q in stripe %d",
 		request.GetFirstBlock(), request.GetPath(), request.GetStripeId())
