@@ -64,6 +64,7 @@ func TestRecordLog(t *testing.T) {
 	logs = append(logs, createRestoredLog(t, logs[raftgroup.Access], finalStates[raftgroup.Access]))
 	logs = append(logs, createAdoptionLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createSnapshotLog(t, finalStates[raftgroup.Durability]))
+	logs = append(logs, createProjectMarkLogs(t, finalStates[raftgroup.Access], finalStates[raftgroup.Durability])...)
 	logs = append(logs, createReleaseLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createNarrowingLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createCompactionLog(t, finalStates[raftgroup.Durability]))

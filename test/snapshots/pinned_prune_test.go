@@ -123,3 +123,20 @@ func testDeletedTagNeverMoves(c *collection) {
 	c.runCommand(0, "project", "remove", "cited", c.name+"/second")
 	c.runCommand(0, "project", "tag", "cited", "v1")
 }
+
+func TestAdditionOfAVersionWithOnlyAReleasedCopyFails(t *testing.T) {
+	c := &collection{Federation: simtest.Start(t, sim.NewTopology(5)), t: t, name: "data"}
+	c.publishFiles("deleted", "present")
+	c.protectPath(0, "")
+	require.NoError(t, os.Remove(c.getPath("deleted")))
+	c.runCommand(0, "unprotect", "data:")
+	c.runCommand(0, "project", "create", "study")
+	for _, flags := range [][]string{nil, {"--snapshot=1"}} {
+		result := c.runCommand(3, append([]string{"project", "add", "study", "data:deleted"}, flags...)...)
+		require.Contains(t, string(result.Stderr), "unprotect --undo")
+	}
+	require.Empty(t, c.listPaths("study:"))
+	c.runCommand(0, "project", "add", "study", "data:present", "--snapshot=1")
+	c.runCommand(0, "unprotect", "data:", "--undo")
+	c.runCommand(0, "project", "add", "study", "data:deleted")
+}

@@ -253,8 +253,8 @@ func (s *itemSource) scanDurableVersions(ctx context.Context, path []byte, visit
 			}) {
 				continue
 			}
-			if entry.Failure != nil {
-				return fmt.Errorf("%q: %w", source.Name+":"+string(entry.Path), errcode.FromFailure(entry.Failure))
+			if refusal := getPinRefusal(entry); refusal != nil {
+				return fmt.Errorf("%q: %w", source.Name+":"+string(entry.Path), errcode.FromFailure(refusal))
 			}
 			if err := visit(entry.File); err != nil {
 				return err
