@@ -62,6 +62,7 @@ func TestRecordLog(t *testing.T) {
 
 	logs, finalStates := readReplicaLogs(t, getStateDirectories(t, federation, "core"))
 	logs = append(logs, createRestoredLog(t, logs[raftgroup.Access], finalStates[raftgroup.Access]))
+	logs = append(logs, createSuspensionLog(t, finalStates[raftgroup.Access]))
 	logs = append(logs, createAdoptionLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createSnapshotLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createProjectMarkLogs(t, finalStates[raftgroup.Access], finalStates[raftgroup.Durability])...)

@@ -34,13 +34,36 @@ func TestLaterRestoreKeepsUndoneGenerationsCleared(t *testing.T) {
 	}
 }
 
-// An expected failure: see journal/restore_revives_credentials_of_undone_restore.md.
-func TestRestoreThatIsUnawareOfAnUndoneOneMayReuseItsIndexes(t *testing.T) {
-	const restoreIndex, undoneGeneration = 1 << 41, 1<<41 + 1<<29
-	directory := &pb.Directory{
-		Version: restoreIndex, SkippedIndexes: []*pb.SkippedIndexes{{KnownIndex: 50, RestoreIndex: restoreIndex}},
+// The undone history has used the same indexes as the current one.
+func TestCredentialsAreValidOnlyInTheRestoredPartOfTheirHistory(t *testing.T) {
+	const parentIndex, currentIndex = 1 << 41, 1 << 42
+	var original HistoryID
+	parent, current, undone := NewHistoryID(), NewHistoryID(), NewHistoryID()
+	directory := &pb.Directory{Version: currentIndex, History: &pb.History{
+		Id: current.Encode(), FirstIndex: currentIndex, Ancestors: []*pb.AncestorHistory{
+			{RestoredIndex: 50}, {Id: parent.Encode(), FirstIndex: parentIndex, RestoredIndex: parentIndex + 50},
+		},
+	}}
+	for credentials, isValid := range map[Principal]bool{
+		{History: original}:                                  true,
+		{History: original, Generation: 50}:                  true,
+		{History: original, Generation: 51}:                  false,
+		{History: parent, Generation: parentIndex + 50}:      true,
+		{History: parent, Generation: parentIndex + 51}:      false,
+		{History: parent, Generation: currentIndex + 1}:      false,
+		{History: current, Generation: currentIndex + 1}:     true,
+		{History: undone, Generation: currentIndex + 1}:      false,
+		{History: undone, Generation: currentIndex + 1<<29}:  false,
+		{History: undone, Generation: parentIndex + 1}:       false,
+		{History: original, Generation: AuthorityGeneration}: true,
+
+		// As an agent of federation version 3 reports its readers.
+		{Generation: parentIndex + 50}:     true,
+		{Generation: parentIndex + 51}:     false,
+		{Generation: currentIndex + 1}:     true,
+		{Generation: currentIndex + 1<<35}: false,
+	} {
+		require.Equal(t, isValid, VerifyCredentials(directory, nil, credentials) == nil, "%#v", credentials)
 	}
-	actual := ClearUndoneGeneration(Principal{Generation: undoneGeneration}, directory).Generation
-	require.NotZero(t, actual, "the expected failure is absent; update the known issues")
-	t.Skip("expected failure: a generation of an undone restore is valid if the next restore begins just below it")
+	require.Error(t, VerifyHistory(&pb.Directory{Version: 50}, Principal{History: undone, Generation: parentIndex}))
 }

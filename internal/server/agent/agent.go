@@ -10,6 +10,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -48,6 +49,8 @@ type agent struct {
 	// rescanLimiter paces scheduled scans in files, and hashLimiter background hashing in bytes.
 	rescanLimiter, hashLimiter *rate.Limiter
 	metrics                    metrics
+	// accessIndex is a log index of the history in which the last epoch began.
+	accessIndex atomic.Uint64
 	// recordMutex serializes updateRecord.
 	recordMutex sync.Mutex
 
@@ -102,6 +105,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	a.lifetime, a.stop = context.WithCancel(context.Background())
 	pb.RegisterAgentServer(runtime.Server, a)
 	pb.RegisterScanningServer(runtime.Server, scanningServer{agent: a})
+	pb.RegisterRestoreRecordsServer(runtime.Server, restoreRecordsServer{agent: a})
 	runtime.Server.HandleBulk("POST "+origin.Path, a.serveOrigin)
 	protect.RegisterRegeneration(runtime, a.openCollectionSource)
 	return a.runUntilStopped, nil
@@ -203,6 +207,7 @@ func (a *agent) beginSession(ctx context.Context, current *epoch) (*publisher.Se
 	if err != nil {
 		return nil, err
 	}
+	a.accessIndex.Store(response.AccessIndex)
 	if isRestored {
 		a.runtime.Logger.Warn("the metadata was restored from a backup; publishing every collection again")
 	}

@@ -162,8 +162,8 @@ func (m *monitor) runRound(ctx context.Context, targets map[string]scan.Scope) {
 	switch {
 	case err == nil:
 		return
-	case errors.Is(err, errTransferred):
-		addToken(m.rescanRequests) // That scan is repeated until the collection is transferred back.
+	case errors.Is(err, errTransferred), errors.Is(err, errSuspended):
+		addToken(m.rescanRequests) // That scan is repeated until the collection is transferred back, or confirmed.
 		return
 	case ctx.Err() == nil:
 		m.reportFailure("", err)
@@ -233,7 +233,7 @@ func (m *monitor) newUpdate(current *epoch, targets map[string]scan.Scope) index
 
 // reportFailure takes the empty path for the whole collection.
 func (m *monitor) reportFailure(path string, err error) {
-	if errors.Is(err, errTransferred) {
+	if errors.Is(err, errTransferred) || errors.Is(err, errSuspended) {
 		return
 	}
 	m.agent.metrics.scanFailures.WithLabelValues(m.name).Inc()

@@ -52,6 +52,8 @@ type updater struct {
 	// isRegistrationUnconfirmed is set if the last registration failed, since it may still have committed.
 	// lock guards it.
 	isRegistrationUnconfirmed bool
+	// confirmedEpoch is the last in which the collection was not suspended. lock guards it.
+	confirmedEpoch *epoch
 
 	// monitor is nil while the collection is not published. agent.mutex guards it.
 	monitor *monitor
@@ -142,6 +144,11 @@ func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.
 	}
 	if !update.epoch.coversCollection(update.collection) {
 		return job, nil, errOtherShard
+	}
+	if job.Mode != scan.ModeCount {
+		if err := u.verifyNotSuspended(ctx, update.epoch, update.collection); err != nil {
+			return job, nil, err
+		}
 	}
 	if !job.IsBackground && job.Mode != scan.ModeCount {
 		if err := u.checkRootAlias(root); err != nil {

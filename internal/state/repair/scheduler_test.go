@@ -33,6 +33,7 @@ type fixture struct {
 	scheduler   *repair.Scheduler
 	now         time.Duration
 	isPublished bool
+	isSuspended bool
 	lastPlan    repair.Plan
 }
 
@@ -78,6 +79,7 @@ func (f *fixture) runPass(elapsed time.Duration) (tasks []task) {
 	f.now += elapsed
 	plan, err := f.scheduler.PlanPass(repair.Input{
 		Reader: f.Reader, NowNanos: int64(f.now), LeaderSite: "site02", GetOwnerSite: func(uint64) (string, bool) { return "site01", f.isPublished },
+		IsSuspended: func(uint64) bool { return f.isSuspended },
 	})
 	require.NoError(f.t, err)
 	f.lastPlan = plan
