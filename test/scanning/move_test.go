@@ -210,9 +210,9 @@ func TestCollectionOfALostSiteMovesToARestoredDirectory(t *testing.T) {
 
 	next.requirePublish(0, "--move")
 
-	require.NoError(t, federation.KillTarget(t.Context(), nextSite+"/agent"))
+	require.NoError(t, federation.KillTarget(t.Context(), nextSite+"-agent"))
 	next.writeFile("added", "added")
-	require.NoError(t, federation.StartTarget(t.Context(), nextSite+"/agent"))
+	require.NoError(t, federation.StartTarget(t.Context(), nextSite+"-agent"))
 	next.requireContent("survey:kept", "origin", surveyFiles["kept"])
 	waitUntilRepaired := func() {
 		simtest.WaitUntil(t, func() error {

@@ -22,7 +22,7 @@ import (
 // No core tells an agent of an unpublish, a transfer or a move. The agent learns of them from a refused batch, which ends
 // its epoch, or from refreshCollection.
 
-var errTransferred = errors.New("it has been transferred or moved, so this agent no longer indexes it; " +
+var errTransferred = errors.New("it has been transferred or moved, so its agent no longer indexes it; " +
 	"its owner can bind it to an agent with 'fedstore publish --move'")
 
 // isTransferred reports whether collection, which may be nil, has another owner than the agent, or another agent.

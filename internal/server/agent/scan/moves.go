@@ -29,6 +29,9 @@ func (s *scanner) withholdDeletion(path string, old *statcache.Record) bool {
 
 // finishMove follows a command's scan of the whole tree that had no failure.
 func finishMove(ctx context.Context, job Job) error {
+	if isPending, err := job.Cache.IsMovePending(); !isPending {
+		return err
+	}
 	if err := job.Commit(ctx); err != nil {
 		return err
 	}

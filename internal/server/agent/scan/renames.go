@@ -105,6 +105,17 @@ func (s *scanner) noteAbsence(path string) {
 	}
 }
 
+// noteEarlierChange has the next round compare a directory that may have changed between the examination of its
+// records and its listing. old is its record or nil.
+func (s *scanner) noteEarlierChange(path string, stat dataset.Stat, listing statcache.Listing, old *statcache.Record) {
+	precedesScan := s.startTime.Sub(time.Unix(0, stat.CtimeNanos)) > getTick(stat)
+	isUnchanged := listing.IsTrusted && precedesScan && old != nil && old.HasSameStat(stat)
+	// The root's record does not outlast a restart.
+	if hasRecords := old != nil || path == "" && s.hasRecords; s.Commit != nil && hasRecords && !isUnchanged {
+		s.incompleteDirectories.addPath(path)
+	}
+}
+
 // explainChange returns the error of a lookup of path if err, that of reading it, is errUnstable and path is now
 // absent. A rename changes the ctime, as a write does.
 func (e *examiner) explainChange(path string, err error) error {

@@ -145,3 +145,17 @@ func TestRoundReportsARewrittenFileOnlyIfItPrecedesTheScan(t *testing.T) {
 		require.Equal(t, precedesScan, len(f.unstable) == 1)
 	}
 }
+
+func TestRecordedPathThatIsRenamedBetweenThePassesLeavesTheIndex(t *testing.T) {
+	for _, rename := range [][2]string{{"incoming/old", "done/replaced"}, {"incoming/run", "done/run"}} {
+		f := newRenameFixture(t)
+		// The second pass reports this directory before it lists any other than the root.
+		require.NoError(t, os.Mkdir(f.getPath(".snapshot"), 0o755))
+		job := newCommandJob(func() {})
+		job.ReportOmission = func(string, dataset.OmissionKind) {
+			assert.NoError(t, os.Remove(f.getPath(".snapshot")))
+			f.renamePath(rename[0], rename[1])
+		}
+		f.requireExactScan(job)
+	}
+}

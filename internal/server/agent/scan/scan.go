@@ -155,7 +155,7 @@ type scanner struct {
 	clearDeferredPaths func() error
 
 	reportedDirectories pathSet
-	// incompleteDirectories are those in which a path was absent.
+	// incompleteDirectories may differ from their records although they are unchanged since their listing.
 	incompleteDirectories pathSet
 	// skippedPaths could not be indexed, in this or an earlier round.
 	skippedPaths *pathSet
@@ -387,6 +387,7 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 			s.Watcher.AddDirectory(directory, path)
 		}
 		listing := s.newListing(directory, stat, old)
+		s.noteEarlierChange(path, stat, listing, old)
 		var pending []dataset.Entry
 		readErr = directory.ListEntries(func(entries []dataset.Entry) bool {
 			waitForTokens(ctx, s.FileLimiter, 1+len(entries)/namesPerToken)
