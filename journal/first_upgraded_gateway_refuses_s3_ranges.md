@@ -12,3 +12,5 @@ script hold, but was not kept: the silent site may be the only other upgraded on
 versions, which `TestSizesAreNotLoadedWithoutTheSiteThatMayHaveThem` forbids. The refusal is the safer of the two.
 
 **Test.** `test/reproductions/hang/first_upgraded_gateway_refuses_s3_ranges.py`, an expected failure.
+
+**Closed.** A federation of cbb6760 now [stops to upgrade](stopped-upgrades.md), so no gateway serves beside one of that release. The script is deleted.

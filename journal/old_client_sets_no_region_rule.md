@@ -7,9 +7,9 @@ without the flag, had fragments at two sites outside it. Repeating the flag then
 
 **Cause.** That release applies the flag to one run. The [refusal of its agents](old_agent_bypasses_region_rules.md) is in the current client.
 
-**Status: open.** No fix was built. From reading that release, no core can tell these two histories apart. In both, a path has a lost copy in north. In one the
+**Status: fixed** by [refusing that release](stopped-upgrades.md). From reading that release, no core can tell these two histories apart. In both, a path has a lost copy in north. In one the
 owner runs `protect --region north`, and in the other plain `protect`, for which the agent reuses the copy's region (`copyRegion` in its
 `protect.go`). Both send the same reservation, without the operand. A refusal would thus stop the second, and refusing those agents
 altogether would break P153. Refusing only narrower reservations remains possible at that price.
 
-**Test.** `test/reproductions/placement/old_client_sets_no_region_rule.py`, an expected failure.
+**Test.** `TestStoppedUpgradeOffersOnlyWhatTheActivationNeeds`.

@@ -73,7 +73,7 @@ func (f *federation) getCoreConfigPath(site string) string {
 
 // The absent site is lost by the expiry of its grace period, so only the version keeps it from returning.
 func TestActivationWaitsForEveryServerAndExcludesReleasedCores(t *testing.T) {
-	runForEachRelease(t, checkActivation)
+	runForEachRelease(t, compatibleReleases, checkActivation)
 }
 
 func checkActivation(t *testing.T, previous release) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -49,7 +50,11 @@ type release struct {
 var releases = []release{
 	newRelease(1, "35c7da358253af0295a44ca4ba2e452f01daef46", "FEDSTORE_TEST_RELEASED_BINARY"),
 	newRelease(2, "cbb6760091f3aa24f9b0e8f82866625bc0662d63", "FEDSTORE_TEST_RELEASED_V2_BINARY"),
+	newRelease(3, "6960906ffd9a36d72ca518e225e9e6988a0d92fe", "FEDSTORE_TEST_RELEASED_V3_BINARY"),
 }
+
+// This build runs beside compatibleReleases. A federation of one of obsoleteReleases stops to upgrade.
+var obsoleteReleases, compatibleReleases = releases[:version.Minimum-1], releases[version.Minimum-1:]
 
 // newRelease takes the binary from the environment variable, if that is set.
 func newRelease(federationVersion int, commit, variable string) release {
@@ -67,9 +72,9 @@ func (r release) getExecutable(t *testing.T) string {
 func getReleasedExecutable(t *testing.T) string { return releases[0].getExecutable(t) }
 
 // runForEachRelease runs test in parallel subtests, each of which has called simtest.AcquireSlot.
-func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
+func runForEachRelease(t *testing.T, selected []release, test func(*testing.T, release)) {
 	t.Parallel()
-	for _, previous := range releases {
+	for _, previous := range selected {
 		t.Run(fmt.Sprint("from version ", previous.federationVersion), func(t *testing.T) {
 			t.Parallel()
 			simtest.AcquireSlot(t)

@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"bytes"
-	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,9 +14,10 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
-func TestBlobsAreReadByThisReleaseAndTellTheReleasedClientToUpgrade(t *testing.T) {
+func TestBlobsAreReadByThisReleaseAndThePreviousOne(t *testing.T) {
 	const owner, reader = "site01", "site02"
-	released, f := getReleasedExecutable(t), simtest.Start(t, newTopology(5, 3))
+	t.Parallel()
+	released, f := compatibleReleases[0].getExecutable(t), simtest.Start(t, newTopology(5, 3))
 	random := simtest.GenerateBytes(1, 5*content.BlockSize+3)
 	files := map[string][]byte{
 		"empty": nil, "small": []byte("small"), "duplicate": []byte("small"), "random": random,
@@ -34,26 +34,17 @@ func TestBlobsAreReadByThisReleaseAndTellTheReleasedClientToUpgrade(t *testing.T
 	}
 	f.RunAsUser(t, owner, "grant", "study", sim.GetUser(reader))
 
-	// The owner uses the seed. The private file makes the reader use capsules.
-	for site, prefix := range map[string]string{owner: "data:", reader: "study:data/"} {
-		for path, expected := range files {
-			actual := f.RunAsUser(t, site, "cat", prefix+path, "--source", "durable").Stdout
-			require.True(t, bytes.Equal(expected, actual), path)
+	for _, executable := range []string{simtest.GetExecutable(), released} {
+		f.Federation = f.WithExecutable(executable)
+		// The owner uses the seed. The private file makes the reader use capsules.
+		for site, prefix := range map[string]string{owner: "data:", reader: "study:data/"} {
+			for path, expected := range files {
+				for _, source := range []string{"durable", "origin"} {
+					actual := f.RunAsUser(t, site, "cat", prefix+path, "--source", source).Stdout
+					require.True(t, bytes.Equal(expected, actual), path)
+				}
+			}
+			f.RunAsUser(t, site, "fetch", prefix, t.TempDir(), "--source", "durable")
 		}
-		f.RunAsUser(t, site, "fetch", prefix, t.TempDir(), "--source", "durable")
-	}
-
-	runReleased := func(arguments ...string) (sim.CommandResult, error) {
-		ctx, cancel := context.WithTimeout(t.Context(), simtest.Timeout)
-		defer cancel()
-		return f.WithExecutable(released).RunCommand(ctx, f.GetUserProfile(reader), arguments...)
-	}
-	for _, arguments := range [][]string{
-		{"cat", "study:data/small"}, {"cat", "study:data/random"}, {"fetch", "study:", t.TempDir()},
-	} {
-		_, err := runReleased(append(arguments, "--source", "durable")...)
-		require.ErrorContains(t, err, "upgrade")
-		_, err = runReleased(arguments...)
-		require.NoError(t, err, "the origin has the files")
 	}
 }

@@ -10,33 +10,27 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
-func TestGrantsAndAuditsBeforeActivation(t *testing.T) {
+func TestGrantsAndAuditsOfTheFirstRelease(t *testing.T) {
 	const owner, manager, other, expiry = "site01", "site02", "site03", "2200-01-01T00:00:00Z"
 	t.Parallel()
 	released := getReleasedExecutable(t)
 	simtest.AcquireSlot(t)
-	f := startFederation(t, newTopology(3, 2), released)
+	f := startReleasedFederation(t, newTopology(3, 2), released)
 	files, addition := map[string][]byte{}, []string{"study"}
 	for i := range 300 {
 		files[fmt.Sprintf("%03d", i)], addition = []byte{1}, append(addition, fmt.Sprintf("data:%03d", i))
 	}
 	f.RunAsUser(t, owner, "publish", f.WriteFiles(t, "data", files), "--name", "data")
 	f.RunAsUser(t, owner, "project", "create", "study")
+	f.RunAsUser(t, owner, "grant", "study", sim.GetUser(manager))
+	f.upgradeStopped(t)
 
-	// All cores are released ones.
 	f.RunAsUser(t, owner, "grant", "study", sim.GetUser(manager), "--expires", expiry)
 	f.RunAsUser(t, owner, "grant", "study", sim.GetUser(manager), "--role", "manager")
 	f.RunAsUser(t, owner, "grant", "study", sim.GetUser(manager))
 	require.Contains(t, string(f.RunAsUser(t, owner, "project", "show", "study").Stdout), "(manager, until "+expiry)
-	require.Contains(t, string(f.RequireExit(t, 4, f.GetUserProfile(owner), "audit", "data:299").Stderr), "upgrade")
-	f.RequireExit(t, 3, f.GetUserProfile(owner), "revoke", "study", sim.GetUser(other))
 	f.RunAsAdmin(t, owner, "user", "add", "visitor")
 	f.RequireExit(t, 1, f.GetAdminProfile(owner), "user", "add", "visitor")
-
-	// The released stores and gateways keep version 1 active.
-	for _, site := range f.listSites() {
-		f.restartNodes(t, simtest.GetExecutable(), site, "core")
-	}
 	f.RequireExit(t, 3, f.GetUserProfile(manager), "grant", "study", sim.GetUser(other), "--role", "manager")
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "revoke", "study", sim.GetUser(other))
 	f.RunAsUser(t, owner, append([]string{"project", "add"}, addition...)...)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -16,12 +17,12 @@ func TestLostStoreAllowsActivationAndReleasedAgentsKeepTheirNames(t *testing.T) 
 	t.Parallel()
 	simtest.AcquireSlot(t)
 	const site = "site01"
-	released := getReleasedExecutable(t)
+	released := compatibleReleases[0].getExecutable(t)
 	f := startFederation(t, newTopology(1, 3), released)
 	directory := f.WriteFiles(t, "data", map[string][]byte{"file": []byte("content")})
 	f.killNodes(t, site, "store")
 	f.restartNodes(t, simtest.GetExecutable(), site, "core", "gateway")
-	f.waitForStatus(t, site, func(s status) bool { return s.FederationVersion == 1 && s.isBlocker(site) })
+	f.waitForStatus(t, site, func(s status) bool { return s.FederationVersion == int(version.Minimum) && s.isBlocker(site) })
 	f.RunAsAdmin(t, site, "node", "declare-lost", "store", "--timeout", simtest.Timeout.String())
 	f.waitForStatus(t, site, isActivated)
 

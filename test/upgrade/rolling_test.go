@@ -32,15 +32,13 @@ type rollingUpgrade struct {
 	traffic           *traffic
 	// archive was saved by the released binary. revokedArchive was too, for the user of lostSite.
 	archive, revokedArchive job
-	// twoKeyArchive is extended after the activation.
-	twoKeyArchive job
 	// lostSite and rollbackSite start as voters, and lostSite holds a fragment of archive.
 	lostSite, rollbackSite string
 	// releasedSites are the sites, other than lostSite, whose servers run the released binary.
 	releasedSites []string
 }
 
-func TestRollingUpgrade(t *testing.T) { runForEachRelease(t, checkRollingUpgrade) }
+func TestRollingUpgrade(t *testing.T) { runForEachRelease(t, compatibleReleases, checkRollingUpgrade) }
 
 func checkRollingUpgrade(t *testing.T, previous release) {
 	u := &rollingUpgrade{previous: previous, released: previous.getExecutable(t), current: simtest.GetExecutable()}
@@ -48,24 +46,24 @@ func checkRollingUpgrade(t *testing.T, previous release) {
 	runPhase(t, "save data with the released binary", u.saveArchives)
 	runPhase(t, "upgrade all sites but one", u.upgradeSites)
 	runPhase(t, "activate the current version", u.activateVersion)
-	if previous.federationVersion == 1 { // Only the activation that ends version 1 generates a second key.
-		runPhase(t, "read copies under two keys", u.readTwoKeys)
-	}
 	runPhase(t, "bring the lost site back", u.returnLostSite)
 	runPhase(t, "run the main job, and restore after the promised failure", u.restoreAfterFailure)
 }
 
-func (u *rollingUpgrade) saveArchives(t *testing.T) {
+func listArchiveSizes() map[string]int {
 	sizeByPath := map[string]int{"large": 12<<20 + 1, "empty": 0}
 	for i := range 200 {
 		sizeByPath[fmt.Sprintf("run-%d/file-%d", i%7, i)] = i * i
 	}
-	u.archive = u.saveJob(t, u.released, "archive", originSite, readerSite, sizeByPath)
+	return sizeByPath
+}
+
+func (u *rollingUpgrade) saveArchives(t *testing.T) {
+	u.archive = u.saveJob(t, u.released, "archive", originSite, readerSite, listArchiveSizes())
 	voters := subtractNames(u.waitForStatus(t, readerSite, status.isHealthy).Voters, originSite, readerSite)
 	u.lostSite = u.findFragment(t, readerSite, voters).Site
 	u.rollbackSite = subtractNames(voters, u.lostSite)[0]
 	u.revokedArchive = u.saveJob(t, u.released, "revoked-archive", originSite, u.lostSite, smallFiles)
-	u.twoKeyArchive = u.saveJob(t, u.released, "two-keys", originSite, readerSite, smallFiles)
 	u.releasedSites = u.listSites(u.lostSite)
 	u.traffic = newTraffic(t, u.federation, u.listSites(u.lostSite), [2]string{u.released, u.current})
 	t.Logf("%s will be lost, and %s will go back to the released binary", u.lostSite, u.rollbackSite)
@@ -105,7 +103,6 @@ func (u *rollingUpgrade) switchSite(t *testing.T, site, executable string, roles
 	}
 	u.waitForStatus(t, subtractNames(u.listSites(u.lostSite), u.releasedSites...)[0], func(s status) bool {
 		previousVersion := u.previous.federationVersion
-		// A core of version 1, which answers if the client fails over, reports no version.
 		require.LessOrEqual(t, s.FederationVersion, previousVersion, "%q run the released binary", u.releasedSites)
 		return s.FederationVersion == previousVersion && !slices.ContainsFunc(s.Sites, func(listed siteStatus) bool {
 			switch {
@@ -141,7 +138,6 @@ func (u *rollingUpgrade) activateVersion(t *testing.T) {
 		return s.FederationVersion == u.previous.federationVersion
 	})
 	start := time.Now()
-	u.traffic.mayBeActivated.Store(true)
 	u.traffic.restartNodes(u.current, u.rollbackSite, serverRoles...)
 	for _, site := range u.listSites(u.lostSite) {
 		u.waitForStatus(t, site, isActivated)
@@ -193,17 +189,7 @@ func (u *rollingUpgrade) restoreAfterFailure(t *testing.T) {
 	require.NoError(t, goSource.shareDirectory(owner))
 	require.NoError(t, goSource.fetchProject(reader, "origin"))
 
-	// The second destroyed site is a voter with fragments of the oldest stripes. Each other site loses one
-	// disk, which is a metadata disk at some.
-	voters := subtractNames(u.waitForStatus(t, readerSite, status.isHealthy).Voters, originSite, readerSite)
-	destroyedSites := []string{originSite, u.findFragment(t, readerSite, voters).Site}
-	for i, site := range u.listSites(destroyedSites...) {
-		disks := u.getSite(site).Disks
-		require.NoError(t, u.WipeDisk(site, disks[i%len(disks)].ID))
-	}
-	for _, site := range destroyedSites {
-		require.NoError(t, u.DestroyTarget(t.Context(), site))
-	}
+	u.applyPromisedFailure(t)
 	require.NoError(t, goSource.fetchProject(reader, "auto"))
 	require.NoError(t, u.archive.fetchProject(reader, "auto"))
 	require.NoError(t, u.archive.fetchProject(u.newRunner(t.Context(), u.released, readerSite), "auto"))
@@ -217,4 +203,18 @@ func (u *rollingUpgrade) restoreAfterFailure(t *testing.T) {
 		})
 	}
 	require.NoError(t, restores.Wait())
+}
+
+// applyPromisedFailure destroys originSite, and a voter with fragments of the oldest stripes. Each other site
+// loses one disk, which is a metadata disk at some.
+func (f *federation) applyPromisedFailure(t *testing.T) {
+	voters := subtractNames(f.waitForStatus(t, readerSite, status.isHealthy).Voters, originSite, readerSite)
+	destroyedSites := []string{originSite, f.findFragment(t, readerSite, voters).Site}
+	for i, site := range f.listSites(destroyedSites...) {
+		disks := f.getSite(site).Disks
+		require.NoError(t, f.WipeDisk(site, disks[i%len(disks)].ID))
+	}
+	for _, site := range destroyedSites {
+		require.NoError(t, f.DestroyTarget(t.Context(), site))
+	}
 }

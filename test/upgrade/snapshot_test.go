@@ -16,7 +16,7 @@ func TestReleasedCopiesAreTheBaseOfSnapshots(t *testing.T) {
 	t.Parallel()
 	released := getReleasedExecutable(t)
 	simtest.AcquireSlot(t)
-	f := startFederation(t, newTopology(5, 2), released)
+	f := startReleasedFederation(t, newTopology(5, 2), released)
 	writeFile := func(path string) string { return f.WriteFiles(t, "data", map[string][]byte{path: []byte(path)}) }
 	protectPath := func(path string) (result struct {
 		FileCount  int `json:"file_count"`
@@ -43,37 +43,18 @@ func TestReleasedCopiesAreTheBaseOfSnapshots(t *testing.T) {
 	root := writeFile("a/kept")
 	f.RunAsUser(t, owner, "publish", root, "--name", "data")
 	require.Equal(t, 3, protectPath("").FileCount)
-
-	// A current agent scans, also for released cores.
-	f.restartNodes(t, simtest.GetExecutable(), owner, "agent")
-	writeFile("b/unpublished")
-	require.Equal(t, 1, protectPath("").FileCount)
-	f.RequireExit(t, exitUnavailable, f.GetUserProfile(owner), "snapshot", "list", "data")
-	f.RequireExit(t, exitUnavailable, f.GetUserProfile(owner), "fetch", "data:", t.TempDir(), "--snapshot", "1")
-
-	// A released agent adds to the base after the activation.
-	f.restartNodes(t, released, owner, "agent")
-	for _, site := range f.listSites() {
-		f.restartNodes(t, simtest.GetExecutable(), site, "core", "gateway", "store")
-	}
-	f.waitForStatus(t, owner, isActivated)
 	f.RunAsUser(t, owner, "publish", writeFile("b/late"), "--name", "data")
 	require.Equal(t, 1, protectPath("").FileCount)
 
-	f.restartNodes(t, simtest.GetExecutable(), owner, "agent")
+	f.upgradeStopped(t)
+	f.waitForStatus(t, owner, status.isHealthy)
 	require.NoError(t, os.Remove(filepath.Join(root, "a/deleted")))
 	require.NoError(t, os.Remove(filepath.Join(root, "b/deleted")))
 	for i, path := range []string{"a", ""} {
 		result := protectPath(path)
 		require.Equal(t, []int{0, i + 1}, []int{result.FileCount, result.SnapshotID})
 	}
-	requireTree("0", true, "a/deleted", "a/kept", "b/deleted", "b/late", "b/unpublished")
-	requireTree("1", true, "a/kept", "b/deleted", "b/late", "b/unpublished")
-	requireTree("2", false, "a/kept", "b/late", "b/unpublished")
-
-	f.killNodes(t, owner, "agent")
-	f.startNodes(t, released, owner, "agent")
-	f.waitUntilHealthy(t, owner, "agent")
-	f.RunAsUser(t, owner, "publish", writeFile("refused"), "--name", "data")
-	require.Contains(t, string(f.RequireExit(t, 2, f.GetUserProfile(owner), "protect", "data:").Stderr), "upgrade the agent")
+	requireTree("0", true, "a/deleted", "a/kept", "b/deleted", "b/late")
+	requireTree("1", true, "a/kept", "b/deleted", "b/late")
+	requireTree("2", false, "a/kept", "b/late")
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,8 +39,6 @@ type traffic struct {
 	// restartMutex is locked during a restart, and read-locked during a retry.
 	restartMutex                           sync.RWMutex
 	startedCount, commandCount, retryCount atomic.Int64
-	// mayBeActivated is set before the last released core stops.
-	mayBeActivated atomic.Bool
 	// stopLoops is nil while the traffic is stopped.
 	stopLoops func()
 
@@ -130,15 +127,7 @@ func (r *traffic) runJob(number int) error {
 	for _, runStep := range []func() error{
 		func() error { return current.shareDirectory(owner) },
 		func() error { return current.fetchProject(reader, "origin") },
-		func() error {
-			err := current.fetchProject(reader, "durable")
-			mayBeRefused := number/2%2 == 0 && r.mayBeActivated.Load()
-			if err != nil && mayBeRefused && strings.Contains(err.Error(), "has format version 2") {
-				// The released client refuses record format 2.
-				return current.fetchProject(r.newRetryingRunner(r.executables[1], current.readerSite), "durable")
-			}
-			return err
-		},
+		func() error { return current.fetchProject(reader, "durable") },
 		func() error { return current.revokeGrant(owner) },
 		func() error { return current.checkDenied(reader) },
 	} {

@@ -20,7 +20,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/node"
@@ -68,9 +67,7 @@ type Job struct {
 // the others are saved. An error means that the job stopped early; the counted files are saved.
 func Run(ctx context.Context, job Job) error {
 	p := newPipeline(job, pb.NewDurabilityClient(job.Runtime.Core), defaultLimits)
-	if version.Decode(job.Runtime.Trust.GetDirectory().GetFederationVersion()) >= version.V2 {
-		p.blobs, p.saved = pb.NewBlobsClient(job.Runtime.Core), newOwnerReader(job.Runtime, job.Collection.GetName())
-	}
+	p.blobs, p.saved = pb.NewBlobsClient(job.Runtime.Core), newOwnerReader(job.Runtime, job.Collection.GetName())
 	return p.runJob(ctx)
 }
 
