@@ -8,6 +8,7 @@ WALL_CLOCK_TESTS = TestAuditSurvivesRestart|TestCommands/restore_at_a_time|TestD
 SCRIPTS = .ci/run $(wildcard bench/*.sh bench/*/*.sh test/*/*.sh) test/planted/run
 SEEDS = 1-4
 PARALLEL = 1
+DURATIONS = $(CURDIR)/bin/test-durations.txt
 # The leading dot keeps the go command out of this directory.
 PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
 export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
@@ -29,7 +30,11 @@ dist: ## Build static release archives, with checksums, in dist/
 	cd dist && sha256sum *.tar.gz > SHA256SUMS
 
 test: ## Run all tests, including those on federations of real processes
-	go test -count=1 -timeout 120m ./...
+	go build -o bin/fedstore-test ./cmd/fedstore
+	: > $(DURATIONS)
+	FEDSTORE_TEST_BINARY=$${FEDSTORE_TEST_BINARY:-$(CURDIR)/bin/fedstore-test} FEDSTORE_TEST_DURATIONS=$(DURATIONS) \
+		go test -count=1 -timeout 120m ./...
+	@echo "The slowest tests of $(DURATIONS):"; sort -rn $(DURATIONS) | sed 10q
 
 test-short: ## Run the package tests with fewer seeds, and one main job on real processes
 	go test -short ./...

@@ -78,6 +78,7 @@ func TestActivationWaitsForEveryServerAndExcludesReleasedCores(t *testing.T) {
 
 func checkActivation(t *testing.T, previous release) {
 	const lateSite, absentSite = "site03", "site06"
+	simtest.AcquireSlot(t)
 	released, current := previous.getExecutable(t), simtest.GetExecutable()
 	topology := newTopology(6, 3)
 	topology.RepairGracePeriod = "15s"

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 const (
@@ -71,13 +70,12 @@ func (r release) getExecutable(t *testing.T) string {
 // getReleasedExecutable returns the binary of the release that supports only federation version 1.
 func getReleasedExecutable(t *testing.T) string { return releases[0].getExecutable(t) }
 
-// runForEachRelease runs test in parallel subtests, each of which has called simtest.AcquireSlot.
+// runForEachRelease runs test in parallel subtests.
 func runForEachRelease(t *testing.T, selected []release, test func(*testing.T, release)) {
 	t.Parallel()
 	for _, previous := range selected {
 		t.Run(fmt.Sprint("from version ", previous.federationVersion), func(t *testing.T) {
 			t.Parallel()
-			simtest.AcquireSlot(t)
 			test(t, previous)
 		})
 	}

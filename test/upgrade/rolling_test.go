@@ -41,6 +41,7 @@ type rollingUpgrade struct {
 func TestRollingUpgrade(t *testing.T) { runForEachRelease(t, compatibleReleases, checkRollingUpgrade) }
 
 func checkRollingUpgrade(t *testing.T, previous release) {
+	simtest.AcquireSlots(t, 14)
 	u := &rollingUpgrade{previous: previous, released: previous.getExecutable(t), current: simtest.GetExecutable()}
 	u.federation = startFederation(t, sim.NewTopology(14), u.released)
 	runPhase(t, "save data with the released binary", u.saveArchives)

@@ -64,6 +64,7 @@ func (f *federation) requireRenewal(t *testing.T, site string) {
 func TestStoppedUpgradeOffersOnlyWhatTheActivationNeeds(t *testing.T) {
 	runForEachRelease(t, obsoleteReleases, func(t *testing.T, previous release) {
 		const reader, lateSite, storeSite, absentSite = "site02", "site03", "site04", "site07"
+		simtest.AcquireSlots(t, 7)
 		released, current := previous.getExecutable(t), simtest.GetExecutable()
 		f := startFederation(t, newTopology(7, 3), released)
 		saved := f.saveJob(t, released, "data", originSite, reader, smallFiles)
@@ -131,6 +132,7 @@ func TestStoppedUpgradeOffersOnlyWhatTheActivationNeeds(t *testing.T) {
 
 func TestStoppedUpgradeKeepsCopiesThroughThePromisedFailure(t *testing.T) {
 	runForEachRelease(t, obsoleteReleases, func(t *testing.T, previous release) {
+		simtest.AcquireSlots(t, 14)
 		released, current := previous.getExecutable(t), simtest.GetExecutable()
 		f := startReleasedFederation(t, sim.NewTopology(14), released)
 		archive := f.saveJob(t, released, "archive", originSite, readerSite, listArchiveSizes())

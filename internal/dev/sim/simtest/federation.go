@@ -57,12 +57,15 @@ type Federation struct {
 	PublishRoot string
 }
 
+// AcquireSlot is AcquireSlots for a small federation.
+func AcquireSlot(t testing.TB) { AcquireSlots(t, 6) }
+
 // Start sets up a federation. It waits while the machine already runs as many as it has cores for,
 // so tests may call t.Parallel freely. A failed test prints the end of each node's log; with
 // FEDSTORE_TEST_KEEP set it also keeps the directory.
 func Start(t testing.TB, topology sim.Topology) *Federation {
 	t.Helper()
-	AcquireSlot(t)
+	AcquireSlots(t, len(topology.Sites))
 	return StartExecutable(t, topology, GetExecutable())
 }
 

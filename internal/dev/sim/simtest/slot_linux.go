@@ -10,30 +10,52 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// coresPerFederation keeps concurrent federations from starving each other of CPU.
-const coresPerFederation = 2
+const (
+	// slotsPerCPU keeps concurrent federations from starving each other: one of five sites uses about one CPU.
+	slotsPerCPU      = 4
+	slotPollInterval = 100 * time.Millisecond
+)
 
-// AcquireSlot blocks until the test may run a federation, and holds the slot until the test ends.
+// AcquireSlots blocks until the test may run siteCount sites, and holds one slot for each until the test ends.
 // A slot is an abstract Unix socket named after a CPU, so the limit covers all test processes with
 // the same CPU affinity, and a killed one leaves nothing behind. Under -short it skips the test,
 // unless that has called IncludeInShortRun.
-func AcquireSlot(t testing.TB) {
+func AcquireSlots(t testing.TB, siteCount int) {
 	skipInShortRun(t)
-	var affinity unix.CPUSet
-	require.NoError(t, unix.SchedGetaffinity(0, &affinity))
-	var cpuIDs []int
-	for cpuID := 0; len(cpuIDs) < affinity.Count(); cpuID++ {
-		if affinity.IsSet(cpuID) {
-			cpuIDs = append(cpuIDs, cpuID)
-		}
+	requestTime, slotNames := time.Now(), listSlotNames(t)
+	// Only one test at a time holds a part of its slots, so none deadlocks, and small ones do not starve a large one.
+	admission := tryListen(slotNames[0] + "-admission")
+	for ; admission == nil; admission = tryListen(slotNames[0] + "-admission") {
+		time.Sleep(slotPollInterval)
 	}
-	for {
-		for index := range max(1, len(cpuIDs)/coresPerFederation) {
-			if listener, err := net.Listen("unix", fmt.Sprintf("@fedstore-test-cpu-%d", cpuIDs[index*coresPerFederation])); err == nil {
-				t.Cleanup(func() { _ = listener.Close() })
+	defer admission.Close()
+	for missingCount := min(max(siteCount, slotsPerCPU), len(slotNames)); ; time.Sleep(slotPollInterval) {
+		for _, name := range slotNames {
+			if slot := tryListen(name); slot != nil {
+				t.Cleanup(func() { _ = slot.Close() })
+				missingCount--
+			}
+			if missingCount == 0 {
+				recordDuration(t, siteCount, requestTime)
 				return
 			}
 		}
-		time.Sleep(200 * time.Millisecond)
 	}
+}
+
+func listSlotNames(t testing.TB) (names []string) {
+	var affinity unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &affinity))
+	for cpuID := 0; len(names) < slotsPerCPU*affinity.Count(); cpuID++ {
+		for index := 0; affinity.IsSet(cpuID) && index < slotsPerCPU; index++ {
+			names = append(names, fmt.Sprintf("@fedstore-test-cpu-%d-%d", cpuID, index))
+		}
+	}
+	return names
+}
+
+// tryListen returns nil if name is in use.
+func tryListen(name string) net.Listener {
+	listener, _ := net.Listen("unix", name)
+	return listener
 }

@@ -4,5 +4,5 @@ package simtest
 
 import "testing"
 
-// AcquireSlot skips the test.
-func AcquireSlot(t testing.TB) { t.Skip("the simulator runs only on Linux") }
+// AcquireSlots skips the test.
+func AcquireSlots(t testing.TB, _ int) { t.Skip("the simulator runs only on Linux") }
