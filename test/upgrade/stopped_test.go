@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -119,13 +117,12 @@ func TestStoppedUpgradeOffersOnlyWhatTheActivationNeeds(t *testing.T) {
 		f.startNodes(t, released, originSite, "agent")
 		requireRefusal(released, reader, "upgrade its fedstore binary", "ls")
 		requireRefusal(released, originSite, "upgrade its fedstore binary", "protect", "data:", "--region", "valley")
-		requireRefusal(current, originSite, "agent", "protect", "data:", "--region", "valley")
 		simtest.WaitUntil(t, func() error {
-			text, err := os.ReadFile(filepath.Join(f.Directory, "logs", originSite+"-agent.log"))
-			if err == nil && !bytes.Contains(text, []byte("upgrade its fedstore binary")) {
-				err = fmt.Errorf("the agent was not told to upgrade: %s", text)
+			result := f.RequireExit(t, exitUnavailable, f.GetUserProfile(originSite), "protect", "data:", "--timeout", "3s")
+			if !bytes.Contains(result.Stderr, []byte("upgrade its fedstore binary")) {
+				return fmt.Errorf("the agent has not connected yet: %s", result.Stderr)
 			}
-			return err
+			return nil
 		})
 	})
 }

@@ -72,7 +72,8 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueues
 			return
 		case protocolRelay:
 			var agent principal.Principal
-			if agent, err = connection.caller.requireRole(ctx, []principal.Role{principal.RoleAgent}); err == nil {
+			// An agent below version.Minimum is accepted, so that its clients can report why the cores refuse it.
+			if agent, err = connection.caller.authenticateCaller(ctx); err == nil && agent.Role == principal.RoleAgent {
 				s.relay.AddConnection(ctx, agent, raw)
 				return
 			}
