@@ -1,6 +1,6 @@
 # A site that the leader of `access` cannot reach gets no vote
 
-**Open.**
+**Fixed** by the [relay between cores](core-relay.md).
 
 **Found by** a review of [an earlier fix](blocked_leave_keeps_four_voters.md) (a model).
 
@@ -10,7 +10,7 @@ Before those, `status` reports that the metadata would not survive two more site
 
 **Cause.** `planVoters` takes a candidate only if this leader can replicate to it, and the leadership does not move for that reason.
 
-**No fix was built.** A voter that its leader cannot reach is never promoted, so the leadership would have to move to a voter that reaches
+**An option that was not built.** A voter that its leader cannot reach is never promoted, so the leadership would have to move to a voter that reaches
 the site, and the balancing of leaders would have to leave it there until every group has promoted the site.
 
-**Test.** `test/reproductions/loss/cut_link_keeps_four_voters.py`, which is expected to fail.
+**Test.** `TestLearnerBehindACutLinkGetsAVote`.

@@ -11,7 +11,7 @@ needs all of six voters, but only six of seven.
 **Fix.** The voter set shrinks only if a substitute is leaving or being expelled, which is the case that the earlier fix was for.
 
 **Remaining cost.** After such a departure the shard still has six voters until the link is repaired or its leader changes, so a
-further failure delays saves until that voter is replaced.
+further failure delays saves until that voter is replaced. That now needs a cut which no [relay](core-relay.md) replaces.
 
 **Tests.** `TestFormerVoterStaysForAnUnreachableSuccessorOnlyIfItIsNeeded`, whose earlier cases now mark the former voter as leaving,
 and `test/reproductions/hang/dropped_substitute_delays_saves.py`.

@@ -1,6 +1,6 @@
 # One cut link delays the activation of a version
 
-**Open.** **Found by** an independent test of the operator's tools (a model).
+**Fixed** by the [relay between cores](core-relay.md). **Found by** an independent test of the operator's tools (a model).
 
 **How it showed.** Five sites upgraded from cbb6760 while one link was cut. 45 s later version 2 was still active, and `status` at a third
 site named nothing that it waited for.
@@ -9,8 +9,7 @@ site named nothing that it waited for.
 
 **Fixed part.** `status` names each core that has yet to reach every site.
 
-**Why the delay stays.** It ends with the cut, and harms no data. A core could trust a peer's probes, but one whose link to a leader is
+**Another option.** A core could trust a peer's probes, but one whose link to a leader is
 cut also has a stale list of its own stores, and an activation that misses a store cannot be undone. That was not built.
 
-**Tests.** `TestCoreThatHasNotEndedItsRollbackIsNamedAsABlocker`, and `test/reproductions/hang/one_broken_link_blocks_activation.py`, an
-expected failure.
+**Tests.** `TestCoreThatHasNotEndedItsRollbackIsNamedAsABlocker`, and `TestCutLinkDoesNotBlockTheActivation`.

@@ -35,9 +35,14 @@ type GroupStatus struct {
 // PeerStatus describes the link to another site's core. Its fields are zero until that is heard.
 type PeerStatus struct {
 	LastHeard time.Time
-	// LastAnswered is when the core last showed that it receives from this one.
+	// LastAnsweredOnRoute is when the core last showed that it receives from this one.
+	LastAnsweredOnRoute time.Time
+	// LastAnswered is LastAnsweredOnRoute, except that it does not advance while RelaySite is set. It is the evidence
+	// for a site's state, because no relay leads to the site's stores and gateways.
 	LastAnswered time.Time
-	RoundTrip    time.Duration
+	// RelaySite is the site through whose core this one sends to the peer, or empty.
+	RelaySite string
+	RoundTrip time.Duration
 	// MirrorCount is the number of disks that held the core's log and state when it was last heard.
 	MirrorCount int
 }
@@ -176,9 +181,17 @@ func (n *Node) GetPeers() map[string]PeerStatus {
 				status.LastHeard = n.startedAt.Add(peer.HeardAt)
 			}
 			if peer.AnsweredAt != 0 {
-				status.LastAnswered = n.startedAt.Add(peer.AnsweredAt)
+				status.LastAnsweredOnRoute = n.startedAt.Add(peer.AnsweredAt)
 			}
-			result[n.getSiteName(peer.SiteID)] = status
+			site, lastDirectAnswer := n.getSiteName(peer.SiteID), time.Time{}
+			if n.config.Dialer != nil {
+				status.RelaySite, lastDirectAnswer = n.config.Dialer.GetRelay(site)
+			}
+			status.LastAnswered = status.LastAnsweredOnRoute
+			if status.RelaySite != "" {
+				status.LastAnswered = lastDirectAnswer
+			}
+			result[site] = status
 		}
 	}
 	return result

@@ -36,8 +36,8 @@ var liveSites = []string{ownerSite, readerSite, revokedSite, expiredSite, addedS
 type fixture struct {
 	*simtest.Federation
 	expected observations
-	// hasSnapshots is false if the fixture was written under federation version 1.
-	hasSnapshots bool
+	// hasStripeTimes is set for cbb6760, which listed the commit time of a stripe instead of that of its snapshot.
+	hasStripeTimes bool
 	// protectTimes has the first protected_at that was listed for each protect, by the index of its end time.
 	protectTimes map[int]string
 }
@@ -74,7 +74,7 @@ func startFixture(t *testing.T, path string) *fixture {
 	federation, root := newFixtureFederation(t)
 	extractArchive(t, path, federation.Directory, root)
 	f := &fixture{
-		Federation: federation, hasSnapshots: filepath.Base(path) != "fixture-v1.tar.gz", protectTimes: map[int]string{},
+		Federation: federation, hasStripeTimes: filepath.Base(path) == "fixture-v2.tar.gz", protectTimes: map[int]string{},
 	}
 	encoded, err := os.ReadFile(filepath.Join(f.Directory, observationsFile))
 	require.NoError(t, err)
@@ -100,15 +100,15 @@ func (f *fixture) listProtectEndTimes(t *testing.T) []time.Time {
 		parseTime(t, f.expected.AuditRecords[0].Time))                // follows that of "cited"
 }
 
-// requireListing requires the recorded listing of name. A recorded protected_at is the commit time of a stripe. With
-// snapshots, the listed one must lie between that and the end of its protect, and be equal for all of its files.
+// requireListing requires the recorded listing of name. With hasStripeTimes, the listed protected_at
+// must lie between the recorded one and the end of its protect, and be equal for all of its files.
 func (f *fixture) requireListing(t *testing.T, name string) {
 	t.Helper()
 	expected, actual := f.expected.Listings[name], listVersions(t, f.Federation, name)
 	require.Len(t, actual, len(expected), name)
 	endTimes := f.listProtectEndTimes(t)
 	for i, file := range expected {
-		if !f.hasSnapshots || file.ProtectedAt == "" {
+		if !f.hasStripeTimes || file.ProtectedAt == "" {
 			continue
 		}
 		commitTime := parseTime(t, file.ProtectedAt)

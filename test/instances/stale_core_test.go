@@ -24,7 +24,7 @@ func TestFencedStoreStopsAlthoughItsCoreLacksALinkToTheLeader(t *testing.T) {
 	originalPath, clonePath := f.getConfigPaths(site, "store")
 	selectClone := f.waitForRefusal(t, originalPath, clonePath)
 
-	require.NoError(t, f.AddPartition(sim.Partition{Sites: []string{site}, Others: []string{leader}}))
+	require.NoError(t, f.AddPartition(sim.Partition{Sites: []string{site}, Others: []string{leader}, CutsRelays: true}))
 	f.RunAsAdmin(t, site, selectClone...)
 	f.waitForLogLines(t, process+"-clone", grantMessage, 1)
 	start := time.Now()

@@ -39,7 +39,7 @@ func TestBrokenLinkToTheLeaderChangesNothing(t *testing.T) {
 	sites = slices.DeleteFunc(sites, func(site string) bool { return site == leader || site == owner })
 	separated := sites[0]
 	stopped := slices.DeleteFunc(sites, func(site string) bool { return site == separated })[0]
-	require.NoError(t, f.AddPartition(sim.Partition{Sites: []string{separated}, Others: []string{leader}}))
+	require.NoError(t, f.AddPartition(sim.Partition{Sites: []string{separated}, Others: []string{leader}, CutsRelays: true}))
 
 	// The stopped site is silent for less time than the separated one, so its loss dates the check.
 	require.NoError(t, f.KillTarget(t.Context(), stopped))
@@ -60,7 +60,7 @@ func TestSiteLeavesDespiteBrokenLinksOfTheLeaders(t *testing.T) {
 		// The balancer may move durability, and leave both index groups at the first site.
 		leaders = []string{f.getLeader("durability"), f.getLeader(fmt.Sprint("index-", shard%2))}
 	}
-	require.NoError(t, f.AddPartition(sim.Partition{Sites: leaders[:1], Others: leaders[1:]}))
+	require.NoError(t, f.AddPartition(sim.Partition{Sites: leaders[:1], Others: leaders[1:], CutsRelays: true}))
 	isLeader := func(site string) bool { return slices.Contains(leaders, site) }
 	leaving := slices.DeleteFunc([]string{"site05", "site06", "site07"}, isLeader)[0]
 	f.RunAsAdmin(t, leaving, "site", "leave", leaving, "--timeout", simtest.Timeout.String())

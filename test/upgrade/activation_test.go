@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -127,4 +128,13 @@ func checkActivation(t *testing.T, previous release) {
 	f.waitUntilClean(t, absentSite)
 	f.requireEqualDigests(t, f.listSites())
 	require.NoError(t, saved.fetchProject(f.newRunner(t.Context(), released, absentSite), "durable"))
+}
+
+func TestCutLinkDoesNotBlockTheActivation(t *testing.T) {
+	runForEachRelease(t, releases[1:], func(t *testing.T, previous release) {
+		simtest.AcquireSlots(t, 5)
+		f := startReleasedFederation(t, newTopology(5, 2), previous.getExecutable(t))
+		require.NoError(t, f.AddPartition(sim.Partition{Sites: []string{"site02"}, Others: []string{"site03"}}))
+		f.upgradeStopped(t)
+	})
 }

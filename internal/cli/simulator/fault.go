@@ -30,6 +30,7 @@ func addFaultCommands(group *cobra.Command) {
 	})
 	partition.Flags().StringSliceVar(&cut.Others, "from", nil, "cut the links to these sites only")
 	partition.Flags().BoolVar(&cut.OneWay, "one-way", false, "cut only what the sites send")
+	partition.Flags().BoolVar(&cut.CutsRelays, "cut-relays", false, "also keep the cores from connecting through a third one")
 
 	group.AddCommand(partition,
 		newSimCommand("heal", "End every partition", 0, func(_ context.Context, federation *sim.Federation, _ []string) error {

@@ -43,7 +43,7 @@ func (c *campaign) partitionOneWay(ctx context.Context, random *rand.Rand, event
 // partitionNonTransitively separates two sets of sites, both of which still reach the remaining ones.
 func (c *campaign) partitionNonTransitively(ctx context.Context, random *rand.Rand, event *history.Event) error {
 	sites := shuffleItems(random, c.sites)
-	return c.holdPartition(ctx, random, event, sim.Partition{Sites: sites[:6], Others: sites[6 : 11+random.IntN(3)]})
+	return c.holdPartition(ctx, random, event, sim.Partition{Sites: sites[:6], Others: sites[6 : 11+random.IntN(3)], CutsRelays: true})
 }
 
 func (c *campaign) slowLinks(ctx context.Context, random *rand.Rand, event *history.Event) (err error) {

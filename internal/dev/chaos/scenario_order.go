@@ -115,8 +115,8 @@ func (c *campaign) runOrderRound(ctx context.Context, roundIndex int) error {
 		name      string
 		partition sim.Partition
 	}{
-		{"stall-link", sim.Partition{Sites: stalledSites, Others: []string{leader}}},
-		{"stall-requests", sim.Partition{Sites: stalledSites, Others: []string{leader}, OneWay: true}},
+		{"stall-link", sim.Partition{Sites: stalledSites, Others: []string{leader}, CutsRelays: true}},
+		{"stall-requests", sim.Partition{Sites: stalledSites, Others: []string{leader}, CutsRelays: true, OneWay: true}},
 		{"stall-replies", sim.Partition{Sites: []string{leader}, Others: stalledSites, OneWay: true}},
 	}[roundIndex%3]
 	event := history.Event{Kind: history.Fault, Detail: fault.name, Sites: slices.Concat(stalledSites, []string{leader})}

@@ -158,6 +158,8 @@ type Partition struct {
 	Others []string
 	// OneWay cuts only what Sites send.
 	OneWay bool
+	// CutsRelays also keeps the cores of Sites and Others from connecting through any third core.
+	CutsRelays bool
 }
 
 // AddPartition cuts links silently, in addition to earlier partitions.
@@ -167,6 +169,9 @@ func (f *Federation) AddPartition(partition Partition) error {
 			if err := current.requireSite(site); err != nil {
 				return err
 			}
+		}
+		if partition.CutsRelays {
+			current.UnrelayedSites = slices.Concat(current.UnrelayedSites, partition.Sites, partition.Others)
 		}
 		for _, other := range current.Topology.Sites {
 			isSelected := len(partition.Others) == 0 || slices.Contains(partition.Others, other.Name)
@@ -187,7 +192,7 @@ func (f *Federation) AddPartition(partition Partition) error {
 // HealPartitions lifts every cut.
 func (f *Federation) HealPartitions() error {
 	return f.updateNetwork(func(current *state) error {
-		current.Cuts = nil
+		current.Cuts, current.UnrelayedSites = nil, nil
 		return nil
 	})
 }

@@ -25,8 +25,8 @@ type state struct {
 	PublishRoot string
 	Topology    Topology
 	Cuts        []wan.Path
-	// BlockedAddresses is that of wan.Conditions.
-	BlockedAddresses []string
+	// BlockedAddresses and UnrelayedSites are those of wan.Conditions.
+	BlockedAddresses, UnrelayedSites []string
 	// DiskIDs maps the path of a fragment disk to the ID in its first label.
 	DiskIDs map[string]string
 	// Destroyed lists the sites that are not restarted.

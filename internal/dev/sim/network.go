@@ -22,7 +22,7 @@ func (s *state) getControlAddress() string {
 
 func (s *state) getConditions() wan.Conditions {
 	conditions := wan.Conditions{Delays: s.Topology.getDelays(), Cuts: map[wan.Path]bool{}}
-	conditions.BlockedAddresses = s.BlockedAddresses
+	conditions.BlockedAddresses, conditions.UnrelayedSites = s.BlockedAddresses, s.UnrelayedSites
 	for index, site := range s.Topology.Sites {
 		conditions.Sites = append(conditions.Sites, wan.Site{
 			Name: site.Name, Host: s.getHost(site.Name), BytesPerSecond: s.Topology.GetBytesPerSecond(index),

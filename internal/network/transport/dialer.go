@@ -68,6 +68,9 @@ type Dialer struct {
 	bulkPools      map[Target]*http.Transport
 	// redirects holds, by site, where to connect in place of a core's address in the directory.
 	redirects map[string]redirect
+
+	// routes holds the *route to the core of each site, by name.
+	routes sync.Map
 }
 
 type laneKey struct {
@@ -92,11 +95,7 @@ func (d *Dialer) Clone() *Dialer { return NewDialer(d.credentials, d.trust, d.pr
 
 // CheckAddress returns errcode.Unavailable unless a new connection to target.Address reaches target.Peer.
 func (d *Dialer) CheckAddress(ctx context.Context, target Target) error {
-	connection, err := d.dialAddress(ctx, target, protocolRPC)
-	if err == nil {
-		_ = connection.Close()
-	}
-	return err
+	return closeChecked(d.dialAddress(ctx, target, protocolRPC, ""))
 }
 
 // VerifyNotLost returns an error if the dialer acts for a node whose site is known to be lost.
@@ -192,17 +191,20 @@ func (d *Dialer) Close() error {
 	return nil
 }
 
-// dialTLS is dialAddress after ResolveTarget.
-func (d *Dialer) dialTLS(ctx context.Context, target Target, protocol string) (*secureConnection, error) {
-	return d.dialAddress(ctx, d.ResolveTarget(target), protocol)
-}
-
-// dialAddress returns a verified connection. Every failure is errcode.Unavailable, since another node or
-// a later attempt may succeed.
-func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol string) (*secureConnection, error) {
+// dialAddress returns a verified connection, through a tunnel unless relaySite is empty. Every failure is
+// errcode.Unavailable, since another node or a later attempt may succeed.
+func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol, relaySite string) (*secureConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	raw, err := d.proxy.Dial(ctx, target.Address)
+	var raw net.Conn
+	var err error
+	traffic := &d.Traffic
+	if relaySite == "" {
+		raw, err = d.proxy.Dial(ctx, target.Address)
+	} else {
+		raw, err = d.dialTunnel(ctx, relaySite, target.Peer.Site)
+		traffic = &Traffic{} // The tunnel counts these bytes.
+	}
 	if err != nil {
 		return nil, newDialError(target, err)
 	}
@@ -221,7 +223,7 @@ func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol string
 	if target.Peer.Role == principal.RoleAgent {
 		config.ServerName = target.Peer.Name + agentServerNameSuffix
 	}
-	socket := &socket{Conn: raw, traffic: &d.Traffic}
+	socket := &socket{Conn: raw, traffic: traffic}
 	secure := tls.Client(socket, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()

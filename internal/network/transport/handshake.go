@@ -36,6 +36,9 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueues
 	if s.lookupHandler != nil {
 		config.NextProtos = append(config.NextProtos, protocolLookup)
 	}
+	if s.tunnelDialer != nil {
+		config.NextProtos = append(config.NextProtos, ProtocolTunnel)
+	}
 	config.NextProtos = declareVersions(config.NextProtos...)
 	secure := tls.Server(socket, config)
 	handshakeContext, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -70,6 +73,8 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueues
 		case protocolLookup:
 			s.serveLookups(ctx, connection)
 			return
+		case ProtocolTunnel:
+			err = s.serveTunnel(ctx, connection)
 		case protocolRelay:
 			var agent principal.Principal
 			// An agent below version.Minimum is accepted, so that its clients can report why the cores refuse it.
@@ -82,7 +87,7 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueues
 			return
 		}
 	}
-	s.logger.Debug("connection refused", "address", raw.RemoteAddr(), "error", err)
+	s.logger.Debug("connection refused or ended", "address", raw.RemoteAddr(), "error", err)
 	_ = raw.Close()
 }
 

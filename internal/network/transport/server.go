@@ -65,6 +65,7 @@ type Server struct {
 	observer      Observer
 	web           *Web
 	lookupHandler func(context.Context, *LookupConnection)
+	tunnelDialer  *Dialer
 }
 
 // NewServer returns a server that presents credentials and verifies callers against trust. It

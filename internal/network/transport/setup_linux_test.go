@@ -21,7 +21,7 @@ import (
 func TestFirstCallDoesNotWaitForServerSettings(t *testing.T) {
 	federation := transporttest.NewFederation(t, "site01", "site02")
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{
-		Certificates: []tls.Certificate{*federation.NewCredentials(storeNode).GetTLSCertificate()}, NextProtos: []string{"h2"},
+		Certificates: []tls.Certificate{*federation.NewCredentials(storeNode).GetTLSCertificate()}, NextProtos: []string{"h2;fedstore=4"},
 	})
 	require.NoError(t, err)
 	defer listener.Close()

@@ -145,6 +145,8 @@ type secureConnection struct {
 	socket     *socket
 	caller     *caller // the other end
 	isOutbound bool
+	// leaveRoute is set for a connection to a core.
+	leaveRoute func() bool
 	// afterReply is set by AfterReply. Only the goroutine that serves a web connection uses it.
 	afterReply func(isReused bool)
 }
@@ -160,7 +162,12 @@ func (c *secureConnection) Write(p []byte) (int, error) {
 
 // Close omits the TLS closure alert, which would block on a stalled peer. HTTP and gRPC detect
 // truncation by their own framing.
-func (c *secureConnection) Close() error { return c.socket.Close() }
+func (c *secureConnection) Close() error {
+	if c.leaveRoute != nil {
+		c.leaveRoute()
+	}
+	return c.socket.Close()
+}
 
 // CloseWrite lets net/http deliver an error response before it closes the connection.
 func (c *secureConnection) CloseWrite() error { return c.Conn.(*tls.Conn).CloseWrite() }

@@ -1,7 +1,7 @@
 // Package transport connects users and nodes with mutual TLS 1.3.
 //
 // A node has one port. ALPN selects gRPC ("h2"), for control calls, or HTTP/1.1, for bulk bytes,
-// so the two never share a connection. A core has a third protocol, for frequent lookups.
+// so the two never share a connection. A core also has one for frequent lookups, and one for tunnels.
 //
 // A client verifies the server before it sends anything. A server verifies the caller before every
 // gRPC and bulk handler runs, and the handler checks its role with RequirePeer. Errors keep their
@@ -19,6 +19,8 @@ const (
 	protocolBulk   = "http/1.1"
 	protocolRelay  = "fedstore-relay/1"
 	protocolLookup = "fedstore-lookup/1"
+	// ProtocolTunnel asks a core to relay a connection to another core.
+	ProtocolTunnel = "fedstore-tunnel/1"
 )
 
 // A gateway routes on the TLS server name. Any other than these is from a browser or an S3 client.

@@ -25,6 +25,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/server/core/logwitness"
 	"github.com/fedstore/fedstore/internal/server/core/ordering"
+	"github.com/fedstore/fedstore/internal/server/core/routing"
 	"github.com/fedstore/fedstore/internal/server/core/suspension"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/state/access"
@@ -89,9 +90,12 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	newDurabilityService := func(*node.Runtime, *consensus.Node) (node.Service, error) {
 		return durabilityservice.New(runtime, replica, keyMonitor, auditLog, addReleases, backups.RequestPosition)
 	}
+	router := &routing.Router{Dialer: runtime.Dialer, GetPeers: replica.GetPeers, Logger: runtime.Logger}
+	runtime.Server.ServeTunnels(runtime.Dialer)
+	runtime.AddWarnings(router.ListWarnings)
 	services := []node.Service{
 		replica.Run, runFederation, runCatalog, backups.Run, keyservice.New(runtime, replica, keyMonitor),
-		logwitness.NewSizeService(runtime),
+		logwitness.NewSizeService(runtime), router.Run,
 	}
 	services = append(services, auditLog.NewServices(runtime)...)
 	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){

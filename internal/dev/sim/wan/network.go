@@ -31,6 +31,8 @@ type Conditions struct {
 	Cuts map[Path]bool
 	// BlockedAddresses refuse new connections from other sites, as a stateful firewall does.
 	BlockedAddresses []string
+	// The cores of UnrelayedSites can open no tunnel through another core.
+	UnrelayedSites []string
 }
 
 // Traffic counts a site's cross-site bytes.

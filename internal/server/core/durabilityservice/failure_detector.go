@@ -127,8 +127,8 @@ func (s *service) waitForStore(
 			return errcode.New(errcode.Unavailable, "%s or its core does not answer, and is not marked down yet", target)
 		case <-time.After(readinessPollInterval):
 		}
-		lastHeard := s.replica.GetPeers()[site.Name].LastHeard
-		if lastHeard.After(startTime) {
+		peer := s.replica.GetPeers()[site.Name]
+		if peer.LastHeard.After(startTime) {
 			coreAnswer = nil
 		}
 		if s.prober.heartbeats.hasReportedSince(store.Id, startTime) || s.prober.isFailing(store) {
@@ -138,7 +138,8 @@ func (s *service) waitForStore(
 			continue
 		}
 		table, err := s.loadSiteTable()
-		isCutOff := coreAnswer != nil && time.Since(lastHeard) >= maxDetectionTime
+		isCutOff := coreAnswer != nil && time.Since(peer.LastHeard) >= maxDetectionTime ||
+			peer.RelaySite != "" && time.Since(peer.LastAnswered) >= maxDetectionTime
 		if err != nil || isCutOff || time.Since(startTime) >= maxDetectionTime {
 			return err
 		}
