@@ -12,6 +12,8 @@ repeats. An unlisted directory at the top may be another fetch's output, so its 
 at EMFILE was rejected, because the failure of a socket marks a healthy store as down. Package `fetch/descriptors` gives
 each consumer a share instead. Sockets are reserved when a chunk is admitted and not when it connects, where the wait
 would count as a store's silence. The shares are estimates: key holders' connections come from a fixed reserve.
+A first version locked the file after every block to count descriptors. For 10,000 small files and one of 512 MiB from the
+origin, the median of 16 alternating runs rose from 0.81 s to 0.89 s. Without that lock it is 0.81 s against 0.83 s before.
 
 **Refused modes.** A refused `chmod` failed a directory even if it would only have removed write permission. An entry now
 fails only if the mode that it has lets more users read or search it. Clearing the bits of its children instead, as for the

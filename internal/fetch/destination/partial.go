@@ -154,9 +154,9 @@ func (f *File) countOpenPartial(change int64) {
 
 // releaseExcessDescriptors suspends f while too many files wait for further blocks, as after a store's failure.
 func (f *File) releaseExcessDescriptors() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	if f.hasManyBlocks() && f.tree.openPartialCount.Load() > int64(descriptors.MaxPartialCount) {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
 		f.Suspend()
 	}
 }
