@@ -68,6 +68,8 @@ type Store struct {
 	ListDevices func(path string) ([]string, error)
 	// key seals writes. It is nil until Seal, or a sealed file, has set it.
 	key *sealingKey
+	// lastEviction is when Repair last bypassed the page cache.
+	lastEviction time.Time
 }
 
 // record is one copy of a file. The zero value means that there is no intact copy.
@@ -210,7 +212,9 @@ func (s *Store) Repair() (copyCount int, _ error) {
 	if err := s.updateSpares(); err != nil {
 		return 0, err
 	}
-	names := slices.DeleteFunc(s.listEntryNames(), func(name string) bool { return validateName(name) != nil })
+	names := s.listEntryNames()
+	s.evictIfDue(slices.Clone(names))
+	names = slices.DeleteFunc(names, func(name string) bool { return validateName(name) != nil })
 	if len(names) == 0 {
 		return 0, s.wrapReadError("*", fs.ErrNotExist)
 	}

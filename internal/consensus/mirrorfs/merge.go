@@ -77,7 +77,7 @@ type merge struct {
 func (f *FS) openCopies(paths ...string) (*merge, error) {
 	m := &merge{}
 	for _, path := range paths {
-		file, err := f.base.Open(path)
+		file, err := f.openUncached(path)
 		if err != nil {
 			return m, err
 		}

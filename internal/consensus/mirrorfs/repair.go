@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/fedstore/fedstore/internal/base/pagecache"
 )
 
 // Copies of a file differ after a crash, in an unsynced tail, or when a disk has corrupted one.
@@ -28,6 +30,17 @@ const (
 	unfinishedTableTimeout = time.Minute
 )
 
+// openUncached opens a file for a verification, whose reads must come from the disk.
+func (f *FS) openUncached(path string) (vfs.File, error) {
+	return f.guarded.openFile(path, func() (vfs.File, error) {
+		file, err := f.guarded.FS.Open(path)
+		if err == nil {
+			_ = pagecache.EvictPages(file) // The writer's sync reports a failed write.
+		}
+		return file, err
+	})
+}
+
 // countIntactParts returns the number of intact records at the start of a log or manifest, 1 for an
 // intact table or any other file, and -1 for a file that is corrupt or cannot be opened.
 func (f *FS) countIntactParts(path string) (count int) {
@@ -35,7 +48,7 @@ func (f *FS) countIntactParts(path string) (count int) {
 	if isTable(name) && !f.isTableIntact(path) {
 		return -1
 	}
-	file, err := f.base.Open(path)
+	file, err := f.openUncached(path)
 	if err != nil {
 		return -1
 	}
@@ -67,7 +80,7 @@ func (f *FS) areEqual(paths [2]string, pace func() error) bool {
 	var chunks [2][]byte
 	for i, path := range paths {
 		var err error
-		if files[i], err = f.base.Open(path); err != nil {
+		if files[i], err = f.openUncached(path); err != nil {
 			return false
 		}
 		defer files[i].Close()

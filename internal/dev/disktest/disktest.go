@@ -1,0 +1,2 @@
+// Package disktest damages a disk beneath its file system, so that the page cache still has the right bytes.
+package disktest
