@@ -25,7 +25,7 @@ func (s stripe) getGroup(groupIndex int) []fragment {
 	return slices.DeleteFunc(slices.Clone(s.Fragments), func(stored fragment) bool { return stored.Group != groupIndex })
 }
 
-// readCells returns the content of a fragment file after its header.
+// readCells returns the content of a fragment file between its header and its trailer.
 func readCells(path string) ([]byte, error) {
 	encoded, err := os.ReadFile(path)
 	if err != nil {
@@ -35,7 +35,10 @@ func readCells(path string) ([]byte, error) {
 	if err != nil || !header.IsComplete() {
 		return nil, errors.Join(fmt.Errorf("%s has no complete header", path), err)
 	}
-	return encoded[header.Geometry.GetHeaderSize():], nil
+	if expected := header.Geometry.GetFileSize(header.Format); uint64(len(encoded)) != expected {
+		return nil, fmt.Errorf("%s has %d bytes, expected %d", path, len(encoded), expected)
+	}
+	return encoded[header.Geometry.GetHeaderSize():header.Geometry.GetBodySize()], nil
 }
 
 // recordFragments returns a function that waits until the files of the present manifests, wherever
@@ -71,6 +74,15 @@ func (f *federation) flipBit(path string, offsetFromEnd int) {
 	require.NoError(f.t, os.WriteFile(path, data, 0o600))
 }
 
+// flipCellBit is flipBit for a fragment file, and counts from the end of its cells.
+func (f *federation) flipCellBit(path string, offsetFromEnd int) {
+	data, err := os.ReadFile(path)
+	require.NoError(f.t, err)
+	header, err := erasure.ParseHeader(data)
+	require.NoError(f.t, err)
+	f.flipBit(path, len(data)-int(header.Geometry.GetBodySize())+offsetFromEnd)
+}
+
 // removeGroup deletes the files of one group while its store is stopped.
 func (f *federation) removeGroup(listed stripe, groupIndex int) {
 	f.restartStore(listed.getGroup(groupIndex)[0].Site, func() {
@@ -94,18 +106,18 @@ func TestScrubCorrectsDamageWithoutARead(t *testing.T) {
 		f.restartStore(site, func() { f.setScrubInterval(site, "1s") })
 	}
 	// Local parity corrects one bad cell in each row, even if the cells are in different fragments.
-	f.flipBit(getPath(0, 0), 1)
-	f.flipBit(getPath(0, 1), 2*erasure.MaxCellSize)
+	f.flipCellBit(getPath(0, 0), 1)
+	f.flipCellBit(getPath(0, 1), 2*erasure.MaxCellSize)
 	require.NoError(t, os.Truncate(getPath(1, 1), 100_000))
 	require.NoError(t, os.Truncate(getPath(2, len(before.getGroup(2))-1), 10))
 	waitUntilCorrected()
 	require.Equal(t, []stripe{before}, f.listStripes())
 
-	// Two bad cells in one row need other sites, if each has more than one flipped bit.
+	// Two bad cells in one row need other sites, if each has more than one flipped bit and bad sector.
 	f.restartStore(before.getGroup(3)[0].Site, func() {
-		for _, offsetFromEnd := range []int{1, 2} {
-			f.flipBit(getPath(3, 0), offsetFromEnd)
-			f.flipBit(getPath(3, 1), offsetFromEnd)
+		for _, offsetFromEnd := range []int{1, 2 + 4*erasure.SectorSize} {
+			f.flipCellBit(getPath(3, 0), offsetFromEnd)
+			f.flipCellBit(getPath(3, 1), offsetFromEnd)
 		}
 	})
 	waitUntilCorrected()

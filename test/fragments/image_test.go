@@ -116,7 +116,7 @@ func TestOldImagesAreReconciled(t *testing.T) {
 		stripeID, group := getGroup(0)
 		f.restartStore(group[0].Site, func() {
 			f.setScrubInterval(group[0].Site, "1s")
-			f.flipBit(f.getFragmentPath(stripeID, group[0]), 1)
+			f.flipCellBit(f.getFragmentPath(stripeID, group[0]), 1)
 			require.NoError(f.t, os.WriteFile(filepath.Join(f.getSpareDisk(group).Path, "fragments", "0"), nil, 0o600))
 		})
 		waitUntilCorrected()

@@ -39,6 +39,7 @@ type siteJSON struct {
 	Regions         []string `json:"regions"`
 	PledgedBytes    uint64   `json:"pledged_bytes"`
 	UsedBytes       uint64   `json:"used_bytes"`
+	UsableBytes     uint64   `json:"usable_bytes"`
 	DiskCount       uint32   `json:"disk_count"`
 	FailedDiskCount uint32   `json:"failed_disk_count"`
 	RepairMbit      float64  `json:"repair_mbit"`
@@ -112,7 +113,7 @@ func newStatusCommand(environment *command.Environment) *cobra.Command {
 func toSiteJSON(site *pb.SiteStatus) siteJSON {
 	return siteJSON{
 		Name: site.Name, State: membership.FormatState(site.State), Regions: site.Regions, PledgedBytes: site.PledgedBytes,
-		UsedBytes: site.UsedBytes, DiskCount: site.DiskCount, FailedDiskCount: site.FailedDiskCount,
+		UsedBytes: site.UsedBytes, UsableBytes: site.UsableBytes, DiskCount: site.DiskCount, FailedDiskCount: site.FailedDiskCount,
 		RepairMbit: float64(site.RepairBytesPerSecond) * 8 / 1e6, LinkMbit: float64(site.LinkBytesPerSecond) * 8 / 1e6,
 		Release: site.Release, SupportedVersion: site.SupportedVersion,
 		Maintenance:      toMaintenanceJSON(site.Maintenance),
@@ -245,8 +246,12 @@ func formatSites(status *pb.FederationStatus) string {
 		if site.FailedDiskCount > 0 {
 			disks += fmt.Sprintf(" (+%d failed)", site.FailedDiskCount)
 		}
+		pledge := humanize.IBytes(site.PledgedBytes)
+		if site.UsableBytes > 0 && site.UsableBytes < site.PledgedBytes {
+			pledge += fmt.Sprintf(" (%s usable)", humanize.IBytes(site.UsableBytes))
+		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", names.EscapeText(site.Name), membership.FormatState(site.State), cmp.Or(role, "-"), keyShare, disks,
-			humanize.IBytes(site.UsedBytes), humanize.IBytes(site.PledgedBytes), names.EscapeText(strings.Join(site.Regions, ",")),
+			humanize.IBytes(site.UsedBytes), pledge, names.EscapeText(strings.Join(site.Regions, ",")),
 			formatBackupAge(site), names.EscapeText(formatRelease(site, status.FederationVersion)))
 	}
 	_ = table.Flush() // a strings.Builder does not fail

@@ -92,7 +92,7 @@ func printStripe(environment *command.Environment, stripe *pb.Stripe) error {
 		for fragmentIndex, fragment := range group.Fragments {
 			result.Fragments = append(result.Fragments, fragmentJSON{
 				Group: groupIndex, Index: fragmentIndex, Site: group.Site, Disk: fragment.DiskId, Generation: group.Generation,
-				Size: geometry.GetFragmentFileSize(), Hash: hex.EncodeToString(fragment.Hash),
+				Size: placement.GetFragmentFileSize(stripe, geometry), Hash: hex.EncodeToString(fragment.Hash),
 			})
 		}
 	}

@@ -130,7 +130,7 @@ func TestFormatIsFrozen(t *testing.T) {
 		encoder.AddRow(stream[:8*MaxCellSize])
 		encoder.AddRow(stream[8*MaxCellSize:])
 		for fragmentIndex, hash := range encoder.GetHashes() {
-			header := Header{StripeID: 7, Generation: 9, GroupIndex: groupIndex, FragmentIndex: fragmentIndex, Geometry: geometry, Hash: hash, Checksums: []uint32{1, 2}}
+			header := Header{Format: FragmentFormatWithoutTrailer, StripeID: 7, Generation: 9, GroupIndex: groupIndex, FragmentIndex: fragmentIndex, Geometry: geometry, Hash: hash, Checksums: []uint32{1, 2}}
 			_, _ = digest.Write(header.Encode())
 		}
 	}
@@ -146,12 +146,13 @@ func TestGeometryBounds(t *testing.T) {
 	_, err := GetStripeGeometry(&pb.Stripe{FormatVersion: MaxStripeFormatVersion + 1})
 	require.ErrorContains(t, err, "upgrade")
 	for _, size := range []uint64{6_000_000, 64 << 20, MaxPayloadSize} {
-		require.Less(t, float64(90*newTestGeometry(t, 8, 8, size).GetFragmentFileSize())/float64(size), 1.415)
+		require.Less(t, float64(90*newTestGeometry(t, 8, 8, size).GetBodySize())/float64(size), 1.415)
 	}
+	require.Less(t, float64(90*newTestGeometry(t, 8, 8, MaxPayloadSize).GetFileSize(FragmentFormatWithTrailer))/MaxPayloadSize, 1.413)
 }
 
 func TestHeaderDetectsEveryFlippedBit(t *testing.T) {
-	expected := &Header{StripeID: 1 << 60, Generation: 5, GroupIndex: 3, FragmentIndex: 1, Hash: [32]byte{1},
+	expected := &Header{Format: FragmentFormatWithTrailer, StripeID: 1 << 60, Generation: 5, GroupIndex: 3, FragmentIndex: 1, Hash: [32]byte{1},
 		Geometry: newTestGeometry(t, 2, 1, 300_000), Checksums: []uint32{1, 2, 3}}
 	encoded := expected.Encode()
 	actual, err := ParseHeader(encoded)
@@ -166,19 +167,19 @@ func TestHeaderDetectsEveryFlippedBit(t *testing.T) {
 }
 
 func TestHeaderOfNewerVersionIsRefusedButNotCorrupt(t *testing.T) {
-	encoded := (&Header{Geometry: newTestGeometry(t, 2, 1, 1)}).Encode()
+	encoded := (&Header{Format: FragmentFormatWithTrailer, Geometry: newTestGeometry(t, 2, 1, 1)}).Encode()
 	encoded[8]++
 	checksum := GetChecksum(encoded[:HeaderPrefixSize-checksumSize])
 	for index := range checksumSize {
 		encoded[HeaderPrefixSize-checksumSize+index] = byte(checksum >> (8 * index))
 	}
 	_, err := ParseHeader(encoded)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 	require.NotEqual(t, errcode.Corrupt, errcode.Get(err))
 }
 
 func FuzzParseHeader(f *testing.F) {
-	f.Add((&Header{Geometry: newTestGeometry(f, 2, 1, 300_000), Checksums: []uint32{1, 2, 3}}).Encode())
+	f.Add((&Header{Format: FragmentFormatWithTrailer, Geometry: newTestGeometry(f, 2, 1, 300_000), Checksums: []uint32{1, 2, 3}}).Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if header, err := ParseHeader(encoded); err == nil {
 			reparsed, err := ParseHeader(header.Encode())

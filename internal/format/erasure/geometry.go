@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// FormatVersion fixes the geometry, the code matrix and the fragment file format.
+	// FormatVersion fixes the geometry and the code matrix.
 	FormatVersion = 1
 	// MaxStripeFormatVersion is that of the latest record format, which has the same fragments.
 	MaxStripeFormatVersion = 2
@@ -138,9 +138,12 @@ func (g Geometry) GetFragmentSize() uint64 {
 // GetGroupSize returns the size of one group stream.
 func (g Geometry) GetGroupSize() uint64 { return g.GetFragmentSize() * uint64(g.dataFragmentCount) }
 
-// GetFragmentFileSize returns the size of one fragment on disk, with header and checksums.
-func (g Geometry) GetFragmentFileSize() uint64 {
-	return uint64(g.GetHeaderSize()) + g.GetFragmentSize()
+// GetBodySize returns the size of the header and the cells of a fragment file.
+func (g Geometry) GetBodySize() uint64 { return uint64(g.GetHeaderSize()) + g.GetFragmentSize() }
+
+// GetCellOffset returns the offset in a fragment file of the cell of row rowIndex.
+func (g Geometry) GetCellOffset(rowIndex int) int64 {
+	return int64(g.GetHeaderSize()) + int64(g.GetRow(rowIndex).FragmentOffset)
 }
 
 // GetRow returns row rowIndex, which must be below the row count.

@@ -24,8 +24,18 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // GetChecksum returns the CRC32C of data.
 func GetChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
+// FragmentFormat is the format version of a fragment file. Manifests do not depend on it.
+type FragmentFormat uint32
+
+// The formats differ only in the trailer.
+const (
+	FragmentFormatWithoutTrailer FragmentFormat = 1
+	FragmentFormatWithTrailer    FragmentFormat = 2
+)
+
 // Header opens a fragment file. The fragment's cells follow it.
 type Header struct {
+	Format        FragmentFormat
 	StripeID      uint64
 	Generation    uint64
 	GroupIndex    int
@@ -56,7 +66,7 @@ func (h *Header) IsComplete() bool { return h.Hash != [32]byte{} }
 func (h *Header) Encode() []byte {
 	size := h.Geometry.GetHeaderSize()
 	encoded := append(make([]byte, 0, size), headerMagic...)
-	encoded = binary.LittleEndian.AppendUint32(encoded, FormatVersion)
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(h.Format))
 	encoded = append(encoded, byte(h.Geometry.dataGroupCount), byte(h.Geometry.dataFragmentCount), byte(h.GroupIndex), byte(h.FragmentIndex))
 	encoded = binary.LittleEndian.AppendUint64(encoded, h.StripeID)
 	encoded = binary.LittleEndian.AppendUint64(encoded, h.Generation)
@@ -81,8 +91,10 @@ func ParseHeaderPrefix(encoded []byte) (*Header, error) {
 	if err := verifyTrailingChecksum(encoded[:HeaderPrefixSize]); err != nil {
 		return nil, err
 	}
-	if version := binary.LittleEndian.Uint32(encoded[8:]); version != FormatVersion {
-		return nil, errcode.New(errcode.Other, "fragment has format version %d, but this program supports only %d: upgrade it", version, FormatVersion)
+	format := FragmentFormat(binary.LittleEndian.Uint32(encoded[8:]))
+	if format != FragmentFormatWithoutTrailer && format != FragmentFormatWithTrailer {
+		return nil, errcode.New(errcode.Other, "fragment has format version %d, but this program supports up to %d: upgrade it",
+			format, FragmentFormatWithTrailer)
 	}
 	layout := &pb.Layout{DataGroupCount: uint32(encoded[12]), DataFragmentCount: uint32(encoded[13])}
 	geometry, err := NewGeometry(layout, binary.LittleEndian.Uint64(encoded[32:]))
@@ -90,6 +102,7 @@ func ParseHeaderPrefix(encoded []byte) (*Header, error) {
 		return nil, errcode.New(errcode.Corrupt, "fragment header: %w", err)
 	}
 	header := &Header{
+		Format:        format,
 		StripeID:      binary.LittleEndian.Uint64(encoded[16:]),
 		Generation:    binary.LittleEndian.Uint64(encoded[24:]),
 		GroupIndex:    int(encoded[14]),

@@ -50,7 +50,8 @@ func (v *stripeView) hasPlacedCopy(disks *diskSet, header *erasure.Header) bool 
 			(restore.GetIsReleased() || group.GetGeneration() >= restore.GetLogIndex())
 	}
 	diskID := group.GetFragments()[header.FragmentIndex].GetDiskId()
-	return v.verifyFragment(context.Background(), disks, header, diskID) == nil
+	isCorrected, err := v.verifyFragment(context.Background(), disks, header, diskID)
+	return err == nil && !isCorrected
 }
 
 // hasAllPlacedCopies reports whether a file whose header cannot be read is needed for no position of the stripe.
@@ -69,22 +70,27 @@ func (v *stripeView) hasAllPlacedCopies(disks *diskSet) bool {
 }
 
 // verifyFragment reads the stripe's file on a working disk, and compares it with the manifest's hash
-// for the position that header names.
-func (v *stripeView) verifyFragment(ctx context.Context, disks *diskSet, header *erasure.Header, diskID uint64) error {
+// for the position that header names. isCorrected means that the file has damage that a read corrects.
+func (v *stripeView) verifyFragment(
+	ctx context.Context, disks *diskSet, header *erasure.Header, diskID uint64,
+) (isCorrected bool, _ error) {
 	location, err := newGroupLocation(v.stripe, header.GroupIndex, v.stripe.GetGroups()[header.GroupIndex])
 	if err != nil {
-		return err
+		return false, err
 	}
 	source, err := disks.getWritable(diskID)
 	if err != nil {
-		return err
+		return false, err
 	}
-	reader, err := openFragment(disks.files, source, location, header.FragmentIndex)
+	if _, err := verifyFragmentFile(ctx, disks.files, source, location, header.FragmentIndex); !isDamage(err) {
+		return false, err
+	}
+	corrected, err := openCorrectedFragment(disks.files, source, location, header.FragmentIndex)
 	if err != nil {
-		return err
+		return false, err
 	}
-	defer reader.file.Close()
-	return reader.verifyCells(ctx)
+	_ = corrected.file.Close()
+	return true, nil
 }
 
 // foundGroup has the headers of one group's fragments on the store's disks, by disk ID.
@@ -169,7 +175,7 @@ func (s *server) adoptGroup(ctx context.Context, view *stripeView, groupIndex in
 		if diskIDs[header.FragmentIndex] != 0 {
 			continue
 		}
-		err := view.verifyFragment(ctx, s.disks, header, diskID)
+		_, err := view.verifyFragment(ctx, s.disks, header, diskID)
 		if isDamage(err) {
 			continue
 		}

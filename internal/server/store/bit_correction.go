@@ -1,8 +1,6 @@
 package store
 
 import (
-	"context"
-
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 )
@@ -24,32 +22,20 @@ func (f correctedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return size, err
 }
 
-// openCorrectedFragment is openFragment for a file with up to one flipped bit in each cell and header section.
-// It reads the whole file twice, because only the fragment's hash proves that the corrections are right.
-func openCorrectedFragment(
-	files fileSystem, source *disk, location groupLocation, fragmentIndex int,
-) (*fragmentReader, error) {
-	opened, err := files.Open(source.getFragmentPath(location.stripeID))
+// correctBits returns a verified reader of a file with up to one flipped bit in each cell and header section.
+func correctBits(source file, location groupLocation, fragmentIndex int) (*fragmentReader, error) {
+	corrected := correctedFile{source, map[int64]byte{}}
+	if err := corrected.correctHeader(location.geometry); err != nil {
+		return nil, err
+	}
+	header, err := readMatchingHeader(corrected, location, fragmentIndex)
+	if err == nil {
+		err = corrected.correctCells(header)
+	}
 	if err != nil {
 		return nil, err
 	}
-	corrected := correctedFile{opened, map[int64]byte{}}
-	reader := &fragmentReader{file: corrected}
-	err = corrected.correctHeader(location.geometry)
-	if err == nil {
-		reader.header, err = readMatchingHeader(corrected, location, fragmentIndex)
-	}
-	if err == nil {
-		err = corrected.correctCells(reader.header)
-	}
-	if err == nil {
-		err = reader.verifyCells(context.Background())
-	}
-	if err != nil {
-		_ = opened.Close()
-		return nil, err
-	}
-	return reader, nil
+	return verifyCorrectedFile(corrected, location, fragmentIndex)
 }
 
 func (f correctedFile) correctHeader(geometry erasure.Geometry) error {
@@ -70,8 +56,7 @@ func (f correctedFile) correctHeader(geometry erasure.Geometry) error {
 func (f correctedFile) correctCells(header *erasure.Header) error {
 	buffer := make([]byte, header.Geometry.GetRow(0).CellSize)
 	for rowIndex, checksum := range header.Checksums {
-		row := header.Geometry.GetRow(rowIndex)
-		cell, offset := buffer[:row.CellSize], int64(header.Geometry.GetHeaderSize())+int64(row.FragmentOffset)
+		cell, offset := buffer[:header.Geometry.GetRow(rowIndex).CellSize], header.Geometry.GetCellOffset(rowIndex)
 		if err := readFull(f.file, cell, offset); err != nil {
 			return err
 		}

@@ -8,19 +8,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
 func TestFlippedBitAndLostFragmentAreCorrectedLocally(t *testing.T) {
-	f := newMaintenanceFixture(t)
+	t.Run("without trailers", func(t *testing.T) { testFlippedBitAndLostFragment(t, version.V3) })
+	t.Run("with trailers", func(t *testing.T) { testFlippedBitAndLostFragment(t, version.V4) })
+}
+
+func testFlippedBitAndLostFragment(t *testing.T, federationVersion uint32) {
+	f := startMaintenanceFixture(t, federationVersion)
 	stripe := f.commitStripe(threeRowSize, false)
 	geometry, err := erasure.GetStripeGeometry(stripe)
 	require.NoError(t, err)
 	stream, err := f.readRanges(stripe, storetest.ReadableName, &pb.ByteRange{Length: geometry.GetGroupSize()})
 	require.NoError(t, err)
 	expected, headerSize := f.takeImage(), geometry.GetHeaderSize()
-	lastOffset := int(geometry.GetFragmentFileSize()) - 1
+	lastOffset := int(geometry.GetBodySize()) - 1
 	for name, offsets := range map[string][]int{
 		"magic number": {0}, "generation": {31}, "hash": {50}, "prefix checksum": {erasure.HeaderPrefixSize - 1},
 		"cell checksum": {erasure.HeaderPrefixSize}, "header checksum": {headerSize - 1},
@@ -52,8 +58,9 @@ func TestDamageWithTheChecksumOfOneFlipIsNotServed(t *testing.T) {
 	damaged := []byte(image[path])
 	header, err := erasure.ParseHeader(damaged)
 	require.NoError(t, err)
-	cell := damaged[header.Geometry.GetHeaderSize():]
-	const generatorPolynomial = 0x1_05ec_76f1 // Adding it leaves the CRC32C unchanged.
+	cell := damaged[header.Geometry.GetHeaderSize():header.Geometry.GetBodySize()]
+	clear(damaged[header.Geometry.GetBodySize():]) // The trailer would correct the cell.
+	const generatorPolynomial = 0x1_05ec_76f1      // Adding it leaves the CRC32C unchanged.
 	binary.LittleEndian.PutUint64(cell, binary.LittleEndian.Uint64(cell)^generatorPolynomial)
 	cell[100] ^= 1
 	bitIndex, isFound := erasure.LocateFlippedBit(cell, header.Checksums[0])

@@ -31,11 +31,12 @@ func (r *checkReader) checkFragments(ctx context.Context, location groupLocation
 	return collectFragmentErrors(location, func(fragmentIndex int) error {
 		diskID, disks := location.group.GetFragments()[fragmentIndex].GetDiskId(), r.server.disks
 		if !r.options.GetNamesOnly() {
-			delay := r.reserveRead(diskID, location.geometry.GetFragmentFileSize(), time.Now())
+			delay := r.reserveRead(diskID, location.geometry.GetFileSize(r.server.getFragmentFormat()), time.Now())
 			if err := timing.Sleep(ctx, delay); err != nil {
 				return err
 			}
-			return r.server.verifyFragment(ctx, location, fragmentIndex)
+			_, err := r.server.verifyFragment(ctx, location, fragmentIndex)
+			return err
 		}
 		source, err := disks.getReadable(diskID)
 		if err == nil {

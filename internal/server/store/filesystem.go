@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/fedstore/fedstore/internal/base/pagecache"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 )
 
@@ -19,6 +20,8 @@ type fileSystem interface {
 	Create(path string) (file, error)
 	// Open opens a file for reading.
 	Open(path string) (file, error)
+	// OpenForUpdate opens an existing file for reading and writing.
+	OpenForUpdate(path string) (file, error)
 	Remove(path string) error
 	Rename(oldPath, newPath string) error
 	// Link gives a file a second name, and fails if newPath exists.
@@ -38,6 +41,7 @@ type file interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	pagecache.File
 	// Preallocate reserves space if it can, which makes writes cheaper and the file contiguous.
 	Preallocate(size int64)
 	// StartWrite writes the concatenation of cells, which must not change until wait has returned.
@@ -84,6 +88,8 @@ func openFile(path string, flags int) (file, error) {
 func (osFileSystem) Create(path string) (file, error) {
 	return openFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 }
+
+func (osFileSystem) OpenForUpdate(path string) (file, error) { return openFile(path, os.O_RDWR) }
 
 func (osFileSystem) Open(path string) (file, error)        { return openFile(path, os.O_RDONLY) }
 func (osFileSystem) Remove(path string) error              { return os.Remove(path) }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,6 +71,12 @@ func startFixture(t *testing.T, prepare func(*server) func(context.Context) erro
 	f.dialer = f.federation.NewDialer(testWriter)
 	f.waitUntil(func(*storetest.State) bool { return f.server.isReady() })
 	return f
+}
+
+func (f *fixture) activateVersion(federationVersion uint32) {
+	directory := proto.CloneOf(f.server.trust.GetDirectory())
+	directory.Version, directory.FederationVersion = directory.Version+1, federationVersion
+	f.server.trust.Update(directory)
 }
 
 func (f *fixture) waitUntil(condition func(*storetest.State) bool) {
@@ -151,6 +158,21 @@ type faultFileSystem struct {
 	failure   error
 	// unsynced has the files and directories that have changed since their last sync.
 	unsynced map[string]bool
+	// evictsPages enables evictions from the page cache, which are otherwise skipped as syncs are.
+	evictsPages atomic.Bool
+}
+
+// cachedFile hides its descriptor from package pagecache.
+type cachedFile struct{ file }
+
+func (cachedFile) Fd() uintptr { return ^uintptr(0) }
+
+func (s *faultFileSystem) Open(path string) (file, error) {
+	opened, err := s.osFileSystem.Open(path)
+	if err != nil || s.evictsPages.Load() {
+		return opened, err
+	}
+	return cachedFile{opened}, nil
 }
 
 func (s *faultFileSystem) failOperation(number int, failure error) {

@@ -25,9 +25,9 @@ type groupLocation struct {
 }
 
 // newHeader returns the header of one of the group's fragments, without hash and checksums.
-func (l groupLocation) newHeader(fragmentIndex int) *erasure.Header {
+func (l groupLocation) newHeader(fragmentIndex int, format erasure.FragmentFormat) *erasure.Header {
 	return &erasure.Header{
-		StripeID: l.stripeID, Generation: l.group.GetGeneration(),
+		Format: format, StripeID: l.stripeID, Generation: l.group.GetGeneration(),
 		GroupIndex: l.groupIndex, FragmentIndex: fragmentIndex, Geometry: l.geometry,
 	}
 }
@@ -44,7 +44,8 @@ func readFull(source file, buffer []byte, offset int64) error {
 	return err
 }
 
-// readHeaderPrefix identifies the fragment at path. The error wraps fs.ErrNotExist if there is none.
+// readHeaderPrefix identifies the fragment at path, from its trailer if its first sector is bad. The error wraps
+// fs.ErrNotExist if there is none.
 func readHeaderPrefix(files fileSystem, path string) (*erasure.Header, error) {
 	source, err := files.Open(path)
 	if err != nil {
@@ -52,20 +53,37 @@ func readHeaderPrefix(files fileSystem, path string) (*erasure.Header, error) {
 	}
 	defer source.Close()
 	encoded := make([]byte, erasure.HeaderPrefixSize)
-	if err := readFull(source, encoded, 0); err != nil {
-		return nil, err
+	var header *erasure.Header
+	if err = readFull(source, encoded, 0); err == nil {
+		header, err = erasure.ParseHeaderPrefix(encoded)
 	}
-	return erasure.ParseHeaderPrefix(encoded)
+	if !isDamage(err) {
+		return header, err
+	}
+	info, recoveryError := files.Stat(path)
+	if recoveryError == nil {
+		header, recoveryError = recoverHeaderPrefix(source, info.Size())
+	}
+	if recoveryError == nil || isResourceError(recoveryError) {
+		return header, recoveryError
+	}
+	return nil, err
 }
 
 // statFragment returns Corrupt if the disk's file of the stripe is too short for a fragment of location.
 func statFragment(files fileSystem, source *disk, location groupLocation) (fs.FileInfo, error) {
 	info, err := files.Stat(source.getFragmentPath(location.stripeID))
-	if expected := int64(location.geometry.GetFragmentFileSize()); err == nil && info.Size() < expected {
-		return nil, errcode.New(errcode.Corrupt, "fragment is truncated: expected %d bytes, actual %d",
-			expected, info.Size())
+	if err != nil {
+		return nil, err
 	}
-	return info, err
+	return info, checkFileSize(info, location.geometry.GetBodySize())
+}
+
+func checkFileSize(info fs.FileInfo, minSize uint64) error {
+	if uint64(info.Size()) < minSize {
+		return errcode.New(errcode.Corrupt, "fragment is truncated: expected %d bytes, actual %d", minSize, info.Size())
+	}
+	return nil
 }
 
 // fragmentReader reads the cells of a complete fragment.
@@ -114,8 +132,7 @@ func readMatchingHeader(source file, location groupLocation, fragmentIndex int) 
 
 // readCell fills cell, which has the row's cell size, and verifies its checksum.
 func (r *fragmentReader) readCell(rowIndex int, cell []byte) error {
-	geometry := r.header.Geometry
-	if err := readFull(r.file, cell, int64(geometry.GetHeaderSize())+int64(geometry.GetRow(rowIndex).FragmentOffset)); err != nil {
+	if err := readFull(r.file, cell, r.header.Geometry.GetCellOffset(rowIndex)); err != nil {
 		return err
 	}
 	if expected, actual := r.header.Checksums[rowIndex], erasure.GetChecksum(cell); expected != actual {
@@ -124,8 +141,9 @@ func (r *fragmentReader) readCell(rowIndex int, cell []byte) error {
 	return nil
 }
 
-// verifyCells reads every cell, and compares their hash with the header's.
-func (r *fragmentReader) verifyCells(ctx context.Context) error {
+// verifyCells reads every cell, and compares their hash with the header's. It adds them to cellParity, which
+// may be nil.
+func (r *fragmentReader) verifyCells(ctx context.Context, cellParity erasure.FileParity) error {
 	geometry, hasher := r.header.Geometry, content.NewHasher()
 	buffer := make([]byte, geometry.GetRow(0).CellSize)
 	for rowIndex := range geometry.GetRowCount() {
@@ -137,6 +155,9 @@ func (r *fragmentReader) verifyCells(ctx context.Context) error {
 			return err
 		}
 		_, _ = hasher.Write(cell) // never fails
+		if cellParity != nil {
+			cellParity.AddBytes(cell, geometry.GetCellOffset(rowIndex))
+		}
 	}
 	if actual := hasher.Sum(); actual != r.header.Hash {
 		return errcode.New(errcode.Corrupt, "cells have hash %x, expected %x", actual, r.header.Hash)
@@ -154,6 +175,8 @@ type fragmentWriter struct {
 	path   string
 	header *erasure.Header
 	file   file
+	// cellParity is nil unless the writer has created a file that gets a trailer.
+	cellParity erasure.FileParity
 	// isRetained means that an earlier upload of the same generation left the fragment intact. It may
 	// have been acknowledged, so it is synced but never written or removed.
 	isRetained bool
@@ -183,27 +206,44 @@ func (w *fragmentWriter) createFile() error {
 	}
 	if err == nil {
 		if geometry := w.header.Geometry; geometry.HasAlignedCells() {
-			w.file.Preallocate(int64(geometry.GetFragmentFileSize()))
+			w.file.Preallocate(int64(geometry.GetFileSize(w.header.Format)))
+		}
+		if w.header.Format == erasure.FragmentFormatWithTrailer {
+			w.cellParity = make(erasure.FileParity, w.header.Geometry.GetParitySize())
 		}
 		_, err = w.file.WriteAt(w.header.Encode(), 0)
 	}
 	return w.recordError(err)
 }
 
+// addCell takes the cell of each row in order, for the header and the trailer.
+func (w *fragmentWriter) addCell(rowIndex int, cell []byte) {
+	w.header.Checksums = append(w.header.Checksums, erasure.GetChecksum(cell))
+	if w.cellParity != nil {
+		w.cellParity.AddBytes(cell, w.header.Geometry.GetCellOffset(rowIndex))
+	}
+}
+
 // startWrite writes the cells of consecutive rows, as file.StartWrite does.
 func (w *fragmentWriter) startWrite(firstRow int, cells [][]byte) (wait func() error) {
-	geometry := w.header.Geometry
-	waitForFile := w.file.StartWrite(cells, int64(geometry.GetHeaderSize())+int64(geometry.GetRow(firstRow).FragmentOffset))
+	waitForFile := w.file.StartWrite(cells, w.header.Geometry.GetCellOffset(firstRow))
 	return func() error { return w.recordError(waitForFile()) }
 }
 
-// finishFragment completes the header, and makes the file and its name durable.
+// finishFragment writes the trailer, completes the header, and makes the file and its name durable.
 func (w *fragmentWriter) finishFragment(hash content.Hash) error {
 	if w.isRetained && hash != w.header.Hash {
 		return errcode.New(errcode.Conflict, "fragment %d of generation %d is stored with hash %x, but was uploaded again with hash %x",
 			w.header.FragmentIndex, w.header.Generation, w.header.Hash, hash)
 	}
 	if !w.isRetained {
+		w.header.Hash = hash
+		if w.cellParity != nil {
+			trailer := w.header.EncodeTrailer(w.cellParity)
+			if _, err := w.file.WriteAt(trailer, int64(w.header.Geometry.GetBodySize())); err != nil {
+				return w.recordError(err)
+			}
+		}
 		// An image of the disk must not have a complete header without the cells. The file's size does
 		// not show that they are missing, if it is preallocated or reaches the disk before the data.
 		if !w.isReplacing {
@@ -211,7 +251,6 @@ func (w *fragmentWriter) finishFragment(hash content.Hash) error {
 				return w.recordError(err)
 			}
 		}
-		w.header.Hash = hash
 		if _, err := w.file.WriteAt(w.header.Encode(), 0); err != nil {
 			return w.recordError(err)
 		}

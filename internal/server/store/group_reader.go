@@ -25,7 +25,8 @@ func putRowBuffer(geometry erasure.Geometry, buffer *[]byte) {
 }
 
 // groupReader reads a group stream from its fragments. It touches only the cells that it is asked
-// for, and rebuilds one unreadable cell per row from the others. In a row with more, it corrects flipped bits.
+// for, and rebuilds one unreadable cell per row from the others. In a row with more, it corrects bad sectors and
+// flipped bits inside their files.
 type groupReader struct {
 	disks    *diskSet
 	location groupLocation
@@ -37,7 +38,7 @@ type groupReader struct {
 	// isBeyondParity is set when a row has lost two cells, unless only the absence of disks, which the core knows,
 	// caused that.
 	isBeyondParity bool
-	// attemptedCorrections has a bit for each fragment that correctFlippedBits has read.
+	// attemptedCorrections has a bit for each fragment that correctNextFragment has read.
 	attemptedCorrections uint32
 	// buffer holds the cells of row rowIndex that are set in verifiedCells.
 	buffer        *[]byte
@@ -72,17 +73,17 @@ func (r *groupReader) readRange(offset, end uint64) ([]byte, error) {
 // getCell returns one verified cell, read or rebuilt. It is valid until a call for another row.
 func (r *groupReader) getCell(rowIndex, fragmentIndex int) ([]byte, error) {
 	cell, err := r.decodeCell(rowIndex, fragmentIndex)
-	for err != nil && r.correctFlippedBits() {
+	for err != nil && r.correctNextFragment() {
 		r.isBeyondParity = false
 		cell, err = r.decodeCell(rowIndex, fragmentIndex)
 	}
 	return cell, err
 }
 
-// correctFlippedBits reports whether it has replaced the reader of one more corrupt fragment with a corrected one.
-func (r *groupReader) correctFlippedBits() bool {
+// correctNextFragment reports whether it has replaced the reader of one more damaged fragment with a corrected one.
+func (r *groupReader) correctNextFragment() bool {
 	for fragmentIndex, damage := range r.damage {
-		if errcode.Get(damage) != errcode.Corrupt || r.attemptedCorrections&(1<<fragmentIndex) != 0 {
+		if !isDamage(damage) || r.attemptedCorrections&(1<<fragmentIndex) != 0 {
 			continue
 		}
 		r.attemptedCorrections |= 1 << fragmentIndex

@@ -59,7 +59,7 @@ func newLazyGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, l
 		}
 		writer.fragments = append(writer.fragments, &fragmentWriter{
 			disks: disks, lock: view.lock, disk: target, diskID: fragment.GetDiskId(),
-			path: target.getFragmentPath(location.stripeID), header: location.newHeader(fragmentIndex),
+			path: target.getFragmentPath(location.stripeID), header: location.newHeader(fragmentIndex, view.fragmentFormat),
 		})
 	}
 	// Every removal is durable before another position of the stripe is written.
@@ -156,10 +156,10 @@ func (w *groupWriter) resolveExistingFile(ctx context.Context, fragment *fragmen
 	}
 	var existing *fragmentReader
 	if err == nil {
-		existing, err = openFragment(files, fragment.disk, w.location, fragment.header.FragmentIndex)
+		existing, err = openFragment(uncachedFileSystem{files}, fragment.disk, w.location, fragment.header.FragmentIndex)
 	}
 	if errcode.Get(err) == errcode.Corrupt && view.getCommitted() != nil {
-		// With a flipped bit in its header, the file may still be a source of its own replacement.
+		// With damage in its header, the file may still be a source of its own replacement.
 		corrected, failure := openCorrectedFragment(files, fragment.disk, w.location, fragment.header.FragmentIndex)
 		if failure == nil {
 			_ = corrected.file.Close()
@@ -186,7 +186,7 @@ func (w *groupWriter) resolveExistingFile(ctx context.Context, fragment *fragmen
 	case err != nil:
 		return errcode.New(errcode.Unavailable, "identify %q: %w", fragment.path, err)
 	case existing.header.Generation == fragment.header.Generation:
-		if err = existing.verifyCells(ctx); err == nil {
+		if _, err = existing.verifyFile(ctx); err == nil {
 			fragment.file, fragment.header, fragment.isRetained = existing.file, existing.header, true
 			return nil
 		}
@@ -218,8 +218,8 @@ func (w *groupWriter) writeRow(rowIndex int, cells []byte) error {
 	batch := w.batch
 	copy(batch.getCells(rowIndex, w.location.geometry.GetDataFragmentCount(), 1), w.encoder.AddRow(cells))
 	for _, fragment := range w.fragments {
-		if header := fragment.header; !fragment.isRetained {
-			header.Checksums = append(header.Checksums, erasure.GetChecksum(batch.getCells(rowIndex, header.FragmentIndex, 1)))
+		if !fragment.isRetained {
+			fragment.addCell(rowIndex, batch.getCells(rowIndex, fragment.header.FragmentIndex, 1))
 		}
 	}
 	if rowIndex+1 < batch.endRow {

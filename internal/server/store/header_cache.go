@@ -71,11 +71,14 @@ func (c *headerCache) checkFragment(
 	}
 	fingerprint = getFingerprint(info, location, fragmentIndex)
 	if _, isCached := slices.BinarySearch(c.previous, fingerprint); !isCached {
-		reader, err := openFragment(files, source, location, fragmentIndex)
+		reader, err := openFragment(uncachedFileSystem{files}, source, location, fragmentIndex)
 		if err != nil {
 			return 0, err
 		}
 		_ = reader.file.Close()
+		if err := checkFileSize(info, location.geometry.GetFileSize(reader.header.Format)); err != nil {
+			return 0, err
+		}
 	}
 	return fingerprint, nil
 }

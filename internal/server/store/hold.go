@@ -106,12 +106,20 @@ func (f heldFileSystem) runIfHeld(path string, change func() error) error {
 	return fmt.Errorf("%q is on no disk of the store: %w", path, fs.ErrNotExist)
 }
 
-func (f heldFileSystem) Create(path string) (created file, err error) {
+func (f heldFileSystem) openIfHeld(path string, open func(string) (file, error)) (opened file, err error) {
 	err = f.runIfHeld(path, func() (err error) {
-		created, err = f.fileSystem.Create(path)
+		opened, err = open(path)
 		return err
 	})
-	return created, err
+	return opened, err
+}
+
+func (f heldFileSystem) Create(path string) (file, error) {
+	return f.openIfHeld(path, f.fileSystem.Create)
+}
+
+func (f heldFileSystem) OpenForUpdate(path string) (file, error) {
+	return f.openIfHeld(path, f.fileSystem.OpenForUpdate)
 }
 
 func (f heldFileSystem) Remove(path string) error {

@@ -163,7 +163,8 @@ func (s *server) listNames(
 // verifyGroup reads the fragments of location concurrently, and returns each one's error.
 func (s *server) verifyGroup(ctx context.Context, location groupLocation) []error {
 	return collectFragmentErrors(location, func(fragmentIndex int) error {
-		return s.verifyFragment(ctx, location, fragmentIndex)
+		_, err := s.verifyFragment(ctx, location, fragmentIndex)
+		return err
 	})
 }
 
@@ -179,20 +180,15 @@ func collectFragmentErrors(location groupLocation, check func(fragmentIndex int)
 }
 
 // verifyFragment reads one fragment of location. The error is Unavailable if its disk has failed.
-func (s *server) verifyFragment(ctx context.Context, location groupLocation, fragmentIndex int) error {
+func (s *server) verifyFragment(ctx context.Context, location groupLocation, fragmentIndex int) (*verifiedFragment, error) {
 	diskID := location.group.GetFragments()[fragmentIndex].GetDiskId()
 	source, err := s.disks.getReadable(diskID)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	_, err = callDisk(ctx, s.disks, diskID, func() (any, error) {
-		reader, err := openFragment(s.disks.files, source, location, fragmentIndex)
-		if err != nil {
-			return nil, err
-		}
-		defer reader.file.Close()
-		return nil, reader.verifyCells(ctx)
+	verified, err := callDisk(ctx, s.disks, diskID, func() (*verifiedFragment, error) {
+		return verifyFragmentFile(ctx, s.disks.files, source, location, fragmentIndex)
 	})
 	s.disks.problems.addIfResourceError(err)
-	return err
+	return verified, err
 }

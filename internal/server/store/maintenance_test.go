@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
@@ -48,6 +49,10 @@ func (c *damageCounter) ReportDamage(ctx context.Context, _ *pb.ReportDamageRequ
 }
 
 func newMaintenanceFixture(t *testing.T) *maintenanceFixture {
+	return startMaintenanceFixture(t, version.Supported)
+}
+
+func startMaintenanceFixture(t *testing.T, federationVersion uint32) *maintenanceFixture {
 	t.Parallel()
 	f := &maintenanceFixture{system: &operationFileSystem{}, damage: &damageCounter{}}
 	f.fixture = startFixture(t, func(s *server) func(context.Context) error {
@@ -55,6 +60,7 @@ func newMaintenanceFixture(t *testing.T) *maintenanceFixture {
 		s.disks.files, s.repair = f.system, f.damage
 		return s.runWithoutMaintenance
 	})
+	f.activateVersion(federationVersion)
 	f.core.Update(func(state *storetest.State) { state.ListsStoreGroups = true })
 	return f
 }
@@ -185,8 +191,12 @@ func (f *maintenanceFixture) failEachOperation(initial, expected diskImage, expe
 	f.Logf("%d operations", len(operations))
 }
 
+// flipLastBit damages the last cell of an intact fragment file.
 func flipLastBit(data string) string {
-	return data[:len(data)-1] + string([]byte{data[len(data)-1] ^ 1})
+	damaged := []byte(data)
+	header, _ := erasure.ParseHeaderPrefix(damaged)
+	damaged[header.Geometry.GetBodySize()-1] ^= 1
+	return string(damaged)
 }
 
 // markIncomplete returns the fragment as it was just before its final header was written.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // operation is one call of the file system: the occurrence-th of its kind on its path.
@@ -19,6 +20,8 @@ type operation struct {
 // Concurrent calls do not change which ones those are.
 type operationFileSystem struct {
 	fileSystem
+	// usage, if set, replaces that of every disk.
+	usage      atomic.Pointer[deviceUsage]
 	mutex      sync.Mutex
 	operations []operation
 	getFailure func(operation) error
@@ -77,6 +80,17 @@ func (s *operationFileSystem) Create(path string) (file, error) {
 
 func (s *operationFileSystem) Open(path string) (file, error) {
 	return s.openFile("open", path, s.fileSystem.Open)
+}
+
+func (s *operationFileSystem) OpenForUpdate(path string) (file, error) {
+	return s.openFile("open for update", path, s.fileSystem.OpenForUpdate)
+}
+
+func (s *operationFileSystem) GetUsage(path string) (deviceUsage, error) {
+	if usage := s.usage.Load(); usage != nil {
+		return *usage, nil
+	}
+	return s.fileSystem.GetUsage(path)
 }
 
 func (s *operationFileSystem) ListNames(path string) ([]string, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/format/erasure"
 )
 
 const (
@@ -36,6 +37,8 @@ type scrubState struct {
 	LastStripeID uint64 `json:"last_stripe_id"`
 	// LastEnd is that of the last complete pass.
 	LastEnd time.Time `json:"last_end"`
+	// AddsTrailers is set if new fragments had trailers when the pass started, so that it upgrades every file.
+	AddsTrailers bool `json:"adds_trailers,omitempty"`
 }
 
 // scrubSchedule has the state of each disk's scrub.
@@ -139,9 +142,10 @@ func (s *server) runScrubs(ctx context.Context) {
 // scrubDiskIfDue continues the disk's pass, or starts one. After an error the pass resumes where it stopped.
 func (s *server) scrubDiskIfDue(ctx context.Context, diskID uint64) error {
 	state := s.scrubs.getStates()[diskID]
+	age, addsTrailers := time.Since(state.PassStart.Round(0)), s.getFragmentFormat() == erasure.FragmentFormatWithTrailer
 	// A start in the future was recorded with a wrong clock.
-	if age := time.Since(state.PassStart.Round(0)); age < 0 || !state.IsRunning && age >= s.scrubs.interval {
-		state = scrubState{PassStart: time.Now(), IsRunning: true, LastEnd: state.LastEnd}
+	if age < 0 || !state.IsRunning && (age >= s.scrubs.interval || addsTrailers && !state.AddsTrailers) {
+		state = scrubState{PassStart: time.Now(), IsRunning: true, LastEnd: state.LastEnd, AddsTrailers: addsTrailers}
 	}
 	for state.IsRunning {
 		s.scrubs.setState(diskID, state)
@@ -185,8 +189,9 @@ func (s *server) scrubFragment(ctx context.Context, diskID uint64, group *pb.Sto
 	}
 	start := time.Now()
 	location, err := newGroupLocation(group.GetStripe(), int(group.GetGroupIndex()), group.GetGroup())
+	var verified *verifiedFragment
 	if err == nil {
-		err = s.verifyFragment(ctx, location, fragmentIndex)
+		verified, err = s.verifyFragment(ctx, location, fragmentIndex)
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -199,13 +204,19 @@ func (s *server) scrubFragment(ctx context.Context, diskID uint64, group *pb.Sto
 		if !isDone && (ctx.Err() != nil || !s.corrections.addRetry(stripeID, failure)) {
 			return err
 		}
+		// After a transient error, the correction has left the file in its format.
+		if verified, err := s.verifyFragment(ctx, location, fragmentIndex); err == nil {
+			s.upgradeFragment(ctx, diskID, verified)
+		}
 	case err != nil:
 		if s.corrections.addRetry(stripeID, err) {
 			return nil
 		}
 		return err
+	default:
+		s.upgradeFragment(ctx, diskID, verified)
 	}
-	size := float64(location.geometry.GetFragmentFileSize())
+	size := float64(location.geometry.GetFileSize(s.getFragmentFormat()))
 	s.metrics.scrubbedBytes.Add(size)
 	return timing.Sleep(ctx, time.Duration(size/bytesPerSecond*float64(time.Second))-time.Since(start))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
@@ -28,6 +29,7 @@ func requireCode(t require.TestingT, expected errcode.Code, err error) {
 
 func TestAcknowledgementCoversSyncedFiles(t *testing.T) {
 	f := newFixture(t)
+	f.activateVersion(version.V4)
 	const rowSize = 6 * erasure.MaxCellSize
 	// From 16 rows on, the cells are page-aligned. Those of the last row have 1, 4096 or 65536 bytes.
 	for _, payloadSize := range []uint64{1, rowSize - 1, rowSize, rowSize + 1, 15 * rowSize, 15*rowSize + 1, 17*rowSize + 6*4096, 40 * rowSize} {
@@ -43,8 +45,8 @@ func TestAcknowledgementCoversSyncedFiles(t *testing.T) {
 		for fragmentIndex, fragment := range acknowledgement.Fragments {
 			stored, err := os.ReadFile(f.getFragmentPath(stripe, fragmentIndex))
 			require.NoError(t, err)
-			require.EqualValues(t, geometry.GetFragmentFileSize(), len(stored))
-			require.Equal(t, content.Sum(stored[geometry.GetHeaderSize():]), content.Hash(fragment.Hash))
+			require.EqualValues(t, geometry.GetFileSize(erasure.FragmentFormatWithTrailer), len(stored))
+			require.Equal(t, content.Sum(stored[geometry.GetHeaderSize():geometry.GetBodySize()]), content.Hash(fragment.Hash))
 		}
 		f.requireReadable(stripe, stream)
 	}

@@ -30,6 +30,8 @@ type stripeView struct {
 	// may be nil, and they have the same group index.
 	current, pending *pb.GroupPlacement
 	restores         []*pb.MetadataRestore
+	// fragmentFormat is that of the files that are written from this view.
+	fragmentFormat erasure.FragmentFormat
 	// lock is set by a caller that changes the stripe's files, and holds it.
 	lock *stripeLock
 	// isQueued is set by a caller that has the stripe from the core's list of deletions.
@@ -106,6 +108,7 @@ func (s *server) requestView(ctx context.Context, request *pb.GetStripeRequest) 
 	}
 	s.raiseMinLogIndex(response.GetLogIndex())
 	view := &stripeView{stripeID: stripeID, logIndex: response.GetLogIndex(), stripe: response.GetStripe(), writer: response.GetWriter(), restores: response.GetRestores()}
+	view.fragmentFormat = s.getFragmentFormat()
 	if len(response.SiblingStores) > 0 {
 		view.refuseSiblingGroups = func(ctx context.Context, groupIndex int) error {
 			return s.refuseSiblingGroups(ctx, response.SiblingStores, stripeID, groupIndex)

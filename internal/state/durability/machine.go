@@ -130,6 +130,8 @@ func (t *transaction) executeCommand(command *pb.DurabilityCommand) error {
 		return t.narrowRegion(command.NarrowRegion)
 	case *pb.DurabilityCommand_SummarizeStripes:
 		return t.summarizeStripes()
+	case *pb.DurabilityCommand_ChargeTrailers:
+		return t.chargeTrailers()
 	case *pb.DurabilityCommand_ChangeDisk:
 		return t.changeDisk(command.ChangeDisk)
 	case *pb.DurabilityCommand_UpdateCopies:
@@ -174,6 +176,7 @@ func beginTransaction(tx kv.Writer, entry kv.LogEntry) (*transaction, error) {
 		return nil, err
 	}
 	table.IsFenced, table.Usages = entry.Version >= version.V3, header.LayoutUsages
+	table.HasV4Rules = entry.Version >= version.V4
 	return &transaction{tx: tx, entry: entry, header: header, table: table, changedSites: map[string]bool{}, result: &pb.DurabilityResult{}}, nil
 }
 

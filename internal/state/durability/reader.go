@@ -45,6 +45,7 @@ func LoadSiteTable(reader kv.Reader) (*SiteTable, error) {
 	}
 	table := placement.NewTable(sites)
 	table.IsFenced, table.Usages = header.FormatVersion >= GetFormatVersion(version.V3), header.LayoutUsages
+	table.HasV4Rules = header.FormatVersion >= GetFormatVersion(version.V4)
 	return table, nil
 }
 

@@ -98,7 +98,7 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 			CollectionId: proposal.CollectionId, Region: proposal.Region, CollectionRegion: proposal.CollectionRegion,
 			Layout: proposal.Layout, PayloadSize: proposal.PayloadSize, PublisherId: caller.publisherID, SessionId: caller.sessionID,
 			KeyId: proposal.KeyId, IsCompacted: command.Purpose == pb.SessionPurpose_SESSION_PURPOSE_COMPACTION,
-			CountsAllocatedBytes: proposal.CountsAllocatedBytes,
+			CountsAllocatedBytes: proposal.CountsAllocatedBytes, CountsTrailers: t.table.CountsTrailers(proposal),
 		}
 		if err := addKeyUsage(t.header, stripes[i], 1); err != nil {
 			return err

@@ -67,6 +67,7 @@ func (p *Planner) planStripe(stripe *pb.Stripe) (layoutChoice, error) {
 	if err := checkRegion(p.Table, stripe); err != nil {
 		return layoutChoice{}, err
 	}
+	stripe.CountsTrailers = p.Table.CountsTrailers(stripe)
 	var best layoutChoice
 	groupCountLimit := getMaxGroupCount(p.Table, stripe)
 	for dataFragmentCount := maxDataFragmentCount; dataFragmentCount >= 1; dataFragmentCount-- {
@@ -114,7 +115,7 @@ func (p *Planner) planStripe(stripe *pb.Stripe) (layoutChoice, error) {
 
 func (p *Planner) planGroup(target candidate, choice layoutChoice) *pb.Group {
 	diskIDs := make([]uint64, choice.layout.DataFragmentCount+1)
-	p.assignDisks(target.store, diskIDs, nil, choice.fragmentBytes)
+	p.assignDisks(target, diskIDs, nil, choice.fragmentBytes)
 	return newGroup(target, diskIDs)
 }
 
@@ -136,6 +137,7 @@ func newLayoutChoice(stripe *pb.Stripe, groupCount, dataFragmentCount int) (layo
 	layout := &pb.Layout{DataGroupCount: uint32(groupCount - ParityGroupCount), DataFragmentCount: uint32(dataFragmentCount)}
 	fragmentBytes, err := GetFragmentBytes(&pb.Stripe{
 		Layout: layout, PayloadSize: stripe.PayloadSize, CountsAllocatedBytes: stripe.CountsAllocatedBytes,
+		CountsTrailers: stripe.CountsTrailers,
 	})
 	return layoutChoice{layout: layout, fragmentBytes: fragmentBytes}, err
 }
@@ -192,7 +194,7 @@ func (p *Planner) selectWidestLayout(stripe *pb.Stripe, groupCountLimit, dataFra
 // countTargetSites returns the number of sites that have the disks and a significant pledge for the groups of
 // stripe. It includes those that are only down or full at present, because a layout outlasts that.
 func countTargetSites(table *Table, stripe *pb.Stripe, usage *pb.LayoutUsage) int {
-	rooms := slices.DeleteFunc(listSiteRooms(table), func(room siteRoom) bool { return !isInRegion(room.site, stripe) })
+	rooms := slices.DeleteFunc(listSiteRooms(table, usage), func(room siteRoom) bool { return !isInRegion(room.site, stripe) })
 	return len(newDemand(usage, rooms).significantIndexes)
 }
 
@@ -300,22 +302,29 @@ func measureStore(store *pb.StorageStore, fragmentBytes uint64) (usableCount int
 }
 
 // assignDisks replaces the zeros in diskIDs with the least full usable disks of store that are in
-// neither diskIDs nor excludedIDs. It reports whether there were enough.
-func (p *Planner) assignDisks(store *pb.StorageStore, diskIDs, excludedIDs []uint64, fragmentBytes uint64) bool {
+// neither diskIDs nor excludedIDs. It reports whether there were enough. A disk comes first if the store's room for
+// groups depends on its being part of each.
+func (p *Planner) assignDisks(target candidate, diskIDs, excludedIDs []uint64, fragmentBytes uint64) bool {
 	type scoredDisk struct {
 		id           uint64
 		failureCount int
+		// surplusBytes is the disk's room beyond the getRoomPerFragment that is left after this group.
+		surplusBytes uint64
 		score        float64
 	}
+	store := target.store
+	roomPerFragment := getRoomPerFragment(store, p.Table.getMaxFragmentCount(target.site, len(diskIDs)), fragmentBytes)
 	disks := make([]scoredDisk, 0, len(store.Disks))
 	for _, disk := range store.Disks {
 		if canStore(disk, fragmentBytes) && !slices.Contains(diskIDs, disk.Id) && !slices.Contains(excludedIDs, disk.Id) {
 			score := p.getScore(disk.UsedBytes, fragmentBytes, disk.CapacityBytes)
-			disks = append(disks, scoredDisk{disk.Id, p.countDiskFailures(disk.Id), score})
+			surplusBytes := max(getDiskRoom(disk, fragmentBytes)+fragmentBytes, roomPerFragment) - roomPerFragment
+			disks = append(disks, scoredDisk{disk.Id, p.countDiskFailures(disk.Id), surplusBytes, score})
 		}
 	}
 	slices.SortFunc(disks, func(a, b scoredDisk) int {
-		return cmp.Or(cmp.Compare(a.failureCount, b.failureCount), cmp.Compare(a.score, b.score))
+		return cmp.Or(cmp.Compare(a.failureCount, b.failureCount), cmp.Compare(b.surplusBytes, a.surplusBytes),
+			cmp.Compare(a.score, b.score))
 	})
 	for i := range diskIDs {
 		if diskIDs[i] == 0 {

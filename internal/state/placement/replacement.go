@@ -38,7 +38,7 @@ func (p *Planner) ListReplacements(stripe *pb.Stripe, groupIndex int, fragmentBy
 		for _, store := range stores {
 			diskIDs, excludedIDs := listHeldDisks(site, store, placements, fragmentBytes)
 			target, ok := p.newReplacement(stripe, groupIndex, site, store, fragmentBytes*uint64(fragmentCount))
-			if ok && p.assignDisks(store, diskIDs, excludedIDs, fragmentBytes) {
+			if ok && p.assignDisks(target, diskIDs, excludedIDs, fragmentBytes) {
 				target.penalty += failurePenalty * p.CountStoreFailures(site.Name, store.Name)
 				if site.Name != stripe.Groups[groupIndex].Site && HasRemovedFragment(p.Table, stripe, groupIndex, site.Name) {
 					target.penalty += removedFragmentPenalty
@@ -124,7 +124,7 @@ func (p *Planner) PlanLocalMove(stripe *pb.Stripe, groupIndex int, fragmentBytes
 			diskIDs[i] = fragment.DiskId
 		}
 	}
-	if !p.assignDisks(target.store, diskIDs, excludedIDs, fragmentBytes) {
+	if !p.assignDisks(target, diskIDs, excludedIDs, fragmentBytes) {
 		return nil
 	}
 	return newGroup(target, diskIDs)

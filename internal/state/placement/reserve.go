@@ -28,11 +28,11 @@ func CheckRepairRoom(table *Table, stripe *pb.Stripe) error {
 		return err
 	}
 	usage := newLayoutUsage(stripe, stripe.Layout, fragmentBytes)
-	return cmp.Or(checkRegionRoom(table, stripe, fragmentBytes), checkLayoutRoom(table, usage))
+	return cmp.Or(checkRegionRoom(table, stripe, usage), checkLayoutRoom(table, usage))
 }
 
-func checkRegionRoom(table *Table, stripe *pb.Stripe, fragmentBytes uint64) error {
-	capacities := listCapacities(table, stripe)
+func checkRegionRoom(table *Table, stripe *pb.Stripe, usage *pb.LayoutUsage) error {
+	capacities := listCapacities(table, stripe, usage)
 	if len(capacities) <= minGroupCount {
 		return nil
 	}
@@ -45,7 +45,7 @@ func checkRegionRoom(table *Table, stripe *pb.Stripe, fragmentBytes uint64) erro
 	// Narrower stripes have more legal sites, so it is safe to count all bytes at the greatest width.
 	groupCount := max(len(stripe.Groups), getMaxGroupCount(table, stripe))
 	negligibleBytes := capacities[len(capacities)-minGroupCount] / negligibleShareDivisor
-	groupBytes := float64(GetGroupBytes(stripe.Groups[0], fragmentBytes))
+	groupBytes := float64(GetGroupBytes(stripe.Groups[0], usage.GroupBytes/uint64(usage.FragmentCount)))
 	for lostCount := ParityGroupCount; lostCount > 0; lostCount-- {
 		survivors := capacities[:len(capacities)-lostCount]
 		if groupCount == minGroupCount && getBytesPerPosition(survivors, groupCount) <= negligibleBytes {
@@ -56,9 +56,9 @@ func checkRegionRoom(table *Table, stripe *pb.Stripe, fragmentBytes uint64) erro
 		}
 		if limit := float64(groupCount) * getBytesPerPosition(survivors, groupCount); usedBytes > limit {
 			return newRefusal("too few pledged bytes in region %q: it would hold %s, but only %s could be repaired "+
-				"after the loss of its %d largest sites, since a site takes one group of a stripe; "+
-				"raise the smaller pledges",
-				stripe.Region, humanize.IBytes(uint64(usedBytes)), humanize.IBytes(uint64(limit)), lostCount)
+				"after the loss of its %d largest sites, since a site takes one group of a stripe; %s",
+				stripe.Region, humanize.IBytes(uint64(usedBytes)), humanize.IBytes(uint64(limit)), lostCount,
+				describeRemedy(table, stripe, "raise the smaller pledges"))
 		}
 		break
 	}

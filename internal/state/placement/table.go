@@ -20,6 +20,8 @@ type Table struct {
 	MayUseRepairRoom bool
 	// IsFenced selects the rules of version.V3.
 	IsFenced bool
+	// HasV4Rules selects the rules of version.V4: room is counted in whole groups, and new stripes count trailers.
+	HasV4Rules bool
 	// Usages is pb.DurabilityHeader.LayoutUsages.
 	Usages []*pb.LayoutUsage
 }

@@ -49,11 +49,11 @@ type siteRoom struct {
 	diskCount int
 }
 
-// listSiteRooms returns the sites in ascending order of capacity.
-func listSiteRooms(table *Table) (rooms []siteRoom) {
+// listSiteRooms returns the sites in ascending order of their capacity for the admission of added.
+func listSiteRooms(table *Table, added *pb.LayoutUsage) (rooms []siteRoom) {
 	for _, site := range table.Sites {
 		if !hasLeft(site) {
-			rooms = append(rooms, siteRoom{site, sumCapacity(site, isWorking), getMaxDiskCount(site)})
+			rooms = append(rooms, siteRoom{site, table.getAdmissionCapacity(site, added), getMaxDiskCount(site)})
 		}
 	}
 	slices.SortStableFunc(rooms, func(a, b siteRoom) int { return cmp.Compare(a.capacityBytes, b.capacityBytes) })
@@ -106,7 +106,7 @@ func checkLayoutRoom(table *Table, added *pb.LayoutUsage) error {
 	if !table.IsFenced || table.MayUseRepairRoom {
 		return nil
 	}
-	rooms := listSiteRooms(table)
+	rooms := listSiteRooms(table, added)
 	maxSiteBytes := 2 * added.GroupBytes
 	for _, usage := range table.Usages {
 		maxSiteBytes += usage.GroupBytes
@@ -133,9 +133,9 @@ func checkLayoutRoom(table *Table, added *pb.LayoutUsage) error {
 			})
 			if lacksRoom(rooms, demands, sharedIndexes) {
 				return newRefusal("too few pledged bytes in region %q: groups of %s would leave too little room to repair "+
-					"the loss of two of the %d sites of region %q that have %d working disks; raise their pledges",
+					"the loss of two of the %d sites of region %q that have %d working disks; %s",
 					added.Region, humanize.IBytes(added.GroupBytes), len(current.legalIndexes), current.Region,
-					current.FragmentCount)
+					current.FragmentCount, describeRemedy(table, &pb.Stripe{Region: current.Region}, "raise their pledges"))
 			}
 		}
 	}

@@ -27,13 +27,26 @@ func newRefusal(format string, arguments ...any) error {
 	return errcode.New(errcode.Placement, format, arguments...)
 }
 
+// CountsTrailers returns pb.Stripe.CountsTrailers for the reservation of stripe. It extends CountsAllocatedBytes.
+func (t *Table) CountsTrailers(stripe *pb.Stripe) bool {
+	return t.HasV4Rules && stripe.CountsAllocatedBytes
+}
+
+// GetFragmentFileSize returns the size of each fragment file of stripe, once the scrub has upgraded it.
+func GetFragmentFileSize(stripe *pb.Stripe, geometry erasure.Geometry) uint64 {
+	if stripe.CountsTrailers {
+		return geometry.GetFileSize(erasure.FragmentFormatWithTrailer)
+	}
+	return geometry.GetFileSize(erasure.FragmentFormatWithoutTrailer)
+}
+
 // GetFragmentBytes returns the number of bytes that one fragment of stripe takes from a pledge.
 func GetFragmentBytes(stripe *pb.Stripe) (uint64, error) {
 	geometry, err := erasure.NewGeometry(stripe.Layout, stripe.PayloadSize)
 	if err != nil {
 		return 0, errcode.New(errcode.Invalid, "stripe %d: %w", stripe.Id, err)
 	}
-	size := geometry.GetFragmentFileSize()
+	size := GetFragmentFileSize(stripe, geometry)
 	if stripe.CountsAllocatedBytes {
 		size = (size + diskBlockSize - 1) / diskBlockSize * diskBlockSize
 	}

@@ -34,14 +34,10 @@ func hasLeft(site *pb.StorageSite) bool {
 }
 
 // listCapacities returns, in ascending order, the capacities of the sites that remain in the region of stripe.
-func listCapacities(table *Table, stripe *pb.Stripe) (capacities []float64) {
+func listCapacities(table *Table, stripe *pb.Stripe, added *pb.LayoutUsage) (capacities []float64) {
 	for _, site := range table.Sites {
-		switch {
-		case !isInRegion(site, stripe) || hasLeft(site):
-		case table.IsFenced:
-			capacities = append(capacities, float64(sumCapacity(site, isWorking)))
-		default:
-			capacities = append(capacities, float64(GetCapacity(site)))
+		if isInRegion(site, stripe) && !hasLeft(site) {
+			capacities = append(capacities, float64(table.getAdmissionCapacity(site, added)))
 		}
 	}
 	slices.Sort(capacities)
@@ -52,7 +48,7 @@ func listCapacities(table *Table, stripe *pb.Stripe) (capacities []float64) {
 // that spans all large sites can be repaired only at small ones, so uneven pledges need narrower stripes.
 // CheckRepairRoom uses it in the state machine, so a change needs a federation version.
 func getMaxGroupCount(table *Table, stripe *pb.Stripe) int {
-	capacities := listCapacities(table, stripe)
+	capacities := listCapacities(table, stripe, nil)
 	survivors := capacities[:max(len(capacities)-ParityGroupCount, 0)]
 	widest, bestPayload := minGroupCount, 0.0
 	for groupCount := minGroupCount; groupCount <= maxGroupCount; groupCount++ {

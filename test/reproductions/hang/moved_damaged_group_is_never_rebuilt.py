@@ -2,7 +2,7 @@
 
 The region has four sites, so the site itself is the only legal target. A store dies with one of its disks. The other
 disks move to a new store, which also gets three empty ones, and the old store is declared lost.
-Trigger: a moved fragment has a bad sector. With --control it has none.
+Trigger: a moved fragment has two bad sectors, which is more than its trailer corrects. With --control it has none.
 With --one-empty-disk the new store gets only one empty disk, so the repair must reuse a moved one.
 """
 import os
@@ -38,7 +38,7 @@ def run_scenario() -> None:
         if not IS_CONTROL:
             with fragment_paths[1].open("r+b") as fragment:
                 fragment.seek(40 * SECTOR_SIZE)
-                fragment.write(bytes(SECTOR_SIZE))
+                fragment.write(bytes(2 * SECTOR_SIZE))
 
         machine = federation.work_directory / "replacement"
         machine.mkdir()

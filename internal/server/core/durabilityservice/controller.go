@@ -104,7 +104,7 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 		return err
 	}
 	return errors.Join(err, c.syncSites(ctx), c.expireSessions(ctx, now), c.removeEmptyDisks(ctx, state),
-		c.completeLeaves(ctx, state), c.completeExpulsions(ctx, state))
+		c.completeLeaves(ctx, state), c.completeExpulsions(ctx, state), c.chargeTrailers(ctx, header))
 }
 
 // completeOverdueDepartures stands in for a leader whose replica of some group is stale behind a broken link. The

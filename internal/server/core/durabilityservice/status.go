@@ -93,6 +93,7 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 	status.Restore = s.getRestoreRelease(header, newApprovalRule(directory))
 	for _, site := range state.table.Sites {
 		siteStatus := getSiteStatus(site)
+		siteStatus.UsableBytes = state.table.GetUsableBytes(site)
 		listed := membership.FindSite(directory, site.Name)
 		if listed != nil && directory.GetVersion() > header.DirectoryVersion {
 			siteStatus.State = listed.State
@@ -117,9 +118,10 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 	// Last, because the trial plan charges the table.
 	planner := placement.Planner{Table: state.table, Random: newRandom()}
 	region := getDefaultRegion(state.table, writerSite)
+	trial := &pb.Stripe{Region: region, PayloadSize: getTrialSize(state.table, region), CountsAllocatedBytes: true}
 	if !status.Current {
 		status.DurableWriteRefusal = "the core of site " + s.site + " cannot reach a majority of the voters"
-	} else if err := planner.PlanStripe(&pb.Stripe{Region: region, PayloadSize: getTrialSize(state.table, region)}); err != nil {
+	} else if err := planner.PlanStripe(trial); err != nil {
 		status.DurableWriteRefusal = err.Error()
 	} else if err := s.checkWriteKey(); err != nil {
 		status.DurableWriteRefusal = err.Error()
@@ -132,7 +134,7 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 func getTrialSize(table *durability.SiteTable, region string) (size uint64) {
 	for _, site := range table.Sites {
 		if slices.Contains(site.Regions, region) && site.State != pb.SiteState_SITE_STATE_LOST {
-			size = min(size+placement.GetCapacity(site)/100, erasure.MaxPayloadSize)
+			size = min(size+table.GetUsableBytes(site)/100, erasure.MaxPayloadSize)
 		}
 	}
 	return max(size, 1)
