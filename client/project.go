@@ -3,13 +3,13 @@ package client
 import (
 	"context"
 	"crypto/rand"
-	"sync"
 	"unicode/utf8"
 
 	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
@@ -92,7 +92,7 @@ func (c *Client) readCurrentProject(ctx context.Context, name string) (*pb.Proje
 // revocation of its users or paths commits in between, so that a delayed request cannot restore access.
 // The read precedes the first request, since a later one could see a revocation of that request.
 func (c *Client) guardCall(ctx context.Context, project string, call projectCall) projectCall {
-	readProject := sync.OnceValues(func() (*pb.Project, error) { return c.readCurrentProject(ctx, project) })
+	readProject := once.NewValues(func() (*pb.Project, error) { return c.readCurrentProject(ctx, project) })
 	return func(ctx context.Context, request *pb.ProjectRequest, options ...grpc.CallOption) (*pb.ProjectResponse, error) {
 		current, err := readProject()
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/fetch/descriptors"
@@ -186,7 +187,7 @@ func (d *directoryFetch) openTree(ctx context.Context) (err error) {
 		}
 		if isProject {
 			options.ReportLeftover = d.request.ReportLeftover
-			getName := sync.OnceValues(func() (*pb.NameInfo, error) { return d.pin.lookUpName(ctx, d.getIdleTimeout()) })
+			getName := once.NewValues(func() (*pb.NameInfo, error) { return d.pin.lookUpName(ctx, d.getIdleTimeout()) })
 			options.IsSourceDirectory = func(name string) (bool, error) {
 				info, err := getName()
 				return slices.Contains(ListCollectionDirectories(info), name), err

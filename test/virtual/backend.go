@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/host"
@@ -15,8 +17,25 @@ import (
 // backend implements sim.Backend with goroutines.
 type backend struct {
 	*memnet.Network
-	mutex     sync.Mutex
-	processes map[string]*process
+	mutex              sync.Mutex
+	processes          map[string]*process
+	successfulCommands []string
+}
+
+func newBackend() *backend { return &backend{Network: memnet.New(), processes: map[string]*process{}} }
+
+func (b *backend) getBackend() *backend { return b }
+
+func getBackend(federation *simtest.Federation) *backend {
+	return federation.Backend.(interface{ getBackend() *backend }).getBackend()
+}
+
+// ListSuccessfulCommands returns each command line that has exited with code 0, also during the set-up.
+func ListSuccessfulCommands(federation *simtest.Federation) []string {
+	b := getBackend(federation)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Clone(b.successfulCommands)
 }
 
 type process struct {
@@ -26,7 +45,7 @@ type process struct {
 
 // GetNetwork returns the network of a federation that Run has started.
 func GetNetwork(federation *simtest.Federation) *memnet.Network {
-	return federation.Backend.(*backend).Network
+	return getBackend(federation).Network
 }
 
 type hostSetupKey struct{}
@@ -49,7 +68,13 @@ func (b *backend) RunCommand(ctx context.Context, site string, arguments []strin
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return runOnHost(ctx, network, arguments, stdout, stderr)
+	exitCode := runOnHost(ctx, network, arguments, stdout, stderr)
+	if exitCode == 0 {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.successfulCommands = append(b.successfulCommands, strings.Join(arguments, " "))
+	}
+	return exitCode
 }
 
 func (b *backend) StartProcess(name, site string, arguments []string, log io.WriteCloser) {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
-	"github.com/fedstore/fedstore/internal/dev/sim/memnet"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -29,6 +28,11 @@ const (
 // in process-wide pools, and the runtime aborts when a second synctest bubble uses one.
 func Run(t *testing.T, topology sim.Topology, test func(*testing.T, *simtest.Federation)) {
 	t.Helper()
+	runBubble(t, func(t *testing.T) { test(t, simtest.StartBackend(t, topology, newBackend())) })
+}
+
+func runBubble(t *testing.T, test func(*testing.T)) {
+	t.Helper()
 	if os.Getenv(childVariable) != t.Name() {
 		simtest.AcquireSlot(t)
 		runChild(t)
@@ -41,7 +45,7 @@ func Run(t *testing.T, topology sim.Topology, test func(*testing.T, *simtest.Fed
 		// Files get real times, which must not be in the future of an agent or look recent to it.
 		time.Sleep(time.Until(startTime.Add(24 * time.Hour)))
 		t.Cleanup(watchdog.reportVirtualTime())
-		test(t, simtest.StartBackend(t, topology, &backend{Network: memnet.New(), processes: map[string]*process{}}))
+		test(t)
 	})
 }
 

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
@@ -33,6 +35,17 @@ func TestSavedFileSurvivesFaults(t *testing.T) {
 		metrics, err := federation.GetCoreMetrics(t.Context(), "site02")
 		require.NoError(t, err)
 		require.Contains(t, metrics, "fedstore_request_duration_seconds")
+	})
+}
+
+func TestVersion3LastsUntilActivationIsAllowed(t *testing.T) {
+	t.Parallel()
+	RunAtVersion3(t, sim.NewTopology(3), func(t *testing.T, federation *simtest.Federation) {
+		time.Sleep(time.Minute)
+		require.Contains(t, string(federation.RunAsAdmin(t, "site02", "status", "--json").Stdout), `"federation_version":3`)
+		AllowActivation(t, federation)
+		time.Sleep(20 * time.Second)
+		require.Contains(t, string(federation.RunAsAdmin(t, "site02", "status", "--json").Stdout), fmt.Sprint(`"federation_version":`, version.Supported))
 	})
 }
 

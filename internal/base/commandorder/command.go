@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
@@ -24,7 +25,7 @@ type Command struct {
 	// IsReceived states that another process began the command, and decides whether to repeat it.
 	IsReceived bool
 
-	loadOnce sync.Once
+	loadOnce once.Once
 	mutex    sync.Mutex
 	header   *pb.CommandHeader
 	// rejection is the error with which the incoming call of a received command must fail, or nil.

@@ -1,5 +1,5 @@
-// Package once has the sync.Once functions for work that waits for the network or a timer. Concurrent
-// callers wait on a channel, because a wait for a mutex stops the virtual time of testing/synctest.
+// Package once replaces sync.Once for work that waits for the network or a timer. Concurrent callers
+// wait on a channel, because a wait for a mutex stops the virtual time of testing/synctest.
 package once
 
 import (
@@ -7,19 +7,27 @@ import (
 	"sync/atomic"
 )
 
+// Once is sync.Once.
+type Once struct{ done atomic.Pointer[chan struct{}] }
+
+// Do calls work, or waits for the first caller's work.
+func (o *Once) Do(work func()) {
+	if o.done.Load() == nil {
+		if done := make(chan struct{}); o.done.CompareAndSwap(nil, &done) {
+			defer close(done)
+			work()
+			return
+		}
+	}
+	<-*o.done.Load()
+}
+
 // NewValues is sync.OnceValues.
 func NewValues[A, B any](compute func() (A, B)) func() (A, B) {
-	var isStarted, isDone atomic.Bool
-	done, getResult := make(chan struct{}), sync.OnceValues(compute)
+	var first Once
+	getResult := sync.OnceValues(compute)
 	return func() (A, B) {
-		switch {
-		case isDone.Load():
-		case isStarted.Swap(true):
-			<-done
-		default:
-			defer close(done)
-			defer isDone.Store(true)
-		}
+		first.Do(func() { getResult() })
 		return getResult()
 	}
 }

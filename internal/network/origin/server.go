@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/format/compression"
@@ -84,7 +85,7 @@ type runState struct {
 	pendingCount atomic.Int64
 	failed       atomic.Bool
 
-	openOnce sync.Once
+	openOnce once.Once
 	reader   content.BlockReader
 	openErr  error
 }

@@ -115,5 +115,8 @@ func NewRuntime(configuration *config.Node, credentials *identity.Credentials, t
 	}, nil
 }
 
-// Close closes the outbound connections.
-func (r *Runtime) Close() error { return r.Dialer.Close() }
+// Close closes the outbound connections and the server.
+func (r *Runtime) Close() error {
+	r.Server.Close()
+	return r.Dialer.Close()
+}
