@@ -9,9 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
-	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // createProjectMarkLogs records a copy that outlives its snapshot for a project, and the fence before its deletion.
@@ -22,46 +20,22 @@ func createProjectMarkLogs(t *testing.T, accessState, durabilityState *pb.RaftAp
 		result := appendEntry(t, log, r, r.encodeNextEntry(probeCommand{Body: command, Delay: time.Second})).result
 		return result.GetValue(), errcode.FromFailure(result.GetFailure())
 	})
-	execute := func(command *pb.DurabilityCommand) *pb.DurabilityResult {
-		result, err := driver.Execute(command)
-		require.NoError(t, err)
-		return result
-	}
-	apply := func(command *pb.SnapshotCommand) *pb.SnapshotResult {
-		command.CollectionId = 1
-		return execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}}).Snapshot
-	}
 	require.NoError(t, driver.AddSites(6, 4))
 	file := &pb.FileVersion{CollectionId: 1, Path: []byte("file"), Hash: make([]byte, 32), Size: 1}
-	item, files := durabilitytest.NewBlobItem(file, 0), []*pb.FileVersion{file}
-	stripe, err := driver.ReserveRecords(1, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, "", item)
-	require.NoError(t, err)
-	execute(durabilitytest.NewCommitCommand(stripe, []*pb.PackItem{item}))
-	for i, entry := range []durability.TreeEntry{durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false), nil} {
-		opening := &pb.SnapshotCommand_OpenStage{OpenStage: &pb.OpenStageRequest{RequestId: []byte{byte(i)}}}
-		stageID := apply(&pb.SnapshotCommand{Command: opening}).Opened.StageId
-		var batch durability.EntryBatch
-		batch.AddEntry(file.Path, entry)
-		entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: batch.Packed}
-		apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}})
-		apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_CommitStage{CommitStage: stageID}})
-	}
-	prune := &pb.PruneSnapshotsCommand{Rules: &pb.PruneRules{KeepLastCount: 1}, RetentionPeriodNs: 1}
-	apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_PruneSnapshots{PruneSnapshots: prune}})
-	runSweep := func() {
-		apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_BeginSweep{BeginSweep: &pb.Empty{}}})
-		apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepPaths{SweepPaths: &pb.SweepPathsCommand{Paths: [][]byte{file.Path}}}})
-	}
-	runSweep()
+	files := []*pb.FileVersion{file}
+	require.NoError(t, driver.SavePrunedFile(file))
+	require.NoError(t, driver.SweepFile(file))
 	for _, hasProjectItem := range []bool{true, false} {
 		mark := &pb.MarkProjectItemsCommand{Files: files, HasProjectItem: hasProjectItem, RetentionPeriodNs: 1}
-		apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_MarkProjectItems{MarkProjectItems: mark}})
-		runSweep()
+		_, err := driver.ChangeSnapshots(1, &pb.SnapshotCommand{Command: &pb.SnapshotCommand_MarkProjectItems{MarkProjectItems: mark}})
+		require.NoError(t, err)
+		require.NoError(t, driver.SweepFile(file))
 	}
 	fence := &pb.SweepFence{CollectionId: 1, SweepIndex: r.state.GetIndex()}
 	for expectedCount, fencedIndex := range []uint64{0, fence.SweepIndex} {
 		deletion := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_DELETE, Files: files, FencedSweepIndex: fencedIndex}
-		result := execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: deletion}})
+		result, err := driver.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: deletion}})
+		require.NoError(t, err)
 		require.EqualValues(t, expectedCount, result.AcceptedCount)
 	}
 

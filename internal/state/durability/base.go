@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -212,6 +213,8 @@ type BaseReader struct {
 	order              baseOrder
 	copies, tombstones pathCursor
 	ancestorsByPath    map[string]baseVersion
+	// listVersion2Releases reads them at its first call.
+	listVersion2Releases func() ([]pathRelease, error)
 }
 
 // NewBaseReader returns a reader that the caller must close before tree. With any snapshot it reads the base.
@@ -220,6 +223,9 @@ func NewBaseReader(
 	reader kv.Reader, tree *TreeReader, snapshot *pb.Snapshot, atNanos int64,
 ) (r *BaseReader, err error) {
 	r = &BaseReader{tree: tree, order: baseOrder{atNanos: math.MaxInt64}, ancestorsByPath: map[string]baseVersion{}}
+	r.listVersion2Releases = sync.OnceValues(func() ([]pathRelease, error) {
+		return listVersion2Releases(reader, tree.collectionID, tree.State)
+	})
 	if snapshot == nil {
 		r.order = baseOrder{atNanos: atNanos, includesPinned: true}
 	}

@@ -115,7 +115,7 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 	if command.Action == pb.CopyAction_COPY_ACTION_RELEASE && command.BegunRelease != nil && t.result.DeleteAfterNs != 0 {
 		return t.beginRelease(command.Files[0].CollectionId, command.BegunRelease.Path)
 	}
-	return blobs.finishBlobs()
+	return errors.Join(blobs.finishBlobs(), t.keepFormerlyPinnedCopies(state, command))
 }
 
 // keepCopy cancels the release of durableCopy, and gives it the retention and the pin that command asks for.

@@ -204,8 +204,14 @@ func (j *joinCursor) appendSnapshotEntry(entries []*pb.Entry, currentHash []byte
 		entry.Failure = newRefusal(errcode.Corrupt, "snapshot %d is incomplete: this entry could not be saved", c.snapshot.Id)
 	} else if durableCopy == nil && !c.isEmptied {
 		entry.Failure = newRefusal(errcode.NotFound, "its copy in snapshot %d was released with unprotect, and has been deleted", c.snapshot.Id)
+	} else if c.isFromBase && c.snapshot != nil {
+		var isUncertain bool
+		if isUncertain, err = c.base.IsUncertain(file); isUncertain {
+			entry.Failure = newRefusal(errcode.Corrupt, "snapshot %d may have had a later version, which federation version 2 "+
+				"deleted without a record: read the remaining version with --snapshot 0", c.snapshot.Id)
+		}
 	}
-	return entries, nil
+	return entries, err
 }
 
 // scanDurableVersions visits the subtree at path in the snapshot of the request, or else what the collection does

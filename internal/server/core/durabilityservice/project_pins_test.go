@@ -13,7 +13,6 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
-	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // sweepFixture has a file whose only snapshot is pruned and due, and an unpublished stage that pins it.
@@ -37,13 +36,6 @@ func (f *sweepFixture) changeProject(command *pb.SharingCommand) *pb.SharingResu
 	return result
 }
 
-func (f *sweepFixture) changeSnapshots(command *pb.SnapshotCommand) *pb.SnapshotResult {
-	command.CollectionId = f.collectionID
-	result, _, err := f.applySnapshotCommand(f.getContext(), command)
-	require.NoError(f.t, err)
-	return result
-}
-
 func newSweepFixture(t *testing.T) *sweepFixture {
 	f := &sweepFixture{fixture: newFixture(t)}
 	f.file = &pb.FileVersion{CollectionId: f.collectionID, Path: []byte("file"), Hash: bytes.Repeat([]byte{1}, 32), Size: 1}
@@ -52,22 +44,7 @@ func newSweepFixture(t *testing.T) *sweepFixture {
 		require.NoError(t, err)
 		return result.Value, f.replica.WaitApplied(f.getContext(), raftgroup.Durability, result.Index)
 	})
-	item := durabilitytest.NewBlobItem(f.file, 0)
-	stripe, err := driver.ReserveRecords(1, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, "", item)
-	require.NoError(t, err)
-	_, err = driver.Execute(durabilitytest.NewCommitCommand(stripe, []*pb.PackItem{item}))
-	require.NoError(t, err)
-	for i, entry := range []durability.TreeEntry{durability.AppendTreeEntry(nil, index.AppendVersion(nil, f.file), false), nil} {
-		opening := &pb.SnapshotCommand_OpenStage{OpenStage: &pb.OpenStageRequest{RequestId: []byte{byte(i)}}}
-		stageID := f.changeSnapshots(&pb.SnapshotCommand{Command: opening}).Opened.StageId
-		var batch durability.EntryBatch
-		batch.AddEntry(f.file.Path, entry)
-		entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: batch.Packed}
-		f.changeSnapshots(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}})
-		f.changeSnapshots(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_CommitStage{CommitStage: stageID}})
-	}
-	prune := &pb.PruneSnapshotsCommand{Rules: &pb.PruneRules{KeepLastCount: 1}, RetentionPeriodNs: 1}
-	require.Len(t, f.changeSnapshots(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_PruneSnapshots{PruneSnapshots: prune}}).Snapshots, 1)
+	require.NoError(t, driver.SavePrunedFile(f.file))
 
 	project := f.changeProject(&pb.SharingCommand{Command: &pb.SharingCommand_CreateProject{CreateProject: &pb.Empty{}}}).Project
 	f.stage = &pb.ProjectStage{
