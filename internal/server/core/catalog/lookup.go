@@ -144,11 +144,13 @@ func (s *server) findEntry(resolved *resolution, path []byte) (*pb.Entry, error)
 			if durableCopy != nil && err == nil {
 				manifests := s.replica.GetCachedReader(raftgroup.Durability)
 				references := durability.NewReferenceReader(manifests, collection.Id)
+				lifetimes := pinnedLifetimes{server: s, collection: collection}
 				err = errors.Join(setCopyHealth(entry, durableCopy, s.newLossDetector),
 					setBlobRegion(entry, durableCopy, manifests, func() (bool, error) {
 						return durability.HasSeveralRegions(manifests, collection.Id)
 					}),
-					checkReference(entry, durableCopy, references), references.Close())
+					checkReference(entry, durableCopy, references), references.Close(), lifetimes.clearDeletionTime(entry, durableCopy))
+				err = errors.Join(err, lifetimes.finder.Close())
 			}
 			return entry, err
 		}
