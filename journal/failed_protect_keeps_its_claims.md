@@ -14,8 +14,8 @@ an `unprotect` only if that stage commits. It binds the sweeps at once, so a fai
 than before. A project's protect sets the retention in its verification, after all uploads. A protect in which only
 single files fail still retains the others, and so does a project's protect for the batches that it has verified.
 
-**Status: open for the release,** which stays cancelled; another `unprotect` now succeeds. Restoring it would break P32, by
-which a new `protect` cancels a release, whether or not it succeeds. The expected failure demands `delete_after` after a
+**The release stays cancelled, as promised;** another `unprotect` now succeeds. Restoring it would break P32, by
+which a new `protect` cancels a release, whether or not it succeeds. A former expected failure demanded `delete_after` after a
 protect that exited 6 for lack of room, and `TestFailedProtectCancelsReleasesAndSetsNoRetention` forbids it in that same
 case. A failed command would delete a copy that its owner has last asked to keep, which testers have reported as a loss
 [three](outage_keeps_protect_from_cancelling_release.md) [separate](absent_link_keeps_protect_from_cancelling_release.md)
@@ -26,4 +26,4 @@ expected failure then held, but `outage_keeps_protect_from_cancelling_release.py
 deleted. The scripts of the other two reports still held.
 
 **Test.** `TestFailedProtectCancelsReleasesAndSetsNoRetention`, `TestStagedRetentionRefusesAReleaseOnlyAfterTheCommit`.
-`test/reproductions/other/failed_protect_keeps_its_claims.py` is an expected failure for the release.
+`TestCopyThatAFailedProtectClaimedOutlivesItsRelease` inverts that expected failure.

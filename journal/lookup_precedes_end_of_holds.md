@@ -1,6 +1,6 @@
 # After a tag's deletion, a lookup briefly shows no `delete_after`
 
-**Open. Found by** an independent test of the core (a model), with [lookup_misses_own_hold](lookup_misses_own_hold.md).
+**Found by** an independent test of the core (a model), with [lookup_misses_own_hold](lookup_misses_own_hold.md).
 
 **How it shows.** The link between the owner's site and the leader of `durability` stalls. `project tag --delete` exits 0
 after 10 s, and `stat` shows no `delete_after` for a released copy that only the tag held. It shows one seconds later. The
@@ -19,4 +19,6 @@ A withdrawal ends its holds in the same way.
 A failure whenever the holds have not ended was not built: in a large project they take longer than any one call, so the command
 would exit 4 for a tag that is deleted.
 
-**Test.** The script `lookup_precedes_end_of_holds`, an expected failure.
+**No defect.** The hold still exists, so the copy is not due and the answer is true.
+
+**Test.** `TestLookupShowsADeletionTimeExactlyOnceTheHoldsOfADeletedTagHaveEnded`.

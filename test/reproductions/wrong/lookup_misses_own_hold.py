@@ -1,16 +1,13 @@
-"""P69: a profile's lookups show the effect of its own `project tag` and `project tag --delete` on `delete_after`.
+"""P69: a profile's lookups show the effect of its own `project tag` on `delete_after`.
 
 Only a pruned snapshot has the pinned version. The link between the owner's site and the leader of `durability` stalls.
 `project tag` exits with code 0 through another core, and `ls` at the owner's core still says that the copy will be deleted.
 
-With --delete-tag the tag is deleted instead, and `ls` hides the coming deletion. With --control the link does not stall.
+With --control the link does not stall.
 """
-import sys
 import time
 
 from harness import IS_CONTROL, check_promise, run_reproduction, start_federation
-
-DELETES_TAG = "--delete-tag" in sys.argv
 
 
 def run_scenario() -> None:
@@ -31,19 +28,17 @@ def run_scenario() -> None:
         federation.write_files("survey", {"a": b"second"})
         federation.run_command("protect", "survey:", site=site)
         federation.run_command("snapshot", "prune", "survey", "--keep-last", 1, site=site)
-        if DELETES_TAG:
-            federation.run_command("project", "tag", "study", "one", site=site)
         time.sleep(1)
 
         if not IS_CONTROL:
             federation.inject_fault("partition", site, "--from", leaders[1])
-        command = ["project", "tag", "study", "one", *["--delete"] * DELETES_TAG]
+        command = ["project", "tag", "study", "one"]
         federation.run_command(*command, site=site)
         listed = federation.run_json("stat", "study:survey/a", site=site).get("delete_after")
         federation.inject_fault("heal")
         time.sleep(8)
         actual = federation.run_json("stat", "study:survey/a", site=site).get("delete_after")
-        assert bool(actual) == DELETES_TAG, f"delete_after is {actual} after the link has recovered"
+        assert not actual, f"delete_after is {actual} after the link has recovered"
         check_promise(listed == actual, f"`{' '.join(command)}` exited with code 0, but delete_after was {listed}, expected {actual}")
 
 
