@@ -139,6 +139,6 @@ func TestCompactionSaltsTheLabelsOfVersion1(t *testing.T) {
 	}
 	require.Equal(t, "first shared", readAsGrantee(simtest.GetExecutable(), 0))
 	// That client presents the label without a salt, as the reader of a neighbour would have to.
-	require.Contains(t, readAsGrantee(released, 5), "upgrade fedstore")
+	require.Contains(t, readAsGrantee(released, 2), "upgrade fedstore")
 	s.waitUntilClean(t, originSite)
 }

@@ -55,6 +55,9 @@ func stampHeader(tx kv.Writer, entry kv.LogEntry) error {
 			return err
 		}
 	}
+	if err := recordVersion2End(tx, header, entry); err != nil {
+		return err
+	}
 	header.FormatVersion, header.AreHoldsIncomplete = GetFormatVersion(entry.Version), true
 	if needsHashedMigration && header.LastStripeId > 0 {
 		if err := tx.Set(encodeKey(prefixSummary), appendNumbers(nil, 0)); err != nil {

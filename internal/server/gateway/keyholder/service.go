@@ -237,8 +237,9 @@ func (s *service) explainInvalidCapsule(
 				requested.stored.GetEpoch().GetKeyId())
 		}
 	}
+	// A client of version 3 sends no salt of format 1, and would blame the stores for errcode.Corrupt.
 	if request.RecordOffset == nil && transport.GetCallerVersion(ctx) < version.V4 {
-		return errcode.New(errcode.Corrupt, "the key capsule of %q in stripe %d has a salted label, or is damaged; "+
+		return errcode.New(errcode.Invalid, "the key capsule of %q in stripe %d has a salted label, or is damaged; "+
 			"upgrade fedstore to read it", request.GetPath(), request.GetStripeId())
 	}
 	return errcode.New(errcode.Corrupt, "key capsule is damaged or was not made for block %d of %q in stripe %d",
