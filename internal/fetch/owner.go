@@ -107,6 +107,9 @@ func (t *Table) loadPages(ctx context.Context, listPages func(blockRun) []*nodeR
 		}
 		if f.durableErr == nil {
 			pages := listPages(blockRun{file: f})
+			for _, page := range pages {
+				page.isForReuse = true
+			}
 			j.loadPages(pages)
 			if !slices.ContainsFunc(pages, (*nodeRead).isIncomplete) {
 				return j, pages, nil

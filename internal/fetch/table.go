@@ -40,6 +40,8 @@ type nodeRead struct {
 	isOptional bool
 	// isPredicted marks a block whose page has yet to give its key and chaining value.
 	isPredicted bool
+	// isForReuse marks a page whose entries a writer copies.
+	isForReuse bool
 }
 
 func (f *file) getSize() uint64 { return f.entry.GetFile().GetSize() }
@@ -200,7 +202,11 @@ func (j *job) openNode(read *nodeRead, key pack.Key, ciphertext, buffer []byte) 
 		}
 		return err
 	}
-	children, err := blob.OpenPage(read.file.getSize(), node, ciphertext)
+	openPage := blob.OpenPage
+	if read.isForReuse {
+		openPage = blob.OpenPageForReuse
+	}
+	children, err := openPage(read.file.getSize(), node, ciphertext)
 	if err == nil {
 		read.children = children
 		j.tables.putChildren(node, children)

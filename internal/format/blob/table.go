@@ -100,6 +100,8 @@ func (e Entry) IsHole() bool { return e.Size == 0 }
 type Node struct {
 	Position
 	Entry
+	// LocationChecksum is set for an entry that a writer reuses. It is an independently computed GetLocationChecksum.
+	LocationChecksum uint32
 }
 
 // NewRootNode returns the root of the blob of file, whose segment has size bytes at address.

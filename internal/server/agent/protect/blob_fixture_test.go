@@ -163,7 +163,7 @@ func (f *blobFixture) getSegment(node blob.Node) []byte {
 }
 
 func (f *blobFixture) openPage(file *pb.FileVersion, page blob.Node) []blob.Node {
-	children, err := blob.OpenPage(file.Size, page, f.getSegment(page))
+	children, err := blob.OpenPageForReuse(file.Size, page, f.getSegment(page))
 	assert.NoError(f, err)
 	return children
 }

@@ -16,7 +16,7 @@ type blobFile struct {
 	// base is nil unless the blob reuses segments of its predecessor.
 	base *baseBlob
 	// resumedPages has the pages of tier 1 in resumedParts, by index and without chaining values.
-	resumedPages map[uint64]blob.Entry
+	resumedPages map[uint64]blob.Node
 	resumedParts []*pb.Extent
 
 	// records are those of the units that have been packed. droppedRanges wait for the next.
@@ -59,10 +59,10 @@ func (f *blobFile) walkUpperPage(
 		return err
 	}
 	changed := slices.DeleteFunc(slices.Clone(page.children), func(child *segment) bool {
-		entry, isResumed := f.resumedPages[child.Index]
+		node, isResumed := f.resumedPages[child.Index]
 		if isResumed = isResumed && child.Tier == 1; isResumed {
-			entry.ChainingValue = child.ChainingValue
-			child.Entry = entry
+			node.ChainingValue = child.ChainingValue
+			child.Node = node
 		}
 		return isResumed
 	})

@@ -290,9 +290,9 @@ type pacedPayload struct {
 	waitToSend func(ctx context.Context, payloadBytes uint64) error
 }
 
-func (p pacedPayload) fillRange(ctx context.Context, target []byte, offset uint64) error {
-	if err := p.waitToSend(ctx, uint64(len(target))); err != nil {
+func (p pacedPayload) fillRange(ctx context.Context, target *checkedRange) error {
+	if err := p.waitToSend(ctx, uint64(len(target.data))); err != nil {
 		return err
 	}
-	return p.rangeFiller.fillRange(ctx, target, offset)
+	return p.rangeFiller.fillRange(ctx, target)
 }

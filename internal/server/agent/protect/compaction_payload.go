@@ -61,7 +61,8 @@ func getRecordKey(seed pack.Seed, recordID blob.Address, maskedKey []byte) (blob
 	}
 }
 
-func (p *compactedPayload) fillRange(ctx context.Context, target []byte, offset uint64) error {
+func (p *compactedPayload) fillRange(ctx context.Context, checked *checkedRange) error {
+	target, offset := checked.data, checked.offset
 	end := offset + uint64(len(target))
 	if size := p.target.PayloadSize; end > size {
 		clear(target[max(size, offset)-offset:])
@@ -71,13 +72,16 @@ func (p *compactedPayload) fillRange(ctx context.Context, target []byte, offset 
 	})
 	limit := sort.Search(len(p.pieces), func(i int) bool { return p.pieces[i].targetOffset >= end })
 	return p.content.visitPieces(ctx, p.pieces[first:limit], func(current *piece, data []byte) (err error) {
-		if p.items[current.recordIndex].Record == nil {
+		item := p.items[current.recordIndex]
+		if item.Record == nil {
 			buffer := bufferpool.Get(len(data))
 			defer bufferpool.Put(buffer)
 			if data, err = p.resealPiece(buffer[:0], current, data); err != nil {
 				return err
 			}
-			item := p.items[current.recordIndex]
+		}
+		checked.addSpan(checked.sumSegment(data, current.targetOffset))
+		if item.Record == nil {
 			err = verifyExtentSegment(p.sealer.GetPublicKey(), p.seed, item.File, item.Extent, current.blockIndex, data)
 			if err != nil {
 				return newWriterFault("%q: %v", item.File.Path, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch/stripereader"
+	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/format/pack"
@@ -212,13 +213,24 @@ func copyOverlap(target []byte, targetOffset uint64, source []byte, sourceOffset
 
 // visitPieces calls visit, concurrently, with the verified bytes of consecutive pieces of one target.
 func (c *copiedContent) visitPieces(ctx context.Context, pieces []*piece, visit func(*piece, []byte) error) error {
+	// The checksum shows that the bytes have not changed between their verification and the end of visit.
+	visitIfValid := func(current *piece, data []byte) (isValid bool, err error) {
+		checksum := blob.GetChecksum(data)
+		if content.Sum(data) != current.digest {
+			return false, nil
+		}
+		if err = visit(current, data); err == nil && blob.GetChecksum(data) != checksum {
+			err = newChangedPieceFault(current)
+		}
+		return true, err
+	}
 	var ranges []stripereader.Range
 	for _, current := range pieces {
 		if !c.isRetained {
 			ranges = append(ranges, current.Range)
-		} else if content.Sum(current.data) != current.digest {
-			return newWriterFault("the bytes from offset %d of a source have changed since they were read", current.Offset)
-		} else if err := visit(current, current.data); err != nil {
+		} else if isValid, err := visitIfValid(current, current.data); !isValid {
+			return newChangedPieceFault(current)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -227,12 +239,16 @@ func (c *copiedContent) visitPieces(ctx context.Context, pieces []*piece, visit 
 	}
 	return c.readRanges(ctx, c.plan.Sources[0], ranges, func(batch *stripereader.Batch) error {
 		for _, index := range batch.Indexes {
-			if data := batch.GetData(index); content.Sum(data) != pieces[index].digest {
+			if isValid, err := visitIfValid(pieces[index], batch.GetData(index)); !isValid {
 				batch.Reject(index)
-			} else if err := visit(pieces[index], data); err != nil {
+			} else if err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+func newChangedPieceFault(changed *piece) error {
+	return newWriterFault("the bytes from offset %d of a source have changed since they were read", changed.Offset)
 }

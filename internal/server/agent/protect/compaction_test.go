@@ -66,11 +66,13 @@ func TestCompactedPayloadHasOnlyVerifiedBytes(t *testing.T) {
 	require.Equal(t, blob.DeriveRecordKey(seed, recordID), masked.ApplyMask(payload.seed, recordID))
 	actual := bytes.Repeat([]byte{1}, len(expected)+10)
 	for _, bounds := range [][2]int{{0, 300_000}, {300_000, len(actual)}} {
-		require.NoError(t, payload.fillRange(t.Context(), actual[bounds[0]:bounds[1]], uint64(bounds[0])))
+		checked := &checkedRange{data: actual[bounds[0]:bounds[1]], offset: uint64(bounds[0])}
+		require.NoError(t, payload.fillRange(t.Context(), checked))
+		require.True(t, checked.isIntact())
 	}
 	require.True(t, bytes.Equal(append(expected, make([]byte, 10)...), actual))
 
 	source.SetFault(stripetest.Corrupt, 1, 2)
-	require.Equal(t, errcode.Corrupt, errcode.Get(payload.fillRange(t.Context(), actual, 0)))
+	require.Equal(t, errcode.Corrupt, errcode.Get(payload.fillRange(t.Context(), &checkedRange{data: actual})))
 	require.Len(t, copied.loadSources(t.Context()), 1)
 }

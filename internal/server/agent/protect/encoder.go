@@ -34,9 +34,9 @@ func getWorkerCount() int { return max(4, runtime.GOMAXPROCS(0)) }
 
 // rangeFiller is the payload of a stripe. It is safe for concurrent use.
 type rangeFiller interface {
-	// fillRange writes the payload bytes from offset into target, with zeros past the payload's end. Every
-	// call must give an offset the same byte, or fail. After an error, target is not sent.
-	fillRange(ctx context.Context, target []byte, offset uint64) error
+	// fillRange writes the payload bytes of target and adds their spans, with zeros past the payload's end.
+	// Every call must give an offset the same byte, or fail. After an error, target is not sent.
+	fillRange(ctx context.Context, target *checkedRange) error
 }
 
 // stripeEncoder turns a payload into group streams.
@@ -48,7 +48,11 @@ type stripeEncoder struct {
 	rowsPerBatch int
 	// rowAddends has, by row index, bytes that a stream adds to its group's cells with XOR.
 	rowAddends map[int][]byte
-	running    sync.WaitGroup
+	// skipsChecks is set if the caller knows the fragments' hashes.
+	skipsChecks bool
+	// running includes the check of each released batch. fault is the error of one that failed.
+	running sync.WaitGroup
+	fault   atomic.Pointer[error]
 }
 
 func newStripeEncoder(payload rangeFiller, geometry erasure.Geometry, workers *semaphore.Weighted) *stripeEncoder {
@@ -68,6 +72,8 @@ type batch struct {
 	// rows is indexed by row in the batch, and then by group.
 	rows    [][][]byte
 	buffers [2][]byte
+	// ranges are the parts of the payload in buffers.
+	ranges []*checkedRange
 	// referenceCount counts the encoder and the streams that have yet to pass the batch.
 	referenceCount atomic.Int32
 }
@@ -151,8 +157,13 @@ func (p *encoderPass) encodeBatch(ctx context.Context, batchIndex int) error {
 		target.rows[index] = make([][]byte, geometry.GetGroupCount())
 		groupSize += getSliceSize(firstRow + index)
 	}
+	fillRange := func(data []byte, offset uint64) error {
+		checked := &checkedRange{data: data, offset: offset}
+		target.ranges = append(target.ranges, checked)
+		return p.encoder.payload.fillRange(ctx, checked)
+	}
 
-	if p.groupIndex != allGroups && p.groupIndex < dataGroupCount {
+	if !p.hasParity() {
 		// A data group is a subset of the payload, so the rest need not be read.
 		data := bufferpool.Get(groupSize)
 		target.buffers[0] = data
@@ -160,7 +171,7 @@ func (p *encoderPass) encodeBatch(ctx context.Context, batchIndex int) error {
 			sliceSize := getSliceSize(firstRow + index)
 			slices[p.groupIndex], data = data[:sliceSize], data[sliceSize:]
 			offset := geometry.GetRow(firstRow+index).PayloadOffset + uint64(p.groupIndex*sliceSize)
-			if err := p.encoder.payload.fillRange(ctx, slices[p.groupIndex], offset); err != nil {
+			if err := fillRange(slices[p.groupIndex], offset); err != nil {
 				return err
 			}
 		}
@@ -169,7 +180,7 @@ func (p *encoderPass) encodeBatch(ctx context.Context, batchIndex int) error {
 
 	data, parity := bufferpool.Get(groupSize*dataGroupCount), bufferpool.Get(groupSize*erasure.GlobalParityCount)
 	target.buffers = [2][]byte{data, parity}
-	if err := p.encoder.payload.fillRange(ctx, data, geometry.GetRow(firstRow).PayloadOffset); err != nil {
+	if err := fillRange(data, geometry.GetRow(firstRow).PayloadOffset); err != nil {
 		return err
 	}
 	for index, slices := range target.rows {
@@ -184,22 +195,57 @@ func (p *encoderPass) encodeBatch(ctx context.Context, batchIndex int) error {
 		if err := geometry.Encode(slices); err != nil {
 			return err
 		}
-		if !geometry.HasValidParity(slices) {
-			return newWriterFault("the global parity of row %d does not match its data", firstRow+index)
+	}
+	return nil
+}
+
+func (p *encoderPass) hasParity() bool {
+	return p.groupIndex == allGroups || p.groupIndex >= p.encoder.geometry.GetDataGroupCount()
+}
+
+// checkBatch follows the last use of a batch that was encoded without an error.
+func (p *encoderPass) checkBatch(batchIndex int) error {
+	for index, slices := range p.batches[batchIndex].rows {
+		if p.hasParity() && !p.encoder.geometry.HasValidParity(slices) {
+			return newWriterFault("the global parity of row %d does not match its data", batchIndex*p.encoder.rowsPerBatch+index)
+		}
+	}
+	for _, checked := range p.batches[batchIndex].ranges {
+		if !checked.isIntact() {
+			return newWriterFault("the %d bytes from offset %d have changed since their verification", len(checked.data), checked.offset)
 		}
 	}
 	return nil
 }
 
-// releaseBatch drops one reference to a batch. The last one frees its buffers and its part of the window.
+// waitForChecks follows the last closeStream, and precedes a commit.
+func (e *stripeEncoder) waitForChecks() error {
+	e.running.Wait()
+	if fault := e.fault.Load(); fault != nil {
+		return *fault
+	}
+	return nil
+}
+
+// releaseBatch drops one reference to a batch. The last one has it checked in the background, which then frees its
+// buffers and its part of the window.
 func (p *encoderPass) releaseBatch(batchIndex int) {
-	if released := &p.batches[batchIndex]; released.referenceCount.Add(-1) == 0 {
+	released := &p.batches[batchIndex]
+	if released.referenceCount.Add(-1) != 0 {
+		return
+	}
+	p.encoder.running.Go(func() {
+		if released.err == nil && !p.encoder.skipsChecks {
+			if err := p.checkBatch(batchIndex); err != nil {
+				p.encoder.fault.Store(&err)
+			}
+		}
 		for _, buffer := range released.buffers {
 			bufferpool.Put(buffer)
 		}
-		released.rows, released.buffers = nil, [2][]byte{}
+		released.rows, released.buffers, released.ranges = nil, [2][]byte{}, nil
 		<-p.window
-	}
+	})
 }
 
 // removeStream drops a stream's references from firstBatch on. The pass ends with its last stream.

@@ -98,18 +98,17 @@ func newPayload(source content.Source, plan *stripePlan, stripeID uint64, public
 	return p, nil
 }
 
-// fillRange writes the payload bytes from offset into target, with zeros past the payload's end. After an
-// error, target may hold plaintext and must not be sent.
-func (p *payload) fillRange(ctx context.Context, target []byte, offset uint64) error {
-	end := offset + uint64(len(target))
+// fillRange implements rangeFiller. After an error, target may hold plaintext and must not be sent.
+func (p *payload) fillRange(ctx context.Context, target *checkedRange) error {
+	offset, end := target.offset, target.offset+uint64(len(target.data))
 	if end > p.size {
-		clear(target[max(p.size, offset)-offset:])
+		clear(target.data[max(p.size, offset)-offset:])
 	}
 	first := sort.Search(len(p.records), func(index int) bool { return p.records[index].extent.Offset+p.records[index].size > offset })
 	limit := sort.Search(len(p.records), func(index int) bool { return p.records[index].extent.Offset >= end })
 	fillRecords := func(first, limit int) error {
 		for index := first; index < limit; index++ {
-			if err := p.fillRecord(ctx, &p.records[index], target, offset); err != nil {
+			if err := p.fillRecord(ctx, &p.records[index], target); err != nil {
 				return err
 			}
 		}
@@ -126,9 +125,10 @@ func (p *payload) fillRange(ctx context.Context, target []byte, offset uint64) e
 	return tasks.Wait()
 }
 
-// fillRecord writes the part of r that lies within target, which starts at targetOffset.
-func (p *payload) fillRecord(ctx context.Context, r *record, target []byte, targetOffset uint64) error {
-	encoder := recordEncoder{payload: p, record: r}
+// fillRecord writes the part of r that lies within checked.
+func (p *payload) fillRecord(ctx context.Context, r *record, checked *checkedRange) error {
+	target, targetOffset := checked.data, checked.offset
+	encoder := recordEncoder{payload: p, record: r, checked: checked}
 	defer encoder.closeReader()
 	targetEnd := targetOffset + uint64(len(target))
 	firstIndex := r.sealer.findSegment(max(targetOffset, r.extent.Offset) - r.extent.Offset)
@@ -202,6 +202,7 @@ type recordEncoder struct {
 	record  *record
 	reader  content.BlockReader
 	cipher  *pack.Cipher
+	checked *checkedRange
 }
 
 // encodeSegment fills target with a segment, or with zeros if the file has failed.
@@ -213,9 +214,12 @@ func (e *recordEncoder) encodeSegment(ctx context.Context, index int, target []b
 	if file.hasFailed.Load() {
 		state.CompareAndSwap(blockUnread, blockZeroed)
 	}
+	var span checkedSpan
 	if state.Load() != blockZeroed {
 		switch err := e.record.sealer.sealSegment(ctx, e, index, target); {
 		case err == nil:
+			recordOffset, _ := e.record.sealer.getSegmentRange(index)
+			span = e.checked.sumSegment(target, e.record.extent.Offset+recordOffset)
 			if err := e.record.sealer.verifySegment(e, index, target); err != nil {
 				return newWriterFault("%q: %v", file.version.GetPath(), err)
 			}
@@ -236,6 +240,7 @@ func (e *recordEncoder) encodeSegment(ctx context.Context, index int, target []b
 		clear(target)
 		return e.payload.abandonRecord(e.record)
 	}
+	e.checked.addSpan(span)
 	return nil
 }
 

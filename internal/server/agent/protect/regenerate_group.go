@@ -76,6 +76,7 @@ func (g *groupRegeneration) attemptGroup(ctx context.Context, rebuildsPages bool
 	g.releaseMemory()
 	g.payload = &regeneratedPayload{source: g.source, size: g.geometry.GetPayloadSize()}
 	g.encoder = newStripeEncoder(g.payload, g.geometry, g.workers)
+	g.encoder.skipsChecks = true
 	if err := g.addRecords(ctx, rebuildsPages); err != nil {
 		return err
 	}

@@ -95,7 +95,9 @@ func (p *regeneratedPayload) addProofRecord(item *pb.PackItem, sealer *pack.Seal
 	}
 }
 
-func (p *regeneratedPayload) fillRange(ctx context.Context, target []byte, offset uint64) error {
+// fillRange adds no spans, because the group is compared with the manifest's hashes.
+func (p *regeneratedPayload) fillRange(ctx context.Context, buffer *checkedRange) error {
+	target, offset := buffer.data, buffer.offset
 	clear(target)
 	first := sort.Search(len(p.units), func(i int) bool { return getRangeEnd(p.units[i].Range) > offset })
 	limit := sort.Search(len(p.units), func(i int) bool { return p.units[i].Offset >= offset+uint64(len(target)) })

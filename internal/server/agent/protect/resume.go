@@ -3,7 +3,6 @@ package protect
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -80,26 +79,38 @@ func (p *jobPipeline) resumeParts(ctx context.Context, file *blobFile, parts []*
 	return nil
 }
 
-// adoptPart derives the entries of the pages of part, which end its record.
-func (f *blobFile) adoptPart(part *pb.BlobPart, seed pack.Seed) {
+// derivePages returns the pages of part, which end its record, or nil if the file cannot use them.
+func (f *blobFile) derivePages(part *pb.BlobPart, seed pack.Seed) map[uint64]blob.Node {
 	id := blob.Address{StripeID: part.GetExtent().GetStripeId(), Offset: uint32(part.GetExtent().GetOffset())}
 	key, end := blob.DeriveRecordKey(seed, id), id.Offset+part.GetRecord().GetSize()
-	entries := map[uint64]blob.Entry{}
+	pages := map[uint64]blob.Node{}
 	for _, run := range slices.Backward(part.GetRecord().GetPages()) {
 		for i := range run.GetPageCount() {
 			page := blob.Position{Tier: 1, Index: run.GetFirstIndex() + run.GetPageCount() - 1 - i}
 			if _, isTaken := f.resumedPages[page.Index]; isTaken || run.GetTier() != 1 {
-				return
+				return nil
 			}
 			size := uint32(page.GetPlainSize(f.version.GetSize()) + blob.SegmentOverhead)
 			end -= size
 			address := blob.Address{StripeID: id.StripeID, Offset: end}
-			entries[page.Index] = blob.Entry{Key: key.DeriveKey(page), Address: address, Size: size}
+			entry := blob.Entry{Key: key.DeriveKey(page), Address: address, Size: size}
+			pages[page.Index] = blob.Node{Position: page, Entry: entry}
 		}
 	}
-	if f.resumedPages == nil {
-		f.resumedPages = map[uint64]blob.Entry{}
+	return pages
+}
+
+func (f *blobFile) adoptPart(part *pb.BlobPart, seed pack.Seed) {
+	pages, copies := f.derivePages(part, seed), f.derivePages(part, seed)
+	if pages == nil {
+		return
 	}
-	maps.Copy(f.resumedPages, entries)
+	if f.resumedPages == nil {
+		f.resumedPages = map[uint64]blob.Node{}
+	}
+	for index, page := range pages {
+		page.LocationChecksum = copies[index].GetLocationChecksum()
+		f.resumedPages[index] = page
+	}
 	f.resumedParts = append(f.resumedParts, part.GetExtent())
 }

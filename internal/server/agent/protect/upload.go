@@ -91,6 +91,9 @@ func (p *jobPipeline) sendStripe(
 		return err
 	}
 	for {
+		if err := upload.encoder.waitForChecks(); err != nil {
+			return err
+		}
 		response, err := commit(upload.newCommitRequest())
 		if err != nil {
 			return fmt.Errorf("commit stripe %d: %w", stripe.GetId(), err)

@@ -94,7 +94,9 @@ func (s *blobSealer) verifySegment(encoder *recordEncoder, index int, sealed []b
 	}
 	children, err := blob.OpenPage(file.GetSize(), node, sealed)
 	for i, child := range children {
-		if child.Entry != s.getExpectedEntry(planned.children[i], id, key) {
+		source := planned.children[i]
+		if child.Entry != s.getExpectedEntry(source, id, key) ||
+			!source.isNew && child.GetLocationChecksum() != source.LocationChecksum {
 			return fmt.Errorf("entry %d of page %d of tier %d does not lead to its segment", i, node.Index, node.Tier)
 		}
 	}

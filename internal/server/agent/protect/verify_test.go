@@ -2,6 +2,7 @@ package protect
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,10 +82,10 @@ func TestPayloadWithAWrongKeyIsNotSent(t *testing.T) {
 		for name, injectFault := range faults {
 			payload, err := newPayload(f.source, plan, 1, publicKey, pack.NewSeed(), nil)
 			require.NoError(t, err)
-			target := make([]byte, payload.size)
-			require.NoError(t, payload.fillRange(ctx, target, 0), name)
+			target := &checkedRange{data: make([]byte, payload.size)}
+			require.NoError(t, payload.fillRange(ctx, target), name)
 			injectFault(payload)
-			requireWriterFault(t, payload.fillRange(ctx, target, 0))
+			requireWriterFault(t, payload.fillRange(ctx, target))
 			if writesBlobs {
 				requireWriterFault(t, verifyLabelSalts(payload.getItems(), payload.seed))
 			}
@@ -113,41 +114,101 @@ func TestCompactionDetectsChangedBytesAndKeys(t *testing.T) {
 	require.Empty(t, copied.fillPieces(copied.piecesBySource[1], original, 0))
 	payload, err := copied.newPayload(0, 2, thresholdtest.Generate(t, 2, "a", "b", "c").Epoch.GetPublicKey())
 	require.NoError(t, err)
-	require.NoError(t, payload.fillRange(t.Context(), make([]byte, 1000), 0))
+	require.NoError(t, payload.fillRange(t.Context(), &checkedRange{data: make([]byte, 1000)}))
 	require.NoError(t, payload.verifyMaskedKeys())
 
 	payload.pieces[0].data[0] ^= 1
-	requireWriterFault(t, payload.fillRange(t.Context(), make([]byte, 1000), 0))
+	requireWriterFault(t, payload.fillRange(t.Context(), &checkedRange{data: make([]byte, 1000)}))
 	payload.items[0].Record.Moved.MaskedKey[0] ^= 1
 	requireWriterFault(t, payload.verifyMaskedKeys())
 }
 
-// bitFlipPayload changes a byte after its payload has verified it.
-type bitFlipPayload struct{ rangeFiller }
+// bitFlipPayload changes the byte at offset after its payload has verified it.
+type bitFlipPayload struct {
+	rangeFiller
+	offset uint64
+}
 
-func (p bitFlipPayload) fillRange(ctx context.Context, target []byte, offset uint64) error {
-	err := p.rangeFiller.fillRange(ctx, target, offset)
-	target[0] ^= 1
+func (p bitFlipPayload) fillRange(ctx context.Context, target *checkedRange) error {
+	err := p.rangeFiller.fillRange(ctx, target)
+	if index := p.offset - target.offset; index < uint64(len(target.data)) {
+		target.data[index] ^= 1
+	}
 	return err
 }
 
-func TestKnownIssueByteChangesBetweenItsCheckAndItsParity(t *testing.T) {
-	f := &fixture{memory: &contenttest.Source{}, contents: map[string][]byte{}}
-	f.addFiles(1000)
-	publicKey := thresholdtest.Generate(t, 2, "a", "b").Epoch.GetPublicKey()
+func planOneStripe(t *testing.T, f *fixture) *stripePlan {
 	for plan, err := range planStripes(listFiles(f.files, nil), defaultLimits) {
 		require.NoError(t, err)
-		geometry, err := erasure.NewGeometry(&pb.Layout{DataGroupCount: 2, DataFragmentCount: 2}, plan.payloadSize)
-		require.NoError(t, err)
-		payload, err := newPayload(f.memory, plan, 1, publicKey, pack.NewSeed(), nil)
-		require.NoError(t, err)
-		encoder := newStripeEncoder(bitFlipPayload{payload}, geometry, semaphore.NewWeighted(1))
-		pass := encoder.startPass(t.Context(), allGroups, 0, passEvents{})
-		encoder.running.Wait()
-		pass.cancel()
-		payload.closeReaders()
-		require.NoError(t, pass.batches[0].err, "the expected failure is absent; update the known issues")
-		t.Skip("expected failure: the encoder computes the parity of a byte that changed after its check")
+		return plan
 	}
 	t.Fatal("no stripe was planned")
+	return nil
+}
+
+func TestByteThatChangesBetweenItsVerificationAndItsHashIsDetected(t *testing.T) {
+	f := &fixture{memory: &contenttest.Source{}, contents: map[string][]byte{}}
+	f.addFiles(1001)
+	plan, publicKey := planOneStripe(t, f), thresholdtest.Generate(t, 2, "a", "b").Epoch.GetPublicKey()
+	geometry, err := erasure.NewGeometry(&pb.Layout{DataGroupCount: 2, DataFragmentCount: 2}, plan.payloadSize)
+	require.NoError(t, err)
+	payload, err := newPayload(f.memory, plan, 1, publicKey, pack.NewSeed(), nil)
+	require.NoError(t, err)
+	const lastDataGroup, parityGroup = 1, 2
+	runPass := func(filler rangeFiller, groupIndex int, changedGroups ...int) error {
+		encoder := newStripeEncoder(filler, geometry, semaphore.NewWeighted(1))
+		pass := encoder.startPass(t.Context(), groupIndex, 0, passEvents{})
+		<-pass.batches[0].ready
+		require.NoError(t, pass.batches[0].err)
+		for _, changedGroup := range changedGroups {
+			pass.batches[0].rows[0][changedGroup][0] ^= 1
+		}
+		for range pass.streamCount.Load() {
+			pass.removeStream(0)
+		}
+		return encoder.waitForChecks()
+	}
+	for _, groupIndex := range []int{allGroups, lastDataGroup, parityGroup} {
+		require.NoError(t, runPass(payload, groupIndex))
+		requireWriterFault(t, runPass(bitFlipPayload{payload, plan.payloadSize - 1}, groupIndex))
+		requireWriterFault(t, runPass(bitFlipPayload{payload, plan.payloadSize}, groupIndex)) // padding
+		requireWriterFault(t, runPass(payload, groupIndex, lastDataGroup))
+	}
+	requireWriterFault(t, runPass(payload, allGroups, parityGroup))
+}
+
+func TestStripeWithAChangedByteIsNotCommitted(t *testing.T) {
+	f := newBlobFixture(t)
+	f.addFiles(1000)
+	plan := planOneStripe(t, f.fixture)
+	reservation, err := f.ReserveStripes(t.Context(), &pb.ReserveStripesRequest{
+		CollectionId: 1, PayloadSizes: []uint64{plan.payloadSize},
+	})
+	require.NoError(t, err)
+	payload, err := newPayload(f.memory, plan, reservation.Stripes[0].Id, reservation.FederationPublicKey, pack.NewSeed(), nil)
+	require.NoError(t, err)
+	pipeline := newPipeline(Job{Runtime: f.runtime, Collection: &pb.Collection{Id: 1}}, f, f.limits)
+	commit := func(*pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
+		return nil, errors.New("the stripe has reached its commit")
+	}
+	requireWriterFault(t, pipeline.sendStripe(t.Context(), reservation, bitFlipPayload{payload, 0}, newStripeSignals(), commit))
+}
+
+// changedEntries gives the first block of each base another key.
+type changedEntries struct{ savedBlobs }
+
+func (c changedEntries) openBase(ctx context.Context, plan *pb.BlobPlan) (*baseBlob, error) {
+	base, err := c.savedBlobs.openBase(ctx, plan)
+	base.children[base.root.Position][0].Key[0] ^= 1
+	return base, err
+}
+
+func TestPageWithAChangedReusedEntryIsNotCommitted(t *testing.T) {
+	f, data := newBlobFixture(t), generateBytes(1, 3*blockSize)
+	f.setFile("file", data[:2*blockSize])
+	f.requireBlobsSaved()
+	f.setFile("file", data)
+	_, err := f.runPipeline(t.Context(), f, func(p *jobPipeline) { p.blobs, p.saved = f, changedEntries{f} })
+	requireWriterFault(t, err)
+	require.Len(t, f.listCommittedStripes(), 1)
 }
