@@ -287,7 +287,7 @@ func FuzzOpenPage(f *testing.F) {
 		size = max(size, content.BlockSize+1)
 		position := Position{Tier: 1 + tierIndex%GetRoot(size).Tier}
 		segment := testKey.appendSegment(nil, position, codecNone, content.Hash{}, plaintext)
-		page := Node{position, Entry{Key: testKey.DeriveKey(position), Size: uint32(len(segment))}}
+		page := Node{Position: position, Entry: Entry{Key: testKey.DeriveKey(position), Size: uint32(len(segment))}}
 		children, err := OpenUnverifiedPage(size, page, segment)
 		if err != nil {
 			require.Equal(t, errcode.Corrupt, errcode.Get(err))

@@ -5,13 +5,19 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // moveCollection binds the collection of request to this agent and root. The same log entry adds the request's
 // exclusions, so that no background scan precedes them.
 func (u *updater) moveCollection(ctx context.Context, request *pb.PublishRequest, root string, reporter *publishReporter) error {
 	a := u.agent
+	// A core of an earlier release would ignore Moves, and replace the exclusions.
+	if active := version.Decode(a.runtime.Trust.GetDirectory().GetFederationVersion()); active < version.V4 {
+		return errcode.New(errcode.Unavailable, "--move needs federation version %d, but version %d is active", version.V4, active)
+	}
 	if monitor := a.getMonitor(u.name); monitor != nil {
 		monitor.interruptRound()
 	}
