@@ -115,3 +115,25 @@ lowered, still depend on the room that happens to be free.
 
 The site counters do not separate regions. A region that overlaps a wider one is charged for the wider one's
 bytes too, so with uneven pledges it refuses writes earlier than it must.
+
+## Whole groups
+
+Admission added up the sizes of a site's disks, but a group needs nine of them. After two large disks were added to full
+stores, writes took the room of repair. From version 4, a store's room is the bound above, applied to the free bytes of its
+disks with one position for each fragment.
+
+`TestFullStoresWithAddedDisksStayRepairable` fills 14 sites of 20 disks, adds disks, fills them again and loses two sites:
+
+| Added | Degraded, by disk sizes | By free bytes on distinct disks | By whole fragments on distinct disks |
+|---|--:|--:|--:|
+| 2 of twice the size | 90 of 100 | 18 of 87 | 0 of 86 |
+| 4 of twice the size | 93 of 114 | 28 of 94 | 0 of 93 |
+| 10 of equal size | 14 of 125 | 14 of 125 | 0 of 123 |
+
+The guess that the slack of 2% covers each disk's remainder was wrong for disks of 32 fragments.
+
+The bound is only true if the planner reaches it. Choosing the least full disks does not: it uses up small empty disks
+together, although each is needed to complete groups on the large ones. A disk whose room reaches the bound now comes first.
+
+The site counters do not separate local codes, so all room is counted at the widest one in use. With very uneven disks, that
+refuses writes that a narrower code could still place. Rebalancing inside a store is not built.

@@ -7,8 +7,9 @@ file was unreadable. `status` cannot know of the damage before a read, `fsck` or
 
 **Cause.** That is two failed disks at one site, besides two lost sites.
 
-**Status: open; no decoder can fix it.** The `k` remaining groups have exactly as many independent bytes as the payload, and
-the sector's bytes are among them. Only a layout with more parity, for all stored data, would survive it, and would fail
-at one more bad sector. No scrub interval closes the window.
+**Wrong guess.** That only a layout with more parity could fix it. The `k` remaining groups do have exactly as many
+independent bytes as the payload, but the missing redundancy is one sector for each file, and not one more fragment.
 
-**Test.** `test/reproductions/loss/undetected_bad_sector_uses_up_tolerance.py`, an expected failure.
+**Fix.** [Parity inside each fragment file](fragment-trailer.md).
+
+**Test.** `TestUndetectedBadSectorUsesNoTolerance` in `test/fragments`.
