@@ -33,8 +33,6 @@ type Grant struct {
 	Expiry time.Time
 	// RemovesExpiry, in a request without Expiry, makes an existing grant permanent.
 	RemovesExpiry bool
-	// ConfirmsRestoredFiles is needed in the first request after a restore that may have undone removals from the project.
-	ConfirmsRestoredFiles bool
 }
 
 func toGrant(grant *pb.Grant) Grant {
@@ -57,7 +55,6 @@ func (c *Client) SetGrant(ctx context.Context, project string, grant Grant) (Gra
 	request := &pb.ProjectRequest{
 		Project: project, Grant: &pb.Grant{User: grant.User, ExpiresNs: toNanos(grant.Expiry)},
 		KeepsRole: grant.Role == "", KeepsExpiry: grant.Expiry.IsZero() && !grant.RemovesExpiry,
-		ConfirmsRestoredFiles: grant.ConfirmsRestoredFiles,
 	}
 	switch grant.Role {
 	case "", RoleReader:

@@ -57,9 +57,6 @@ type Config struct {
 	CanWriteSpare func(spare string) bool
 	// Machines is indexed by raftgroup.ID.
 	Machines []kv.ApplyFunc
-	// PlanRestoredVersion, if set, returns the federation version that Restore activates in every group, and the
-	// encoded command of that activation for the restored state of the access group.
-	PlanRestoredVersion func(access kv.Reader) (federationVersion uint32, command []byte, err error)
 	// Dialer may be nil if the directory never lists another site.
 	Dialer *transport.Dialer
 	Logger *slog.Logger

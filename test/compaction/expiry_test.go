@@ -96,7 +96,7 @@ func testErasure(f fixture) {
 	require.NoError(f, os.Link(slices.MaxFunc(requested, compareNames), newBackup))
 	for _, backup := range []string{newBackup, oldBackup} {
 		// The compaction has deleted a stripe of oldBackup, and its target counts as a later copy.
-		causes := map[string][]string{oldBackup: {restoretest.CauseDeletedStripes, restoretest.CauseLaterCopies}}
+		causes := map[string][]string{oldBackup: {restoretest.CauseDeletedStripes, restoretest.CauseLaterMetadata}}
 		f.restoreBackup(backup, causes[backup])
 		for _, expected := range map[string][]string{newBackup: {"trial:z"}, oldBackup: {"trial:z", "small:file0"}}[backup] {
 			simtest.WaitUntil(f.T, func() error {

@@ -87,7 +87,7 @@ func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 	require.Contains(t, string(runOffline(t, federation, 1, restorer, "restore", backup).Stderr), "--without-site site0")
 	restored := restoretest.RestoreBackup(t, federation, restoretest.Request{
 		Site: restorer, BackupPath: backup, GoneSites: []string{"site01", "site03", "site04", "site05", "site06"},
-		DataLossCauses: []string{restoretest.CauseLaterCopies, restoretest.CauseSilentStores},
+		DataLossCauses: []string{restoretest.CauseLaterMetadata, restoretest.CauseSilentStores},
 	})
 	require.NoError(t, restored.DecodeJSON(&result))
 	require.Equal(t, []grant{{"study", sim.GetUser(reader)}}, result.RevokedGrants)

@@ -123,7 +123,7 @@ func TestRestoreCountsOnlyConfirmedStripes(t *testing.T) {
 		return slices.Contains(deletedPaths, path)
 	})
 	var unblock func()
-	f.restoreBackup(backupPath, restoretest.CauseLaterCopies, func() {
+	f.restoreBackup(backupPath, restoretest.CauseLaterMetadata, func() {
 		// The lost entries released the copy, and the stores deleted it.
 		for _, path := range deletedPaths {
 			require.NoError(t, os.Remove(path))

@@ -354,7 +354,7 @@ func (f *fixture) checkBackup(t *testing.T) {
 	}
 	restoretest.RestoreBackup(t, f.Federation, restoretest.Request{
 		Site: readerSite, BackupPath: filepath.Join(f.Directory, backupFile),
-		DataLossCauses: []string{restoretest.CauseLaterCopies},
+		DataLossCauses: []string{restoretest.CauseLaterMetadata},
 	})
 	f.requireSupportedVersion(t, readerSite)
 	for _, site := range liveSites {

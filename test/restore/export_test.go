@@ -79,7 +79,7 @@ func TestOnlyAStoredBackupEndsTheRetentionForThePreviousOne(t *testing.T) {
 			require.NoError(t, os.Truncate(path, 100))
 		}
 	}
-	f.restoreBackup(owner, backup, restoretest.CauseLaterCopies)
+	f.restoreBackup(owner, backup, restoretest.CauseLaterMetadata)
 	f.waitUntilReadable("data")
 	f.waitUntilHealthy(1, nil)
 	f.releaseRestore()

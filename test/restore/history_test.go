@@ -48,7 +48,7 @@ func TestRestoringABackupTwiceRepeatsNothing(t *testing.T) {
 	fragments := f.listPositions()
 	require.NoError(t, f.DestroyTarget(t.Context(), "site06"))
 
-	f.restoreBackup("site03", backup, restoretest.CauseLaterCopies)
+	f.restoreBackup("site03", backup, restoretest.CauseLaterMetadata)
 	f.saveCollection("later")
 	f.waitUntilHealthy(4, fragments)
 	f.waitUntilReadable("original", "later")

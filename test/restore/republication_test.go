@@ -26,7 +26,7 @@ func (f *federation) checkRepublication() {
 
 	// Without the directory, the agent cannot publish the lost file again.
 	require.NoError(f.t, os.Rename(directory, directory+".moved"))
-	f.restoreBackup("site02", backup, restoretest.CauseLaterCopies)
+	f.restoreBackup("site02", backup, restoretest.CauseLaterMetadata)
 	// No command has reached the agent since the restore.
 	simtest.WaitUntil(f.t, func() error { return runCommand("stat", "added:file") })
 	for range 2 {

@@ -123,7 +123,7 @@ func TestResetReplicaIsAWitnessAndASource(t *testing.T) {
 	f.RunAsUser(t, owner, "publish", givenRoot, "--name", "given", "--exclude", "secret")
 	f.RunAsUser(t, owner, "transfer", "given", sim.GetUser("site02"))
 
-	f.restoreBackup(owner, backup, restoretest.CauseLaterCopies)
+	f.restoreBackup(owner, backup, restoretest.CauseLaterMetadata)
 	f.waitUntilReadable("data")
 	f.RunAsUser(t, owner, "cat", "study:data/file")
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/dropped")

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,50 +39,6 @@ func TestDeletedStripeDiffersFromAMovedOne(t *testing.T) {
 	require.Empty(t, storeInventories{"s@a": holding, "s@b": holding}.listSilentGroups(stripe))
 }
 
-func newReplicaWitness(site string) *witness {
-	directory := &pb.Directory{Sites: []*pb.Site{
-		{Name: "up", State: pb.SiteState_SITE_STATE_UP}, {Name: "away", State: pb.SiteState_SITE_STATE_AWAY},
-	}, Voters: []string{"up"}}
-	state := &replica{extracts: [2]*backup.Extract{{Index: 7}, {Index: 9}}}
-	return &witness{site: site, directory: directory, directoryVersion: 5, replica: state}
-}
-
-func TestReplicaThatMayLackAnEntryIsNotCurrent(t *testing.T) {
-	isCurrent := func(site, gatewaySite string, committed backup.Indexes) bool {
-		return hasCurrentReplica([]*witness{newReplicaWitness(site), {site: gatewaySite, committedIndexes: committed}})
-	}
-	require.True(t, isCurrent("up", "up", backup.Indexes{7, 9}))
-	require.False(t, isCurrent("up", "up", backup.Indexes{8, 9}))
-	require.False(t, isCurrent("up", "up", backup.Indexes{7, 10}))
-	require.True(t, isCurrent("away", "up", backup.Indexes{7, 9}))
-	require.False(t, isCurrent("away", "away", backup.Indexes{7, 9}))
-	require.False(t, isCurrent("away", "up", backup.Indexes{}))
-}
-
-func TestReplicaThatMissedADirectoryIsNotCurrent(t *testing.T) {
-	replica := newReplicaWitness("up")
-	require.True(t, hasCurrentReplica([]*witness{replica, {directoryVersion: 5}}))
-	require.False(t, hasCurrentReplica([]*witness{replica, {directoryVersion: 6}}))
-	require.False(t, hasCurrentReplica([]*witness{{directoryVersion: 5}}))
-}
-
-func TestLaterOwnBackupOfACoreIsNamed(t *testing.T) {
-	newest := &pb.ArchivedBackup{Path: []byte("/backups/2"), AccessIndex: 5, DurabilityIndex: 8}
-	witnesses := []*witness{{site: "a"}, {site: "b", newestBackup: newest}}
-	require.Empty(t, listBetterSources(witnesses, backup.Indexes{5, 8}))
-	require.Equal(t, []string{`the backup "/backups/2" of the core of b`},
-		listBetterSources(witnesses, backup.Indexes{5, 7}))
-}
-
-func TestStoppedCoreIsSilentUnlessAnotherReplicaIsCurrent(t *testing.T) {
-	directory := &pb.Directory{Sites: []*pb.Site{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
-	core := &witness{site: "a", status: &pb.ReplicaStatus{}}
-	witnesses := []*witness{core, {site: "b"}}
-	require.Equal(t, []string{"b", "c"}, listSilentSites(directory, witnesses, restoreOptions{}))
-	core.replica = newReplicaWitness("a").replica
-	require.Equal(t, []string{"c"}, listSilentSites(directory, witnesses, restoreOptions{}))
-}
-
 func TestOfflineCommandsRefuseOnlyAHungDisk(t *testing.T) {
 	t.Parallel()
 	directories := []string{t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "absent")}
@@ -97,26 +54,15 @@ func TestBackupOfAnUndoneRestoreIsRefused(t *testing.T) {
 		Version: restoreIndex, SkippedIndexes: []*pb.SkippedIndexes{{KnownIndex: 50, RestoreIndex: restoreIndex}},
 	}
 	for _, directory := range []*pb.Directory{{Version: 50}, afterRestore} {
-		r := &restoration{witnesses: []*witness{{site: "a"}}, backupIndexes: backup.Indexes{60}}
-		isUnknown, err := r.checkHistory(directory)
-		require.NoError(t, err)
-		require.False(t, isUnknown)
-
-		r.backupIndexes, r.options.allowsDataLoss = backup.Indexes{undoneIndex + 5}, true
-		_, err = r.checkHistory(directory)
-		require.ErrorContains(t, err, "no surviving node follows")
-		r.options.allowsUnknownRestrictions = true
-		isUnknown, err = r.checkHistory(directory)
-		require.NoError(t, err)
-		require.True(t, isUnknown)
-
+		state := &pb.RaftAppliedState{Index: 60}
+		r := &restoration{witnesses: []*witness{{site: "a"}}, chosen: &source{states: []*pb.RaftAppliedState{state}}}
+		require.NoError(t, r.checkHistory(directory))
+		state.Index = undoneIndex + 5
+		require.ErrorContains(t, r.checkHistory(directory), "no surviving node follows")
 		r.witnesses[0].abandonedIndex = undoneIndex
-		isUnknown, err = r.checkHistory(directory)
-		require.NoError(t, err, "it may be the only backup of a confirmed copy")
-		require.True(t, isUnknown)
-		r.options.allowsUnknownRestrictions = false
-		_, err = r.checkHistory(directory)
-		require.ErrorContains(t, err, "was undone")
+		require.ErrorContains(t, r.checkHistory(directory), "was undone")
+		r.options.allowsDataLoss = true
+		require.NoError(t, r.checkHistory(directory), "it may be the only backup of a confirmed copy")
 	}
 }
 
@@ -127,27 +73,57 @@ func TestRefusalAsksToUpgradeARunningStoreOfAnEarlierRelease(t *testing.T) {
 	require.Contains(t, reasons[1], "upgrade s@a,")
 }
 
-func TestReplicaIsCurrentOnlyIfEveryMajorityHasAWitness(t *testing.T) {
-	survivor := newReplicaWitness("a")
-	survivor.directory.Voters = []string{"a", "b", "c", "d", "e"}
-	survivor.directory.Sites = []*pb.Site{{Name: "a", State: pb.SiteState_SITE_STATE_UP}}
-	witnesses := []*witness{survivor, {site: "b", committedIndexes: backup.Indexes{7, 9}}}
-	require.False(t, hasCurrentReplica(witnesses))
-	for site, expected := range map[string]bool{"a": false, "learner": false, "c": true} {
-		require.Equal(t, expected, hasCurrentReplica(append(witnesses, &witness{site: site, committedIndexes: backup.Indexes{7, 9}})))
-	}
-	restartedGateway := &witness{site: "c", directoryVersion: 5}
-	require.False(t, hasCurrentReplica(append(witnesses, restartedGateway)))
-	require.True(t, hasCurrentReplica(append(witnesses, newReplicaWitness("c"))))
+func newReplicaWitness(site string) *witness {
+	return &witness{site: site, directoryVersion: 5, isCore: true, replica: &replica{}}
 }
 
-func TestPausedGatewayRefutesAReplicaButConfirmsNone(t *testing.T) {
-	survivor := newReplicaWitness("a")
-	survivor.directory.Voters = []string{"a", "b", "c"}
-	paused := &witness{site: "b", committedIndexes: backup.Indexes{7, 9}, wasPaused: true}
-	require.False(t, hasCurrentReplica([]*witness{survivor, paused}))
-	witnesses := []*witness{survivor, paused, newReplicaWitness("c")}
-	require.True(t, hasCurrentReplica(witnesses))
-	paused.committedIndexes[0]++
-	require.False(t, hasCurrentReplica(witnesses))
+// getRefusal returns why witnesses, and a replica of site a, refuse a state with the indexes 7 and 9.
+func getRefusal(voters []string, witnesses ...*witness) string {
+	directory := &pb.Directory{Version: 5, Voters: voters}
+	for _, name := range voters {
+		directory.Sites = append(directory.Sites, &pb.Site{Name: name})
+	}
+	r := &restoration{witnesses: append(witnesses, newReplicaWitness("a"))}
+	return strings.Join(r.checkWitnesses(backup.Indexes{7, 9}, directory), "; ")
+}
+
+func TestStateThatLacksAnEntryWhichANodeHasSeenIsRefused(t *testing.T) {
+	voters := []string{"a"}
+	require.Empty(t, getRefusal(voters, &witness{site: "b", directoryVersion: 5, committedIndexes: backup.Indexes{7, 9}}))
+	require.Empty(t, getRefusal(voters, &witness{site: "b", committedIndexes: backup.Indexes{1 << 40}}), "an undone restore")
+	for _, gateway := range []*witness{
+		{site: "b", committedIndexes: backup.Indexes{8, 9}},
+		{site: "b", committedIndexes: backup.Indexes{7, 10}, wasPaused: true},
+		{site: "b", directoryVersion: 8},
+	} {
+		require.Contains(t, getRefusal(voters, gateway), "later metadata was seen at b,")
+	}
+}
+
+func TestLaterSourceThatIsNotSelectedIsNamed(t *testing.T) {
+	later := &source{description: "the running core of b", states: []*pb.RaftAppliedState{{Index: 7}, {Index: 9}}}
+	require.Empty(t, getRefusal(nil, &witness{sources: []*source{later}}))
+	later.states[1].Index++
+	require.Contains(t, getRefusal(nil, &witness{sources: []*source{later}}), "later metadata is in the running core of b:")
+}
+
+func TestCoreOfAnEarlierReleaseMustBeUpgraded(t *testing.T) {
+	require.Contains(t, getRefusal([]string{"a", "b"}, &witness{site: "b", isCore: true, failure: errEarlierRelease}), "upgrade it")
+}
+
+func TestGatewaysAnswerForStoppedCoresOnlyIfEveryMajorityHasAWitness(t *testing.T) {
+	voters, current := []string{"a", "b", "c", "d", "e"}, backup.Indexes{7, 9}
+	for other, isAccepted := range map[*witness]bool{
+		{site: "a", committedIndexes: current}:                  false,
+		{site: "learner", committedIndexes: current}:            false,
+		{site: "c", committedIndexes: current, wasPaused: true}: false,
+		{site: "c", committedIndexes: current}:                  true,
+		newReplicaWitness("c"):                                  true,
+	} {
+		// The gateways without indexes have restarted.
+		refusal := getRefusal(voters, other, &witness{site: "b", committedIndexes: current},
+			&witness{site: "c"}, &witness{site: "d"}, &witness{site: "e"})
+		require.Equal(t, isAccepted, refusal == "", "%+v: %s", other, refusal)
+	}
+	require.Contains(t, getRefusal(voters[:3], newReplicaWitness("b")), "--without-site c ")
 }

@@ -6,161 +6,146 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
-// updatedProject is a project whose items source has changed after the backup.
-type updatedProject struct {
-	*sharing.UpdatedProject
-	source *replica
+// restoredGroups is indexed by raftgroup.ID. Each group may be ahead of the access group or behind it.
+type restoredGroups []consensus.SourceGroup
+
+// listIncompleteProjects returns the names of the projects that have published items which a shard lacks.
+func (g restoredGroups) listIncompleteProjects() (names []string, _ error) {
+	isMissing := func(required *pb.Position) bool { return required.Index > g[required.Group].Applied.Index }
+	projects, err := sharing.ListProjects(g[raftgroup.Access].Reader, func(project *pb.Project) bool {
+		return slices.ContainsFunc(project.Positions, isMissing)
+	})
+	for _, project := range projects {
+		names = append(names, project.Name)
+	}
+	return names, err
 }
 
-// publishStages publishes the stages that adaptShard fills, in the access state tx.
-func (r *restoration) publishStages(tx kv.Writer, entry kv.LogEntry) error {
-	replicas := r.listLaterReplicas(raftgroup.Access)
-	if len(replicas) == 0 {
-		return nil
-	}
-	addProjects := func(projects []*sharing.UpdatedProject, source *replica) {
-		for _, project := range projects {
-			r.updatedProjects = append(r.updatedProjects, updatedProject{project, source})
+func (g restoredGroups) adaptShard(group raftgroup.ID, tx kv.Writer, entry kv.LogEntry) error {
+	collections, err := sharing.ListCollections(g[raftgroup.Access].Reader)
+	for _, collection := range collections {
+		if err == nil && raftgroup.GetIndexID(collection.Shard) == group {
+			err = index.AlignRestoredCollection(tx, entry, collection)
 		}
 	}
-	for _, later := range slices.Backward(replicas) {
-		projects, err := sharing.PublishRestoreStages(tx, entry, later.extracts[raftgroup.Access])
+	return errors.Join(err, index.PrepareRestore(tx, entry))
+}
+
+// loadViews returns the visibility of the current version of project, and then those of its tags.
+func loadViews(access kv.Reader, project *pb.Project) (views []*sharing.Visibility, _ error) {
+	tags, err := sharing.ListTags(access, project.Id)
+	if err != nil {
+		return nil, err
+	}
+	for _, tag := range slices.Insert(tags, 0, nil) {
+		view, err := sharing.GetView(project, tag).LoadVisibility(access)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		addProjects(projects, later)
+		views = append(views, view)
 	}
-	newest := replicas[len(replicas)-1]
-	projects, err := sharing.PublishForkedStages(tx, entry, r.backupIndexes[raftgroup.Access], newest.extracts[raftgroup.Access])
-	addProjects(projects, newest)
+	return views, nil
+}
+
+// readItems calls read with one cursor over a project's items in a collection for each of views.
+func readItems(
+	shard kv.Reader, projectID, collectionID uint64, views []*sharing.Visibility, read func([]*index.ItemCursor) error,
+) (err error) {
+	var cursors []*index.ItemCursor
+	for _, view := range views {
+		cursor, openError := index.NewItemCursor(shard, projectID, collectionID, nil, view)
+		if openError != nil {
+			return openError
+		}
+		defer func() { err = errors.Join(err, cursor.Close()) }()
+		cursors = append(cursors, cursor)
+	}
+	return read(cursors)
+}
+
+// pinUnneededHolds pins, in the durability state tx, the copies whose holds have no tag or frozen project in access.
+func (g restoredGroups) pinUnneededHolds(tx kv.Writer, entry kv.LogEntry) error {
+	sets, err := durability.ListHoldSets(tx)
+	for _, set := range sets {
+		if err == nil {
+			err = g.pinProjectHolds(tx, entry, set)
+		}
+	}
 	return err
 }
 
-// completeShard adds the items that the backup's projects have published, and that its shard at position lacks.
-func (r *restoration) completeShard(ctx context.Context, position *pb.Position, tx kv.Writer) error {
-	for _, project := range r.projects {
-		for _, required := range project.Positions {
-			if required.Group != position.Group || required.Index <= position.Index {
-				continue
-			}
-			switch items := r.findItems(ctx, project, required); {
-			case items != nil:
-				if err := kv.ScanRange(items, nil, nil, tx.Set); err != nil {
-					return err
-				}
-			case !r.options.allowsDataLoss:
-				return errcode.New(errcode.Conflict, "the backup was not restored: its group %s lacks files of project %q: "+
-					"restore another core's backup, or lose them with --allow-data-loss",
-					raftgroup.Format(position.Group), project.Name)
-			default:
-				r.addIncompleteProject(project.Name)
-			}
+func (g restoredGroups) pinProjectHolds(tx kv.Writer, entry kv.LogEntry, set *pb.HoldSet) error {
+	access := g[raftgroup.Access].Reader
+	project, err := sharing.FindProject(access, set.ProjectId)
+	if err != nil {
+		return err
+	}
+	var views []*sharing.Visibility
+	if sharing.NeedsHolds(project) {
+		if views, err = loadViews(access, project); err != nil {
+			return err
+		} else if !project.Frozen {
+			views = views[1:]
 		}
 	}
-	return nil
-}
-
-func (r *restoration) addIncompleteProject(name string) {
-	if !slices.Contains(r.IncompleteProjects, name) {
-		r.IncompleteProjects = append(r.IncompleteProjects, name)
-	}
-}
-
-// findItems returns the items of project in a surviving replica that has reached required, or nil.
-func (r *restoration) findItems(ctx context.Context, project *pb.Project, required *pb.Position) kv.Reader {
-	request := &pb.ReplicaExtractRequest{Group: required.Group, ProjectId: project.Id}
-	for _, w := range r.witnesses {
-		if w.replica == nil {
-			continue
+	for _, collectionID := range set.CollectionIds {
+		pinHolds := func(cursors []*index.ItemCursor) error {
+			return durability.PinUnneededHolds(tx, entry, set.ProjectId, collectionID, func(path, hash []byte) (bool, error) {
+				return index.HasItem(cursors, path, hash)
+			})
 		}
-		if items, err := w.replica.readExtract(ctx, request); err == nil && items.Index >= required.Index {
-			return items
+		var collection *pb.Collection
+		if !slices.Contains(project.GetCollectionIds(), collectionID) {
+			err = pinHolds(nil)
+		} else if collection, err = sharing.GetCollection(access, collectionID); err == nil {
+			err = readItems(g[raftgroup.GetIndexID(collection.Shard)].Reader, project.Id, collectionID, views, pinHolds)
 		}
-	}
-	return nil
-}
-
-// adaptShard deletes excluded entries, and hides the project items that a later addition or update has replaced or
-// dropped.
-func (r *restoration) adaptShard(ctx context.Context, group raftgroup.ID, tx kv.Writer, entry kv.LogEntry) error {
-	for _, collection := range r.collections {
-		if raftgroup.GetIndexID(collection.Shard) != group {
-			continue
-		}
-		if err := index.DeleteExcludedEntries(tx, entry, collection); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	for _, project := range r.updatedProjects {
-		itemsByShard := map[uint32]kv.Reader{}
-		for _, collection := range r.collections {
-			later := project.GetLaterCollection(collection)
-			if later == nil || !slices.Contains(project.CollectionIDsByGroup[group], collection.Id) {
-				continue
-			}
-			if itemsByShard[later.Shard] == nil {
-				items, err := r.readLaterItems(ctx, project, raftgroup.GetIndexID(later.Shard))
-				if err != nil {
-					return err
-				}
-				itemsByShard[later.Shard] = items
-			}
-			hiddenCount, changedLinks, err := project.hideItems(tx, entry, collection.Id, later, itemsByShard[later.Shard])
-			if err != nil {
+	return nil
+}
+
+// containsProject reports whether project, in r, has each file of restored and of its tags. The two are of different
+// histories, so their collections are matched by name.
+func (r *replica) containsProject(ctx context.Context, project *pb.Project, groups restoredGroups, restored *pb.Project) (bool, error) {
+	access := groups[raftgroup.Access].Reader
+	views, viewsError := loadViews(r.access, project)
+	collections, collectionsError := sharing.ListProjectCollections(r.access, project)
+	restoredViews, restoredError := loadViews(access, restored)
+	restoredCollections, err := sharing.ListProjectCollections(access, restored)
+	if err := errors.Join(err, viewsError, collectionsError, restoredError); err != nil {
+		return false, err
+	}
+	for _, restoredCollection := range restoredCollections {
+		collection := &pb.Collection{} // No item has its ID.
+		if i := slices.IndexFunc(collections, func(c *pb.Collection) bool { return c.Name == restoredCollection.Name }); i >= 0 {
+			collection = collections[i]
+		}
+		items, err := r.readExtract(ctx, &pb.ReplicaExtractRequest{Group: raftgroup.GetIndexID(collection.Shard), ProjectId: project.Id})
+		if err != nil {
+			return false, fmt.Errorf("read the items of project %q from a surviving replica: %w", project.Name, err)
+		}
+		isContained, shard := false, groups[raftgroup.GetIndexID(restoredCollection.Shard)].Reader
+		err = readItems(items, project.Id, collection.Id, views, func(outer []*index.ItemCursor) error {
+			return readItems(shard, restored.Id, restoredCollection.Id, restoredViews, func(inner []*index.ItemCursor) (err error) {
+				isContained, err = index.ContainsItems(outer, inner)
 				return err
-			}
-			if hiddenCount > 0 {
-				r.CarriedOver = append(r.CarriedOver, fmt.Sprintf("files of project %s are replaced or dropped; "+
-					"repeat its 'project add' or 'project update'", project.Later.Name))
-			}
-			for _, link := range changedLinks {
-				r.CarriedOver = append(r.CarriedOver, fmt.Sprintf("the changed link %s:%s is removed from project %s; "+
-					"add it again", collection.Name, link, project.Later.Name))
-			}
+			})
+		})
+		if !isContained || err != nil {
+			return false, err
 		}
 	}
-	return index.PrepareRestore(tx, entry)
-}
-
-// readLaterItems returns the items in group of project.Later, or none if no replica has them all.
-func (r *restoration) readLaterItems(ctx context.Context, project updatedProject, group raftgroup.ID) (kv.Reader, error) {
-	items, err := project.source.readExtract(ctx, &pb.ReplicaExtractRequest{Group: group, ProjectId: project.Later.Id})
-	if err != nil {
-		return nil, fmt.Errorf("read the later items of project %q: %w", project.Later.Name, err)
-	}
-	for _, required := range project.Later.Positions {
-		if required.Group != group || required.Index <= items.Index {
-			continue
-		}
-		if otherItems := r.findItems(ctx, project.Later, required); otherItems != nil {
-			return otherItems, nil
-		}
-		r.addIncompleteProject(project.Later.Name)
-		return kv.NewMemory(), nil // Any item may have been dropped.
-	}
-	return items, nil
-}
-
-func (p updatedProject) hideItems(
-	tx kv.Writer, entry kv.LogEntry, collectionID uint64, laterCollection *pb.Collection, laterItems kv.Reader,
-) (hiddenCount int, changedLinks [][]byte, err error) {
-	restored, err := index.NewItemCursor(tx, p.RestoredID, collectionID, nil, p.Visibility)
-	if err != nil {
-		return 0, nil, err
-	}
-	later, err := index.NewItemCursor(laterItems, p.Later.Id, laterCollection.Id, nil, p.LaterVisibility)
-	if err == nil {
-		isDecided := func(path []byte, version uint64) bool { return p.IsItemDecided(laterCollection, path, version) }
-		hiddenCount, changedLinks, err = index.HideSupersededItems(tx, entry, p.RestoredID, restored, later, isDecided)
-		err = errors.Join(err, later.Close())
-	}
-	return hiddenCount, changedLinks, errors.Join(err, restored.Close())
+	return true, nil
 }

@@ -43,19 +43,17 @@ type witness struct {
 	wasPaused bool
 	// failure is set if the node runs, but has not answered every call.
 	failure error
-	// The fields of a core. Each may be nil.
-	status       *pb.ReplicaStatus
-	replica      *replica
-	newestBackup *pb.ArchivedBackup
+	isCore  bool
+	// status and replica may be nil.
+	status  *pb.ReplicaStatus
+	replica *replica
+	sources []*source
 }
 
-// replica is a surviving copy of the metadata.
+// replica is a surviving copy of the metadata, of any history.
 type replica struct {
-	// resetPath is empty for a running core.
-	resetPath   string
 	sendExtract func(context.Context, *pb.ReplicaExtractRequest, func(*pb.ReplicaExtractChunk) error) error
-	// extracts are those of the access group and the durability group.
-	extracts [len(backup.Indexes{})]*backup.Extract
+	access      *backup.Extract
 }
 
 func (r *replica) readExtract(ctx context.Context, request *pb.ReplicaExtractRequest) (*backup.Extract, error) {
@@ -63,8 +61,11 @@ func (r *replica) readExtract(ctx context.Context, request *pb.ReplicaExtractReq
 	return extract, r.sendExtract(ctx, request, extract.AddChunk)
 }
 
-// errEmptyReplica is also returned for a replica of another federation.
-var errEmptyReplica = errors.New("it has no state of this federation")
+var (
+	// errEmptyReplica is also returned for a replica of another federation.
+	errEmptyReplica   = errors.New("it has no state of this federation")
+	errEarlierRelease = errors.New("its release cannot send its state")
+)
 
 // collectWitnesses asks every core and gateway, and reads this core's disks. It leaves the newest directory
 // in s.Trust.
@@ -76,21 +77,25 @@ func (s stoppedCore) collectWitnesses(ctx context.Context) []*witness {
 		for _, answer := range answers {
 			s.Trust.Update(answer.directory)
 		}
-		own := &witness{site: s.Config.Site, directory: directory, directoryVersion: directory.GetVersion()}
+		own := &witness{site: s.Config.Site, directory: directory, directoryVersion: directory.GetVersion(), isCore: true}
 		own.abandonedIndex = s.Trust.GetAbandonedIndex()
 		local = append(local, own)
 		// A newer directory may have other sites, addresses and authorities.
 		if s.Trust.GetDirectory() == directory {
-			own.newestBackup = backup.FindNewestBackup(s.Config.StateDirectories, directory)
-			return slices.Concat(local, s.readResetReplicas(ctx), answers)
+			if newest := backup.FindNewestBackup(s.Config.StateDirectories, directory); newest != nil {
+				own.sources = []*source{newFileSource(newest)}
+			}
+			answers = slices.Concat(local, answers)
+			// Among equal sources, the first is selected, and this site's need no transfer.
+			return slices.Concat(s.readResetReplicas(ctx, answers), answers)
 		}
 	}
 }
 
 // readResetReplicas omits a replica that is empty or corrupt, or that follows a restore which was undone.
-func (s stoppedCore) readResetReplicas(ctx context.Context) (witnesses []*witness) {
+func (s stoppedCore) readResetReplicas(ctx context.Context, nodes []*witness) (witnesses []*witness) {
 	for _, root := range consensus.ListResetReplicas(s.replica) {
-		w, err := s.readResetReplica(ctx, root)
+		w, err := s.readResetReplica(ctx, root, nodes)
 		if err == nil && !raftgroup.IsUndoneIndex(w.directoryVersion, s.Trust.GetDirectory()) {
 			witnesses = append(witnesses, w)
 		}
@@ -98,29 +103,48 @@ func (s stoppedCore) readResetReplicas(ctx context.Context) (witnesses []*witnes
 	return witnesses
 }
 
-func (s stoppedCore) readResetReplica(ctx context.Context, root string) (*witness, error) {
-	source := &replica{resetPath: root}
-	source.sendExtract = func(
-		_ context.Context, request *pb.ReplicaExtractRequest, send func(*pb.ReplicaExtractChunk) error,
-	) error {
-		return consensus.ReadResetState(s.replica, root, request.Group, func(state kv.Reader, last *pb.RaftAppliedState) error {
+// listCommittedTerms returns the terms of the entries that witnesses know to be committed.
+func listCommittedTerms(witnesses []*witness) map[raftgroup.ID][]uint64 {
+	terms := map[raftgroup.ID][]uint64{}
+	addTerm := func(group int, term uint64) { terms[raftgroup.ID(group)] = append(terms[raftgroup.ID(group)], term) }
+	for _, w := range witnesses {
+		for group, term := range w.committedTerms {
+			addTerm(group, term)
+		}
+	}
+	for _, other := range slices.DeleteFunc(listSources(witnesses), func(other *source) bool { return other.kind == resetReplica }) {
+		for group, state := range other.states {
+			addTerm(group, state.GetTerm())
+		}
+	}
+	return terms
+}
+
+func (s stoppedCore) readResetReplica(ctx context.Context, root string, witnesses []*witness) (*witness, error) {
+	reset := &consensus.ResetReplica{Root: root, Machines: s.replica.Machines, CommittedTerms: listCommittedTerms(witnesses)}
+	sendExtract := func(_ context.Context, request *pb.ReplicaExtractRequest, send func(*pb.ReplicaExtractChunk) error) error {
+		return reset.ReadGroup(request.Group, func(state kv.Reader, last *pb.RaftAppliedState) error {
 			return backup.SendExtract(state, last.GetIndex(), last.GetTerm(), request, send)
 		})
 	}
-	return s.readReplica(ctx, s.Config.Site, source)
+	w, err := s.readReplica(ctx, s.Config.Site, &replica{sendExtract: sendExtract})
+	if err != nil {
+		return nil, err
+	}
+	resetSource, err := newResetSource(reset)
+	w.sources = []*source{resetSource}
+	return w, err
 }
 
-func (s stoppedCore) readReplica(ctx context.Context, site string, source *replica) (_ *witness, err error) {
-	for group := range raftgroup.ID(len(source.extracts)) {
-		if source.extracts[group], err = source.readExtract(ctx, &pb.ReplicaExtractRequest{Group: group}); err != nil {
-			return nil, err
-		}
+func (s stoppedCore) readReplica(ctx context.Context, site string, surviving *replica) (_ *witness, err error) {
+	if surviving.access, err = surviving.readExtract(ctx, &pb.ReplicaExtractRequest{Group: raftgroup.Access}); err != nil {
+		return nil, err
 	}
-	directory, err := membership.GetDirectory(source.extracts[raftgroup.Access])
+	directory, err := membership.GetDirectory(surviving.access)
 	if err != nil || directory.FederationId != s.Trust.GetDirectory().GetFederationId() {
 		return nil, errEmptyReplica
 	}
-	return &witness{site: site, directory: directory, directoryVersion: directory.Version, replica: source}, nil
+	return &witness{site: site, directory: directory, directoryVersion: directory.Version, replica: surviving}, nil
 }
 
 func (s stoppedCore) askNodes(ctx context.Context, directory *pb.Directory) []*witness {
@@ -177,19 +201,21 @@ func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*wi
 	if target.Peer.Role != principal.RoleCore {
 		return []*witness{node}
 	}
-	var statusError, backupError error
+	node.isCore = true
+	var statusError, sourcesError error
 	client := pb.NewReplicaWitnessClient(connection)
 	node.status, statusError = pb.NewReplicaAdministrationClient(connection).
 		GetReplicaStatus(callContext, &pb.ReplicaStatusRequest{})
-	node.newestBackup, backupError = client.GetNewestBackup(callContext, &pb.Empty{})
+	node.sources, sourcesError = listRemoteSources(callContext, node.site, client)
 	sendExtract := func(
 		ctx context.Context, request *pb.ReplicaExtractRequest, send func(*pb.ReplicaExtractChunk) error,
 	) error {
 		return receiveStream(ctx, client.GetReplicaExtract, request, send)
 	}
 	state, err := s.readReplica(ctx, node.site, &replica{sendExtract: sendExtract})
-	node.failure = cmp.Or(node.failure, getFailure(statusError), getFailure(backupError), getFailure(err))
+	node.failure = cmp.Or(node.failure, getFailure(statusError), sourcesError, getFailure(err))
 	if err != nil {
+		node.sources = slices.DeleteFunc(node.sources, func(remote *source) bool { return remote.kind == runningReplica })
 		return []*witness{node}
 	}
 	return []*witness{node, state}

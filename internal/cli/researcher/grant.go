@@ -66,8 +66,6 @@ func (c commands) newGrantCommand() *cobra.Command {
 		"reader, or manager, who also grants and revokes (default: as before, else reader)")
 	subcommand.Flags().Var(grantExpiry{&requested}, "expires",
 		"revoke the grant after a duration such as 30d, at a time, or never (default: as before, else never)")
-	subcommand.Flags().BoolVar(&requested.ConfirmsRestoredFiles, "confirm-restored-files", false,
-		"share the project although a restore may have undone removals from it")
 	return subcommand
 }
 

@@ -25,6 +25,9 @@ const (
 
 func toLineage(term uint64) uint64 { return 1 + term>>lineageShift }
 
+// IsSameLineage reports whether no restore separates two terms.
+func IsSameLineage(term, otherTerm uint64) bool { return toLineage(term) == toLineage(otherTerm) }
+
 // getLineage returns the history that this replica belongs to, or 0 while it has no state.
 func (r *Replica) getLineage() uint64 {
 	for _, g := range r.groups {

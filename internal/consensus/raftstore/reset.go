@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 )
@@ -50,22 +51,49 @@ func ListMovedCopies(options Options, suffixPrefix string) (roots []string) {
 	return roots
 }
 
-// ReadMovedGroup calls visit with the state of group after the last log entry of the copy at root, which
-// it does not change. The last entries may be uncommitted. visit must not close the view.
-func ReadMovedGroup(root string, group uint32, machine kv.ApplyFunc, visit func(*View) error) (err error) {
-	openReadOnly := func(name string) (*pebble.DB, error) {
-		return pebble.Open(filepath.Join(root, name), &pebble.Options{
-			ReadOnly: true, Logger: pebbleLogger{slog.New(slog.DiscardHandler)},
-			// The read returns the error. Pebble's default listener would end the process.
-			EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
-		})
+func openReadOnly(root, name string) (*pebble.DB, error) {
+	return pebble.Open(filepath.Join(root, name), &pebble.Options{
+		ReadOnly: true, Logger: pebbleLogger{slog.New(slog.DiscardHandler)},
+		// The read returns the error. Pebble's default listener would end the process.
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	})
+}
+
+// HasMovedMismatch reports whether the copy at root had found a replica that differs from it.
+func HasMovedMismatch(root string) (bool, error) {
+	log, err := openReadOnly(root, logDirectory)
+	if err != nil {
+		return false, err
 	}
+	mismatches, err := (&Store{log: log}).LoadMismatches()
+	return len(mismatches) > 0, errors.Join(err, log.Close())
+}
+
+// getLastRetainedIndex returns the index up to which a new leader with log would commit it. The stored commit index
+// lags the acknowledged entries, so it applies only if one of committedTerms shows that a later leader has committed.
+func getLastRetainedIndex(log *pb.RaftLogState, committedTerms []uint64) uint64 {
+	var lastTerm uint64
+	for _, start := range log.GetTermStarts() {
+		lastTerm = start.Term
+	}
+	isLater := func(term uint64) bool { return term > lastTerm && protocol.IsSameLineage(term, lastTerm) }
+	if slices.ContainsFunc(committedTerms, isLater) {
+		return min(log.GetCommit(), log.GetLastIndex())
+	}
+	return log.GetLastIndex()
+}
+
+// ReadMovedGroup calls visit with the state of group after the log of the copy at root, which it does not change.
+// committedTerms are those of entries that other nodes know to be committed. visit must not close the view.
+func ReadMovedGroup(
+	root string, group uint32, machine kv.ApplyFunc, committedTerms []uint64, visit func(*View) error,
+) (err error) {
 	s, databaseIndex := &Store{}, min(int(group), len(stateDatabases)-1)
-	if s.log, err = openReadOnly(logDirectory); err != nil {
+	if s.log, err = openReadOnly(root, logDirectory); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.log.Close()) }()
-	if s.states[databaseIndex], err = openReadOnly(stateDatabases[databaseIndex].name); err != nil {
+	if s.states[databaseIndex], err = openReadOnly(root, stateDatabases[databaseIndex].name); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.getState(group).Close()) }()
@@ -80,8 +108,9 @@ func ReadMovedGroup(root string, group uint32, machine kv.ApplyFunc, visit func(
 		Requests: newSpaceWriter(batch, makePrefix(group, kindRequests)),
 	}
 	applier, state := protocol.NewApplier(machine, stored.Applied), stored.Applied
-	for state != nil && state.GetIndex() < stored.Log.GetLastIndex() {
-		entries, err := s.scanEntries(group, state.GetIndex()+1, stored.Log.GetLastIndex()+1, replayBatchBytes)
+	lastIndex := getLastRetainedIndex(stored.Log, committedTerms)
+	for state != nil && state.GetIndex() < lastIndex {
+		entries, err := s.scanEntries(group, state.GetIndex()+1, lastIndex+1, replayBatchBytes)
 		if err != nil {
 			return err
 		}

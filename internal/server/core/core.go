@@ -29,7 +29,6 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/suspension"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/state/access"
-	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -40,8 +39,6 @@ func NewReplicaConfig(site *pb.Site, indexShardCount uint32, stateDirectories []
 	config := consensus.Config{
 		Site: site.GetName(), SiteID: site.GetId(), Directories: stateDirectories, Logger: logger,
 		Machines: []kv.ApplyFunc{raftgroup.Access: access.Apply, raftgroup.Durability: durability.Apply},
-
-		PlanRestoredVersion: membership.PlanRestoredVersion,
 	}
 	for range indexShardCount {
 		config.Machines = append(config.Machines, index.Apply)

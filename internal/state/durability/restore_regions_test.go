@@ -1,7 +1,6 @@
 package durability_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,46 +18,15 @@ func (f blobFixture) restoreState() {
 	require.NoError(f.t, durability.PrepareRestore(f.state, f.entry, backupIndex))
 }
 
-func TestRestoreTakesRegionRulesFromALaterReplica(t *testing.T) {
-	f := newBlobFixture(t)
-	backup := f.state.Clone()
-	require.Empty(t, f.requireStep("patients", confirmStep))
-	for _, expectedCount := range []int{1, 0} {
-		ruleCount, err := durability.CarryOverRegions(backup, f.entry, f.state)
-		require.NoError(t, err)
-		require.Equal(t, expectedCount, ruleCount)
-	}
-	rules, err := durability.LoadRegionRules(backup, f.loadTable(), collectionID)
-	require.NoError(t, err)
-	require.False(t, rules.IsLegalEverywhere(wideRegion))
-	for path, expected := range map[string]string{"patients/a": narrowRegion, "public": wideRegion} {
-		actual, err := rules.ResolveRegion(wideRegion, []byte(path), nil)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
-	}
-}
-
-func TestRestoreTakesTheRuleOfARegionWithEqualSites(t *testing.T) {
-	later := blobFixture{newRegionFixture(t, version.V3)}
-	require.Empty(t, later.requireStep("patients", confirmStep))
-	f := blobFixture{newRegionFixture(t, version.V3)}
-	for _, site := range f.Directory.Sites {
-		if slices.Contains(site.Regions, narrowRegion) {
-			site.Regions = append(site.Regions, "summit")
+// repeatNarrowing gives path the confirmed and pending rule that a restore of release 6960906 took from a replica.
+func (f blobFixture) repeatNarrowing(path string) {
+	const beginStep = pb.NarrowingStep_NARROWING_STEP_BEGIN
+	for _, step := range []pb.NarrowingStep{beginStep, confirmStep, beginStep} {
+		narrowing := &pb.NarrowRegionCommand{
+			CollectionId: collectionID, Step: step, Paths: [][]byte{[]byte(path)}, Region: narrowRegion, LastStripeId: f.entry.Index,
 		}
+		f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_NarrowRegion{NarrowRegion: narrowing}})
 	}
-	require.NoError(t, f.SyncSites())
-	for _, step := range []pb.NarrowingStep{pb.NarrowingStep_NARROWING_STEP_BEGIN, confirmStep} {
-		request := &pb.NarrowRegionRequest{Step: step, Paths: [][]byte{nil}, Region: "summit"}
-		commands, _, err := f.loadRules().PlanNarrowing(request, wideRegion, func(string) bool { return false })
-		require.NoError(t, err)
-		for _, command := range commands {
-			f.requireApplied(command)
-		}
-	}
-	_, err := durability.CarryOverRegions(f.state, f.entry, later.state)
-	require.NoError(t, err)
-	require.Contains(t, f.loadRules().Regions, narrowRegion)
 }
 
 func TestRegionThatMayHaveBeenWiderWaitsForPreservedFragments(t *testing.T) {
@@ -108,32 +76,4 @@ func TestRestoreKeepsPrunedSnapshotsAndSkipsLostIDs(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, first.DeleteAfterNs)
 	require.Equal(t, []uint64{firstIndex + 1, firstIndex + 2}, []uint64{commitSnapshot("c"), commitSnapshot("d")})
-}
-
-func TestCopiesOfATagThatARestoreDeletesArePinned(t *testing.T) {
-	f, held, other := newBlobFixture(t), newFile("held", 10), newFile("other", 20)
-	_, err := f.SaveFiles(held, other)
-	require.NoError(t, err)
-	addition := &pb.HoldAddition{AttemptId: f.entry.Index + 1, Files: []*pb.FileVersion{held}}
-	for _, command := range []*pb.HoldCommand{
-		{ProjectId: 7, Command: &pb.HoldCommand_OpenAttempt{OpenAttempt: "study"}},
-		{ProjectId: 7, Command: &pb.HoldCommand_AddHolds{AddHolds: addition}},
-	} {
-		f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeHolds{ChangeHolds: command}})
-	}
-	require.NoError(t, durability.PinHeldCopies(f.state, 7))
-	require.True(t, f.getCopy(held).IsPinned)
-	require.False(t, f.getCopy(other).IsPinned)
-}
-
-func TestLinkedCopyIsALaterSave(t *testing.T) {
-	f, file := newBlobFixture(t), newFile("a", 10)
-	f.saveBlobs(wideRegion, file)
-	backup := f.state.Clone()
-	for _, expected := range []bool{false, true} {
-		actual, err := durability.HasLaterSaves(backup, f.state)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
-		require.Empty(t, f.linkFiles(renameFile(file, "b")))
-	}
 }

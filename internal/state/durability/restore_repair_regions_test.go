@@ -12,16 +12,13 @@ import (
 )
 
 func TestRestoredRuleBindsTheStripeOfADuplicate(t *testing.T) {
-	later := blobFixture{newRegionFixture(t, version.V3)}
-	require.Empty(t, later.requireStep("patients", confirmStep))
 	f, original := blobFixture{newRegionFixture(t, version.V3)}, newFile("public/a", 10)
 	sharedID, unrelatedID := f.saveBlobs(wideRegion, original), f.saveBlobs(wideRegion, newFile("public/b", 20))
 	duplicate := proto.CloneOf(original)
 	duplicate.Path = []byte("patients/a")
 	require.Empty(t, f.linkFiles(duplicate))
 	f.restoreState()
-	_, err := durability.CarryOverRegions(f.state, f.entry, later.state)
-	require.NoError(t, err)
+	f.repeatNarrowing("patients")
 
 	header, err := durability.GetHeader(f.state)
 	require.NoError(t, err)
@@ -36,8 +33,6 @@ func TestRestoredRuleBindsTheStripeOfADuplicate(t *testing.T) {
 func TestRestoredRuleOutlastsACancelledNarrowing(t *testing.T) {
 	const otherRegion = "summit"
 	for _, region := range []string{narrowRegion, otherRegion} {
-		later := blobFixture{newRegionFixture(t, version.V3)}
-		require.Empty(t, later.requireStep("patients", confirmStep))
 		f := blobFixture{newRegionFixture(t, version.V3)}
 		for _, site := range f.Directory.Sites[:4] {
 			site.Regions = append(site.Regions, otherRegion)
@@ -45,8 +40,7 @@ func TestRestoredRuleOutlastsACancelledNarrowing(t *testing.T) {
 		require.NoError(t, f.SyncSites())
 		stripeID := f.saveBlobs(wideRegion, newFile("patients/a", 10))
 		f.restoreState()
-		_, err := durability.CarryOverRegions(f.state, f.entry, later.state)
-		require.NoError(t, err)
+		f.repeatNarrowing("patients")
 
 		for _, step := range []pb.NarrowingStep{pb.NarrowingStep_NARROWING_STEP_BEGIN, pb.NarrowingStep_NARROWING_STEP_CANCEL} {
 			request := &pb.NarrowRegionRequest{Step: step, Paths: [][]byte{[]byte("patients")}, Region: region}

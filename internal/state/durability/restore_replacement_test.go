@@ -7,7 +7,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
 func TestRepeatedPublishReplacesARestoredRuleOfAnUnrelatedRegion(t *testing.T) {
@@ -25,20 +24,4 @@ func TestRepeatedPublishReplacesARestoredRuleOfAnUnrelatedRegion(t *testing.T) {
 	resolved, err := f.loadRules().ResolveRegion("south", []byte("a"), nil)
 	require.NoError(t, err)
 	require.Equal(t, "south", resolved)
-}
-
-func TestRestoreKeepsARuleThatIsNarrowerThanThatOfAnotherHistory(t *testing.T) {
-	f, later := newRegionFixture(t, version.V3), newRegionFixture(t, version.V3)
-	f.requireStep("", confirmStep)
-	request := &pb.NarrowRegionRequest{Step: confirmStep, Paths: [][]byte{nil}, Region: wideRegion}
-	for range 2 {
-		commands, _, err := later.loadRules().PlanNarrowing(request, wideRegion, func(string) bool { return false })
-		require.NoError(t, err)
-		later.requireApplied(commands[0])
-	}
-	_, err := durability.CarryOverRegions(f.state, f.entry, later.state)
-	require.NoError(t, err)
-	resolved, err := f.loadRules().ResolveRegion(wideRegion, []byte("a"), nil)
-	require.NoError(t, err)
-	require.Equal(t, narrowRegion, resolved)
 }

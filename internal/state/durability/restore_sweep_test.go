@@ -12,6 +12,11 @@ import (
 )
 
 func TestRestoreKeepsACopyThatAwaitsItsSweep(t *testing.T) {
+	t.Run("hold removed", func(t *testing.T) { checkSweepAfterRestore(t, false) })
+	t.Run("hold without a tag", func(t *testing.T) { checkSweepAfterRestore(t, true) })
+}
+
+func checkSweepAfterRestore(t *testing.T, isHeldInBackup bool) {
 	m := newSnapshotModel(t, 1)
 	changeHolds := func(command *pb.HoldCommand) {
 		command.ProjectId = 2
@@ -42,12 +47,21 @@ func TestRestoreKeepsACopyThatAwaitsItsSweep(t *testing.T) {
 	removeHold := addHold()
 	saveVersion(2)
 	pruneAndSweep()
-	removeHold()
+	if isHeldInBackup {
+		isNeeded := func(_, _ []byte) (bool, error) { return false, nil }
+		require.NoError(t, durability.PinUnneededHolds(
+			m.state, kv.LogEntry{Version: version.Supported}, 2, newModelFile("a", 1).CollectionId, isNeeded))
+	} else {
+		removeHold()
+	}
 
 	entry := kv.LogEntry{Index: m.logIndex + 1<<40, TimeNanos: m.nowNanos, Version: version.Supported}
 	require.NoError(t, durability.PrepareRestore(m.state, entry, m.logIndex))
 	m.logIndex = entry.Index
 	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_ConfirmComplete{ConfirmComplete: &pb.Empty{}}})
+	if isHeldInBackup {
+		removeHold()
+	}
 	saveVersion(3)
 	pruneAndSweep()
 	require.Nil(t, m.getCopy("a", 2), "a version that is pruned after the restore")

@@ -19,11 +19,20 @@ func TestRestoreDeletesExcludedEntriesAndMakesTheAgentReconcile(t *testing.T) {
 		Id: testCollectionID, PublisherId: testPublisherID, Root: []byte("/data"),
 		Excludes: []string{"*.key", "raw/", "[invalid", "/data/secret"},
 	}
-	require.NoError(t, DeleteExcludedEntries(shard.state, kv.LogEntry{Index: 1 << 40}, collection))
+	require.NoError(t, AlignRestoredCollection(shard.state, kv.LogEntry{Index: 1 << 40}, collection))
 	var actual []string
 	for _, file := range shard.listEntries() {
 		actual = append(actual, string(file.Path))
 	}
 	require.Equal(t, []string{"a/raw", "raw.txt"}, actual)
 	require.NotEqual(t, batch.Epoch, shard.beginEpoch().LastBatchEpoch)
+}
+
+func TestShardThatIsAheadOfAccessAcceptsTheRestoredIncarnation(t *testing.T) {
+	shard := newTestShard(t)
+	require.NoError(t, shard.applyBatch(&pb.ChangeBatch{Epoch: 1, Sequence: 1}, 1))
+	require.ErrorContains(t, shard.applyBatch(&pb.ChangeBatch{Epoch: 1, Sequence: 2}, 0), "unpublished")
+	collection := &pb.Collection{Id: testCollectionID, PublisherId: testPublisherID}
+	require.NoError(t, AlignRestoredCollection(shard.state, kv.LogEntry{Index: 1 << 40}, collection))
+	require.NoError(t, shard.applyBatch(&pb.ChangeBatch{Epoch: shard.beginEpoch().Epoch, Sequence: 1}, 0))
 }

@@ -4,64 +4,32 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
-	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // GetItemKeyPrefix returns the prefix of the keys of a project's items.
 func GetItemKeyPrefix(projectID uint64) []byte { return makeKey(prefixItem, projectID) }
 
-// HideSupersededItems stages, with entry.Index as the stage's ID, a tombstone for each item of restored that later
-// lacks, and the later version of each that it has with other content. A changed symbolic link gets a tombstone too,
-// because the backup lacks its new target. The cursors are those of one project and collection. It skips a path
-// unless isDecided holds for it and the project version of its item in later, which is 0 without one.
-func HideSupersededItems(
-	tx kv.Writer, entry kv.LogEntry, projectID uint64, restored, later *ItemCursor,
-	isDecided func(path []byte, laterVersion uint64) bool,
-) (hiddenCount int, changedLinks [][]byte, err error) {
-	const symlink = pb.EntryType_ENTRY_TYPE_SYMLINK
-	stage := &pb.IndexStage{ProjectId: projectID, CollectionId: restored.collectionID, StageId: entry.Index}
-	for path := range names.WalkSubtree(restored, nil, nil) {
-		hash, hashError := getHash(restored.value)
-		laterHash, err := later.FindHash(path)
-		if err := errors.Join(err, hashError); err != nil {
-			return 0, nil, err
-		}
-		var laterVersion uint64
-		if laterHash != nil {
-			laterVersion = later.GetVersion()
-		}
-		switch {
-		case bytes.Equal(hash, laterHash) || !isDecided(path, laterVersion):
-		case laterHash == nil:
-			stage.RemovedPaths = append(stage.RemovedPaths, bytes.Clone(path))
-		case getType(restored.value) == symlink || getType(later.value) == symlink:
-			stage.RemovedPaths = append(stage.RemovedPaths, bytes.Clone(path))
-			changedLinks = append(changedLinks, bytes.Clone(path))
-		default:
-			file, err := later.GetFile()
-			if err != nil {
-				return 0, nil, err
-			}
-			if file.Type.IsDirectory() {
-				file.Type = pb.EntryType_ENTRY_TYPE_DIRECTORY // The backup lacks its entries.
-			}
-			stage.Files = append(stage.Files, file)
+// HasItem reports whether one of cursors has an item with path and hash.
+func HasItem(cursors []*ItemCursor, path, hash []byte) (bool, error) {
+	for _, cursor := range cursors {
+		if itemHash, err := cursor.FindHash(path); err != nil || bytes.Equal(itemHash, hash) {
+			return err == nil, err
 		}
 	}
-	hiddenCount = len(stage.RemovedPaths) + len(stage.Files)
-	// Version 1 has no tombstones, and no tags that could need the items.
-	if entry.Version < version.V2 {
-		for _, path := range stage.RemovedPaths {
-			key := append(makeKey(prefixItem, projectID, stage.CollectionId), path...)
-			if err := tx.DeleteRange(key, names.AppendSuccessor(nil, key)); err != nil {
-				return 0, nil, err
+	return false, nil
+}
+
+// ContainsItems reports whether HasItem holds for outer and each item of inner.
+func ContainsItems(outer, inner []*ItemCursor) (bool, error) {
+	for _, cursor := range inner {
+		for path := range names.WalkSubtree(cursor, nil, nil) {
+			hash, hashError := getHash(cursor.value)
+			found, err := HasItem(outer, path, hash)
+			if err := errors.Join(err, hashError); err != nil || !found {
+				return false, err
 			}
 		}
-		stage.RemovedPaths = nil
 	}
-	_, err = stageItems(tx, entry, stage)
-	return hiddenCount, changedLinks, err
+	return true, nil
 }

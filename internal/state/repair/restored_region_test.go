@@ -13,31 +13,22 @@ import (
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
-func TestRepairKeepsToARegionThatARestoreHasCarriedOver(t *testing.T) {
+func TestRepairKeepsToARegionThatIsRepeatedAfterARestore(t *testing.T) {
 	const narrowSiteCount = 4
-	newFixture := func() *timedFixture {
+	for _, isRepeated := range []bool{false, true} {
 		f := newTimedFixture(t, version.V3, slices.Repeat([]int{4}, 9)...)
 		f.addNarrowRegion(narrowSiteCount)
-		return f
-	}
-	later := newFixture()
-	for _, step := range []pb.NarrowingStep{pb.NarrowingStep_NARROWING_STEP_BEGIN, pb.NarrowingStep_NARROWING_STEP_CONFIRM} {
-		_, err := later.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_NarrowRegion{NarrowRegion: &pb.NarrowRegionCommand{
-			CollectionId: 1, Step: step, Paths: [][]byte{nil}, Region: durabilitytest.NarrowRegion,
-		}}})
-		require.NoError(t, err)
-	}
-	for _, isCarriedOver := range []bool{false, true} {
-		f := newFixture()
 		require.Equal(t, 1, f.saveStripes(durabilitytest.Region, 1))
 		backupIndex := f.entry.Index
 		f.entry.Index += 100
 		entry := kv.LogEntry{Index: f.entry.Index, TimeNanos: int64(f.now), Version: version.V3}
 		require.NoError(t, durability.PrepareRestore(f.state, entry, backupIndex))
-		if isCarriedOver {
-			ruleCount, err := durability.CarryOverRegions(f.state, entry, later.Reader)
+		const beginStep, confirmStep = pb.NarrowingStep_NARROWING_STEP_BEGIN, pb.NarrowingStep_NARROWING_STEP_CONFIRM
+		for _, step := range map[bool][]pb.NarrowingStep{true: {beginStep, confirmStep, beginStep}}[isRepeated] {
+			_, err := f.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_NarrowRegion{NarrowRegion: &pb.NarrowRegionCommand{
+				CollectionId: 1, Step: step, Paths: [][]byte{nil}, Region: durabilitytest.NarrowRegion, LastStripeId: entry.Index,
+			}}})
 			require.NoError(t, err)
-			require.Equal(t, 1, ruleCount)
 		}
 		// Only sites outside the narrow region have room.
 		for _, site := range f.Directory.Sites[:narrowSiteCount] {
@@ -46,7 +37,7 @@ func TestRepairKeepsToARegionThatARestoreHasCarriedOver(t *testing.T) {
 		lostSite := f.getGroup(0).Site
 		f.setHolderState(f.getGroup(0), lost)
 		f.runRepairs(3)
-		require.Equal(t, isCarriedOver, f.getGroup(0).Site == lostSite)
+		require.Equal(t, isRepeated, f.getGroup(0).Site == lostSite)
 	}
 }
 

@@ -2,7 +2,6 @@
 package restoretest
 
 import (
-	"fmt"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/dev/sim"
@@ -19,13 +19,12 @@ import (
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/server/core"
-	"github.com/fedstore/fedstore/internal/server/core/backup"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 // The refusals that --allow-data-loss overrides.
 const (
-	CauseLaterCopies    = "has later copies"
+	CauseLaterMetadata  = "later metadata is in"
 	CauseDeletedStripes = "of its stripes have been deleted"
 	CauseSilentStores   = "stores that may have deleted its stripes do not answer"
 )
@@ -37,66 +36,51 @@ type Request struct {
 	BackupPath string
 	// GoneSites are passed to --without-site.
 	GoneSites []string
+	// IsSourceOnly passes --source-only, which discards any later metadata.
+	IsSourceOnly bool
 	// DataLossCauses are the refusals that the scenario has provoked.
 	DataLossCauses []string
 }
 
-// RestoreBackup adds each --allow flag only after an expected refusal, and returns the JSON result of the run that
-// succeeds. Two causes of a refusal depend on timing, so it accepts them only if the disks confirm them: a scheduled
-// backup that is ahead of request.BackupPath, and an entry that committed while the cores were being killed.
+// RestoreBackup adds --allow-data-loss only after an expected refusal, and returns the JSON result of the run that
+// succeeds. An entry can commit while the cores are being killed, so it accepts a refusal for a missing entry if the
+// disks confirm that.
 func RestoreBackup(t testing.TB, federation *simtest.Federation, request Request) sim.CommandResult {
 	t.Helper()
 	configPath := filepath.Join(federation.Directory, "sites", request.Site, "config", "core.toml")
 	configuration, err := config.LoadNode(configPath)
 	require.NoError(t, err)
-	causes := slices.Clone(request.DataLossCauses)
-	indexes, err := backup.ReadIndexes(request.BackupPath)
-	require.NoError(t, err)
-	newest := backup.FindNewestBackup(configuration.StateDirectories, loadTrust(t, configuration).GetDirectory())
-	if newest.AccessIndex > indexes[raftgroup.Access] || newest.DurabilityIndex > indexes[raftgroup.Durability] {
-		causes = append(causes, fmt.Sprintf("later metadata is in the backup %q", newest.Path))
-	}
-
 	arguments := []string{"core", "restore", request.BackupPath, "--config", configPath, "--json"}
 	for _, site := range request.GoneSites {
 		arguments = append(arguments, "--without-site", site)
 	}
-	runRestore := func(flags ...string) (_ sim.CommandResult, refusal string) {
-		arguments = append(arguments, flags...)
-		result, err := federation.RunCommand(t.Context(), federation.GetAdminProfile(request.Site), arguments...)
-		if err == nil {
-			return result, ""
-		}
+	if request.IsSourceOnly {
+		arguments = append(arguments, "--source-only")
+	}
+	result, err := federation.RunCommand(t.Context(), federation.GetAdminProfile(request.Site), arguments...)
+	var refusal string
+	if err != nil {
 		refusal = string(result.Stderr)
 		require.Equal(t, 1, result.ExitCode, refusal)
-		require.NotEmpty(t, refusal, err)
+		require.Contains(t, refusal, "was not restored", err)
 		t.Logf("%q was refused: %s", arguments, refusal)
-		return result, refusal
 	}
-
-	result, refusal := runRestore()
+	causes := slices.Clone(request.DataLossCauses)
+	if request.IsSourceOnly && strings.Contains(refusal, CauseLaterMetadata) && !slices.Contains(causes, CauseLaterMetadata) {
+		causes = append(causes, CauseLaterMetadata) // An idle federation commits entries too.
+	}
+	const missingEntry, silentSites = "later metadata was seen at", "sites that may have later metadata do not answer"
+	if strings.Contains(refusal, missingEntry) || strings.Contains(refusal, silentSites) {
+		require.True(t, mayReplicaBeStale(t, federation, configuration, request.GoneSites),
+			"refused although the reset replica is current: %s", refusal)
+	}
+	if strings.Contains(refusal, missingEntry) {
+		causes = append(causes, missingEntry)
+	}
 	requireDataLossCauses(t, refusal, causes)
 	if refusal == "" {
 		return result
 	}
-	var flags []string
-	if len(causes) > 0 {
-		flags = append(flags, "--allow-data-loss")
-	}
-	if strings.Contains(refusal, "--allow-unknown-restrictions") {
-		require.True(t, mayReplicaBeStale(t, federation, configuration, request.GoneSites),
-			"refused although the reset replica is current: %s", refusal)
-		flags = append(flags, "--allow-unknown-restrictions")
-	}
-	require.NotEmpty(t, flags, "unexpected refusal: %s", refusal)
-	if result, refusal = runRestore(flags...); refusal == "" {
-		return result
-	}
-
-	// Without a current replica, a gateway answers for its stopped core only under --allow-data-loss.
-	require.Empty(t, causes, "refused with %q: %s", flags, refusal)
-	require.Contains(t, refusal, "sites that may have later metadata do not answer")
-	require.NotContains(t, refusal, "--allow-")
 	return federation.RunAsAdmin(t, request.Site, append(arguments, "--allow-data-loss")...)
 }
 
@@ -136,7 +120,8 @@ func readResetDirectoryVersion(t testing.TB, configuration *config.Node) (direct
 	roots := consensus.ListResetReplicas(replica)
 	require.NotEmpty(t, roots)
 	for _, root := range roots {
-		err := consensus.ReadResetReplica(replica, root, raftgroup.Access, func(state kv.Reader, _ uint64) error {
+		reset := &consensus.ResetReplica{Root: root, Machines: replica.Machines}
+		err := reset.ReadGroup(raftgroup.Access, func(state kv.Reader, _ *pb.RaftAppliedState) error {
 			directory, err := membership.GetDirectory(state)
 			directoryVersion = max(directoryVersion, directory.GetVersion())
 			return err
@@ -163,8 +148,9 @@ func isOtherReplicaAhead(t testing.TB, federation *simtest.Federation, configura
 		getLastIndex := func(roots []string) (lastIndex uint64) {
 			for _, root := range roots {
 				// An unreadable replica shows no entry.
-				_ = consensus.ReadResetReplica(replica, root, group, func(_ kv.Reader, index uint64) error {
-					lastIndex = max(lastIndex, index)
+				reset := &consensus.ResetReplica{Root: root, Machines: replica.Machines}
+				_ = reset.ReadGroup(group, func(_ kv.Reader, state *pb.RaftAppliedState) error {
+					lastIndex = max(lastIndex, state.Index)
 					return nil
 				})
 			}

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"os"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -22,14 +21,21 @@ type witness struct {
 	trust            *identity.Trust
 }
 
+func (w witness) authorizeRead(ctx context.Context, group raftgroup.ID) error {
+	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
+		return err
+	}
+	if int(group) >= w.replica.GetGroupCount() {
+		return errcode.New(errcode.Invalid, "metadata group %d does not exist", group)
+	}
+	return nil
+}
+
 func (w witness) GetReplicaExtract(
 	request *pb.ReplicaExtractRequest, stream pb.ReplicaWitness_GetReplicaExtractServer,
 ) error {
-	if _, err := transport.RequirePeer(stream.Context(), principal.RoleCore); err != nil {
+	if err := w.authorizeRead(stream.Context(), request.Group); err != nil {
 		return err
-	}
-	if int(request.Group) >= w.replica.GetGroupCount() {
-		return errcode.New(errcode.Invalid, "metadata group %d does not exist", request.Group)
 	}
 	view := w.replica.OpenView(request.Group)
 	defer view.Close()
@@ -40,48 +46,51 @@ func (w witness) GetNewestBackup(ctx context.Context, _ *pb.Empty) (*pb.Archived
 	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
 		return nil, err
 	}
-	return FindNewestBackup(w.stateDirectories, w.trust.GetDirectory()), nil
+	newest := FindNewestBackup(w.stateDirectories, w.trust.GetDirectory())
+	if newest == nil {
+		return &pb.ArchivedBackup{}, nil
+	}
+	return &pb.ArchivedBackup{
+		Path:        []byte(newest.Path),
+		AccessIndex: newest.States[raftgroup.Access].GetIndex(), DurabilityIndex: newest.States[raftgroup.Durability].GetIndex(),
+	}, nil
 }
 
-// FindNewestBackup returns the newest intact one of a core's own backups whose history directory continues. The
-// result is empty if there is none.
-func FindNewestBackup(stateDirectories []string, directory *pb.Directory) *pb.ArchivedBackup {
+func (w witness) ListRestoreSources(ctx context.Context, _ *pb.Empty) (*pb.RestoreSources, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
+		return nil, err
+	}
+	states, err := w.replica.ListAppliedStates()
+	sources := &pb.RestoreSources{ReplicaStates: states, HasMismatch: len(w.replica.GetMismatches()) > 0}
+	if newest := FindNewestBackup(w.stateDirectories, w.trust.GetDirectory()); newest != nil {
+		sources.BackupPath, sources.BackupStates = []byte(newest.Path), newest.States
+	}
+	return sources, err
+}
+
+func (w witness) ReadSourceGroup(request *pb.SourceGroupRequest, stream pb.ReplicaWitness_ReadSourceGroupServer) error {
+	if err := w.authorizeRead(stream.Context(), request.Group); err != nil {
+		return err
+	}
+	path := string(request.BackupPath)
+	if path == "" {
+		return w.replica.BackUpGroup(request.Group, stream.Send)
+	}
+	hasPath := func(file archivedFile) bool { return file.path == path }
+	if !slices.ContainsFunc(archive{stateDirectories: w.stateDirectories}.listFiles(), hasPath) {
+		return errcode.New(errcode.NotFound, "%q is not one of this core's backups", path)
+	}
+	return SendGroup(path, request.Group, stream.Send)
+}
+
+// FindNewestBackup returns the newest intact one of a core's own backups whose history directory continues, or nil.
+func FindNewestBackup(stateDirectories []string, directory *pb.Directory) *Summary {
 	for _, file := range slices.Backward(archive{stateDirectories: stateDirectories}.listFiles()) {
-		header, indexes, err := readHeaderAndIndexes(file.path)
-		if err == nil && header.GetFederationId() == directory.GetFederationId() &&
-			!raftgroup.IsUndoneIndex(indexes[raftgroup.Access], directory) {
-			return &pb.ArchivedBackup{
-				Path: []byte(file.path), AccessIndex: indexes[raftgroup.Access], DurabilityIndex: indexes[raftgroup.Durability],
-			}
+		summary, err := ReadSummary(file.path)
+		if err == nil && summary.Header.GetFederationId() == directory.GetFederationId() &&
+			!raftgroup.IsUndoneIndex(summary.States[raftgroup.Access].GetIndex(), directory) {
+			return summary
 		}
 	}
-	return &pb.ArchivedBackup{}
-}
-
-// ReadIndexes verifies the backup at path, and returns its log indexes.
-func ReadIndexes(path string) (Indexes, error) {
-	_, indexes, err := readHeaderAndIndexes(path)
-	return indexes, err
-}
-
-func readHeaderAndIndexes(path string) (_ *pb.BackupHeader, indexes Indexes, _ error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, indexes, err
-	}
-	defer file.Close()
-	reader, err := Open(file)
-	var states []*pb.RaftAppliedState
-	for err == nil && len(states) < len(indexes) {
-		var chunk *pb.RaftSnapshotChunk
-		chunk, err = reader.ReadChunk()
-		states = AppendState(states, chunk)
-	}
-	if err != nil {
-		return nil, indexes, err
-	}
-	for group := range indexes {
-		indexes[group] = states[group].GetIndex()
-	}
-	return reader.Header, indexes, nil
+	return nil
 }

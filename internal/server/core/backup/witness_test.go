@@ -16,14 +16,14 @@ func TestNewestBackupIsNotOfAnUndoneRestore(t *testing.T) {
 	a := archive{[]string{t.TempDir()}, func(string) (vfs.DiskUsage, error) { return usage, nil }}
 	indexes := []uint64{50, restoreIndex}
 	for _, index := range indexes {
-		chunk := &pb.RaftSnapshotChunk{Header: &pb.RaftSnapshotHeader{State: &pb.RaftAppliedState{Index: index}}}
+		chunk := &pb.RaftSnapshotChunk{IsLast: true, Header: &pb.RaftSnapshotHeader{State: &pb.RaftAppliedState{Index: index}}}
 		_, err := a.addFile(NewHeader(nil, "north"), func(send func(*pb.RaftSnapshotChunk) error) error {
 			return errors.Join(send(chunk), send(chunk))
 		})
 		require.NoError(t, err)
 	}
 	for _, index := range indexes {
-		require.Equal(t, index, FindNewestBackup(a.stateDirectories, &pb.Directory{Version: index}).AccessIndex)
+		require.Equal(t, index, FindNewestBackup(a.stateDirectories, &pb.Directory{Version: index}).States[0].Index)
 	}
 }
 
@@ -32,11 +32,11 @@ func TestNewestBackupIsNotOfAnotherFederation(t *testing.T) {
 	a := archive{[]string{t.TempDir()}, func(string) (vfs.DiskUsage, error) { return usage, nil }}
 	own, foreign := &pb.Directory{FederationId: "own", Version: 50}, &pb.Directory{FederationId: "foreign", Version: 90}
 	for _, directory := range []*pb.Directory{own, foreign} {
-		chunk := &pb.RaftSnapshotChunk{Header: &pb.RaftSnapshotHeader{State: &pb.RaftAppliedState{Index: directory.Version}}}
+		chunk := &pb.RaftSnapshotChunk{IsLast: true, Header: &pb.RaftSnapshotHeader{State: &pb.RaftAppliedState{Index: directory.Version}}}
 		_, err := a.addFile(NewHeader(directory, "north"), func(send func(*pb.RaftSnapshotChunk) error) error {
 			return errors.Join(send(chunk), send(chunk))
 		})
 		require.NoError(t, err)
 	}
-	require.Equal(t, own.Version, FindNewestBackup(a.stateDirectories, own).AccessIndex)
+	require.Equal(t, own.Version, FindNewestBackup(a.stateDirectories, own).States[0].Index)
 }

@@ -21,11 +21,6 @@ func (s *server) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.
 	if _, _, err := principal.ParseAddress(grant.User); err != nil {
 		return nil, err
 	}
-	if !message.ConfirmsRestoredFiles {
-		if err := s.requireConfirmedFiles(ctx, r.caller.GetAddress(), message.Project); err != nil {
-			return nil, err
-		}
-	}
 	return s.proposeProjectChange(ctx, r.caller, message, &pb.SharingCommand{
 		Command: &pb.SharingCommand_AddGrant{AddGrant: grant}, KeepsRole: message.KeepsRole,
 		KeepsExpiry: message.KeepsExpiry,

@@ -23,11 +23,6 @@ func (s *server) changeName(ctx context.Context, message *pb.ChangeNameRequest, 
 	if command.User, err = r.getCallerUser(ctx); err != nil {
 		return nil, nil, err
 	}
-	if command.GetTransferName() != "" {
-		if err := s.requireConfirmedFiles(ctx, command.User, message.Name); err != nil {
-			return nil, nil, err
-		}
-	}
 	return s.proposeSharing(ctx, message, command)
 }
 

@@ -27,14 +27,13 @@ func RecordNameChange(tx kv.Writer, entry kv.LogEntry, actorSite string, change 
 	return err
 }
 
-// RecordRestoredNameChange adds change to the directory as one that the restore at entry has made.
-func RecordRestoredNameChange(tx kv.Writer, entry kv.LogEntry, change *pb.NameChange) error {
+// AddRestoredNameChanges adds changes, which survivors know, to the directory of a restored state.
+func AddRestoredNameChanges(tx kv.Writer, changes []*pb.NameChange) error {
 	directory, err := GetDirectory(tx)
 	if err != nil {
 		return err
 	}
-	change.LogIndex = entry.Index
-	addNameChanges(directory, change)
+	addNameChanges(directory, changes...)
 	return kv.SetMessage(tx, []byte(directoryKey), directory)
 }
 

@@ -10,13 +10,14 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 )
 
 // PrepareRestore adapts the state of a backup to a new history that begins at entry and at the core
 // of siteName. entry.Index exceeds every index of the lost history.
 //
-// It drops all tokens and approvals, since they may have been used after the backup, and skips the site and
-// publisher IDs that may have been given out.
+// It drops all tokens, approvals and permissions to sign in, since they may have been used after the backup, and skips
+// the site and publisher IDs that may have been given out.
 func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 	directory, err := GetDirectory(tx)
 	if err != nil {
@@ -41,17 +42,17 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 	for _, other := range directory.Sites {
 		other.StateSinceNs, other.Outages = entry.TimeNanos, nil // Grace periods begin again.
 	}
+	directory.SealedWithdrawals, directory.LostFederationVersion = nil, 0
 	directory.LastSiteId = max(directory.LastSiteId, uint32(len(directory.Sites))) + maxSiteCount
 	_, err = t.changeState(site, GetPresentState(site, entry.TimeNanos))
-	return errors.Join(err, t.markLaterSitesLost(),
+	return errors.Join(err, t.markLaterSitesLost(), dropSignInPermissions(tx),
 		tx.DeleteRange([]byte(admissionPrefix), kv.GetPrefixEnd([]byte(admissionPrefix))),
 		t.deletePrefix([]byte(approvalPrefix)),
 		tx.DeleteRange([]byte(userTokenPrefix), kv.GetPrefixEnd([]byte(userTokenPrefix))),
 		tx.Set([]byte(publisherCountKey), binary.BigEndian.AppendUint64(nil, entry.Index)))
 }
 
-// DropSignInPermissions is for a restore without a current replica, since each may have been used or revoked.
-func DropSignInPermissions(tx kv.Writer) error {
+func dropSignInPermissions(tx kv.Writer) error {
 	return kv.ScanPrefix(tx, []byte(userPrefix), func(key, value []byte) error {
 		user := &pb.User{}
 		if err := proto.Unmarshal(value, user); err != nil || !user.MayBindAccount {
@@ -60,4 +61,21 @@ func DropSignInPermissions(tx kv.Writer) error {
 		user.MayBindAccount = false
 		return kv.SetMessage(tx, key, user)
 	})
+}
+
+// RecordSkippedIndexes adds to the directory the indexes that the restore at entry skips after knownIndex, and those
+// that newest has after backupIndex. It precedes PrepareRestore.
+func RecordSkippedIndexes(tx kv.Writer, entry kv.LogEntry, backupIndex, knownIndex uint64, newest *pb.Directory) error {
+	directory, err := GetDirectory(tx)
+	if err != nil {
+		return err
+	}
+	for _, skipped := range newest.GetSkippedIndexes() {
+		if !raftgroup.IsLaterHistory(backupIndex, skipped.KnownIndex) {
+			directory.SkippedIndexes = append(directory.SkippedIndexes, skipped)
+		}
+	}
+	directory.SkippedIndexes = append(directory.SkippedIndexes,
+		&pb.SkippedIndexes{KnownIndex: max(knownIndex, backupIndex), RestoreIndex: entry.Index})
+	return kv.SetMessage(tx, []byte(directoryKey), directory)
 }

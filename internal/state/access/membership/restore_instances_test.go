@@ -35,8 +35,8 @@ func TestFencedCopyStaysFencedAfterARestore(t *testing.T) {
 
 	require.True(t, isFenced("original", &pb.ClaimEpochRequest{PreviousEpoch: 2, IsFenced: true, IsWaiting: true}))
 	require.False(t, isFenced("clone", &pb.ClaimEpochRequest{PreviousEpoch: 3, IsFenced: true}))
-	_, err := membership.CarryOver(backup, nil, []kv.Reader{m.state, backup.Clone()})
-	require.NoError(t, err)
+	backup = m.state // A replica has survived.
+	require.NoError(t, membership.PrepareRestore(backup, kv.LogEntry{Index: 1 << 40}, store.Site))
 	require.True(t, isFenced("original", &pb.ClaimEpochRequest{PreviousEpoch: 2}), "it has not run since the selection")
 	require.False(t, isFenced("clone", &pb.ClaimEpochRequest{PreviousEpoch: 3}))
 }

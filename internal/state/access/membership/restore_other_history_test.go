@@ -21,8 +21,7 @@ func TestBackupOfAnUndoneRestoreTakesTheRevocationsOfTheContinuedHistory(t *test
 	require.NoError(t, err)
 	continued.Sites[2].ExpulsionIndex, continued.Sites[2].Expelled = continued.Version, true
 
-	changes, err := membership.CarryOverOtherHistory(backup, entry, continued)
-	require.NoError(t, err)
+	changes := mergeSurvivors(t, backup, entry.Index, membership.Survivor{Directory: continued})
 	require.Equal(t, []string{"credentials of user ada@a are revoked", "site c is expelled"}, changes)
 	require.NoError(t, membership.PrepareRestore(backup, entry, "a"))
 	user, err := membership.GetUser(backup, "ada@a")

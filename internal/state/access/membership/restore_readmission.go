@@ -18,10 +18,10 @@ import (
 const laterSitePrefix = "mL" // + site: Site
 
 // saveLaterSites records the sites of directories, which are ordered newest first, that the backup lacks.
-func (c *carryOver) saveLaterSites(directories []*pb.Directory) error {
+func (m *merger) saveLaterSites(directories []*pb.Directory) error {
 	for _, directory := range slices.Backward(directories) {
 		for _, site := range directory.Sites {
-			if FindSite(c.directory, site.Name) != nil {
+			if FindSite(m.directory, site.Name) != nil {
 				continue
 			}
 			site = proto.CloneOf(site)
@@ -31,7 +31,7 @@ func (c *carryOver) saveLaterSites(directories []*pb.Directory) error {
 					return other.Role == string(principal.RoleUser) && other.Name == name
 				}), &pb.CredentialRevocation{Role: string(principal.RoleUser), Name: name, MinGeneration: directory.Version + 1})
 			}
-			if err := kv.SetMessage(c, []byte(laterSitePrefix+site.Name), site); err != nil {
+			if err := kv.SetMessage(m, []byte(laterSitePrefix+site.Name), site); err != nil {
 				return err
 			}
 		}

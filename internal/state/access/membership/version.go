@@ -23,17 +23,14 @@ func Activate(tx kv.Writer, entry kv.LogEntry, command *pb.ActivateVersionComman
 	return err
 }
 
-// PlanRestoredVersion implements consensus.Config.PlanRestoredVersion. A restore continues at the version that the
-// federation had reached, since users rely on its guarantees and every site supports it.
-func PlanRestoredVersion(reader kv.Reader) (federationVersion uint32, command []byte, err error) {
+// EncodeActivation returns the command of an activation that directly follows the access state in reader.
+func EncodeActivation(reader kv.Reader) ([]byte, error) {
 	directory, err := GetDirectory(reader)
 	if err != nil {
-		return 0, nil, err
+		return nil, err
 	}
-	federationVersion = min(max(directory.FederationVersion, directory.LostFederationVersion), version.Supported)
 	activation := &pb.ActivateVersionCommand{ExpectedDirectoryVersion: directory.Version}
-	command, err = proto.Marshal(&pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{ActivateVersion: activation}})
-	return federationVersion, command, err
+	return proto.Marshal(&pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{ActivateVersion: activation}})
 }
 
 // requireActiveVersion refuses the return or admission of a site that has declared an earlier

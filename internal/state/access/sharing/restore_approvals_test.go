@@ -18,8 +18,7 @@ func TestRestoreDropsTransferApprovals(t *testing.T) {
 	f.members.DisableUser("site01", "owner")
 	approveTransfer("site02")
 	f.entry.Index = 1 << 40
-	_, err := PrepareRestore(f.state, f.entry)
-	require.NoError(t, err)
+	require.NoError(t, PrepareRestore(f.state, f.entry))
 	require.EqualValues(t, 1, approveTransfer("site01"))
 	require.Zero(t, approveTransfer("site02"))
 }

@@ -1,8 +1,11 @@
 package sharing
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -11,56 +14,154 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
+const registrationDigestSize = 16
+
 // recordNameChange lets every node tell a restore of a transfer from owner, or of an unpublication by owner.
 func (m *mutation) recordNameChange(owner string, change *pb.NameChange) error {
+	if m.entry.Version >= version.V4 && change.NewOwner != "" && raftgroup.IsLaterHistory(change.NameId, 0) {
+		collection := &pb.Collection{}
+		if found, err := kv.GetMessage(m.tx, makeKey(tableCollection, change.NameId), collection); err != nil {
+			return err
+		} else if found {
+			change.RegistrationDigest = hashRegistration(collection)
+		}
+	}
 	_, site, _ := strings.Cut(owner, "@")
 	return membership.RecordNameChange(m.tx, m.entry, site, change)
 }
 
-// CarryOverNameChanges repeats the transfers and unpublications that the directory in tx lists after backupIndex and
-// that no replica has supplied, and describes them. It follows each call of CarryOver.
-func CarryOverNameChanges(tx kv.Writer, entry kv.LogEntry, backupIndex uint64) (descriptions []string, _ error) {
-	directory, err := membership.GetDirectory(tx)
+// hashRegistration returns pb.NameChange.RegistrationDigest. Every member reads that, and only the owner the root.
+func hashRegistration(c *pb.Collection) []byte {
+	digest := sha256.Sum256(fmt.Appendf(nil, "fedstore registration %s@%s %s %x", c.AgentName, c.AgentSite, c.Name, c.Root))
+	return digest[:registrationDigestSize]
+}
+
+// NameMerger repeats in a restored state the transfers that survivors know. The directory lists unpublications with
+// them, and no confirmation could know of those, so it repeats them too.
+type NameMerger struct {
+	Tx    kv.Writer
+	Entry kv.LogEntry
+	// Source is the directory before the restore.
+	Source *pb.Directory
+	// ContainsProject reports whether other, a project in otherState, has each file of restored and of its tags.
+	ContainsProject func(otherState kv.Reader, other, restored *pb.Project) (bool, error)
+
+	descriptions []string
+}
+
+// MergeSurvivors takes survivors ordered newest first, and describes the changes.
+func (n *NameMerger) MergeSurvivors(survivors []membership.Survivor) (descriptions []string, _ error) {
+	collections, err := ListCollections(n.Tx)
 	if err != nil {
 		return nil, err
 	}
-	c := &carryOver{tx: tx}
-	for _, change := range slices.Backward(directory.NameChanges) {
-		appliedIndex, err := findNameChangeIndex(tx, change)
-		if err == nil && appliedIndex == 0 && change.LogIndex > backupIndex {
-			err = c.repeatNameChange(entry, change)
-		}
+	idByDigest := map[string]uint64{}
+	for _, collection := range collections {
+		idByDigest[string(hashRegistration(collection))] = collection.Id
+	}
+	var merged []*pb.NameChange
+	for i, survivor := range slices.Backward(survivors) {
+		changes, err := n.listChanges(survivor, idByDigest)
 		if err != nil {
 			return nil, err
 		}
+		// The nodes follow a history with lower indexes, so the restored one was undone, and its changes are the earlier.
+		isSourceUndone := i == 0 && raftgroup.IsLaterHistory(n.Source.Version, survivor.Directory.Version)
+		for _, change := range changes {
+			appliedIndex, err := findNameChangeIndex(n.Tx, change)
+			if isSourceUndone && raftgroup.IsLaterHistory(appliedIndex, change.LogIndex) &&
+				!membership.IncludesChange(n.Source, change.LogIndex) {
+				change = proto.CloneOf(change)
+				appliedIndex, change.LogIndex = 0, n.Entry.Index
+			}
+			if err == nil && appliedIndex == 0 {
+				err = errors.Join(n.repeatCollectionChange(change), n.repeatProjectTransfer(change))
+			}
+			if err != nil {
+				return nil, err
+			}
+			merged = append(merged, change)
+		}
 	}
-	return c.Descriptions, nil
+	// Agents, and the restore of a later backup, need the changes of the names that this state lacks.
+	return n.descriptions, membership.AddRestoredNameChanges(n.Tx, merged)
 }
 
-// CarryOverOtherNameChanges repeats the changes of other, a directory that does not continue the history of tx, that
-// CarryOverNameChanges omits for a change of that history. The indexes of the two histories have no order.
-func CarryOverOtherNameChanges(tx kv.Writer, entry kv.LogEntry, other *pb.Directory) (descriptions []string, _ error) {
-	c := &carryOver{tx: tx}
-	for _, change := range slices.Backward(other.GetNameChanges()) {
-		if appliedIndex, err := findNameChangeIndex(tx, change); err != nil {
-			return nil, err
-		} else if !raftgroup.IsLaterHistory(appliedIndex, change.LogIndex) {
-			continue
-		}
-		change, collection := proto.CloneOf(change), &pb.Collection{}
-		_, err := kv.GetMessage(tx, makeKey(tableCollection, change.NameId), collection)
-		if change.NewOwner == "" && !collection.Unpublished {
-			change.Incarnation = max(change.Incarnation, collection.Incarnation+1)
-		}
-		err = errors.Join(err, c.repeatNameChange(entry, change), membership.RecordRestoredNameChange(tx, entry, change))
+// listChanges returns the changes that survivor knows, oldest first. After an earlier restore that lacked a name, its
+// owner may have created it again, so a transfer is also listed under the name's ID in the restored state.
+func (n *NameMerger) listChanges(survivor membership.Survivor, idByDigest map[string]uint64) ([]*pb.NameChange, error) {
+	changes := slices.Clone(survivor.Directory.NameChanges)
+	// The directory has only the latest changes.
+	if survivor.State != nil && !membership.IncludesChange(n.Source, survivor.Directory.Version) {
+		transfers, err := n.listReplicaTransfers(survivor.State)
 		if err != nil {
 			return nil, err
 		}
+		changes = append(changes, transfers...)
 	}
-	return c.Descriptions, nil
+	for _, change := range changes {
+		if id := idByDigest[string(change.RegistrationDigest)]; id != 0 && id != change.NameId && id < change.LogIndex {
+			changes = append(changes, &pb.NameChange{NameId: id, LogIndex: change.LogIndex, NewOwner: change.NewOwner})
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b *pb.NameChange) int { return cmp.Compare(a.LogIndex, b.LogIndex) })
+	return changes, nil
+}
+
+// listReplicaTransfers returns the last transfer of each name in state.
+func (n *NameMerger) listReplicaTransfers(state kv.Reader) (transfers []*pb.NameChange, _ error) {
+	prefix := makeKey(tableHistory)
+	err := kv.ScanPrefix(state, prefix, func(key, value []byte) error {
+		record := &pb.AuditRecord{}
+		if err := decodeValue(key, value, record); err != nil || record.Action != "transfer" {
+			return err
+		}
+		id := binary.BigEndian.Uint64(key[len(prefix):])
+		if len(transfers) == 0 || transfers[len(transfers)-1].NameId != id {
+			transfers = append(transfers, &pb.NameChange{NameId: id})
+		}
+		last := transfers[len(transfers)-1]
+		last.LogIndex, last.NewOwner = binary.BigEndian.Uint64(key[len(prefix)+8:]), record.TargetUser
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, transfer := range transfers {
+		collection := &pb.Collection{}
+		isCollection, err := kv.GetMessage(state, makeKey(tableCollection, transfer.NameId), collection)
+		if isCollection && raftgroup.IsLaterHistory(transfer.NameId, 0) {
+			transfer.RegistrationDigest = hashRegistration(collection)
+		}
+		restored, projectError := n.findRepeatedProject(state, transfer)
+		if err := errors.Join(err, projectError); err != nil {
+			return nil, err
+		} else if restored != nil {
+			transfers = append(transfers, &pb.NameChange{NameId: restored.Id, LogIndex: transfer.LogIndex, NewOwner: transfer.NewOwner})
+		}
+	}
+	return transfers, nil
+}
+
+// findRepeatedProject returns the restored project of which the project of transfer in state is a repetition, or nil.
+// One with a further file is another project, since the transfer has not given that file to the new owner.
+func (n *NameMerger) findRepeatedProject(state kv.Reader, transfer *pb.NameChange) (*pb.Project, error) {
+	other, err := FindProject(state, transfer.NameId)
+	if other == nil {
+		return nil, err
+	}
+	access, err := findAccess(n.Tx, "", other.Name)
+	if access == nil || access.Project == nil || access.Project.Id == other.Id || access.Project.Id > transfer.LogIndex {
+		return nil, err
+	}
+	if isContained, err := n.ContainsProject(state, other, access.Project); !isContained {
+		return nil, err
+	}
+	return access.Project, nil
 }
 
 // findNameChangeIndex returns the index of change in the name's history, or that of the next one of its kind, or 0. The
@@ -82,38 +183,50 @@ func findNameChangeIndex(reader kv.Reader, change *pb.NameChange) (index uint64,
 	return index, err
 }
 
-// repeatNameChange gives the history change under its original index, but without its user and its time.
-func (c *carryOver) repeatNameChange(entry kv.LogEntry, change *pb.NameChange) error {
-	m := &mutation{
-		tx: c.tx, entry: kv.LogEntry{Index: change.LogIndex, TimeNanos: entry.TimeNanos}, command: &pb.SharingCommand{},
-	}
-	return errors.Join(c.repeatCollectionChange(m, change), c.repeatProjectTransfer(m, change))
+// newMutation records change under its original index, but without its user and its time.
+func (n *NameMerger) newMutation(change *pb.NameChange) *mutation {
+	entry := kv.LogEntry{Index: change.LogIndex, TimeNanos: n.Entry.TimeNanos, Version: n.Entry.Version}
+	return &mutation{tx: n.Tx, entry: entry, command: &pb.SharingCommand{}}
 }
 
-func (c *carryOver) repeatCollectionChange(m *mutation, change *pb.NameChange) (err error) {
+// moveName transfers name. A new owner whom the restored state lacks has it once that user is added again.
+func (n *NameMerger) moveName(name string, owner *string, newOwner string) error {
+	if *owner == newOwner {
+		return nil
+	}
+	n.descriptions = append(n.descriptions, fmt.Sprintf("%s belongs to %s", name, newOwner))
+	err := n.Tx.Delete(makeUserKey(*owner, name))
+	*owner = newOwner
+	return errors.Join(err, n.Tx.Set(makeUserKey(newOwner, name), nil))
+}
+
+func (n *NameMerger) repeatCollectionChange(change *pb.NameChange) (err error) {
 	collection, record := &pb.Collection{}, &pb.AuditRecord{Action: "transfer", TargetUser: change.NewOwner}
-	if found, err := kv.GetMessage(c.tx, makeKey(tableCollection, change.NameId), collection); !found {
+	if found, err := kv.GetMessage(n.Tx, makeKey(tableCollection, change.NameId), collection); !found {
 		return err
 	}
 	if change.NewOwner != "" {
-		err = c.moveName(collection.Name, &collection.Owner, change.NewOwner)
+		err = n.moveName(collection.Name, &collection.Owner, change.NewOwner)
 	} else {
 		// If the owner has published again, the agent repeats that.
-		record.Action = "unpublish"
-		collection.Unpublished, collection.Incarnation = true, max(collection.Incarnation, change.Incarnation)
-		c.Descriptions = append(c.Descriptions, describeCollection(collection))
+		if !collection.Unpublished {
+			collection.Unpublished, collection.Incarnation = true, collection.Incarnation+1
+		}
+		record.Action, collection.Incarnation = "unpublish", max(collection.Incarnation, change.Incarnation)
+		n.descriptions = append(n.descriptions, fmt.Sprintf("collection %s is unpublished", collection.Name))
 	}
-	_, saveError := m.saveCollection(collection, record)
+	_, saveError := n.newMutation(change).saveCollection(collection, record)
 	return errors.Join(err, saveError)
 }
 
-func (c *carryOver) repeatProjectTransfer(m *mutation, change *pb.NameChange) error {
-	project, err := FindProject(c.tx, change.NameId)
+func (n *NameMerger) repeatProjectTransfer(change *pb.NameChange) error {
+	project, err := FindProject(n.Tx, change.NameId)
 	if project == nil || change.NewOwner == "" {
 		return err
 	}
-	err = errors.Join(m.deleteGrant(project, change.NewOwner), c.moveName(project.Name, &project.Owner, change.NewOwner))
+	m := n.newMutation(change)
+	err = errors.Join(m.deleteGrant(project, change.NewOwner), n.moveName(project.Name, &project.Owner, change.NewOwner))
 	record := &pb.AuditRecord{Action: "transfer", Name: project.Name, IsProject: true, TargetUser: change.NewOwner}
 	return errors.Join(err, m.appendHistory(project.Id, record),
-		kv.SetMessage(c.tx, makeKey(tableProject, project.Id), project))
+		kv.SetMessage(n.Tx, makeKey(tableProject, project.Id), project))
 }

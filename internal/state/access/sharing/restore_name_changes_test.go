@@ -12,10 +12,21 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
+// mergeNames merges survivors into state, in which each repeated project has the restored one's files.
+func mergeNames(t *testing.T, state kv.Writer, survivors ...membership.Survivor) []string {
+	source, err := membership.GetDirectory(state)
+	require.NoError(t, err)
+	merger := &NameMerger{Tx: state, Entry: kv.LogEntry{Index: 1 << 45, Version: version.V4}, Source: source}
+	merger.ContainsProject = func(kv.Reader, *pb.Project, *pb.Project) (bool, error) { return true, nil }
+	descriptions, err := merger.MergeSurvivors(survivors)
+	require.NoError(t, err)
+	return descriptions
+}
+
 func TestRestoreTakesTransfersAndUnpublicationsFromACachedDirectory(t *testing.T) {
 	f := newFixture(t)
 	f.entry.Version = version.V3
-	backup, backupIndex := f.state.Clone(), f.entry.Index
+	backup := f.state.Clone()
 	f.requireCode(errcode.OK, owner, "data", unpublishCommand)
 	earlier, err := membership.GetDirectory(f.state)
 	require.NoError(t, err)
@@ -27,10 +38,7 @@ func TestRestoreTakesTransfersAndUnpublicationsFromACachedDirectory(t *testing.T
 	require.Len(t, cached.NameChanges, 3)
 	require.Equal(t, membership.GetTopologyVersion(earlier), membership.GetTopologyVersion(cached))
 
-	_, err = membership.CarryOver(backup, []*pb.Directory{cached, earlier}, nil)
-	require.NoError(t, err)
-	_, err = CarryOverNameChanges(backup, kv.LogEntry{Index: 1 << 40}, backupIndex)
-	require.NoError(t, err)
+	mergeNames(t, backup, membership.Survivor{Directory: cached}, membership.Survivor{Directory: earlier})
 	f.state = backup
 	require.Equal(t, []Role{RoleNone, RoleOwner}, []Role{f.getRole(owner), f.getRole(reader)})
 	collection, err := GetOwnedCollection(backup, reader, "data")
@@ -48,23 +56,42 @@ func TestUnpublishOfAnUnpublishedCollectionSupersedesTheAgentsRecord(t *testing.
 	}
 }
 
-func TestRestoreRepeatsOnlyTheNameChangesThatNoReplicaHasSuperseded(t *testing.T) {
+func TestRestoreRepeatsOnlyTheNameChangesThatItsStateLacks(t *testing.T) {
 	f := newFixture(t)
 	f.entry.Version = version.V3
-	backup, backupIndex := f.state.Clone(), f.entry.Index
 	f.requireCode(errcode.OK, owner, "data", newTransfer(manager))
-	f.requireCode(errcode.OK, owner, "study", newTransfer(reader))
-	cached, err := membership.GetDirectory(f.state)
-	require.NoError(t, err)
+	stale := f.getDirectory()
 	f.requireCode(errcode.OK, manager, "data", newTransfer(reader))
-	// The replica of another history lacks the project.
-	require.NoError(t, f.state.Delete(makeKey(tableProject, f.project.Id)))
-
-	_, err = membership.CarryOver(backup, []*pb.Directory{cached}, nil)
-	require.NoError(t, err)
-	_, err = CarryOver(backup, backupIndex, f.state)
-	require.NoError(t, err)
-	descriptions, err := CarryOverNameChanges(backup, kv.LogEntry{Index: 1 << 40}, backupIndex)
-	require.NoError(t, err)
+	backup := f.state.Clone()
+	f.requireCode(errcode.OK, owner, "study", newTransfer(reader))
+	require.Empty(t, mergeNames(t, backup, membership.Survivor{Directory: stale}))
+	descriptions := mergeNames(t, backup, membership.Survivor{Directory: f.getDirectory()}, membership.Survivor{Directory: stale})
 	require.Equal(t, []string{"study belongs to " + reader}, descriptions)
+}
+
+func TestRestoreTakesFromAReplicaATransferThatItsDirectoryHasDropped(t *testing.T) {
+	f := newFixture(t)
+	f.entry.Version = version.V4
+	backup := f.state.Clone()
+	f.requireCode(errcode.OK, owner, "study", newTransfer(manager))
+	f.requireCode(errcode.OK, manager, "study", newTransfer(reader))
+	directory := f.getDirectory()
+	directory.NameChanges = nil
+	descriptions := mergeNames(t, backup, membership.Survivor{Directory: directory, State: f.state})
+	require.Equal(t, []string{"study belongs to " + reader}, descriptions)
+}
+
+func TestTransferOfACollectionThatWasRegisteredAgainNeedsTheSameRoot(t *testing.T) {
+	for root, expected := range map[string][]string{"/survey": {"survey belongs to " + reader}, "/other": nil} {
+		f := newFixture(t)
+		f.entry.Version = version.V4
+		older := f.state.Clone()
+		f.requireCode(errcode.OK, owner, "survey", newRegistration("owner-agent", "/survey", ""))
+		newer := f.state
+		f.state, f.entry.Index = older, 1<<40
+		f.requireCode(errcode.OK, owner, "survey", newRegistration("owner-agent", root, ""))
+		f.requireCode(errcode.OK, owner, "survey", newTransfer(reader))
+		require.NotContains(t, f.getDirectory().String(), "survey")
+		require.Equal(t, expected, mergeNames(t, newer, membership.Survivor{Directory: f.getDirectory()}))
+	}
 }

@@ -12,14 +12,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
-	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
-// A project's owner needs no grant, so a restore without a replica must learn of a contributor's withdrawals from the
-// directory. Every member caches that, so the paths are encrypted.
+// Under federation version 3, Apply records each contributor's withdrawal in the directory, encrypted. Only the
+// `core restore` of release 6960906 reads them.
 
 const withdrawalNonceSize = 12
 
@@ -55,7 +54,7 @@ func newWithdrawalCipher(key []byte) (cipher.AEAD, error) {
 
 // sealWithdrawal records in the directory the withdrawal, if any, that has made the current version of project.
 func (m *mutation) sealWithdrawal(project *pb.Project, record *pb.AuditRecord) error {
-	if m.entry.Version < version.V3 || m.command.User == project.Owner {
+	if m.entry.Version != version.V3 || m.command.User == project.Owner {
 		return nil
 	}
 	details := &pb.WithdrawalDetails{Record: proto.CloneOf(record), Withdrawal: &pb.ProjectWithdrawal{}}
@@ -77,80 +76,4 @@ func (m *mutation) sealWithdrawal(project *pb.Project, record *pb.AuditRecord) e
 	sealed.Ciphertext = aead.Seal(nonce, nonce, plaintext, nil)
 	_, site, _ := strings.Cut(m.command.User, "@")
 	return membership.RecordWithdrawal(m.tx, m.entry, site, sealed)
-}
-
-// openWithdrawal returns nil if the project in reader lacks the first stage that it had at the withdrawal.
-func openWithdrawal(reader kv.Reader, sealed *pb.SealedWithdrawal) (*pb.WithdrawalDetails, error) {
-	key, err := deriveWithdrawalKey(reader, sealed)
-	aead, cipherError := newWithdrawalCipher(key)
-	if err := errors.Join(err, cipherError); err != nil || len(sealed.Ciphertext) < withdrawalNonceSize {
-		return nil, err
-	}
-	nonce, ciphertext := sealed.Ciphertext[:withdrawalNonceSize], sealed.Ciphertext[withdrawalNonceSize:]
-	if plaintext, err := aead.Open(nil, nonce, ciphertext, nil); err == nil {
-		details := &pb.WithdrawalDetails{}
-		return details, proto.Unmarshal(plaintext, details)
-	}
-	return nil, nil
-}
-
-// CarryOverWithdrawals repeats the withdrawals that the directory in tx lists after backupIndex and that no replica
-// has supplied, and describes them. It follows each call of CarryOver.
-func CarryOverWithdrawals(tx kv.Writer, backupIndex uint64) (descriptions []string, _ error) {
-	directory, err := membership.GetDirectory(tx)
-	if err != nil {
-		return nil, err
-	}
-	c := &carryOver{tx: tx, backupIndex: backupIndex}
-	for _, sealed := range directory.SealedWithdrawals {
-		if sealed.LogIndex <= backupIndex {
-			continue
-		}
-		if err := c.repeatWithdrawal(sealed); err != nil {
-			return nil, err
-		}
-	}
-	return c.Descriptions, nil
-}
-
-// repeatWithdrawal replaces c.later with the records that a replica would have of sealed, unless c.tx has them.
-func (c *carryOver) repeatWithdrawal(sealed *pb.SealedWithdrawal) error {
-	project, err := FindProject(c.tx, sealed.ProjectId)
-	if project == nil {
-		return err
-	}
-	details, err := openWithdrawal(c.tx, sealed)
-	if details == nil || err != nil {
-		return err
-	}
-	record, later, existing := details.Record, kv.NewMemory(), &pb.AuditRecord{}
-	// An uncommitted entry with the same index has the time of another leader.
-	isFound, err := kv.GetMessage(c.tx, makeKey(tableHistory, sealed.ProjectId, sealed.LogIndex), existing)
-	if err != nil || isFound && existing.TimeNs == record.TimeNs {
-		return err
-	}
-	// An uncommitted change of a deposed leader, or one of another history, may have the withdrawal's version.
-	for _, table := range []byte{tableItemChange, tableWithdrawal} {
-		if _, isTaken, err := c.tx.Get(makeKey(table, project.Id, record.ProjectVersion)); err != nil {
-			return err
-		} else if isTaken {
-			record.ProjectVersion = project.Version + 1
-		}
-	}
-	for _, removal := range details.Withdrawal.Removals {
-		collection := &pb.Collection{}
-		found, err := kv.GetMessage(c.tx, makeKey(tableCollection, removal.CollectionId), collection)
-		switch {
-		case err != nil:
-			return err
-		case found && len(record.Paths) < MaxHistoryPathCount:
-			record.Paths = append(record.Paths, names.JoinProjectPath(collection.Name, removal.Path))
-		default:
-			record.OmittedPathCount++
-		}
-	}
-	c.later = later
-	return errors.Join(kv.SetMessage(later, makeKey(tableHistory, project.Id, sealed.LogIndex), record),
-		kv.SetMessage(later, makeKey(tableWithdrawal, project.Id, record.ProjectVersion), details.Withdrawal),
-		c.copyRemovals(project, project.Id), kv.SetMessage(c.tx, makeKey(tableProject, project.Id), project))
 }

@@ -254,15 +254,12 @@ func TestAbandonedStageCannotBePublished(t *testing.T) {
 	require.False(t, visibility.IsPublished(2))
 }
 
-func TestRestoreRevokesEveryGrant(t *testing.T) {
+func TestRestoreRejectsAGrantOfTheLostHistory(t *testing.T) {
 	f := newFixture(t)
 	delayed := newGrant(reader, pb.GrantRole_GRANT_ROLE_READER, 0)
 	delayed.ReadVersion = f.project.Version + 100
 	f.entry.Index = 1 << 47
-	revoked, err := PrepareRestore(f.state, f.entry)
-	require.NoError(t, err)
-	require.Equal(t, []RevokedGrant{{"study", manager, "manager"}, {"study", reader, "reader"}}, revoked)
-	require.Equal(t, []Role{RoleOwner, RoleNone, RoleNone}, []Role{f.getRole(owner), f.getRole(manager), f.getRole(reader)})
+	require.NoError(t, PrepareRestore(f.state, f.entry))
 	f.requireCode(errcode.Conflict, owner, "study", delayed)
 }
 
@@ -282,4 +279,11 @@ func TestAdministratorsTransferOnlyWhatAnAbsentOwnerLeft(t *testing.T) {
 	require.Equal(t, RoleReader, f.getRole(reader))
 	require.Zero(t, approve(errcode.OK, "site01", reader))
 	require.Equal(t, []Role{RoleNone, RoleOwner}, []Role{f.getRole(owner), f.getRole(reader)})
+}
+
+// holdProject tags the project, or freezes it if tagName is empty.
+func (f *fixture) holdProject(tagName string) *pb.Tag {
+	held := &pb.HeldVersion{AttemptId: f.entry.Index, Tag: &pb.Tag{Name: tagName, ItemVersion: f.project.ItemVersion}}
+	command := &pb.SharingCommand{Command: &pb.SharingCommand_AcceptHold{AcceptHold: held}}
+	return f.requireCode(errcode.OK, owner, "study", command).Tag
 }

@@ -25,6 +25,15 @@ func newStateWithUser(t *testing.T) (*kv.Memory, *membershiptest.Builder) {
 	return state, builder
 }
 
+// mergeSurvivors merges survivors into state, for a restore that begins at firstIndex.
+func mergeSurvivors(t testing.TB, state kv.Writer, firstIndex uint64, survivors ...membership.Survivor) []string {
+	source, err := membership.GetDirectory(state)
+	require.NoError(t, err)
+	changes, err := membership.MergeSurvivors(state, kv.LogEntry{Index: firstIndex}, source, survivors)
+	require.NoError(t, err)
+	return changes
+}
+
 func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
 	state, builder := newStateWithUser(t)
 	backup := state.Clone()
@@ -36,15 +45,14 @@ func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
 			&pb.CredentialRevocation{Role: "store", Name: "stolen", MinGeneration: math.MaxUint64})
 	}
 	newest := proto.CloneOf(older)
-	newest.Version, newest.FederationVersion = older.Version+1, version.V3
+	newest.Version++
 	replaced, expelled, departed := newest.Sites[1], newest.Sites[2], newest.Sites[3]
 	replaced.CaCertificate, replaced.CoreAddress, replaced.Revocations = []byte("new"), "moved:7400", nil
 	expelled.ExpulsionIndex, expelled.Expelled = newest.Version, true
 	departed.Leaving, departed.Retired = true, true
 	newest.Sites = append(newest.Sites, &pb.Site{Name: "later"})
 
-	_, err = membership.CarryOver(backup, []*pb.Directory{older, nil, newest, older}, nil)
-	require.NoError(t, err)
+	mergeSurvivors(t, backup, 1<<40, membership.Survivor{Directory: newest}, membership.Survivor{Directory: older})
 	require.NoError(t, membership.PrepareRestore(backup, kv.LogEntry{Index: 1 << 40}, "a"))
 	user, err := membership.GetUser(backup, "ada@a")
 	require.NoError(t, err)
@@ -59,7 +67,6 @@ func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
 	}
 	restored, err := membership.GetDirectory(backup)
 	require.NoError(t, err)
-	require.Equal(t, version.V3, restored.LostFederationVersion)
 	require.Equal(t, "new", string(restored.Sites[1].CaCertificate))
 	require.Equal(t, "moved:7400", restored.Sites[1].CoreAddress)
 	require.True(t, membership.HasLeft(restored.Sites[3]))
@@ -70,24 +77,19 @@ func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
 	}
 }
 
-func TestRestoreTakesUsersAndAgentsFromALaterReplica(t *testing.T) {
+func TestRestoreTakesAUserThatWasDisabledUnderVersion1FromAReplica(t *testing.T) {
 	state, builder := newStateWithUser(t)
 	backup := state.Clone()
 	builder.DisableUser("a", "ada")
-	builder.AddUser("b", "bob")
-	publisher := builder.AddPublisher("b", "laptop", "bob")
-
-	changes, err := membership.CarryOver(backup, nil, []kv.Reader{state})
+	require.NoError(t, membership.PrepareRestore(state, kv.LogEntry{Index: 1 << 40}, "a"))
+	directory, err := membership.GetDirectory(state)
 	require.NoError(t, err)
+	require.Empty(t, directory.Sites[0].DisabledUsers)
+	changes := mergeSurvivors(t, backup, 2<<40, membership.Survivor{Directory: directory, State: state})
 	require.Equal(t, []string{"user ada@a is disabled"}, changes)
-	for address, isDisabled := range map[string]bool{"ada@a": true, "bob@b": false} {
-		user, err := membership.GetUser(backup, address)
-		require.NoError(t, err)
-		require.Equal(t, isDisabled, user.Disabled)
-	}
-	restored, err := membership.GetPublisher(backup, "b", "laptop")
+	user, err := membership.GetUser(backup, "ada@a")
 	require.NoError(t, err)
-	require.Equal(t, publisher.Id, restored.Id)
+	require.True(t, user.Disabled)
 }
 
 func TestReadmittedSiteKeepsItsRevocations(t *testing.T) {
@@ -97,14 +99,13 @@ func TestReadmittedSiteKeepsItsRevocations(t *testing.T) {
 	joined.Revocations = []*pb.CredentialRevocation{{Role: "admin", Name: "admin", MinGeneration: 5}}
 	joined.DisabledUsers = []string{"ada"}
 	later.Version, later.Sites = later.Version+10, append(later.Sites, joined)
-	_, err := membership.CarryOver(m.state, []*pb.Directory{later}, nil)
-	require.NoError(t, err)
+	mergeSurvivors(t, m.state, 1<<40, membership.Survivor{Directory: later})
 
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	require.Zero(t, m.inviteSite("site01", "later", key))
 	require.Zero(t, m.joinSite(candidate, key))
 	admission := &pb.SiteAdmission{}
-	_, err = kv.GetMessage(m.state, []byte("malater"), admission)
+	_, err := kv.GetMessage(m.state, []byte("malater"), admission)
 	require.NoError(t, err)
 	m.entry.Version, admission.DeclaredVersion = version.V3, version.V3
 	require.NoError(t, kv.SetMessage(m.state, []byte("malater"), admission))
@@ -113,18 +114,6 @@ func TestReadmittedSiteKeepsItsRevocations(t *testing.T) {
 		subject := principal.Principal{Site: "later", Role: role, Name: name, Generation: 4}
 		require.Equal(t, errcode.Denied, errcode.Get(membership.VerifyNotRevoked(m.state, subject)))
 	}
-}
-
-func TestRestoreDoesNotRepeatACancelledLeave(t *testing.T) {
-	m := newMachine(t, 6)
-	require.Zero(t, m.leaveSite("site06", "site06"))
-	backup := m.state.Clone()
-	require.Zero(t, m.resumeSite("site06", "site06"))
-	_, err := membership.CarryOver(backup, []*pb.Directory{m.getDirectory()}, nil)
-	require.NoError(t, err)
-	m.state = backup
-	require.False(t, m.getSite("site06").Leaving)
-	require.Equal(t, pb.SiteState_SITE_STATE_UP, m.getSite("site06").State)
 }
 
 func TestRestoreRevivesNoPermissionToSignIn(t *testing.T) {
@@ -136,18 +125,10 @@ func TestRestoreRevivesNoPermissionToSignIn(t *testing.T) {
 	}}
 	builder.CreateFederation(1, &pb.Site{Name: "a"})
 	builder.AddUser("a", "ada")
-	withReplica, withoutReplica := state.Clone(), state.Clone()
-	mayBindAccount := func(reader kv.Reader) bool {
-		user, err := membership.GetUser(reader, "ada@a")
-		require.NoError(t, err)
-		return user.MayBindAccount
-	}
 	for _, expected := range []bool{true, false} {
-		_, err := membership.CarryOver(withReplica, nil, []kv.Reader{state})
+		user, err := membership.GetUser(state, "ada@a")
 		require.NoError(t, err)
-		require.Equal(t, expected, mayBindAccount(withReplica))
-		builder.RevokeCredentials("a", membership.AdminName)
+		require.Equal(t, expected, user.MayBindAccount)
+		require.NoError(t, membership.PrepareRestore(state, kv.LogEntry{Index: 1 << 40}, "a"))
 	}
-	require.NoError(t, membership.DropSignInPermissions(withoutReplica))
-	require.False(t, mayBindAccount(withoutReplica))
 }

@@ -1,0 +1,91 @@
+package recovery
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/base/diskguard"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/server/core"
+	"github.com/fedstore/fedstore/internal/server/node"
+)
+
+// stoppedCore is the configuration and identity of a core on this machine that is not running.
+type stoppedCore struct {
+	*node.Runtime
+	replica consensus.Config
+}
+
+// newOfflineCommand returns a command with a --config flag that runs body on that core.
+func newOfflineCommand(environment *command.Environment, subcommand *cobra.Command, body func(context.Context, stoppedCore, []string) error) *cobra.Command {
+	path := subcommand.Flags().String("config", "", "configuration file of the site's core, which must be stopped")
+	subcommand.RunE = func(subcommand *cobra.Command, arguments []string) error {
+		configuration, err := loadCoreConfiguration(*path)
+		if err != nil {
+			return err
+		}
+		configuration.Host = environment.Host
+		logger := slog.New(slog.DiscardHandler)
+		runtime, err := node.Open(configuration, logger)
+		if err != nil {
+			return err
+		}
+		defer runtime.Close()
+		replica := core.NewReplicaConfig(runtime.Trust.GetSite(configuration.Site), runtime.Trust.GetDirectory().GetIndexShardCount(), configuration.StateDirectories, logger)
+		replica.SpareDirectories = configuration.ListOwnSpares(runtime.Trust.GetDirectory().GetFederationId())
+		if err := requireResponsiveDisks(slices.Concat(configuration.StateDirectories, replica.SpareDirectories)); err != nil {
+			return err
+		}
+		return body(subcommand.Context(), stoppedCore{runtime, replica}, arguments)
+	}
+	return subcommand
+}
+
+// requireResponsiveDisks fails if one of directories is hung, because its replica would return with the disk.
+func requireResponsiveDisks(directories []string) error {
+	for _, directory := range directories {
+		if err := (diskguard.Directory{Path: directory, Alternatives: directories}).CheckResponse(); err != nil {
+			return errcode.New(errcode.Unavailable, "%w; unmount or replace it, and repeat the command", err)
+		}
+	}
+	return nil
+}
+
+func loadCoreConfiguration(path string) (*config.Node, error) {
+	if path == "" {
+		return nil, errcode.New(errcode.Invalid, "--config is required: the configuration file of this site's core")
+	}
+	configuration, err := config.LoadNode(path)
+	if err == nil && configuration.Role != principal.RoleCore {
+		err = errcode.New(errcode.Invalid, "--config %q configures a %s, expected a core", path, configuration.Role)
+	}
+	return configuration, err
+}
+
+func newResetCommand(environment *command.Environment) *cobra.Command {
+	return newOfflineCommand(environment, &cobra.Command{
+		Use: "reset --config FILE", Short: "Move a stopped core's metadata aside, so that it starts empty", Args: cobra.NoArgs,
+		Long: `An empty core copies the metadata from the other sites. Use this for a replica that is corrupt, before
+'core restore', and at the other sites after it. Keys are kept, and no metadata is deleted.`,
+	}, func(_ context.Context, stopped stoppedCore, _ []string) error {
+		moved, err := consensus.Reset(stopped.replica)
+		if err != nil {
+			return err
+		}
+		text := "the core held no metadata"
+		if len(moved) > 0 {
+			text = "moved the metadata to " + names.EscapeText(strings.Join(moved, " and ")) + "; keep it until the core has caught up, " +
+				"since 'fedstore core restore' reads it"
+		}
+		return environment.PrintResult(map[string][]string{"moved_to": append([]string{}, moved...)}, text)
+	})
+}
