@@ -124,8 +124,9 @@ func (p *pass) listFailingStores() (targets []*pb.Group) {
 	return targets
 }
 
-// obstacles describes one group of a scan that has no target, and one whose repair fails repeatedly.
-type obstacles struct{ missingTarget, repeatedFailure string }
+// obstacles describes one group of a scan that has no target, one whose repair fails repeatedly, and one that waits
+// for its collection's confirmation.
+type obstacles struct{ missingTarget, repeatedFailure, suspension string }
 
 // selectGroup prepares the planner for one group of job, which has no pending target.
 func (p *pass) selectGroup(job *job, groupIndex int) {
@@ -160,18 +161,29 @@ func (p *pass) reportMissingTarget(job *job, groupIndex int) {
 	}
 }
 
+func (p *pass) reportSuspension(job *job) {
+	if p.obstacles.suspension == "" {
+		p.obstacles.suspension = fmt.Sprintf("stripe %d gets no new site until its owner runs 'fedstore restore confirm'; "+
+			"'fedstore restore status' lists the owners", job.stripe.Id)
+	}
+}
+
 // ListWarnings says why groups were not repaired or moved by the last complete scans, the most urgent first.
 func (s *Scheduler) ListWarnings() (warnings []*pb.Warning) {
 	var first obstacles
 	for _, scan := range s.scans {
 		first.missingTarget = cmp.Or(first.missingTarget, scan.reported.missingTarget)
 		first.repeatedFailure = cmp.Or(first.repeatedFailure, scan.reported.repeatedFailure)
+		first.suspension = cmp.Or(first.suspension, scan.reported.suspension)
 	}
 	if first.missingTarget != "" {
 		warnings = append(warnings, &pb.Warning{Kind: "repair_without_target", Message: first.missingTarget})
 	}
 	if first.repeatedFailure != "" {
 		warnings = append(warnings, &pb.Warning{Kind: "repair_failing", Message: first.repeatedFailure})
+	}
+	if first.suspension != "" {
+		warnings = append(warnings, &pb.Warning{Kind: "repair_suspended", Message: first.suspension})
 	}
 	return warnings
 }

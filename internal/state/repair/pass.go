@@ -306,6 +306,9 @@ func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool, _ er
 
 // scheduleRoom serves a group whose best target is nil or keeps failing, and reports whether it must wait for that.
 func (p *pass) scheduleRoom(job *job, groupIndex int, target *pb.Group) (isBlocked bool, _ error) {
+	if job.keepsSites && target == nil {
+		p.reportSuspension(job)
+	}
 	if job.keepsSites || target != nil && !p.hasFailedAt(target.Site, target.Store) {
 		return false, nil
 	}

@@ -15,6 +15,8 @@ func TestSuspendedStripeGetsANewSiteOnlyWithoutMargin(t *testing.T) {
 	f.setState(12, pb.SiteState_SITE_STATE_DRAINING)
 	f.setState(14, lost)
 	require.Empty(t, f.repairAll())
+	require.Len(t, f.scheduler.ListWarnings(), 1)
+	require.Equal(t, "repair_suspended", f.scheduler.ListWarnings()[0].Kind)
 
 	f.setState(13, lost)
 	urgentCount := int(f.countStripes().ByMargin[0])

@@ -34,6 +34,8 @@ type service struct {
 	pb.UnimplementedSuspensionServer
 	replica   *consensus.Node
 	directory atomic.Pointer[cachedDirectory]
+	// confirmedNames has a key for each name that neither is suspended nor draws on a suspended collection.
+	confirmedNames sync.Map
 
 	mutex sync.Mutex
 	// emptyItemSets has the results of isItemSetEmpty.

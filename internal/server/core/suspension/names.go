@@ -26,7 +26,7 @@ type nameCheck struct {
 }
 
 func (n *nameCheck) checkReferences(ctx context.Context) error {
-	if len(n.names)+len(n.collectionIDs) == 0 {
+	if len(n.collectionIDs) == 0 && !slices.ContainsFunc(n.names, n.mayBeSuspended) {
 		return nil
 	}
 	if n.user = n.subject.GetAddress(); n.subject.Role == principal.RoleAgent {
@@ -75,6 +75,25 @@ func (n *nameCheck) checkReferences(ctx context.Context) error {
 		return nil
 	}
 	return n.checkItems(ctx, project, tagName)
+}
+
+// mayBeSuspended spares the lookups of a confirmed name any read of the replica.
+func (n *nameCheck) mayBeSuspended(taggedName string) bool {
+	name, _, _ := names.ParseTaggedName(taggedName)
+	if _, isConfirmed := n.confirmedNames.Load(name); isConfirmed {
+		return false
+	}
+	access, err := sharing.FindAccess(n.reader, "", name)
+	if access == nil || err != nil {
+		return true
+	}
+	for _, id := range append(access.Project.GetCollectionIds(), access.GetID()) {
+		if isSuspended, err := sharing.IsSuspended(n.reader, n.history, id); isSuspended || err != nil {
+			return true
+		}
+	}
+	n.confirmedNames.Store(name, nil)
+	return false
 }
 
 func (n *nameCheck) isRefused(id uint64, owner string) (bool, error) {

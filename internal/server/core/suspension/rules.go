@@ -28,6 +28,9 @@ var exemptionsByMethod = map[string]exemptions{
 	pb.Suspension_GetRestoreStatus_FullMethodName: ignoresAll,
 	pb.Suspension_ConfirmSite_FullMethodName:      ignoresAll,
 
+	// With this, a node or profile leaves a restore that was undone.
+	pb.Histories_CheckHistory_FullMethodName: ignoresAll,
+
 	// These only end access.
 	pb.Membership_RevokeCredentials_FullMethodName: ignoresAll,
 	pb.Catalog_RevokeGrant_FullMethodName:          ignoresAll,

@@ -57,6 +57,7 @@ func (s *service) readStatus(caller principal.Principal, request *pb.RestoreStat
 			first.SuspendedSites = append(first.SuspendedSites, site.Name)
 		}
 	}
+	slices.Sort(first.SuspendedSites)
 	var list []*sharing.Access
 	switch {
 	case caller.Role == principal.RoleUser:

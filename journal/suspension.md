@@ -1,0 +1,41 @@
+# A restore suspends access until it is confirmed
+
+**Problem.** A restore merged each kind of restriction from surviving nodes, with a rule for each shape of history. That
+caused 58 of the last 200 bugs, and no rule helps if no survivor knows the restriction.
+
+## Where the check is
+
+| Option | Result |
+|---|---|
+| In each handler | Not built. Every later handler would need it, and one that forgets it leaks |
+| In `Apply` | Not built. Reads have no entry, and `durability` and the index shards cannot read `access` |
+| In the catalog's resolution of a name | Not built. It does not know the path or the purpose, and durable writes bypass it |
+| **An interceptor that finds names by the request's field names** | Chosen. A new method is refused by default, and exemptions are one table |
+
+Within a history a suspension only ends. So the check reads the local replica, and only a refusal costs a linearizable read.
+Three paths would have passed it unchecked: lookup connections, which are not gRPC; requests that a lagging core forwards;
+and a core that is still empty, whose handler waits for the state after the check has seen none.
+
+A restore writes only the directory. A name is suspended if its ID is below the history's first index and it has no
+confirmation under that index, so the next restore voids all confirmations and approvals without a write.
+
+## Decisions
+
+- **A partial listing is refused.** Omitting a suspended collection would let `aws s3 sync --delete` remove its files. A
+  project lists every collection that it has ever had, so the check also looks for a readable item. Otherwise removing a silent
+  owner's files would not free the project.
+- **An administrator's profile cannot add a gateway before the confirmation.** A new gateway receives the authority's key,
+  with which a revived profile could confirm its own site.
+- **Users of a suspended site may revoke and withdraw.** A revived thief can thus withdraw files from a tag, which cannot be
+  undone. The alternative leaves the users of a lost site unable to withdraw their own files. No copy is deleted before its
+  owner confirms.
+- **A login's generation is its own log index.** It was the index of the user's last change, so a token redeemed after the
+  backup would have yielded a profile that the restore took for an old one.
+- **A recorded narrowing that the core refuses does not block the confirmation.** Its remedy is `unprotect`, which needs the
+  confirmation. The agent saves nothing at that path, and the output names it.
+- **An owner who confirms some names is not silent.** Sites could otherwise confirm what the owner has left out on purpose.
+
+## Limits
+
+- An agent of 6960906 does not know of the suspension. It scans, the core refuses each batch, and that ends its epoch.
+- A confirmation by sites asks no agent, so a lost narrowing binds only that agent's later saves and regenerations.
