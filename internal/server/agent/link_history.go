@@ -7,23 +7,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/symlink"
 	"github.com/fedstore/fedstore/internal/fetch"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
-)
-
-const (
-	// linkReadTimeout bounds the read of one saved link. It is below a command's default timeout.
-	linkReadTimeout = 20 * time.Second
-	// maxLinkReadCount bounds the saved links that are read at once.
-	maxLinkReadCount = 64
 )
 
 // linkHistory resolves the saved versions of symbolic links.
@@ -167,7 +160,7 @@ func (h *linkHistory) listChains(ctx context.Context, linkPath string) (chains [
 		u.workCount.Add(1)
 		chain := resolvedLink{path: linkPath}
 		resolver.resolveLink(&chain)
-		canPrune = canPrune && len(chain.targets) < maxLinkHopCount-1
+		canPrune = canPrune && len(chain.targets) < symlink.MaxHopCount-1
 		if len(chain.targets) > 0 {
 			chains = append(chains, chain)
 		}

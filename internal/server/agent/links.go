@@ -1,37 +1,27 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
-	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
-	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/symlink"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
 const (
-	// maxLinkHopCount is the number of links after which Linux reports a loop.
-	maxLinkHopCount = 40
 	// linkBatchCount links are resolved together, in parallel chunks of linkChunkCount.
 	linkBatchCount = 4096
 	linkChunkCount = 256
-)
-
-// The reasons why a symbolic link leads to no entry of its collection.
-var (
-	errLinkLeaves   = errors.New("its target is outside the collection")
-	errLinkExcluded = errors.New("its target is excluded from the collection")
-	errLinkDangles  = errors.New("its target does not exist")
-	errLinkLoops    = errors.New("it is part of a loop")
 )
 
 // resolvedLink is what the symbolic link at path needs from its collection.
@@ -42,18 +32,18 @@ type resolvedLink struct {
 	targets []string
 	// isDirectory is set if the last target is a directory.
 	isDirectory bool
-	// unresolvedReason is one of the errLink errors if the chain does not end in the collection.
+	// unresolvedReason is an error of package symlink if the chain does not end in the collection.
 	unresolvedReason error
 	// absentTarget, if set, is where a chain that dangles would end.
 	absentTarget string
-	// blockedTarget is absentTarget for a chain that leads beneath a file. It takes no region from the link.
-	blockedTarget string
 	// readErr is set if the last target could not be examined, so that the chain may continue beyond it.
 	readErr error
 	// traversedDirectories are those that the chain enters and leaves again with "..".
 	traversedDirectories []string
 	// traversedLinks are the targets that the chain passes through, as a directory of a longer path.
 	traversedLinks []string
+	// message is the result for a core.
+	message *pb.ResolvedLink
 }
 
 func (l *resolvedLink) getLastTarget() string { return l.targets[len(l.targets)-1] }
@@ -211,12 +201,10 @@ func (u *updater) runLinkResolvers(
 	return links, job.Tasks.RunTask(ctx, tasks.Wait)
 }
 
-// linkResolver resolves paths as the kernel does, but outside the collection it looks only for other names of the root.
+// linkResolver presents the file system of a collection as a symlink.Tree.
 type linkResolver struct {
+	linkTranslator
 	job scan.Job
-	// root is absolute and contains no link.
-	root         string
-	publishRoots []string
 	// directories holds the paths that are known to be directories of the collection.
 	directories  map[string]bool
 	replaceEntry entryReplacer
@@ -230,7 +218,7 @@ type linkResolver struct {
 
 func (u *updater) newLinkResolver(job scan.Job, collection *pb.Collection, replaceEntry entryReplacer) *linkResolver {
 	return &linkResolver{
-		job: job, root: string(collection.Root), publishRoots: u.agent.runtime.Config.PublishRoots,
+		job: job, linkTranslator: u.agent.newLinkTranslator(string(collection.Root)),
 		directories: map[string]bool{}, replaceEntry: replaceEntry, mountProbes: &u.mountProbes,
 	}
 }
@@ -281,90 +269,56 @@ func (r *linkResolver) readEntry(path string) (entryType pb.EntryType, text []by
 	return stat.Type, text, err
 }
 
-// expandText returns the absolute directory at which the text of a link in directory starts, and its components.
-func (r *linkResolver) expandText(directory, text string) (string, []string) {
-	if !filepath.IsAbs(text) {
-		return directory, strings.Split(text, "/")
+// getTarget takes a link that leads to a hung file system for an external one.
+func (r *linkResolver) getTarget(path string, text []byte) *pb.LinkTarget {
+	if target := r.translateText(path, text); target != nil || text == nil {
+		return target
 	}
-	// A publish root may itself be reached through a link, as /home often is.
-	for _, publishRoot := range r.publishRoots {
-		if rest, isBeneath := dataset.GetRelativePath(filepath.Clean(publishRoot), text); isBeneath {
-			if resolved, err := filepath.EvalSymlinks(publishRoot); err == nil {
-				return resolved, strings.Split(rest, "/")
-			}
-		}
+	hash := content.Sum(text)
+	return &pb.LinkTarget{Hash: hash[:], Kind: pb.LinkTargetKind_LINK_TARGET_KIND_EXTERNAL}
+}
+
+// unreadableError ends a chain at an entry that may exist.
+type unreadableError struct{ error }
+
+func (r *linkResolver) getNode(path string, remainingComponents []string) (symlink.Node, error) {
+	entryType, text, err := r.selectEntry(path, remainingComponents)
+	if err != nil {
+		return symlink.Node{}, r.classifyReadError(path, err)
 	}
-	return "/", strings.Split(text, "/")
+	if entryType == dataset.TypeSpecial || r.job.Filter.IsExcluded(path, entryType.IsDirectory()) {
+		return symlink.Node{}, symlink.ErrExcluded
+	}
+	return symlink.Node{Type: entryType, Target: r.getTarget(path, text)}, nil
 }
 
 // resolveLink completes link, which has its path.
 func (r *linkResolver) resolveLink(link *resolvedLink) {
 	var err error
-	if _, link.text, err = r.selectEntry(link.path, nil); err != nil {
-		r.handleReadError(link, link.path, nil, err)
-	}
-	if link.text == nil {
+	_, link.text, err = r.selectEntry(link.path, nil)
+	var chain symlink.Chain
+	target := r.getTarget(link.path, link.text)
+	switch {
+	case err != nil:
+		chain = symlink.Chain{Err: r.classifyReadError(link.path, err), StopPath: link.path}
+	case target == nil:
+		link.message = &pb.ResolvedLink{Path: []byte(link.path)}
 		return
+	default:
+		chain = symlink.Tree{Root: r.root, GetNode: r.getNode}.ResolveLink(link.path, target)
 	}
-	current, components := r.expandText(filepath.Dir(filepath.Join(r.root, link.path)), string(link.text))
-	isDirectory := true
-	for hopCount := 1; len(components) > 0; {
-		if !isDirectory {
-			link.unresolvedReason = errLinkDangles
-			file, _ := dataset.GetRelativePath(r.root, current)
-			if target := r.getAbsentTarget(file, components); target != file {
-				link.blockedTarget = target
-			}
-			return
-		}
-		next := filepath.Join(current, components[0])
-		directory, isInside := dataset.GetRelativePath(r.root, current)
-		if components[0] == ".." && isInside && directory != "" && !dataset.IsBeneath(link.path, directory) {
-			link.traversedDirectories = append(link.traversedDirectories, directory)
-		}
-		components = components[1:]
-		path, isInside := dataset.GetRelativePath(r.root, next)
-		if _, isAncestor := dataset.GetRelativePath(next, r.root); isAncestor {
-			current = next
-			continue
-		} else if !isInside {
-			if components, isInside = r.skipRootAlias(next, components); isInside {
-				current = r.root
-				continue
-			}
-			link.unresolvedReason = errLinkLeaves
-			return
-		}
-		entryType, text, err := r.selectEntry(path, components)
-		switch {
-		case err != nil:
-			r.handleReadError(link, path, components, err)
-			return
-		case entryType == dataset.TypeSpecial || r.job.Filter.IsExcluded(path, entryType.IsDirectory()):
-			link.unresolvedReason = errLinkExcluded
-			return
-		case text == nil:
-			current, isDirectory = next, entryType.IsDirectory()
-			continue
-		case hopCount == maxLinkHopCount:
-			link.unresolvedReason = errLinkLoops
-			return
-		}
-		hopCount++
-		if path != link.path && !slices.Contains(link.targets, path) {
-			link.targets = append(link.targets, path)
-		}
-		if slices.ContainsFunc(components, func(name string) bool { return name != "" && name != "." }) {
-			link.traversedLinks = append(link.traversedLinks, path)
-		}
-		var textComponents []string
-		current, textComponents = r.expandText(current, string(text))
-		components = append(textComponents, components...)
+	end := chain.GetPresumedEnd()
+	if unreadable, isUnreadable := errors.AsType[unreadableError](chain.Err); isUnreadable {
+		link.readErr, chain.Err, chain.End = unreadable.error, nil, cmp.Or(end, chain.StopPath)
 	}
-	if path, isInside := dataset.GetRelativePath(r.root, current); isInside {
-		link.targets, link.isDirectory = append(link.targets, path), isDirectory
-	} else {
-		link.unresolvedReason = errLinkLeaves
+	link.targets, link.isDirectory, link.unresolvedReason = chain.ListTargets(), chain.IsDirectory, chain.Err
+	link.traversedDirectories, link.traversedLinks = chain.TraversedDirectories, chain.TraversedLinks
+	link.message = chain.ToMessage(link.path, target)
+	if len(link.message.AbsentTarget) > 0 && r.job.Filter.IsSubtreeExcluded(end) {
+		link.message.AbsentTarget = nil
+	}
+	if !chain.IsBlocked {
+		link.absentTarget = string(link.message.AbsentTarget)
 	}
 }
 
@@ -378,30 +332,15 @@ func isAbsenceError(err error) bool {
 	return dataset.IsAbsent(err) || errors.Is(err, syscall.ENAMETOOLONG)
 }
 
-// getAbsentTarget returns where the components that follow path would lead, or "" if that is unknown or excluded.
-func (r *linkResolver) getAbsentTarget(path string, components []string) string {
-	target := filepath.Join(path, filepath.Join(components...))
-	if slices.Contains(components, "..") || r.job.Filter.IsSubtreeExcluded(target) {
-		return ""
-	}
-	return target
-}
-
-// handleReadError ends the chain of link at path, before its remaining components.
-func (r *linkResolver) handleReadError(link *resolvedLink, path string, components []string, err error) {
-	target := filepath.Join(path, filepath.Join(components...))
+// classifyReadError converts an error of readEntry.
+func (r *linkResolver) classifyReadError(path string, err error) error {
 	switch {
 	case r.isAbsent(path, err):
-		link.unresolvedReason, link.absentTarget = errLinkDangles, r.getAbsentTarget(path, components)
-		return
+		return symlink.ErrDangling
 	case r.job.Filter.IsSubtreeExcluded(path):
-		link.unresolvedReason = errLinkExcluded
-		return
+		return symlink.ErrExcluded
 	case isAbsenceError(err):
 		err = errMissingMount
 	}
-	if slices.Contains(components, "..") || len(target) > names.MaxPathSize {
-		target = path
-	}
-	link.targets, link.readErr = append(link.targets, target), err
+	return unreadableError{err}
 }

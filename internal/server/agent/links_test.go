@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/symlink"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
@@ -64,13 +66,13 @@ func TestLinksResolveWithinTheCollection(t *testing.T) {
 		"directory":      {"../store/a/", []string{"store/a"}, nil},
 		"root":           {"..", []string{""}, nil},
 		"through-link":   {"../alias/../file", []string{"alias", "store/file"}, nil},
-		"through-file":   {"../store/file/..", nil, errLinkDangles},
-		"dangling":       {"../store/absent", nil, errLinkDangles},
-		"excluded":       {"../scratch/file", nil, errLinkExcluded},
-		"outside":        {"../../outside", nil, errLinkLeaves},
-		"above-root":     {"../..", nil, errLinkLeaves},
-		"chain-outwards": {"outside", []string{"links/outside"}, errLinkLeaves},
-		"loop":           {"../store/loop", []string{"store/loop"}, errLinkLoops},
+		"through-file":   {"../store/file/..", nil, symlink.ErrDangling},
+		"dangling":       {"../store/absent", nil, symlink.ErrDangling},
+		"excluded":       {"../scratch/file", nil, symlink.ErrExcluded},
+		"outside":        {"../../outside", nil, symlink.ErrExternal},
+		"above-root":     {"../..", nil, symlink.ErrExternal},
+		"chain-outwards": {"outside", []string{"links/outside"}, symlink.ErrExternal},
+		"loop":           {"../store/loop", []string{"store/loop"}, symlink.ErrLoop},
 	}
 	request := &pb.ScanRequest{}
 	for name, link := range cases {
@@ -89,9 +91,12 @@ func TestLinksResolveWithinTheCollection(t *testing.T) {
 	require.Len(t, links, len(cases))
 	for _, link := range links {
 		expected := cases[filepath.Base(string(link.Path))]
-		expectedLink := resolvedLink{targets: expected.targets, unresolvedReason: expected.reason}
-		require.Equal(t, expectedLink.toMessage().Targets, link.Targets, "%s", link.Path)
-		require.Equal(t, expectedLink.toMessage().UnresolvedReason, link.UnresolvedReason, "%s", link.Path)
+		var actualTargets []string
+		for _, target := range link.Targets {
+			actualTargets = append(actualTargets, string(target))
+		}
+		require.Equal(t, expected.targets, actualTargets, "%s", link.Path)
+		require.Equal(t, cmp.Or(expected.reason, errors.New("")).Error(), link.UnresolvedReason, "%s", link.Path)
 		require.Equal(t, files[string(link.Path)].Hash, link.Hash)
 		isExternal := slices.Contains([]string{"absolute", "reentering", "outside", "above-root"}, filepath.Base(string(link.Path)))
 		require.Equal(t, isExternal, link.IsExternal, "%s", link.Path)
@@ -108,7 +113,7 @@ func TestLinkReturnsThroughAnAliasOfTheRoot(t *testing.T) {
 	for alias, expected := range map[string][]string{"former": {"table"}, "old/disk/data": {"table"}, "old": nil, "absent": nil} {
 		textByPath := map[string][]byte{"link": []byte(filepath.Join(publishRoot, alias, "table"))}
 		resolver := linkResolver{
-			job: scan.Job{Filter: &dataset.Filter{}}, root: f.root, publishRoots: []string{publishRoot},
+			job: scan.Job{Filter: &dataset.Filter{}}, linkTranslator: linkTranslator{f.root, []string{publishRoot}},
 			replaceEntry: func(path string, _ []byte, _ bool) ([]byte, bool) { return textByPath[path], true },
 		}
 		link := resolvedLink{path: "link"}

@@ -98,6 +98,7 @@ func (a *agent) listEntries(ctx context.Context, query *pb.ListRequest) iter.Seq
 			stream, err := a.bulkCatalog.List(ctx, &pb.ListRequest{
 				Name: query.Name, Path: query.Path, IsForProtect: query.IsForProtect, IncludeVersions: query.IncludeVersions,
 				IncludeParentDirectories: query.IncludeParentDirectories, MarksChainLinks: query.MarksChainLinks,
+				IncludeLinkTargets: query.IncludeLinkTargets,
 
 				Recursive: true, StartAfter: lastPath, Version: listingVersion,
 				Consistency: &pb.Consistency{Linearizable: true},

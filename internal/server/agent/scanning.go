@@ -13,7 +13,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
@@ -133,12 +132,12 @@ func (s scanningServer) ResolveLinks(request *pb.ScanRequest, stream scanStream)
 		return err
 	})
 	for i := 0; i < len(links) && err == nil; i++ {
-		err = stream.Send(&pb.ScanProgress{Link: links[i].toMessage()})
+		err = stream.Send(&pb.ScanProgress{Link: links[i].message})
 	}
 	return err
 }
 
-// ResolvePinnedLink implements pb.ScanningServer.
+// ResolvePinnedLink implements pb.ScanningServer, for cores of federation version 3.
 func (s scanningServer) ResolvePinnedLink(request *pb.ScanRequest, stream scanStream) error {
 	if _, err := transport.RequirePeer(stream.Context(), principal.RoleCore); err != nil {
 		return err
@@ -151,26 +150,10 @@ func (s scanningServer) ResolvePinnedLink(request *pb.ScanRequest, stream scanSt
 		textByPath[string(pinned.Path)] = pinned.Text
 	}
 	resolver := linkResolver{
-		job: scan.Job{Filter: &dataset.Filter{}}, root: string(request.Root), publishRoots: s.agent.runtime.Config.PublishRoots,
+		job: scan.Job{Filter: &dataset.Filter{}}, linkTranslator: s.agent.newLinkTranslator(string(request.Root)),
 		replaceEntry: func(path string, _ []byte, _ bool) ([]byte, bool) { return textByPath[path], true },
 	}
 	link := resolvedLink{path: string(request.Paths[0])}
 	resolver.resolveLink(&link)
-	return stream.Send(&pb.ScanProgress{Link: link.toMessage()})
-}
-
-func (l *resolvedLink) toMessage() *pb.ResolvedLink {
-	hash := content.Sum(l.text)
-	message := &pb.ResolvedLink{Path: []byte(l.path), Hash: hash[:], AbsentTarget: []byte(cmp.Or(l.absentTarget, l.blockedTarget))}
-	message.IsExternal = dataset.IsExternalLink(l.path, l.text)
-	for _, target := range l.targets {
-		message.Targets = append(message.Targets, []byte(target))
-	}
-	for _, directory := range l.traversedDirectories {
-		message.TraversedDirectories = append(message.TraversedDirectories, []byte(directory))
-	}
-	if l.unresolvedReason != nil {
-		message.UnresolvedReason = l.unresolvedReason.Error()
-	}
-	return message
+	return stream.Send(&pb.ScanProgress{Link: link.message})
 }

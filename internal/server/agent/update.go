@@ -286,7 +286,9 @@ func (b *batcher) submitChanges(ctx context.Context, changes []statcache.Change)
 		if change.Record == nil {
 			b.builder.AddDeletion([]byte(change.Path))
 		} else {
-			b.builder.AddFile(change.Record.ToFileVersion(change.Path))
+			file := change.Record.ToFileVersion(change.Path)
+			b.builder.AddFile(file)
+			b.builder.AddLinkTarget(b.updater.agent.getCachedLinkTarget(b.collection, file))
 		}
 		b.changes = append(b.changes, change)
 		if b.builder.IsFull() && b.sendBatch(ctx) != nil {

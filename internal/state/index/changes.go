@@ -23,7 +23,7 @@ func beginEpoch(tx kv.Writer, publisherID uint64) ([]byte, error) {
 
 // applyChanges applies the next batch of a publisher and ignores an earlier one. It rejects a later
 // one with errcode.Unavailable, because the publisher resends after a lost proposal.
-func applyChanges(tx kv.Writer, changes *pb.IndexChanges) error {
+func applyChanges(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges) error {
 	publisherKey := makeKey(prefixPublisher, changes.PublisherId)
 	var state pb.IndexPublisherState
 	if _, err := kv.GetMessage(tx, publisherKey, &state); err != nil {
@@ -57,6 +57,9 @@ func applyChanges(tx kv.Writer, changes *pb.IndexChanges) error {
 	if err := ScanChanges(changes.PackedChanges, entryPrefix, checkChange); err != nil {
 		return err
 	}
+	if err := ValidateLinkTargets(changes.LinkTargets); err != nil {
+		return err
+	}
 	if err := advanceMoveCount(tx, &state, changes.CollectionId, changes.MoveCount); err != nil {
 		return err
 	}
@@ -70,6 +73,9 @@ func applyChanges(tx kv.Writer, changes *pb.IndexChanges) error {
 		return tx.Set(key, value)
 	})
 	if err != nil {
+		return err
+	}
+	if err := storeBatchLinks(tx, entry, changes); err != nil {
 		return err
 	}
 	state.LastBatchEpoch, state.LastBatchSequence = changes.Epoch, changes.Sequence

@@ -17,11 +17,13 @@ import (
 
 // Key prefixes. Integers are 8 bytes, big-endian.
 const (
-	prefixEntry     = 'e' // collection ID, path -> packed version
-	prefixItem      = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version, or empty for a tombstone
-	prefixMoveCount = 'm' // collection ID -> varint
-	prefixPublisher = 'p' // publisher ID -> IndexPublisherState
-	prefixPruneMark = 'q' // project ID, collection ID -> IndexPruneMark
+	prefixEntry      = 'e' // collection ID, path -> packed version
+	prefixItem       = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version, or empty for a tombstone
+	prefixLinkTarget = 'l' // collection ID, hash of the link -> IndexLinkRecord
+	prefixLinkMark   = 'L' // collection ID -> the varint of GetLinkMark, or empty
+	prefixMoveCount  = 'm' // collection ID -> varint
+	prefixPublisher  = 'p' // publisher ID -> IndexPublisherState
+	prefixPruneMark  = 'q' // project ID, collection ID -> IndexPruneMark
 )
 
 // keyCapacity fits most keys without reallocation.
@@ -45,13 +47,15 @@ func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 	case *pb.IndexCommand_BeginEpoch:
 		return beginEpoch(tx, variant.BeginEpoch)
 	case *pb.IndexCommand_ApplyChanges:
-		return nil, applyChanges(tx, variant.ApplyChanges)
+		return nil, applyChanges(tx, entry, variant.ApplyChanges)
 	case *pb.IndexCommand_ClearCollection:
 		return nil, clearCollection(tx, variant.ClearCollection)
 	case *pb.IndexCommand_StageItems:
 		return stageItems(tx, entry, variant.StageItems)
 	case *pb.IndexCommand_PruneItems:
 		return nil, pruneItems(tx, variant.PruneItems)
+	case *pb.IndexCommand_ChangeLinkTargets:
+		return nil, changeLinkTargets(tx, entry, variant.ChangeLinkTargets)
 	default:
 		return nil, errcode.New(errcode.Invalid, "index command %d has an unknown type", entry.Index)
 	}

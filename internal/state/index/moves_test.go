@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
@@ -37,7 +38,7 @@ func TestMoveKeepsTheEntriesAndFencesLateCommands(t *testing.T) {
 		require.NoError(t, err)
 		packed, err := PackChanges(newBatch(1, 1, added))
 		require.NoError(t, err)
-		require.NoError(t, applyChanges(shard.state, &pb.IndexChanges{
+		require.NoError(t, applyChanges(shard.state, kv.LogEntry{}, &pb.IndexChanges{
 			PublisherId: newPublisherID, Epoch: 1, Sequence: 1, CollectionId: testCollectionID, Incarnation: incarnation,
 			MoveCount: 1, PackedChanges: packed,
 		}))

@@ -20,6 +20,7 @@ const (
 type Builder struct {
 	deletedPaths [][]byte
 	files        []*pb.FileVersion
+	linkTargets  []*pb.LinkTarget
 	size         int
 	// isDeleted holds the paths whose last change is a deletion.
 	isDeleted map[string]bool
@@ -30,6 +31,14 @@ func (b *Builder) AddFile(file *pb.FileVersion) {
 	b.files = append(b.files, file)
 	delete(b.isDeleted, string(file.Path))
 	b.size += len(file.Path) + changeOverhead
+}
+
+// AddLinkTarget follows AddFile. It ignores a nil target.
+func (b *Builder) AddLinkTarget(target *pb.LinkTarget) {
+	if target != nil {
+		b.linkTargets = append(b.linkTargets, target)
+		b.size += len(target.Text) + len(target.RootAlias) + changeOverhead
+	}
 }
 
 // AddDeletion deletes path. The builder must not be full.
@@ -53,7 +62,7 @@ func (b *Builder) IsFull() bool {
 func (b *Builder) TakeBatch(collectionID uint64) *pb.ChangeBatch {
 	// The index applies the deletions first.
 	b.files = slices.DeleteFunc(b.files, func(file *pb.FileVersion) bool { return b.isDeleted[string(file.Path)] })
-	batch := &pb.ChangeBatch{CollectionId: collectionID, DeletedPaths: b.deletedPaths, Files: b.files}
+	batch := &pb.ChangeBatch{CollectionId: collectionID, DeletedPaths: b.deletedPaths, Files: b.files, LinkTargets: b.linkTargets}
 	*b = Builder{}
 	return batch
 }

@@ -181,6 +181,11 @@ func (r *request) listEntries(ctx context.Context, message *pb.ListRequest, send
 				return err
 			}
 		}
+		if message.IncludeLinkTargets {
+			if err := r.setLinkTargets(resolved, result.entries); err != nil {
+				return err
+			}
+		}
 		regionCheck, err := r.checkRegion(resolved.selectCollections(message.Path), result.entries, message.RequiredRegion)
 		if err != nil {
 			return err

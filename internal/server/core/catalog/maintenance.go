@@ -31,6 +31,7 @@ func (s *server) runMaintenance(ctx context.Context) error {
 	if !s.replica.WaitForVersion(ctx, version.Minimum) {
 		return nil
 	}
+	loops.Go(func() { s.runLinkMaintenance(ctx) })
 	loops.Go(func() { s.repeatPass(ctx, expiryInterval, "expire grants", s.expireGrants) })
 	loops.Go(func() {
 		s.repeatPass(ctx, pruneInterval, "prune project items", func(ctx context.Context) error {

@@ -133,6 +133,9 @@ func (r *request) prepareBatch(ctx context.Context, message *pb.ChangeBatch) (co
 		}
 		changes.PublisherId, changes.Incarnation, shard = publisher.Id, collection.Incarnation, collection.Shard
 		changes.MoveCount = collection.MoveCount
+		if r.storesLinkTargets(collection) {
+			changes.LinkTargets = message.LinkTargets
+		}
 		return nil
 	})
 	if err != nil {

@@ -30,6 +30,8 @@ const (
 	maxConcurrentScanCount = 16
 )
 
+var errOldAgent = errcode.New(errcode.Unavailable, "the agent lacks the method, and needs an upgrade")
+
 // scanPlan holds the paths whose entries must be current before a change reads them.
 type scanPlan struct {
 	options *pb.MirroringOptions
@@ -183,21 +185,23 @@ func (r *request) callScanning(
 		}
 		var stream grpc.ServerStreamingClient[pb.ScanProgress]
 		stream, err = call(pb.NewScanningClient(connection), ctx, message)
-		for results = nil; err == nil && len(results) <= len(message.Paths); {
+		for results = nil; err == nil && len(results) <= len(message.Paths)+len(message.Links); {
 			var progress *pb.ScanProgress
 			if progress, err = stream.Recv(); err == nil {
 				r.progress.addWork()
 			}
-			if progress.GetPosition() != nil || progress.GetLink() != nil {
+			if progress.GetPosition() != nil || progress.GetLink() != nil || progress.GetLinkTarget() != nil {
 				results = append(results, progress)
 			}
 		}
 		switch {
 		case err == nil:
-			return nil, errcode.New(errcode.Other, "the agent sent more than %d results", len(message.Paths))
+			return nil, errcode.New(errcode.Other, "the agent sent more than %d results", len(results)-1)
 		case errors.Is(err, io.EOF):
 			r.progress.setStallReason("")
 			return results, nil
+		case errcode.IsUnimplemented(err):
+			return nil, errOldAgent
 		}
 		err = errcode.New(errcode.Get(err), "%s", transport.GetRPCMessage(err))
 		if errcode.Get(err) != errcode.Unavailable {
