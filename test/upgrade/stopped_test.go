@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -119,8 +121,12 @@ func TestStoppedUpgradeOffersOnlyWhatTheActivationNeeds(t *testing.T) {
 		requireRefusal(released, originSite, "upgrade its fedstore binary", "protect", "data:", "--region", "valley")
 		simtest.WaitUntil(t, func() error {
 			result := f.RequireExit(t, exitUnavailable, f.GetUserProfile(originSite), "protect", "data:", "--timeout", "3s")
-			if !bytes.Contains(result.Stderr, []byte("upgrade its fedstore binary")) {
-				return fmt.Errorf("the agent has not connected yet: %s", result.Stderr)
+			message := result.Stderr
+			if previous.federationVersion > 1 { // That agent waits for its instance epoch, and logs the refusal.
+				message, _ = os.ReadFile(filepath.Join(f.Directory, "logs", originSite+"-agent.log"))
+			}
+			if !bytes.Contains(message, []byte("upgrade its fedstore binary")) {
+				return fmt.Errorf("nothing says to upgrade the agent: %s", message)
 			}
 			return nil
 		})

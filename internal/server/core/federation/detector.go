@@ -74,9 +74,9 @@ func (o observation) hasMajority() bool {
 	return 2*o.countReports(func(*pb.ReachReport) bool { return true }) > len(o.reports)
 }
 
-// canReplicateTo reports whether this core itself reaches site.
+// canReplicateTo reports whether this core reaches that of site, if only through a relay.
 func (o observation) canReplicateTo(site *pb.Site) bool {
-	return site.Name == o.ownSite || o.now.Sub(o.peers[site.Name].LastAnswered) < reachableTimeout
+	return site.Name == o.ownSite || o.now.Sub(o.peers[site.Name].LastAnsweredOnRoute) < reachableTimeout
 }
 
 // getStateAge does not rely on the log's time alone, which an earlier leader with a fast clock may

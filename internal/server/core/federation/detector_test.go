@@ -144,7 +144,7 @@ func TestPlanVoters(t *testing.T) {
 			if kind == 'b' {
 				site.StateSinceNs = getPastNanos(time.Second)
 			}
-			current.peers[site.Name] = consensus.PeerStatus{LastAnswered: testTime, RoundTrip: time.Duration(100 - i)}
+			current.peers[site.Name] = consensus.PeerStatus{LastAnsweredOnRoute: testTime, RoundTrip: time.Duration(100 - i)}
 			switch kind {
 			case 'e':
 				site.ExpulsionIndex = 1
