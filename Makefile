@@ -12,6 +12,7 @@ DURATIONS = $(CURDIR)/bin/test-durations.txt
 # The leading dot keeps the go command out of this directory.
 PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
 export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
+export PATH := $(PATH):$(PYTHON_ENVIRONMENT)/bin
 
 .PHONY: build chaos chaos-extended chaos-scenarios dist generate help planted python race reproductions skew test test-short verify
 
@@ -59,7 +60,7 @@ verify: ## Check formatting, lint, the module files and the other platforms' bui
 	GOOS=darwin go build ./...
 	GOOS=windows go build ./...
 
-python: ## Install xarray and pyarrow for 'make test', and lint the script that uses them; needs micromamba
+python: ## Install xarray, pyarrow and s5cmd for 'make test', and lint the script that uses them; needs micromamba
 	micromamba create --yes --quiet --prefix $(PYTHON_ENVIRONMENT) --file test/web/environment.yml
 	$(PYTHON_ENVIRONMENT)/bin/mypy --strict --cache-dir=/dev/null test/web/datasets.py
 	$(PYTHON_ENVIRONMENT)/bin/ruff check --no-cache test/web/datasets.py

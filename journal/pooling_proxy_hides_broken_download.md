@@ -30,3 +30,5 @@ such as a CONNECT tunnel: see [shared_s3_key_hides_change](shared_s3_key_hides_c
 
 **Tests.** `TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy`, `TestRequestForAnotherAddressIsProxied`,
 `TestActiveDownloadsDoNotEvictABrokenOne` and `test/reproductions/wrong/pooling_proxy_hides_broken_download.py`.
+
+**Replaced.** [One key now sees one version](s3-one-version-per-key.md), which closes the open cases.

@@ -21,3 +21,5 @@ listings with one key can therefore still hide a change from each other.
 
 **Test.** `TestS3RefusesToContinueWithAnotherVersion`, which fails without the fix, and
 `test/reproductions/wrong/s3_list_objects_mixes_project_versions.py`.
+
+**Replaced.** [One key now sees one version](s3-one-version-per-key.md), which closes the open cases.

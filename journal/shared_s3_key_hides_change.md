@@ -36,3 +36,5 @@ about 16,000 later downloads have broken, and from another job's next page by `m
 `TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy`, and in `test/reproductions/wrong`:
 `shared_s3_key_hides_change.py` and `proxy_hides_broken_download_of_shared_key.py`.
 `tunnel_hides_broken_download.py` is an expected failure.
+
+**Replaced.** [One key now sees one version](s3-one-version-per-key.md), which closes the open cases.

@@ -1,4 +1,4 @@
-# The Python environment of datasets.py; 'make python' installs it.
+# s5cmd, and the Python environment of datasets.py; 'make python' installs it.
 channels:
   - conda-forge
   - nodefaults
@@ -8,5 +8,6 @@ dependencies:
   - pyarrow=25
   - ruff=0.16
   - s3fs=2026.9
+  - s5cmd=2.3
   - xarray=2026.9
   - zarr=3.4

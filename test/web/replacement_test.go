@@ -40,17 +40,24 @@ func TestS3RefusesToContinueWithAnotherVersion(t *testing.T) {
 	checkStatus(reader, http.StatusPreconditionFailed, "/data/dated", dateCondition...)
 	checkStatus(reader, http.StatusPreconditionFailed, "/data/resumed", "Range", "bytes=10-")
 	checkStatus(reader, http.StatusPreconditionFailed, "/data/retried", userAgent...)
-	checkStatus(reader, http.StatusOK, "/data/retried", userAgent...)
+	checkStatus(reader, http.StatusPreconditionFailed, "/data/retried", userAgent...)
 	checkStatus(reader, http.StatusOK, "")
-	checkStatus(reader, http.StatusOK, "/data/relisted", userAgent...)
+	checkStatus(reader, http.StatusPreconditionFailed, "/data/relisted", userAgent...)
+	checkStatus(reader, http.StatusOK, "/data/relisted")
+	renewed := newS3Client(t, federation, readerSite)
+	checkStatus(renewed, http.StatusOK, "/data/retried", userAgent...)
+	checkStatus(renewed, http.StatusOK, "/data/retried", userAgent...)
 
 	checkStatus(lister, http.StatusPreconditionFailed, "/data/listed", "Range", "bytes=0-3")
 	laterPages := []string{"?marker=data%2Flisted", "?list-type=2&start-after=data%2Flisted"}
-	for _, query := range laterPages {
-		checkStatus(lister, http.StatusConflict, query)
+	for range 2 {
+		for _, query := range laterPages {
+			checkStatus(lister, http.StatusPreconditionFailed, query)
+		}
+		checkStatus(lister, http.StatusOK, "?max-keys=2") // This may be another job's listing.
 	}
 	for _, query := range append([]string{"?max-keys=2"}, laterPages...) {
-		checkStatus(lister, http.StatusOK, query)
+		checkStatus(renewed, http.StatusOK, query)
 	}
 
 	// A revert is a change too, although each key has been shown the first version.
@@ -82,11 +89,7 @@ func TestS3ListingDoesNotHideAChangeFromABrokenDownload(t *testing.T) {
 	federation.WriteFiles(t, "data", replacements)
 	federation.RunAsUser(t, ownerSite, "project", "update", "study")
 	require.Equal(t, http.StatusOK, reader.sendRequest(t, http.MethodGet, "/study").status)
-	for name, expected := range map[string]int{
-		"aborted": http.StatusPreconditionFailed, "buffered": http.StatusPreconditionFailed, "complete": http.StatusOK,
-	} {
-		assert.Equal(t, expected, reader.sendRequest(t, http.MethodGet, "/study/data/"+name, userAgent...).status, name)
-	}
+	requireNeedForNewKeys(t, federation, reader, "aborted", "buffered", "complete")
 }
 
 func TestS3RevocationDuringAGetIsNotAnAbsentKey(t *testing.T) {
@@ -109,7 +112,7 @@ func TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy(t *testing.T) {
 	reader, userAgent := newS3Client(t, federation, readerSite), []string{"User-Agent", "aws-cli/1.45.11"}
 	proxy := *reader
 	proxy.http = &http.Client{Transport: reader.http.Transport.(*http.Transport).Clone()}
-	// The next request on the connection of a known proxy may be another client's.
+	// The next request on the connection of a proxy may be another client's.
 	require.Equal(t, http.StatusOK, proxy.sendRequest(t, http.MethodGet, "/study/data/forwarded",
 		append(userAgent, "Via", "1.1 proxy")...).status)
 	for _, name := range []string{"reused", "held"} {
@@ -126,10 +129,15 @@ func TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy(t *testing.T) {
 	federation.RunAsUser(t, ownerSite, "project", "update", "study")
 	require.Equal(t, http.StatusOK, reader.sendRequest(t, http.MethodGet, "/study").status)
 	proxy.http.CloseIdleConnections()
-	for name, expected := range map[string]int{
-		"held": http.StatusPreconditionFailed, "pooled": http.StatusPreconditionFailed, "reused": http.StatusOK,
-		"forwarded": http.StatusPreconditionFailed,
-	} {
-		assert.Equal(t, expected, reader.sendRequest(t, http.MethodGet, "/study/data/"+name, userAgent...).status, name)
+	requireNeedForNewKeys(t, federation, reader, "held", "pooled", "reused", "forwarded")
+}
+
+func requireNeedForNewKeys(t *testing.T, federation *simtest.Federation, reader *s3Client, names ...string) {
+	renewed, userAgent := newS3Client(t, federation, readerSite), []string{"User-Agent", "aws-cli/1.45.11"}
+	for _, name := range names {
+		refusal := reader.sendRequest(t, http.MethodGet, "/study/data/"+name, userAgent...)
+		assert.Equal(t, http.StatusPreconditionFailed, refusal.status, name)
+		assert.Contains(t, string(refusal.body), "fedstore s3 credentials", name)
+		assert.Equal(t, http.StatusOK, renewed.sendRequest(t, http.MethodGet, "/study/data/"+name, userAgent...).status, name)
 	}
 }

@@ -18,11 +18,16 @@ import (
 	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
-const defaultCredentialLifetime = 30 * 24 * time.Hour
+const (
+	defaultCredentialLifetime = 30 * 24 * time.Hour
+	// Without a region, or in an old one, version 1 of the AWS CLI presigns with Signature Version 2.
+	signingRegion = "fedstore"
+)
 
 // AddCommands adds the commands to root.
 func AddCommands(root *cobra.Command, environment *command.Environment) {
-	command.GetGroup(root, "s3", "Read projects and collections with S3 clients").AddCommand(newCredentialsCommand(environment))
+	command.GetGroup(root, "s3", "Read projects and collections with S3 clients").
+		AddCommand(newCredentialsCommand(environment), newProfileCommand(environment))
 	root.AddCommand(newConsoleCommand(environment))
 }
 
@@ -30,26 +35,26 @@ func newCredentialsCommand(environment *command.Environment) *cobra.Command {
 	subcommand := &cobra.Command{Use: "credentials", Short: "Print the endpoint and new keys for read-only S3 access", Args: cobra.NoArgs}
 	var lifetime time.Duration
 	command.AddDurationFlag(subcommand.Flags(), &lifetime, "expires", defaultCredentialLifetime, "how long the keys are valid, at most 90d")
+	isForProcess := subcommand.Flags().Bool("process", false, "answer as a credential_process, by default with keys for 1d")
 	subcommand.RunE = func(*cobra.Command, []string) error {
-		credentials, err := callGateway(subcommand.Context(), environment, func(ctx context.Context, gateway pb.WebAccessClient) (*pb.S3Credentials, error) {
-			return gateway.IssueS3Credentials(ctx, &pb.S3CredentialsRequest{LifetimeNs: int64(lifetime)})
-		})
-		if err != nil {
-			return err
+		if *isForProcess && !subcommand.Flags().Changed("expires") {
+			lifetime = processCredentialLifetime
 		}
-		certificatePath, err := saveCertificate(environment, credentials.Endpoint)
+		credentials, certificatePath, err := issueCredentials(subcommand.Context(), environment, lifetime)
 		if err != nil {
 			return err
 		}
 		environment.RestrictOutputFile()
+		if *isForProcess {
+			return printProcessCredentials(environment, credentials)
+		}
 		expiry := formatTime(credentials.ExpiresNs)
 		lines := []string{
 			"# Valid until " + expiry,
 			formatExport("AWS_ENDPOINT_URL", credentials.Endpoint.GetUrl()),
 			formatExport("AWS_ACCESS_KEY_ID", credentials.AccessKeyId),
 			formatExport("AWS_SECRET_ACCESS_KEY", credentials.SecretAccessKey),
-			// Without a region, or in an old one, version 1 of the AWS CLI presigns with Signature Version 2.
-			formatExport("AWS_DEFAULT_REGION", "fedstore"),
+			formatExport("AWS_DEFAULT_REGION", signingRegion),
 		}
 		if certificatePath != "" {
 			lines = append(lines, formatExport("AWS_CA_BUNDLE", certificatePath))
@@ -60,6 +65,19 @@ func newCredentialsCommand(environment *command.Environment) *cobra.Command {
 		}, strings.Join(lines, "\n"))
 	}
 	return subcommand
+}
+
+// issueCredentials also returns the result of saveCertificate.
+func issueCredentials(
+	ctx context.Context, environment *command.Environment, lifetime time.Duration,
+) (_ *pb.S3Credentials, certificatePath string, _ error) {
+	credentials, err := callGateway(ctx, environment, func(ctx context.Context, gateway pb.WebAccessClient) (*pb.S3Credentials, error) {
+		return gateway.IssueS3Credentials(ctx, &pb.S3CredentialsRequest{LifetimeNs: int64(lifetime)})
+	})
+	if err == nil {
+		certificatePath, err = saveCertificate(environment, credentials.Endpoint)
+	}
+	return credentials, certificatePath, err
 }
 
 func newConsoleCommand(environment *command.Environment) *cobra.Command {
@@ -111,9 +129,11 @@ func saveCertificate(environment *command.Environment, endpoint *pb.WebEndpoint)
 	return profile.SavePublicFile(environment.ProfileDirectory, name, endpoint.CertificatePem)
 }
 
-// formatExport returns a line for a POSIX shell.
-func formatExport(name, value string) string {
-	return "export " + name + "='" + strings.ReplaceAll(names.EscapeText(value), "'", `'\''`) + "'"
+func formatExport(name, value string) string { return "export " + name + "=" + quoteWord(value) }
+
+// quoteWord returns value as one word of a POSIX shell.
+func quoteWord(value string) string {
+	return "'" + strings.ReplaceAll(names.EscapeText(value), "'", `'\''`) + "'"
 }
 
 func formatTime(unixNanos int64) string { return time.Unix(0, unixNanos).UTC().Format(time.RFC3339) }

@@ -47,8 +47,9 @@ var allRPCLimits = [...]rpcLimits{
 }
 
 const (
-	// connectionAgeGrace is how long calls may continue after maxConnectionAge.
-	connectionAgeGrace = 2 * time.Minute
+	// ConnectionAgeGrace is how long calls may continue after maxConnectionAge. It bounds a sign-in, which is one
+	// call of an unidentified caller.
+	ConnectionAgeGrace = 16 * time.Minute
 	// maxElementCount bounds the nested messages and list elements of a request. Two bytes on the
 	// wire can decode to a hundred.
 	maxElementCount = 1 << 20

@@ -99,7 +99,7 @@ func (s *Server) newRPCServer(limits rpcLimits) *grpc.Server {
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{
 			Time: serverKeepaliveInterval, Timeout: serverKeepaliveInterval,
-			MaxConnectionAge: limits.maxConnectionAge, MaxConnectionAgeGrace: connectionAgeGrace,
+			MaxConnectionAge: limits.maxConnectionAge, MaxConnectionAgeGrace: ConnectionAgeGrace,
 		}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {

@@ -29,7 +29,7 @@ const (
 	// maxPendingSignInCount bounds the device flows that poll the provider at once.
 	maxPendingSignInCount = 256
 	// signInTimeout bounds a flow if the provider allows longer.
-	signInTimeout = 15 * time.Minute
+	signInTimeout = transport.ConnectionAgeGrace - time.Minute
 	// providerTimeout bounds one request to the provider.
 	providerTimeout = 20 * time.Second
 	// maxProviderClockSkew is how long after its expiry an ID token is accepted.

@@ -64,8 +64,7 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.S
 	})
 	access.versions = s3.NewVersionLog(runtime.Config.StateDirectories, access.clock)
 	logServices := access.versions.NewServices(runtime)
-	access.buckets = s3.NewHandler(access.site, runtime.Config.AdvertiseAddress, access.issuer, clients, access.versions,
-		access.clock)
+	access.buckets = s3.NewHandler(access.site, access.issuer, clients, access.versions, access.clock)
 	access.console = console.New(clients, access.findUser)
 	pb.RegisterWebAccessServer(runtime.Server, access)
 	connections := transport.NewConnectionQueue(&net.TCPAddr{})
@@ -79,7 +78,6 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.S
 		}
 		server := &http.Server{
 			Handler: access, BaseContext: func(net.Listener) context.Context { return ctx },
-			ConnContext: transport.WithWebConnection, ConnState: transport.RecordWebConnectionState,
 			ReadHeaderTimeout: webRequestTimeout, IdleTimeout: webRequestTimeout, WriteTimeout: webReplyTimeout, MaxHeaderBytes: maxWebHeaderSize,
 			ErrorLog: slog.NewLogLogger(runtime.Logger.Handler(), slog.LevelError),
 		}
@@ -109,7 +107,6 @@ func (a *webAccess) loadCertificate(runtime *node.Runtime) (_ *tls.Config, err e
 
 // ServeHTTP does not use http.ServeMux, which would redirect keys that contain "//" or "..".
 func (a *webAccess) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	transport.RecordWebRequest(request.Context())
 	isBrowserAtRoot := request.URL.RequestURI() == "/" && request.Header.Get("Authorization") == "" && strings.Contains(request.Header.Get("Accept"), "text/html")
 	switch {
 	case strings.HasPrefix(request.URL.Path, console.PathPrefix):

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -26,6 +27,8 @@ type listQuery struct {
 	maxKeyCount              int
 	// version is that of the earlier pages, which only a continuation token carries.
 	version client.ProjectVersion
+	// listingTime is the result of getListingTime for the first page.
+	listingTime time.Time
 }
 
 type listPage struct {
@@ -92,12 +95,13 @@ func (c *call) listObjects() error {
 		result.Marker = new(c.encodeKey(query.after))
 	}
 	if page.isTruncated && isVersion2 {
-		result.NextContinuationToken = formatToken(page.lastItem, page.version)
+		result.NextContinuationToken = appendListingTime(formatToken(page.lastItem, page.version), query.listingTime)
 	} else if page.isTruncated {
-		result.NextMarker = c.encodeOptionalKey(page.lastItem)
+		result.NextMarker = c.encodeOptionalKey(appendListingTime(page.lastItem, query.listingTime))
 	}
 	for _, file := range page.files {
-		result.Contents = append(result.Contents, listedObject{c.encodeKey(file.Path), formatTime(file.ModificationTime), web.GetETag(&file), file.Size, "STANDARD"})
+		lastModified := formatTime(cmp.Or(query.listingTime, file.ModificationTime))
+		result.Contents = append(result.Contents, listedObject{c.encodeKey(file.Path), lastModified, web.GetETag(&file), file.Size, "STANDARD"})
 	}
 	for _, prefix := range page.commonPrefixes {
 		result.CommonPrefixes = append(result.CommonPrefixes, struct{ Prefix keyText }{c.encodeKey(prefix)})
@@ -113,16 +117,17 @@ func newMarkerEntry(query listQuery, marker string, version client.ProjectVersio
 	}
 }
 
-// checkMarker fails if a marker, which carries no version, has ended only pages of other project versions.
+// checkMarker fails if a marker, which carries no version, has ended a page of another project version. The
+// request may continue any listing by its key.
 func (c *call) checkMarker(query listQuery, page listPage) error {
-	if query.after == "" || query.version != (client.ProjectVersion{}) {
+	if query.after == "" || query.version != (client.ProjectVersion{}) || page.version.ProjectID == 0 {
 		return nil
 	}
 	marker := newMarkerEntry(query, query.after, page.version)
-	history, err := c.versions.findVersion(getDayPrefix(c.key), c.key, c.target.Name, marker)
-	if history.isUnannouncedChange() {
-		return newError(http.StatusConflict, "ContentChanged",
-			"project %q has changed since the page that ended at %q; list it from the start", c.target.Name, query.after)
+	history, err := c.versions.searchFiles(getDayPrefix(c.key), c.key, c.target.Name, marker)
+	if history.hasOtherVersion || c.versions.mayLackRecords(c.key) {
+		return newError(http.StatusPreconditionFailed, "PreconditionFailed", "project %q may have changed since these keys "+
+			"listed it up to %q; %s, or page with continuation tokens", c.target.Name, query.after, newKeysRemedy)
 	}
 	return err
 }
@@ -138,7 +143,6 @@ func (c *call) recordPage(query listQuery, page listPage) error {
 	if page.isTruncated && page.version.ProjectID != 0 {
 		entries = append(entries, newMarkerEntry(query, page.lastItem, page.version))
 	}
-	c.versions.downloads.recordShownVersions(c.key, c.target.Name, page.files...)
 	if _, err := c.versions.recordVersions(c.key, c.target.Name, entries...); err != nil {
 		return err
 	}
@@ -146,7 +150,8 @@ func (c *call) recordPage(query listQuery, page listPage) error {
 }
 
 func (c *call) parseListQuery(isVersion2 bool) (listQuery, error) {
-	query := listQuery{prefix: c.query.Get("prefix"), delimiter: c.query.Get("delimiter"), after: c.query.Get("marker")}
+	query := listQuery{prefix: c.query.Get("prefix"), delimiter: c.query.Get("delimiter")}
+	query.after, query.listingTime = cutListingTime(c.query.Get("marker"))
 	newInvalidError := func(name, expected string) error {
 		return newError(http.StatusBadRequest, "InvalidArgument", "%s is %q, expected %s", name, c.query.Get(name), expected)
 	}
@@ -159,12 +164,15 @@ func (c *call) parseListQuery(isVersion2 bool) (listQuery, error) {
 		return query, newInvalidError("encoding-type", "url")
 	}
 	if isVersion2 {
-		lastItem, version, err := parseToken(c.query.Get("continuation-token"))
+		var token string
+		token, query.listingTime = cutListingTime(c.query.Get("continuation-token"))
+		lastItem, version, err := parseToken(token)
 		if err != nil {
 			return query, newInvalidError("continuation-token", "a token of an earlier page")
 		}
 		query.after, query.version = cmp.Or(lastItem, c.query.Get("start-after")), version
 	}
+	query.listingTime = cmp.Or(query.listingTime, c.getListingTime())
 	return query, nil
 }
 
@@ -173,7 +181,7 @@ func formatToken(lastItem string, version client.ProjectVersion) string {
 	return fmt.Sprintf("%s.%d.%d", base64.RawURLEncoding.EncodeToString([]byte(lastItem)), version.ProjectID, version.ItemVersion)
 }
 
-// parseToken also accepts a token of 35c7da3, which has no version.
+// parseToken also accepts the empty token.
 func parseToken(token string) (lastItem string, version client.ProjectVersion, err error) {
 	encodedItem, versionText, hasVersion := strings.Cut(token, ".")
 	item, err := base64.RawURLEncoding.DecodeString(encodedItem)

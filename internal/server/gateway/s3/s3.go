@@ -39,9 +39,7 @@ var knownParameters = []string{
 
 // Handler serves the endpoint for the users of one site.
 type Handler struct {
-	site string
-	// address is the gateway's advertised HOST:PORT.
-	address  string
+	site     string
 	issuer   *Issuer
 	clock    *identity.Clock
 	clients  *web.Clients
@@ -50,9 +48,9 @@ type Handler struct {
 
 // NewHandler returns a handler that accepts the credentials of issuer.
 func NewHandler(
-	site, address string, issuer *Issuer, clients *web.Clients, versions *VersionLog, clock *identity.Clock,
+	site string, issuer *Issuer, clients *web.Clients, versions *VersionLog, clock *identity.Clock,
 ) *Handler {
-	return &Handler{site: site, address: address, issuer: issuer, clients: clients, versions: versions, clock: clock}
+	return &Handler{site: site, issuer: issuer, clients: clients, versions: versions, clock: clock}
 }
 
 // call is one authenticated request.
@@ -187,4 +185,7 @@ func writeXML(response http.ResponseWriter, status int, element string, value an
 	}
 }
 
-func formatTime(moment time.Time) string { return moment.UTC().Format("2006-01-02T15:04:05.000Z") }
+// formatTime omits fractions of a second, as Amazon S3 does. The AWS CLI requires that to find a file unchanged.
+func formatTime(moment time.Time) string {
+	return moment.Truncate(time.Second).UTC().Format("2006-01-02T15:04:05.000Z")
+}

@@ -42,7 +42,6 @@ type VersionLog struct {
 	prunedDay atomic.Int64
 	witnesses *locallog.Witnesses
 	losses    lossDetector
-	downloads downloadTable
 }
 
 // diskShards is the state of the log on one metadata disk.
@@ -51,10 +50,9 @@ type diskShards [shardCount]versionShard
 // NewVersionLog returns the log kept under stateDirectories, without touching them.
 func NewVersionLog(stateDirectories []string, clock *identity.Clock) *VersionLog {
 	return &VersionLog{
-		clock:     clock,
-		mirror:    mirrorlog.New(stateDirectories, versionLogDirectory),
-		shards:    make([]diskShards, len(stateDirectories)),
-		downloads: downloadTable{mirror: mirrorlog.New(stateDirectories, downloadDirectory)},
+		clock:  clock,
+		mirror: mirrorlog.New(stateDirectories, versionLogDirectory),
+		shards: make([]diskShards, len(stateDirectories)),
 	}
 }
 
@@ -130,7 +128,5 @@ func (l *VersionLog) removeExpiredFiles(now time.Time) {
 	if day := now.Unix() / (24 * 60 * 60); l.prunedDay.Swap(day) == day {
 		return
 	}
-	for _, mirror := range []*mirrorlog.Log{l.mirror, l.downloads.mirror} {
-		_ = mirror.RemoveFilesBefore(now.Add(-expiredRetention).UTC().Format(dayLayout))
-	}
+	_ = l.mirror.RemoveFilesBefore(now.Add(-expiredRetention).UTC().Format(dayLayout))
 }

@@ -30,18 +30,13 @@ func (l *VersionLog) findListedVersion(key accessKey, bucket string, file client
 	return l.searchFiles(getListingPrefix(key), key, getListingBucket(bucket), file)
 }
 
-// addListedVersions makes files the latest versions in the listing files of key.
-func (l *VersionLog) addListedVersions(key accessKey, bucket string, files ...client.Entry) error {
-	_, err := l.addVersions(getListingPrefix(key), key, getListingBucket(bucket), files)
-	return err
-}
-
 // recordListedFiles records files unless the listing files of key are full.
 func (l *VersionLog) recordListedFiles(key accessKey, bucket string, files ...client.Entry) error {
 	if len(files) == 0 || l.isListingLogFull(key) {
 		return nil
 	}
-	return l.addListedVersions(key, bucket, files...)
+	_, err := l.addVersions(getListingPrefix(key), key, getListingBucket(bucket), files)
+	return err
 }
 
 // isListingLogFull takes the size of the first shard for that of all.
@@ -60,19 +55,7 @@ func (l *VersionLog) isListingLogFull(key accessKey) bool {
 // versionHistory is what the log says about one version of an object.
 type versionHistory struct{ isLatest, hasOtherVersion bool }
 
-// isUnannouncedChange reports whether the key was last sent another version.
-func (h versionHistory) isUnannouncedChange() bool { return h.hasOtherVersion && !h.isLatest }
-
-// findVersion searches the files with filePrefix, and records nothing. It fails if no disk works.
-func (l *VersionLog) findVersion(
-	filePrefix string, key accessKey, bucket string, file client.Entry,
-) (versionHistory, error) {
-	history, err := l.searchFiles(filePrefix, key, bucket, file)
-	history.hasOtherVersion = history.hasOtherVersion || l.mayLackRecords(key)
-	return history, err
-}
-
-// searchFiles is findVersion for the records that have not been lost.
+// searchFiles searches the files with filePrefix, and records nothing. It fails if no disk works.
 func (l *VersionLog) searchFiles(
 	filePrefix string, key accessKey, bucket string, file client.Entry,
 ) (versionHistory, error) {

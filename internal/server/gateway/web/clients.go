@@ -40,11 +40,12 @@ const (
 type Clients struct {
 	gateway principal.Principal
 	// refreshTime is the start of the latest refresh by VerifyGateway.
-	refreshTime atomic.Pointer[time.Time]
-	authority   *identity.Authority
-	openProfile func(*identity.Credentials) *profile.Profile
-	// The semaphores count the bytes of downloads' buffers.
-	reservedMemory, readAheadMemory *semaphore.Weighted
+	refreshTime    atomic.Pointer[time.Time]
+	authority      *identity.Authority
+	openProfile    func(*identity.Credentials) *profile.Profile
+	reservedMemory *downloadMemory
+	// readAheadMemory counts the further bytes of downloads' buffers.
+	readAheadMemory *semaphore.Weighted
 
 	mutex   sync.Mutex
 	current map[principal.Principal]*Client
@@ -58,7 +59,7 @@ type Client struct {
 	pool         *Clients
 	creationTime time.Time
 	// reservedMemory is this client's share of pool.reservedMemory.
-	reservedMemory *semaphore.Weighted
+	reservedMemory *downloadMemory
 	// pool.mutex guards useCount and releaseTime.
 	useCount    int
 	releaseTime time.Time
@@ -71,7 +72,7 @@ func NewClients(
 ) *Clients {
 	return &Clients{
 		gateway: gateway, authority: authority, openProfile: openProfile, current: map[principal.Principal]*Client{},
-		reservedMemory: semaphore.NewWeighted(maxReservedMemory), readAheadMemory: semaphore.NewWeighted(maxReadAheadMemory),
+		reservedMemory: newDownloadMemory(maxReservedMemory), readAheadMemory: semaphore.NewWeighted(maxReadAheadMemory),
 	}
 }
 
@@ -88,7 +89,7 @@ func (p *Clients) Acquire(principal principal.Principal) (*Client, error) {
 		}
 		c = &Client{
 			Profile: p.openProfile(credentials), pool: p, creationTime: time.Now(),
-			reservedMemory: semaphore.NewWeighted(maxUserReservedMemory),
+			reservedMemory: newDownloadMemory(maxUserReservedMemory),
 		}
 		c.Client = client.NewFromProfile(c.Profile, client.Options{
 			Timeout: progressTimeout, ConfirmRefusals: true, ReadAheadMemory: p.readAheadMemory,

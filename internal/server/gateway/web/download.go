@@ -19,8 +19,6 @@ const (
 	maxReservedMemory     = 2 << 30
 	maxUserReservedMemory = maxReservedMemory / 4
 	maxReadAheadMemory    = 2 << 30
-	// stallTimeout ends the download of a client that has stopped reading.
-	stallTimeout = 2 * time.Minute
 )
 
 // The conditions of a request that prevent a reply with content.
@@ -142,16 +140,18 @@ func (c *Client) SendFile(ctx context.Context, response http.ResponseWriter, fil
 	memorySize := int64(min(reply.Length, client.MinReadAheadSize))
 	waitContext, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
-	if c.reservedMemory.Acquire(waitContext, memorySize) != nil {
+	body := &bodyWriter{response: response, reply: reply}
+	releaseUserBytes, err := c.reservedMemory.reserveBytes(waitContext, body, memorySize)
+	if err != nil {
 		return errcode.New(errcode.Unavailable, "%s has too many downloads at this gateway", c.Profile.Principal)
 	}
-	defer c.reservedMemory.Release(memorySize)
-	if c.pool.reservedMemory.Acquire(waitContext, memorySize) != nil {
+	defer releaseUserBytes()
+	releaseBytes, err := c.pool.reservedMemory.reserveBytes(waitContext, body, memorySize)
+	if err != nil {
 		return errcode.New(errcode.Unavailable, "the gateway is serving too many downloads")
 	}
-	defer c.pool.reservedMemory.Release(memorySize)
-	body := &bodyWriter{response: response, controller: http.NewResponseController(response), reply: reply}
-	_, err := file.WriteRange(ctx, body, reply.Offset, reply.Length)
+	defer releaseBytes()
+	_, err = file.WriteRange(ctx, body, reply.Offset, reply.Length)
 	if err != nil && body.isStarted {
 		panic(http.ErrAbortHandler)
 	}
@@ -159,22 +159,6 @@ func (c *Client) SendFile(ctx context.Context, response http.ResponseWriter, fil
 		reply.WriteHeader(response)
 	}
 	return err
-}
-
-type bodyWriter struct {
-	response   http.ResponseWriter
-	controller *http.ResponseController
-	reply      Reply
-	isStarted  bool
-}
-
-func (w *bodyWriter) Write(data []byte) (int, error) {
-	if !w.isStarted {
-		w.isStarted = true
-		w.reply.WriteHeader(w.response)
-	}
-	_ = w.controller.SetWriteDeadline(time.Now().Add(stallTimeout))
-	return w.response.Write(data)
 }
 
 // GetStatusCode returns the HTTP status for an error of this package or of package client.
