@@ -72,7 +72,7 @@ func (s *service) collectProbeResults(ctx context.Context, table *durability.Sit
 			var response *pb.ProbeResults
 			connection, err := s.dialer.GetConnection(transport.GetCoreTarget(s.trust.GetSite(site.Name)), "")
 			if err == nil {
-				response, err = pb.NewStoreProbesClient(connection).ListProbeResults(ctx, &pb.Empty{})
+				response, _ = pb.NewStoreProbesClient(connection).ListProbeResults(ctx, &pb.Empty{}) // nil is no answer.
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
