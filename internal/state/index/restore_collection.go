@@ -1,8 +1,11 @@
 package index
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -11,20 +14,34 @@ import (
 
 // AlignRestoredCollection adapts a restored shard to collection, which is of an earlier or a later time.
 func AlignRestoredCollection(tx kv.Writer, entry kv.LogEntry, collection *pb.Collection) error {
-	hasDeleted, err := deleteExcludedEntries(tx, collection)
+	hasDeleted, deletionError := deleteExcludedEntries(tx, collection)
+	wasAhead, fenceError := lowerFences(tx, collection)
 	key, state := makeKey(prefixPublisher, collection.PublisherId), &pb.IndexPublisherState{}
-	_, stateError := kv.GetMessage(tx, key, state)
-	// The shard would reject every batch of the collection.
-	isAhead := state.Incarnations[collection.Id] > collection.Incarnation
-	if err := errors.Join(err, stateError); err != nil || !hasDeleted && !isAhead {
+	_, err := kv.GetMessage(tx, key, state)
+	if err := errors.Join(err, deletionError, fenceError); err != nil || !hasDeleted && !wasAhead {
 		return err
-	}
-	if isAhead {
-		state.Incarnations[collection.Id] = collection.Incarnation
 	}
 	// This counts as a batch of another process, so that the agent does not take its stat cache for the index.
 	state.LastBatchEpoch = entry.Index
 	return kv.SetMessage(tx, key, state)
+}
+
+// lowerFences gives the shard at most the incarnation and the move count of collection. With higher ones, it would
+// reject every batch.
+func lowerFences(tx kv.Writer, collection *pb.Collection) (wasAhead bool, _ error) {
+	moveCount, err := getMoveCount(tx, collection.Id)
+	if wasAhead = moveCount > collection.MoveCount; wasAhead {
+		err = tx.Set(makeKey(prefixMoveCount, collection.Id), binary.AppendUvarint(nil, collection.MoveCount))
+	}
+	scanError := kv.ScanPrefix(tx, makeKey(prefixPublisher), func(key, value []byte) error {
+		state := &pb.IndexPublisherState{}
+		if err := proto.Unmarshal(value, state); err != nil || state.Incarnations[collection.Id] <= collection.Incarnation {
+			return err
+		}
+		wasAhead, state.Incarnations[collection.Id] = true, collection.Incarnation
+		return kv.SetMessage(tx, key, state)
+	})
+	return wasAhead, errors.Join(err, scanError)
 }
 
 // deleteExcludedEntries deletes the entries that collection excludes. An agent would do that too late for an addition

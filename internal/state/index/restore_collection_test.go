@@ -28,10 +28,11 @@ func TestRestoreDeletesExcludedEntriesAndMakesTheAgentReconcile(t *testing.T) {
 	require.NotEqual(t, batch.Epoch, shard.beginEpoch().LastBatchEpoch)
 }
 
-func TestShardThatIsAheadOfAccessAcceptsTheRestoredIncarnation(t *testing.T) {
+func TestShardThatIsAheadOfAccessAcceptsTheRestoredIncarnationAndMoveCount(t *testing.T) {
 	shard := newTestShard(t)
 	require.NoError(t, shard.applyBatch(&pb.ChangeBatch{Epoch: 1, Sequence: 1}, 1))
 	require.ErrorContains(t, shard.applyBatch(&pb.ChangeBatch{Epoch: 1, Sequence: 2}, 0), "unpublished")
+	require.NoError(t, advanceMoveCount(shard.state, &pb.IndexPublisherState{}, testCollectionID, 1))
 	collection := &pb.Collection{Id: testCollectionID, PublisherId: testPublisherID}
 	require.NoError(t, AlignRestoredCollection(shard.state, kv.LogEntry{Index: 1 << 40}, collection))
 	require.NoError(t, shard.applyBatch(&pb.ChangeBatch{Epoch: shard.beginEpoch().Epoch, Sequence: 1}, 0))
