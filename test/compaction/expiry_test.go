@@ -129,8 +129,9 @@ func (f fixture) restoreBackup(path string, dataLossCauses []string) {
 		f.federation.RunAsAdmin(f.T, site.Name, "core", "reset", "--config", getConfigPath(site.Name))
 	}
 	restoretest.RestoreBackup(f.T, f.federation,
-		restoretest.Request{Site: readerSite, BackupPath: path, DataLossCauses: dataLossCauses})
+		restoretest.Request{Site: readerSite, BackupPath: path, IsSourceOnly: true, DataLossCauses: dataLossCauses})
 	for _, site := range topology.Sites {
 		require.NoError(f, f.federation.StartTarget(f.Context(), site.Name+"-core"))
 	}
+	restoretest.ConfirmEverything(f.T, f.federation)
 }

@@ -38,7 +38,7 @@ func listFragments(t *testing.T, federation *simtest.Federation) (paths []string
 	return paths
 }
 
-func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
+func TestRestoreSuspendsGrantsAndKeepsLaterFragments(t *testing.T) {
 	t.Parallel()
 	const restorer, reader, unresetSite = "site02", "site03", "site05"
 	federation := simtest.Start(t, sim.NewTopology(5))
@@ -80,25 +80,24 @@ func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 			runOffline(t, federation, 0, site.Name, "reset")
 		}
 	}
-	type grant struct{ Project, User string }
-	var result struct {
-		RevokedGrants []grant `json:"revoked_grants"`
-	}
 	require.Contains(t, string(runOffline(t, federation, 1, restorer, "restore", backup).Stderr), "--without-site site0")
-	restored := restoretest.RestoreBackup(t, federation, restoretest.Request{
+	restoretest.RestoreBackup(t, federation, restoretest.Request{
 		Site: restorer, BackupPath: backup, GoneSites: []string{"site01", "site03", "site04", "site05", "site06"},
-		DataLossCauses: []string{restoretest.CauseLaterMetadata, restoretest.CauseSilentStores},
+		IsSourceOnly: true, DataLossCauses: []string{restoretest.CauseLaterMetadata, restoretest.CauseSilentStores},
 	})
-	require.NoError(t, restored.DecodeJSON(&result))
-	require.Equal(t, []grant{{"study", sim.GetUser(reader)}}, result.RevokedGrants)
 	for _, site := range getSites(t, federation) {
 		require.NoError(t, federation.StartTarget(t.Context(), site.Name))
 	}
 
 	federation.RequireExit(t, 3, federation.GetUserProfile(reader), "fetch", "study:", t.TempDir())
+	restoretest.ConfirmSites(t, federation, unresetSite)
+	federation.RequireExit(t, 3, federation.GetUserProfile(reader), "fetch", "study:", t.TempDir())
 	refusal := federation.RequireExit(t, 3, federation.GetUserProfile(origin), "grant", "study", sim.GetUser(reader))
-	require.Contains(t, string(refusal.Stderr), "--confirm-restored-files")
-	federation.RunAsUser(t, origin, "grant", "study", sim.GetUser(reader), "--confirm-restored-files")
+	require.Contains(t, string(refusal.Stderr), "restore confirm")
+	federation.RunAsUser(t, origin, "revoke", "study", sim.GetUser(reader))
+	restoretest.ConfirmEverything(t, federation, unresetSite)
+	federation.RequireExit(t, 3, federation.GetUserProfile(reader), "fetch", "study:", t.TempDir())
+	federation.RunAsUser(t, origin, "grant", "study", sim.GetUser(reader))
 	requireRestorable(t, federation, reader, source)
 
 	// The site that was not reset still has the history after the backup.

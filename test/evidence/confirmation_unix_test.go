@@ -106,11 +106,12 @@ func (f *federation) restoreBackup(path, dataLossCause string, whileStopped func
 		f.RunAsAdmin(f.t, site, "core", "reset", "--config", getConfigPath(site))
 	}
 	restoretest.RestoreBackup(f.t, f.Federation,
-		restoretest.Request{Site: owner, BackupPath: path, DataLossCauses: []string{dataLossCause}})
+		restoretest.Request{Site: owner, BackupPath: path, IsSourceOnly: true, DataLossCauses: []string{dataLossCause}})
 	whileStopped()
 	for _, site := range sites {
 		require.NoError(f.t, f.StartTarget(f.t.Context(), site+"-core"))
 	}
+	restoretest.ConfirmEverything(f.t, f.Federation)
 }
 
 func TestRestoreCountsOnlyConfirmedStripes(t *testing.T) {

@@ -353,7 +353,7 @@ func (f *fixture) checkBackup(t *testing.T) {
 		f.RunAsAdmin(t, site, "core", "reset", "--config", filepath.Join(f.Directory, "sites", site, "config", "core.toml"))
 	}
 	restoretest.RestoreBackup(t, f.Federation, restoretest.Request{
-		Site: readerSite, BackupPath: filepath.Join(f.Directory, backupFile),
+		Site: readerSite, BackupPath: filepath.Join(f.Directory, backupFile), IsSourceOnly: true,
 		DataLossCauses: []string{restoretest.CauseLaterMetadata},
 	})
 	f.requireSupportedVersion(t, readerSite)
@@ -361,12 +361,14 @@ func (f *fixture) checkBackup(t *testing.T) {
 		require.NoError(t, f.StartTarget(t.Context(), site+"-core"))
 	}
 	f.waitUntilReady(t)
-	waitForExit(t, f.Federation, 0, f.GetUserProfile(ownerSite), "ls", "data:")
-	// The restore takes the name and the options of "later" from the reset replica, but none of its files.
-	require.Empty(t, listVersions(t, f.Federation, "later"))
-	f.RequireExit(t, 3, f.GetUserProfile(ownerSite), "cat", "later:notes/small")
 	startFederation(t, f.Federation, sim.Topology{})
 	f.waitUntilReady(t)
+	// Only a replica had the revocation, so the owner repeats it.
+	f.RequireExit(t, 3, f.GetUserProfile(readerSite), "cat", "study:data/notes/small")
+	restoretest.ConfirmSites(t, f.Federation)
+	f.RequireExit(t, 3, f.GetUserProfile(readerSite), "cat", "study:data/notes/small")
+	f.RunAsUser(t, ownerSite, "revoke", "study", sim.GetUser(readerSite))
+	restoretest.ConfirmEverything(t, f.Federation)
 
 	f.RequireExit(t, 3, f.GetUserProfile(ownerSite), "cat", "later:notes/small", "--snapshot", "1")
 	f.RequireExit(t, 3, f.GetUserProfile(readerSite), "cat", "study:data/notes/small")

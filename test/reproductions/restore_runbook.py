@@ -28,15 +28,15 @@ def restart_from_backup(federation: Federation, backup_path: Path, *flags: str, 
 
 
 def restore_with_replicas(federation: Federation, backup_path: Path) -> None:
-    """Restore backup_path once every replica is current, without --allow-unknown-restrictions."""
+    """Restore backup_path once every replica is current."""
     time.sleep(3)
     restart_from_backup(federation, backup_path)
     time.sleep(10)
 
 
-def restore_backup(federation: Federation, backup_path: Path, deletes_replicas: bool = False) -> None:
+def restore_backup(federation: Federation, backup_path: Path, *flags: str, deletes_replicas: bool = False) -> None:
     """Restore backup_path past every refusal. With deletes_replicas, no site's metadata survives."""
-    restart_from_backup(federation, backup_path, "--allow-unknown-restrictions", deletes_replicas=deletes_replicas)
+    restart_from_backup(federation, backup_path, *flags, deletes_replicas=deletes_replicas)
 
     def is_ready() -> bool:
         result = federation.run_command("status", "--json", "--timeout", "5s", site="site01", role="admin", check=False)

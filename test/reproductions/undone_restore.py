@@ -38,7 +38,7 @@ def check_undone_restore(site_count: int) -> None:
         backup_path = federation.work_directory / "metadata.backup"
         federation.run_command("core", "backup", backup_path, "--allow-stale", site=minority[0], role="admin")
         reset_cores()
-        federation.run_command("core", "restore", backup_path, "--allow-data-loss", "--allow-unknown-restrictions", "--without-site", ",".join(majority), "--config", get_config_path(minority[0]))
+        federation.run_command("core", "restore", backup_path, "--allow-data-loss", "--without-site", ",".join(majority), "--config", get_config_path(minority[0]))
         start_cores()
         if not IS_CONTROL:
             for site in majority:

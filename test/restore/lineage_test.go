@@ -52,6 +52,7 @@ func (f *federation) checkRestoreWithStoppedCores(staleSites ...string) {
 		require.NoError(f.t, f.StartTarget(ctx, site+"-core"))
 	}
 	f.waitForHistoryWarning(slices.Concat(restoredSites, staleSites), "")
+	restoretest.ConfirmEverything(f.t, f.Federation)
 }
 
 // waitForHistoryWarning waits until the core of each of sites raises histories_differ with cause and does not

@@ -101,10 +101,15 @@ func (f *federation) resetCores() {
 	})
 }
 
-// restoreBackup resets every core and restores path at restorer. Gateways and stores keep running.
+// restoreBackup is restoreHistory for only the backup at path, and confirms everything.
 func (f *federation) restoreBackup(restorer, path string, dataLossCauses ...string) {
+	f.restoreHistory(restoretest.Request{Site: restorer, BackupPath: path, IsSourceOnly: true, DataLossCauses: dataLossCauses})
+	restoretest.ConfirmEverything(f.t, f.Federation)
+}
+
+// restoreHistory resets every core, runs request and starts the cores. Gateways and stores keep running.
+func (f *federation) restoreHistory(request restoretest.Request) {
 	f.resetCores()
-	request := restoretest.Request{Site: restorer, BackupPath: path, DataLossCauses: dataLossCauses}
 	status, err := f.GetStatus()
 	require.NoError(f.t, err)
 	for _, site := range status.Sites {

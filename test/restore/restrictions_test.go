@@ -37,6 +37,13 @@ func TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica(t *testing.T) {
 	restoretest.RestoreBackup(t, f.Federation, restoretest.Request{Site: owner, BackupPath: backup})
 	f.forEachSite(func(site string) error { return f.StartTarget(ctx, site) })
 
+	f.requireUserDenied(owner)
+	f.RunAsAdmin(t, owner, "restore", "confirm", "--config", f.getConfigPath(owner, "gateway"))
+	for _, command := range []string{"grant", "transfer"} {
+		refusal := f.RequireExit(t, 3, f.GetUserProfile(owner), command, "study", sim.GetUser("site02"))
+		require.Contains(t, string(refusal.Stderr), "restore confirm")
+	}
+	restoretest.ConfirmEverything(t, f.Federation)
 	f.requireUserDenied("site03")
 	f.requireUserDenied("site04")
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "project", "show", "given")
@@ -44,11 +51,6 @@ func TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica(t *testing.T) {
 	f.WriteFiles(t, "survey", map[string][]byte{"patients/b": []byte("second")})
 	simtest.WaitUntil(t, func() error { return f.RunJSON(ctx, f.GetUserProfile(owner), &struct{}{}, "protect", "survey:") })
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "stat", "survey:secret")
-	for _, command := range []string{"grant", "transfer"} {
-		refusal := f.RequireExit(t, 3, f.GetUserProfile(owner), command, "study", sim.GetUser("site02"))
-		require.Contains(t, string(refusal.Stderr), "--confirm-restored-files")
-	}
-	f.RunAsUser(t, owner, "grant", "study", sim.GetUser("site02"), "--confirm-restored-files")
 	f.RunAsUser(t, owner, "grant", "study", sim.GetUser("site05"))
 	stripes := simtest.DecodeLines[struct{ Region string }](t, f.RunAsAdmin(t, owner, "stripe", "list", "--json"))
 	require.NotEmpty(t, stripes)

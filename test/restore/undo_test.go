@@ -55,8 +55,9 @@ func testMistakenRestore(t *testing.T, declaresSitesLost bool) {
 	require.NoError(t, f.ReplacePartitions([]string{site}))
 	resetCore()
 	f.RunAsAdmin(t, site, "core", "restore", backup, "--config", f.getConfigPath(site, "core"),
-		"--without-site", "site01,site02,site03,site04,site05", "--allow-unknown-restrictions")
+		"--without-site", "site01,site02,site03,site04,site05", "--allow-data-loss")
 	require.NoError(t, f.StartTarget(ctx, site+"-core"))
+	waitForSuccess(f.GetAdminProfile(site), "restore", "confirm", "--config", f.getConfigPath(site, "gateway"))
 	waitForSuccess(f.GetUserProfile(site), "project", "create", "mistaken")
 	mistakenRestoreID := f.getRestoreID(site)
 	mistakenAdmin := filepath.Join(t.TempDir(), "admin")
@@ -120,7 +121,7 @@ func testMistakenRestore(t *testing.T, declaresSitesLost bool) {
 	configPath := f.getConfigPath(restorer, "core")
 	f.RunAsAdmin(t, restorer, "core", "reset", "--config", configPath)
 	waitForSuccess(f.GetAdminProfile(restorer),
-		"core", "restore", backup, "--config", configPath, "--allow-data-loss", "--allow-unknown-restrictions")
+		"core", "restore", backup, "--config", configPath, "--allow-data-loss")
 	require.NoError(t, f.StartTarget(ctx, restorer+"-core"))
 	require.Greater(t, f.getRestoreID(restorer), mistakenRestoreID+1<<40)
 }

@@ -61,7 +61,6 @@ func TestRestoreConsultsTheSurvivingNodes(t *testing.T) {
 	requireLaterChanges := func() {
 		f.requireUserDenied(survivor)
 		f.requireUserDenied("site04")
-		require.Contains(t, string(f.RunAsAdmin(t, survivor, "user", "list").Stdout), "later@"+survivor)
 		f.waitUntilReadable("kept")
 	}
 
@@ -79,15 +78,18 @@ func TestRestoreConsultsTheSurvivingNodes(t *testing.T) {
 		}
 		return nil
 	})
-	requireRefusal("the running core of "+survivor, "1 of its stripes have been deleted from store@",
+	requireRefusal("1 of its stripes have been deleted from store@",
 		"--without-site "+silentSite)
-	arguments = append(arguments, "--allow-data-loss", "--without-site", silentSite)
+	arguments = append(arguments, "--without-site", silentSite, "--source-only")
+	requireRefusal("later metadata is in the running core of " + survivor)
+	arguments = arguments[:len(arguments)-1]
 	require.NoError(t, f.PauseTarget(ctx, survivor+"-core"))
-	requireRefusal("--allow-unknown-restrictions")
+	requireRefusal("later metadata was seen at")
 	require.NoError(t, f.ResumeTarget(ctx, survivor+"-core"))
 
 	// Only the running core has a replica.
-	f.RunAsAdmin(t, restorer, arguments...)
+	restored := f.RunAsAdmin(t, restorer, append(arguments, "--allow-data-loss")...)
+	require.Contains(t, string(restored.Stdout), "from the running core of "+survivor+": access")
 	require.NoError(t, f.KillTarget(ctx, survivor+"-core"))
 	f.forEachSite(func(site string) error {
 		if site == restorer {
@@ -96,9 +98,11 @@ func TestRestoreConsultsTheSurvivingNodes(t *testing.T) {
 		return f.runAdminCommand(site, &struct{}{}, "core", "reset", "--config", f.getConfigPath(site, "core"))
 	})
 	f.forEachSite(func(site string) error { return f.StartTarget(ctx, site) })
+	restoretest.ConfirmEverything(t, f.Federation)
 	requireLaterChanges()
+	require.Contains(t, string(f.RunAsAdmin(t, survivor, "user", "list").Stdout), "later@"+survivor)
 
-	// Only the replica that `core reset` has moved aside is readable.
+	// The survivors have another history, so only their revocations and disabled users are taken.
 	f.restoreBackup(restorer, arguments[2], restoretest.CauseDeletedStripes)
 	requireLaterChanges()
 }
@@ -123,8 +127,9 @@ func TestResetReplicaIsAWitnessAndASource(t *testing.T) {
 	f.RunAsUser(t, owner, "publish", givenRoot, "--name", "given", "--exclude", "secret")
 	f.RunAsUser(t, owner, "transfer", "given", sim.GetUser("site02"))
 
-	f.restoreBackup(owner, backup, restoretest.CauseLaterMetadata)
-	f.waitUntilReadable("data")
+	f.restoreHistory(restoretest.Request{Site: owner, BackupPath: backup})
+	restoretest.ConfirmEverything(t, f.Federation)
+	f.waitUntilReadable("data", "later")
 	f.RunAsUser(t, owner, "cat", "study:data/file")
 	f.RequireExit(t, 3, f.GetUserProfile(owner), "cat", "study:data/dropped")
 	require.Contains(t, string(f.RunAsUser(t, owner, "stat", "study:data/redacted", "--json").Stdout), `"size":6`)
@@ -134,14 +139,16 @@ func TestResetReplicaIsAWitnessAndASource(t *testing.T) {
 	f.RunAsUser(t, "site02", "stat", "given:public")
 	f.RequireExit(t, 3, f.GetUserProfile("site02"), "stat", "given:secret")
 
+	f.saveCollection("restored")
 	f.resetCores()
 	configPath := f.getConfigPath(owner, "core")
 	refusal := f.RequireExit(t, 1, f.GetAdminProfile(owner), "core", "restore", backup, "--config", configPath)
-	match := regexp.MustCompile(`has later copies: restore "(.+)" instead`).FindSubmatch(refusal.Stderr)
+	match := regexp.MustCompile(`later metadata is in the reset replica "([^"]+)"`).FindSubmatch(refusal.Stderr)
 	require.NotNil(t, match, "%s", refusal.Stderr)
 	f.RunAsAdmin(t, owner, "core", "restore", string(match[1]), "--config", configPath)
 	f.forEachSite(func(site string) error { return f.StartTarget(ctx, site+"-core") })
-	f.waitUntilReadable("data", "later")
+	restoretest.ConfirmEverything(t, f.Federation)
+	f.waitUntilReadable("data", "later", "restored")
 }
 
 // releaseRestore approves the release of the preserved fragments of a federation of five sites.

@@ -368,9 +368,12 @@ func (d *divergence) restoreFromDissenter(t *testing.T) {
 	for _, site := range d.listSites() {
 		d.runOffline(t, site, "core", "reset")
 	}
-	restoretest.RestoreBackup(t, d.Federation, restoretest.Request{Site: d.dissenters[0], BackupPath: backupPath})
+	restoretest.RestoreBackup(t, d.Federation, restoretest.Request{
+		Site: d.dissenters[0], BackupPath: backupPath, IsDiverged: true,
+	})
 	require.NoError(t, d.watcher.checkNoDeletion())
 	for _, site := range d.listSites() {
 		d.startNodes(t, d.correct, site, "core")
 	}
+	restoretest.ConfirmEverything(t, d.Federation)
 }

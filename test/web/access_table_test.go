@@ -128,9 +128,10 @@ func restoreBackup(t *testing.T, f *simtest.Federation, path string) {
 	for _, site := range slices.Backward(sites) {
 		require.NoError(t, f.StartTarget(t.Context(), site+"-core"))
 	}
+	restoretest.ConfirmEverything(t, f)
 }
 
-// repeatGrant does what an owner does after a restore. A grant to a disabled or expelled user is refused.
+// repeatGrant does what an owner may do after a restore. A grant to a disabled or expelled user is refused.
 func repeatGrant(t *testing.T, f *simtest.Federation) {
 	simtest.WaitUntil(t, func() error {
 		result, err := f.RunCommand(t.Context(), f.GetUserProfile(ownerSite),

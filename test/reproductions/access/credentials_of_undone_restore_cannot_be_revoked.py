@@ -38,7 +38,7 @@ def run_scenario() -> None:
         federation.inject_fault("partition", SITE)
         federation.run_command("core", "backup", work / "first.backup", "--allow-stale", **administrator)
         reset_core()
-        federation.run_command("core", "restore", work / "first.backup", "--allow-unknown-restrictions", "--without-site", "site01,site02,site03,site04",
+        federation.run_command("core", "restore", work / "first.backup", "--allow-data-loss", "--without-site", "site01,site02,site03,site04",
                                "--config", config_directory / "core.toml")
         federation.run_command("sim", "fault", "--dir", federation.sim_directory, "start", f"{SITE}-core", check=False)
         time.sleep(15)

@@ -39,7 +39,7 @@ def run_scenario() -> None:
             config_path = federation.get_site_directory(site) / "config" / "core.toml"
             federation.run_command("core", "reset", "--config", config_path)
             if site == "site01":
-                federation.run_command("core", "restore", work / "backup", "--config", config_path, "--allow-data-loss")
+                federation.run_command("core", "restore", work / "backup", "--config", config_path, "--source-only", "--allow-data-loss")
             if site != SITE:
                 start_target(f"{site}-core")
         if not IS_CONTROL:

@@ -38,7 +38,7 @@ def run_scenario() -> None:
             federation.run_command("core", "reset", "--config", config_paths[site])
         time.sleep(7)
         replica_path = min(federation.get_site_directory(leader).glob("*/core/raft.reset-*"))
-        flag = "--allow-data-loss" if HAS_REPLICA else "--allow-unknown-restrictions"
+        flag = "--allow-data-loss" if HAS_REPLICA else "--allow-data-loss"
         print(federation.run_command("core", "restore", replica_path, "--config", config_paths[leader], flag).stdout.decode())
         if HAS_REPLICA:
             federation.inject_fault("kill", f"{owner}-core")
@@ -46,7 +46,7 @@ def run_scenario() -> None:
         for site in federation.sites:
             federation.inject_fault("start", f"{site}-core")
         time.sleep(15)
-        federation.run_command("grant", "study", f"researcher@{member}", *([] if HAS_REPLICA else ["--confirm-restored-files"]), site=owner)
+        federation.run_command("grant", "study", f"researcher@{member}", site=owner)
         readable_names = [
             name for name in (("survey", "draft") if HAS_REPLICA else ("draft",))
             if federation.run_command("cat", f"study:{name}/patients", "--timeout", "20s", site=member, check=False).stdout

@@ -35,7 +35,7 @@ def run_scenario() -> None:
             federation.run_command("core", "reset", "--config", config_path)
             if site == "site04":
                 result = federation.run_command("core", "restore", backup_path, "--config", config_path, "--without-site", ",".join(OTHERS), check=False)
-                if b"--allow-unknown-restrictions" in result.stderr:
+                if b"--allow-data-loss" in result.stderr:
                     return
                 result.check_returncode()
             federation.inject_fault("start", f"{site}-core")

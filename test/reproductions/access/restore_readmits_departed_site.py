@@ -20,8 +20,7 @@ def run_scenario() -> None:
         restorer = "site01" if IS_CONTROL else DEPARTED
         # No member answers a site that has left.
         restore = federation.run_command(
-            "core", "restore", backup_path, "--config", config_paths[restorer], "--allow-data-loss",
-            "--allow-unknown-restrictions", "--without-site", ",".join(config_paths), check=False)
+            "core", "restore", backup_path, "--config", config_paths[restorer], "--allow-data-loss", "--without-site", ",".join(config_paths), check=False)
         if restore.returncode and (IS_CONTROL or b"has left the federation" not in restore.stderr):
             raise RuntimeError(f"core restore failed: {restore.stderr!r}")
         if restore.returncode:

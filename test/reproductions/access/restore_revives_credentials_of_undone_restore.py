@@ -38,7 +38,7 @@ def run_scenario() -> None:
         federation.inject_fault("partition", SITE)
         federation.run_command("core", "backup", work / "first.backup", "--allow-stale", **administrator)
         reset_core()
-        federation.run_command("core", "restore", work / "first.backup", "--allow-unknown-restrictions", "--without-site", "site01,site02,site03,site04",
+        federation.run_command("core", "restore", work / "first.backup", "--allow-data-loss", "--without-site", "site01,site02,site03,site04",
                                "--config", config_directory / "core.toml")
         federation.run_command("sim", "fault", "--dir", federation.sim_directory, "start", f"{SITE}-core", check=False)
         time.sleep(15)
@@ -65,7 +65,7 @@ def run_scenario() -> None:
         if federation.run_command("--profile", work / "laptop", "cat", "study:data/a", check=False).returncode != 3:
             raise RuntimeError("the user profile is not refused before the second restore")
         restore_backup(federation, export_backup(federation, "revoked"))
-        federation.run_command("grant", "study", f"alice@{SITE}", "--confirm-restored-files", site="site01")
+        federation.run_command("grant", "study", f"alice@{SITE}", site="site01")
         problems = []
         if federation.run_command("--profile", work / "laptop", "cat", "study:data/a", "--timeout", "10s", check=False).stdout == b"secret":
             problems.append("the revoked user profile read a file")

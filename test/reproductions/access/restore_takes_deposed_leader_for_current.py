@@ -32,7 +32,7 @@ def run_scenario() -> None:
             federation.run_command("core", "reset", "--config", config_path)
         result = federation.run_command("core", "restore", backup_path, "--config", config_paths[leader], check=False)
         print(f"core restore exited with code {result.returncode}: {result.stdout!r} {result.stderr!r}")
-        if b"--allow-unknown-restrictions" in result.stderr:
+        if b"--allow-data-loss" in result.stderr:
             return
         result.check_returncode()
         for site in federation.sites:

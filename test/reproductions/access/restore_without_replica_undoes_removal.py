@@ -27,7 +27,7 @@ def run_scenario() -> None:
             result = federation.run_command("cat", "study:survey/secret", site="site02", check=False)
             check_promise(result.stdout != secret, "the member reads the removed file after a refused grant")
             federation.run_command("project", "remove", "study", "survey/secret", site="site01")
-            federation.run_command("grant", "study", "researcher@site02", "--confirm-restored-files", site="site01")
+            federation.run_command("grant", "study", "researcher@site02", site="site01")
         federation.run_command("cat", "study:survey/public", site="site02")
         result = federation.run_command("cat", "study:survey/secret", site="site02", check=False)
         check_promise(result.stdout != secret, "the member reads the removed file")

@@ -25,7 +25,7 @@ def restore_backup(federation: Federation, backup_path: Path) -> None:
     for replica_path in list(federation.sim_directory.glob("sites/*/*/core/raft.reset-*")):
         shutil.rmtree(replica_path)
     has_flags = b"--allow-data-loss" in federation.run_command("core", "restore", "--help").stdout
-    flags = ["--allow-data-loss", "--allow-unknown-restrictions"] if has_flags else []
+    flags = ["--allow-data-loss"] if has_flags else []
     federation.run_command("core", "restore", backup_path, *flags, "--config", config_paths["site02"])
     for site in federation.sites:
         federation.inject_fault("start", f"{site}-core")
@@ -54,12 +54,12 @@ def run_scenario() -> None:
             result = federation.run_command("cat", "study:survey/secret", "--timeout", "20s", site="site03", check=False)
             return result.stdout == b"password"
 
-        federation.run_command("grant", "study", "researcher@site03", "--confirm-restored-files", site="site01")
+        federation.run_command("grant", "study", "researcher@site03", site="site01")
         federation.run_command("cat", "study:survey/notes", site="site03")
         assert not is_secret_served(), "the excluded file is served before the restore"
 
         restore_backup(federation, backup_path)
-        federation.run_command("grant", "study", "researcher@site03", "--confirm-restored-files", site="site01")
+        federation.run_command("grant", "study", "researcher@site03", site="site01")
         wait_until(lambda: False, 25)  # The agent repeats its registrations.
         federation.run_command("cat", "study:survey/notes", site="site03")
         check_promise(not is_secret_served(), "25 s after the restore, the agent serves the excluded file to a member")

@@ -26,7 +26,7 @@ def run_scenario() -> None:
                 federation.run_command("core", "reset", "--config", config_path)
             result = federation.run_command("core", "restore", newer_path, "--config", config_paths["site05"], check=False)
             print(f"core restore without flags: exit code {result.returncode}: {(result.stdout + result.stderr).decode()}")
-            if b"--allow-unknown-restrictions" in result.stderr:
+            if b"--allow-data-loss" in result.stderr:
                 return
             if result.returncode:
                 print(federation.run_command(

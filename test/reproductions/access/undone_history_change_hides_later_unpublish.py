@@ -35,14 +35,14 @@ def run_scenario() -> None:
         federation.run_command("core", "backup", first_path, site=owner_site, role="admin")
         for site in old_sites:
             federation.inject_fault("pause", f"{site}-core")
-        flags = ("--allow-data-loss", "--allow-unknown-restrictions")
+        flags = ("--allow-data-loss")
         federation.run_command("core", "restore", first_path, "--config", reset_cores(restored_sites), *flags)
         start_cores(restored_sites)
         time.sleep(15)
         if not IS_CONTROL:
             federation.run_command("unpublish", "draft", site=owner_site)
             federation.run_command("publish", root, "--name", "draft", site=owner_site)
-            federation.run_command("grant", "study", f"researcher@{undone_owner_site}", "--confirm-restored-files", site=owner_site)
+            federation.run_command("grant", "study", f"researcher@{undone_owner_site}", site=owner_site)
             federation.run_command("transfer", "study", f"researcher@{undone_owner_site}", site=owner_site)
         federation.run_command("core", "backup", second_path, site=owner_site, role="admin")
         reset_cores(restored_sites)

@@ -27,7 +27,7 @@ def run_scenario() -> None:
         federation.write_files("survey", {"patients/b": os.urandom(1000)})
         federation.run_command("protect", "survey:", site="site01")
         federation.inject_fault("kill", "site06-core")
-        restore_backup(federation, backup_path)
+        restore_backup(federation, backup_path, "--source-only")
         federation.inject_fault("destroy", "site06")
         if IS_CONTROL:
             federation.run_command("protect", "survey:", site="site01")

@@ -34,7 +34,7 @@ def run_scenario() -> None:
         assert list(federation.get_site_directory("site07").glob("*/fragments/*/*")), "site07 has no group"
         if not IS_CONTROL:
             federation.inject_fault("kill", "site07-core")
-        restore_backup(federation, backup_path)
+        restore_backup(federation, backup_path, "--source-only")
         federation.inject_fault("destroy", "site07")
         restore_id = federation.run_json("status", site="site01", role="admin")["restore"]["id"]
         for site in original_sites:

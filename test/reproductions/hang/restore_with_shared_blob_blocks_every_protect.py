@@ -18,7 +18,7 @@ def restore_backup(federation: Federation, backup_path: Path, sites: list[str]) 
     for config_path in config_paths.values():
         federation.run_command("core", "reset", "--config", config_path)
     has_flags = b"--allow-data-loss" in federation.run_command("core", "restore", "--help").stdout
-    flags = ["--allow-data-loss", "--allow-unknown-restrictions"] if has_flags else []
+    flags = ["--allow-data-loss"] if has_flags else []
     federation.run_command("core", "restore", backup_path, *flags, "--config", config_paths["site02"])
     for site in sites:
         federation.inject_fault("start", f"{site}-core")

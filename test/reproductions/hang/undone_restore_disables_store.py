@@ -37,8 +37,7 @@ def run_scenario() -> None:
         federation.inject_fault("partition", site)
         if not IS_CONTROL:
             reset_core()
-            federation.run_command("core", "restore", backup_path, "--without-site", ",".join(federation.sites), "--allow-data-loss",
-                                   "--allow-unknown-restrictions", "--config", config_path)
+            federation.run_command("core", "restore", backup_path, "--without-site", ",".join(federation.sites), "--allow-data-loss", "--config", config_path)
             start_node("core")
         time.sleep(15)
         reset_core()

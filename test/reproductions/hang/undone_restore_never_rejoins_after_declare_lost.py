@@ -36,7 +36,7 @@ def run_scenario() -> None:
         federation.inject_fault("partition", SITE)
         federation.run_command("core", "backup", backup_path, "--allow-stale", **administrator)
         reset_core()
-        federation.run_command("core", "restore", backup_path, "--allow-unknown-restrictions", "--without-site", ",".join(OTHER_SITES), "--config", config_path)
+        federation.run_command("core", "restore", backup_path, "--allow-data-loss", "--without-site", ",".join(OTHER_SITES), "--config", config_path)
         start_core()
         if not IS_CONTROL and not USES_GRACE_PERIOD:
             for site in OTHER_SITES:

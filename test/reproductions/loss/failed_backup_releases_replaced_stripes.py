@@ -36,7 +36,7 @@ def run_scenario() -> None:
         for site, config_path in config_paths.items():
             federation.run_command("core", "reset", "--config", config_path)
             if site == "site01":
-                federation.run_command("core", "restore", backup_path, "--config", config_path, "--allow-data-loss")
+                federation.run_command("core", "restore", backup_path, "--config", config_path, "--source-only", "--allow-data-loss")
             federation.inject_fault("start", f"{site}-core")
         result = federation.run_command("cat", "survey:file0", "--snapshot", 1, "--timeout", "10s", site="site01", check=False)
         check_promise(result.stdout == contents["file0"], f"a file of the only exported backup is lost: {result.stderr[:300]!r}")

@@ -49,11 +49,11 @@ def run_scenario() -> None:
             federation.run_command("sim", "fault", "--dir", federation.sim_directory, "start", process, "--timeout", "1s", check=False)
         time.sleep(10)
         result = federation.run_command(
-            "core", "restore", backup_path, "--config", config_paths["site02"], "--allow-unknown-restrictions", check=False)
+            "core", "restore", backup_path, "--config", config_paths["site02"], "--source-only", "--allow-data-loss", check=False)
         print(f"core restore without --allow-data-loss: exit code {result.returncode}: {result.stderr.decode()}")
         if result.returncode:
             federation.run_command(
-                "core", "restore", backup_path, "--config", config_paths["site02"], "--allow-unknown-restrictions", "--allow-data-loss")
+                "core", "restore", backup_path, "--config", config_paths["site02"], "--source-only", "--allow-data-loss")
         federation.inject_fault("start", "site02-core")
         if not wait_until(lambda: get_status().get("durable_writes_ready"), 90):
             raise RuntimeError("durable writes are not ready 90 s after core restore")

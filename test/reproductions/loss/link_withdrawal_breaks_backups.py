@@ -35,7 +35,7 @@ def run_scenario() -> None:
         try:
             backup_path = export_backup(federation, "after-removal")
             print(f"core backup exited 0 with {backup_path.stat().st_size} bytes")
-            restore_backup(federation, backup_path)
+            restore_backup(federation, backup_path, "--source-only")
         except RuntimeError as error:
             check_promise(False, str(error))
         federation.run_command("cat", "survey:README", site="site01")

@@ -21,7 +21,7 @@ def run_scenario() -> None:
         federation.run_command("compact", "survey", site=OWNER_SITE)
         if IS_CONTROL:
             backup_path = export_backup(federation, "after-compaction")
-        restore_backup(federation, backup_path)
+        restore_backup(federation, backup_path, "--source-only")
         federation.run_command("fsck", site=OWNER_SITE, role="admin")
 
         def list_group_sites() -> list[str]:

@@ -42,11 +42,11 @@ def run_scenario() -> None:
         later_path = export_backup(federation, "later")
         shutil.rmtree(root)
 
-        restore_backup(federation, earlier_path)
+        restore_backup(federation, earlier_path, "--source-only")
         # The agent compacts by itself.
         is_deleted = wait_until(lambda: not list(federation.sim_directory.glob(f"sites/*/*/fragments/*/{target_id}")), 45)
         print(f"stripe {target_id} is deleted: {is_deleted}; stripes: {list_stripe_ids()}")
-        restore_backup(federation, later_path)
+        restore_backup(federation, later_path, "--source-only")
         result = federation.run_command("cat", "survey:table", "--snapshot", snapshot_id, "--timeout", "15s", site="site01", check=False)
         check_promise(result.stdout == second, f"cat exited with code {result.returncode}: {result.stderr[-300:]!r}")
 

@@ -38,7 +38,7 @@ def run_scenario() -> None:
         shutil.rmtree(root)
 
         usage = federation.run_command("core", "restore", "--help").stdout.decode()
-        flags = [flag for flag in ("--allow-data-loss", "--allow-unknown-restrictions") if flag in usage]
+        flags = [flag for flag in ("--source-only", "--allow-data-loss") if flag in usage]
         config_paths = {site: federation.get_site_directory(site) / "config" / "core.toml" for site in sorted(federation.sites)}
         for site in config_paths:
             federation.inject_fault("kill", f"{site}-core")

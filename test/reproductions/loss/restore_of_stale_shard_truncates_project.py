@@ -51,7 +51,7 @@ def run_scenario() -> None:
         backup_path = federation.work_directory / "backup"
         federation.run_command("core", "backup", backup_path, "--allow-stale", site=stale_site, role="admin")
         restore = federation.run_command(
-            "core", "restore", backup_path, "--config", reset_core(stale_site), "--allow-unknown-restrictions", "--without-site", ",".join(lost_sites), check=IS_CONTROL)
+            "core", "restore", backup_path, "--config", reset_core(stale_site), "--allow-data-loss", "--without-site", ",".join(lost_sites), check=IS_CONTROL)
         if restore.returncode:
             print(restore.stderr.decode())
             return

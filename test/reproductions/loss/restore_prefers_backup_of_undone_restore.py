@@ -32,7 +32,7 @@ def run_scenario() -> None:
         federation.run_command("core", "backup", first_path, site=SITE, role="admin")
         federation.inject_fault("partition", SITE)
         reset_core(SITE)
-        federation.run_command("core", "restore", first_path, "--allow-unknown-restrictions", "--without-site", "site01,site02,site03,site04", "--config", config_path)
+        federation.run_command("core", "restore", first_path, "--source-only", "--allow-data-loss", "--without-site", "site01,site02,site03,site04", "--config", config_path)
         config_path.write_text(configuration + ('' if IS_CONTROL else 'backup_interval = "3s"\n'))
         federation.run_command("sim", "fault", "--dir", federation.sim_directory, "start", f"{SITE}-core", "--timeout", "5s", check=False)
         time.sleep(10)

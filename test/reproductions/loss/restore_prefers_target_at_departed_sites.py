@@ -59,7 +59,7 @@ def run_scenario() -> None:
             assert wait_until(lambda: federation.run_command("site", "declare-lost", site, site="site01", role="admin", check=False).returncode == 0, 60)
             federation.inject_fault("kill", site if IS_CONTROL else f"{site}-core")
         federation.inject_fault("heal")
-        restore_backup(federation, backup_path)
+        restore_backup(federation, backup_path, "--source-only")
 
         print(f"stripes after the restore: {list_holders()}")
         for name, content in contents.items():

@@ -43,7 +43,7 @@ def run_scenario() -> None:
         shutil.rmtree(root)
         for site in LATER_SITES:
             federation.inject_fault("kill", f"{site}-core")
-        restore_backup(federation, backup_path)
+        restore_backup(federation, backup_path, "--source-only")
 
         result = federation.run_command("cat", "survey:a", "--snapshot", 1, "--timeout", "20s", site="site01", check=False)
         source_sites = sorted({path.parts[-5] for path in federation.sim_directory.glob(f"sites/*/*/fragments/*/{source_id}")})

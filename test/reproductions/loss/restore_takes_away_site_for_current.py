@@ -72,7 +72,7 @@ def check_restore(is_link_cut: bool) -> None:
         result = federation.run_command("core", "restore", source, "--config", get_config_path(STALE_SITE), check=False)
         print(f"core restore: exit code {result.returncode}: {(result.stdout + result.stderr).decode()}")
         if result.returncode:
-            if b"--allow-unknown-restrictions" not in result.stderr and b"--without-site" not in result.stderr:
+            if b"--allow-data-loss" not in result.stderr and b"--without-site" not in result.stderr:
                 raise RuntimeError("core restore failed for an unrelated reason")
             return
         for site in federation.sites:

@@ -46,7 +46,7 @@ def run_scenario() -> None:
             shutil.rmtree(replica_path)
         print(federation.run_command(
             "core", "restore", backup_path, "--config", config_paths["site02"], "--without-site", LOST_SITE,
-            "--allow-data-loss", "--allow-unknown-restrictions").stdout.decode())
+            "--source-only", "--allow-data-loss").stdout.decode())
         for site in survivors:
             federation.inject_fault("start", f"{site}-core")
         is_known_site = IS_CONTROL or not IS_LATER_SITE

@@ -30,7 +30,7 @@ def run_scenario() -> None:
         shutil.rmtree(root)
         federation.inject_fault("kill", "site06-core")
         for restore_number in (1, 2):
-            restore_backup(federation, backup_path)
+            restore_backup(federation, backup_path, "--source-only")
             result = federation.run_command("cat", "survey:kept", "--snapshot", 1, "--timeout", "20s", site="site01", check=False)
             print(f"restore {restore_number}: cat exited with code {result.returncode}; stripes:",
                   [(row["id"], row["state"]) for row in federation.list_rows("stripe", "list", site="site01", role="admin")])

@@ -48,13 +48,13 @@ def run_scenario() -> None:
         for pattern in ("raft.reset-*", "backups"):
             for path in list(federation.sim_directory.glob(f"sites/*/*/core/{pattern}")):
                 shutil.rmtree(path)
-        arguments = ("core", "restore", backup_path, "--config", config_paths["site02"], "--allow-unknown-restrictions",
+        arguments = ("core", "restore", backup_path, "--config", config_paths["site02"], "--source-only", "--allow-data-loss",
                      "--without-site", "site04,site05")
         result = federation.run_command(*arguments, check=False)
         print(f"core restore: exit code {result.returncode}: {result.stderr.decode()}")
         if result.returncode:
             # Gateways answer for their stopped cores only with --allow-data-loss.
-            federation.run_command(*arguments, "--allow-data-loss", "--store-address", ",".join(addresses))
+            federation.run_command(*arguments, "--source-only", "--allow-data-loss", "--store-address", ",".join(addresses))
         for site in config_paths:
             start_process(f"{site}-core")
         time.sleep(20)

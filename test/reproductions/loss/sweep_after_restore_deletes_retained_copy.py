@@ -35,7 +35,7 @@ def run_scenario() -> None:
         if IS_CONTROL:
             backup_path = export_backup(federation, "after")
 
-        restore_backup(federation, backup_path)
+        restore_backup(federation, backup_path, "--source-only")
         wait_until(lambda: federation.run_command("cat", "study:survey/a", site="site01", check=False).returncode, 2 * RETENTION_SECONDS)
         result = federation.run_command("cat", "study:survey/a", "--timeout", "20s", site="site01", check=False)
         check_promise(result.stdout == content, f"cat exited with code {result.returncode}: {result.stderr[-300:]!r}")

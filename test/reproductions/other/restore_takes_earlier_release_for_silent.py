@@ -28,7 +28,7 @@ def run_scenario() -> None:
         federation.inject_fault("kill", "site01-core")
         federation.run_command("core", "reset", "--config", config_path)
         # A gateway of an earlier release cannot answer for its stopped core.
-        flags = ["--without-site", "site03,site04,site05", "--allow-unknown-restrictions"]
+        flags = ["--without-site", "site03,site04,site05", "--allow-data-loss"]
         result = federation.run_command("core", "restore", backup_path, "--config", config_path, *flags, check=False)
         if named := re.search(r"upgrade (store@.*?), or pass", result.stderr.decode()):
             for site in re.findall(r"@(\w+)", named[1]):

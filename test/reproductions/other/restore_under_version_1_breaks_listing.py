@@ -45,7 +45,7 @@ def run_scenario() -> None:
         select_release("site02")
         federation.run_command(
             "core", "restore", backup_path, "--config", config_paths["site02"], "--without-site", "site03,site04,site05",
-            "--allow-unknown-restrictions", "--allow-data-loss")
+            "--allow-data-loss")
         for site in federation.sites:
             select_release(site)
             federation.inject_fault("start", f"{site}-core")

@@ -45,7 +45,7 @@ def run_scenario() -> None:
             federation.inject_fault("kill", f"{site}-core")
             federation.run_command("core", "reset", "--config", get_config_path(site))
             if site == "site01":
-                federation.run_command("core", "restore", backup_path, "--allow-unknown-restrictions", "--without-site", ",".join(RETURNING_SITES), "--config", get_config_path(site))
+                federation.run_command("core", "restore", backup_path, "--allow-data-loss", "--without-site", ",".join(RETURNING_SITES), "--config", get_config_path(site))
             start_target(f"{site}-core")
         federation.run_command("revoke", "study", "researcher@site04", site="site01")
         if not IS_CONTROL:

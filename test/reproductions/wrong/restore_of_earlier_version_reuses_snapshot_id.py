@@ -33,7 +33,7 @@ def run_scenario() -> None:
         for config_path in config_paths.values():
             federation.run_command("core", "reset", "--config", config_path)
         federation.run_command(
-            "core", "restore", backup_path, "--config", config_paths["site02"], "--allow-data-loss", "--allow-unknown-restrictions")
+            "core", "restore", backup_path, "--config", config_paths["site02"], "--source-only", "--allow-data-loss")
         federation.write_files("survey", {"a": b"third"})
         protect = None if IS_CONTROL else federation.start_command("protect", "survey:", "--json", site="site01")
         for site in sorted(federation.sites, key=lambda name: name == "site02"):

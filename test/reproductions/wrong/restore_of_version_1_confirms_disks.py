@@ -37,7 +37,7 @@ def run_scenario() -> None:
             federation.inject_fault("kill", f"{site}-core")
         for config_path in config_paths.values():
             federation.run_command("core", "reset", "--config", config_path)
-        federation.run_command("core", "restore", backup_path, "--config", config_paths["site02"], "--allow-data-loss", "--allow-unknown-restrictions")
+        federation.run_command("core", "restore", backup_path, "--config", config_paths["site02"], "--source-only", "--allow-data-loss")
         for site in federation.sites:
             federation.inject_fault("pause", f"{site}-store")
         for site in sorted(federation.sites, key=lambda name: name == "site02"):

@@ -62,7 +62,7 @@ def run_scenario() -> None:
             assert wait_until(lambda: all("/clone/" in path for path in list_disk_paths()), 60)
 
             if "--without-replicas" in sys.argv:
-                restart_from_backup(federation, backup_path, "--allow-unknown-restrictions", deletes_replicas=True)
+                restart_from_backup(federation, backup_path, "--allow-data-loss", deletes_replicas=True)
             else:
                 restore_with_replicas(federation, backup_path)
             is_refused = wait_until(lambda: 'clone/store.toml" is refused' in get_duplicate_warning(), 30)

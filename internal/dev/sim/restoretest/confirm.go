@@ -8,34 +8,42 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
-// ConfirmEverything runs `restore confirm` with its defaults, first for each site and then for each site's user. It
-// omits absentSites and destroyed sites, and whoever is refused for another reason than the suspension, such as a
-// disabled user.
+// ConfirmEverything runs ConfirmSites, and then `restore confirm` with its defaults as the user of each of those sites.
 func ConfirmEverything(t testing.TB, federation *simtest.Federation, absentSites ...string) {
+	t.Helper()
+	for _, site := range ConfirmSites(t, federation, absentSites...) {
+		runConfirmation(t, federation, federation.GetUserProfile(site))
+	}
+}
+
+// ConfirmSites confirms the users and agents of each site that is neither destroyed nor in absentSites, and returns
+// those sites.
+func ConfirmSites(t testing.TB, federation *simtest.Federation, absentSites ...string) (sites []string) {
 	t.Helper()
 	status, err := federation.GetStatus()
 	require.NoError(t, err)
-	sites := slices.DeleteFunc(status.Sites, func(site sim.SiteStatus) bool {
-		return site.Destroyed || slices.Contains(absentSites, site.Name)
+	for _, site := range status.Sites {
+		if !site.Destroyed && !slices.Contains(absentSites, site.Name) {
+			configPath := filepath.Join(federation.Directory, "sites", site.Name, "config", "gateway.toml")
+			runConfirmation(t, federation, site.AdminProfile, "--config", configPath)
+			sites = append(sites, site.Name)
+		}
+	}
+	return sites
+}
+
+// runConfirmation accepts a denial for another reason than the suspension, such as that of a disabled user.
+func runConfirmation(t testing.TB, federation *simtest.Federation, profile string, flags ...string) {
+	t.Helper()
+	simtest.WaitUntil(t, func() error {
+		result, err := federation.RunCommand(t.Context(), profile, append([]string{"restore", "confirm"}, flags...)...)
+		if result.ExitCode == 3 && !strings.Contains(string(result.Stderr), "restore confirm") {
+			t.Logf("profile %s cannot confirm: %v", profile, err)
+			return nil
+		}
+		return err
 	})
-	confirmAs := func(profile string, flags ...string) {
-		simtest.WaitUntil(t, func() error {
-			result, err := federation.RunCommand(t.Context(), profile, append([]string{"restore", "confirm"}, flags...)...)
-			if result.ExitCode == 3 && !strings.Contains(string(result.Stderr), "restore confirm") {
-				t.Logf("profile %s cannot confirm: %v", profile, err)
-				return nil
-			}
-			return err
-		})
-	}
-	for _, site := range sites {
-		confirmAs(site.AdminProfile, "--config", filepath.Join(federation.Directory, "sites", site.Name, "config", "gateway.toml"))
-	}
-	for _, site := range sites {
-		confirmAs(site.UserProfile)
-	}
 }

@@ -38,6 +38,8 @@ type Request struct {
 	GoneSites []string
 	// IsSourceOnly passes --source-only, which discards any later metadata.
 	IsSourceOnly bool
+	// IsDiverged is set if replicas differ, so that the restore must discard later metadata without that flag.
+	IsDiverged bool
 	// DataLossCauses are the refusals that the scenario has provoked.
 	DataLossCauses []string
 }
@@ -66,7 +68,8 @@ func RestoreBackup(t testing.TB, federation *simtest.Federation, request Request
 		t.Logf("%q was refused: %s", arguments, refusal)
 	}
 	causes := slices.Clone(request.DataLossCauses)
-	if request.IsSourceOnly && strings.Contains(refusal, CauseLaterMetadata) && !slices.Contains(causes, CauseLaterMetadata) {
+	mayDiscard := request.IsSourceOnly || request.IsDiverged
+	if mayDiscard && strings.Contains(refusal, CauseLaterMetadata) && !slices.Contains(causes, CauseLaterMetadata) {
 		causes = append(causes, CauseLaterMetadata) // An idle federation commits entries too.
 	}
 	const missingEntry, silentSites = "later metadata was seen at", "sites that may have later metadata do not answer"
