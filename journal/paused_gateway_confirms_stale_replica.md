@@ -11,8 +11,10 @@ indexes that a gateway had seen for all that its core had.
 
 **Fix.** A node that did not run for 2 s confirms no replica until its core answers a request that follows the pause.
 
-**Limit.** A gateway still confirms if its core committed and failed within a shorter pause, or while the gateway reached no core.
+**What that left.** A gateway still confirmed if its core committed and failed within a shorter pause, or while the gateway reached no core.
 
-**Cost.** After such pauses, a restore needs the stopped cores, or `--allow-unknown-restrictions`.
+**Final fix.** Every restore [suspends access](../docs/suspension.md), whatever a gateway reports. Its indexes now decide only whether the
+restore refuses to proceed without a stopped core.
 
-**Tests.** `TestPausedNodeMarksItsCommandIndexes`, `test/reproductions/access/paused_gateway_confirms_stale_replica.py`.
+**Tests.** `TestPausedNodeMarksItsCommandIndexes`, `TestGatewaysAnswerForStoppedCoresOnlyIfEveryMajorityHasAWitness`,
+`TestProjectOwnerReadsNoFileOfALargeWithdrawalThatARestoreMayHaveLost`.

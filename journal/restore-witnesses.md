@@ -1,5 +1,7 @@
 # A restore consults the surviving nodes
 
+[Selecting whole groups](restore-selection.md) has replaced most of these merges.
+
 **Problem.** Independent tests showed that a restore revived revoked access, forgot regions and accepted a worse
 backup than the survivors had. In each case it took the backup as the whole truth.
 

@@ -27,11 +27,12 @@ those of a replica. `audit` no longer sends stage IDs.
 **Its cost.** Each such withdrawal changes the directory, which holds up to 64 KiB of them, and shows every member the project's ID and
 the length. A manager who kept the raw audit replies of an earlier release can decrypt that project's records.
 
-**Still open.** The directory must be bounded, so it lacks a withdrawal with over 8 KiB of paths, and those before the last 64 KiB.
-Nor does it have an owner's own removals, which matters if the project was transferred later. Version 2 records nothing there.
+**What that left.** The directory must be bounded, so it lacked a withdrawal with over 8 KiB of paths, and those before the last 64 KiB.
+Nor did it have an owner's own removals, which matters if the project was transferred later. Version 2 recorded nothing there.
 
-**Tests.** `TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica`,
-`TestRestoreTakesTransfersAndUnpublicationsFromACachedDirectory`, `TestRestoreTakesAWithdrawalFromACachedDirectory`,
-`TestSealedWithdrawalsAreBoundedAndNeedTheFirstStage`, and in `test/reproductions/access/`:
-`restore_without_replica_undoes_removal.py`, `restore_without_replica_undoes_transfer.py`,
-`restore_without_replica_undoes_withdrawal.py`, and `restore_without_replica_undoes_large_withdrawal.py`, an expected failure.
+**Final fix.** Every restore [suspends](../docs/suspension.md) each collection, also for a project's owner, until its own owner has seen
+its shared files and confirmed them. The mark and the sealed withdrawals [are gone](restore-selection.md). An owner who confirms without
+repeating a removal that no source has shares the file again.
+
+**Tests.** `TestProjectOwnerReadsNoFileOfALargeWithdrawalThatARestoreMayHaveLost`, `TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica`,
+`TestRestoreTakesTransfersAndUnpublicationsFromACachedDirectory`.

@@ -10,11 +10,14 @@ from the older backup, so it had a higher index, but had never applied them.
 
 **Fix.** A change is skipped only if the name's history has it, or a later one of its kind.
 
-**Still open.** If neither restore has a replica, the agent registers the collection under another ID after the first.
+**What that left.** If neither restore has a replica, the agent registers the collection under another ID after the first.
 The directory lists a transfer between the restores under that ID, which the newer backup lacks. The agent's
 [lookup](restore_republishes_later_collection.md) finds the transfer, but an agent cannot change an owner. The name, or
-its hash, in the directory would reveal names and owners to every member. What is left to try is a new field in which
-the agent's registration names the earlier ID; it was not built.
+its hash, in the directory would reveal names and owners to every member.
 
-**Tests.** `TestRestoreRepeatsOnlyTheNameChangesThatNoReplicaHasSuperseded`, and in `test/reproductions/access/`:
-`second_restore_undoes_transfer.py`, and `transfer_between_restores_is_undone.py`, an expected failure.
+**Second fix.** The transfer of a collection that was registered after a restore lists a hash of its agent, root and name, and the restore
+matches that. Only the owner is shown the root, so a member must guess all three to learn the new owner. A field in which the agent names the
+earlier ID was rejected: an agent of 6960906, or one without its record, would not send it.
+
+**Tests.** `TestSecondRestoreWithoutAReplicaKeepsEachTransferOfACollection`, `TestTransferOfACollectionThatWasRegisteredAgainNeedsTheSameRoot`,
+`TestRestoreRepeatsOnlyTheNameChangesThatItsStateLacks`.

@@ -7,8 +7,11 @@ and transferred it. After the restore of the newer backup, the former owner read
 
 **Cause.** Transfers were carried over only between projects with the same ID, since another project of that name may have other files.
 
-**Still open.** Carrying the transfer over if the second project had every path rule of the first
-[gave the new owner other files](second_restore_transfers_unshared_files.md), and was undone. What is left to try is to compare
-the items of both projects and of their tags.
+**A failed fix.** Carrying the transfer over if the second project had every path rule of the first
+[gave the new owner other files](second_restore_transfers_unshared_files.md), and was undone.
 
-**Test.** `test/reproductions/access/second_restore_undoes_transfer_of_repeated_project.py`, an expected failure.
+**Fix.** The restore compares items by collection name, path and hash. It repeats the transfer if the second project, with its tags, had every
+item of the restored one and of its tags. Otherwise they are two projects, and nobody transferred the restored one. The comparison needs a
+replica of the second history. Without one, the project stays with its owner, who reads others' files only after they have confirmed them.
+
+**Test.** `TestSecondRestoreKeepsTheTransferOfARepeatedProjectOnlyIfItHadEveryFile`.

@@ -9,8 +9,11 @@
 **Cause.** A restore cancelled releases and prunes, but not the end of a copy that only a time keeps.
 
 **Fix.** The restore keeps every saved copy that a scheduled sweep would release, so it reads the copies of those
-collections. They stay until `unprotect` of their paths. By reading, a backup from the seconds between a tag's deletion
-and the removal of its holds still gives such a copy only a new retention period.
+collections. They stay until `unprotect` of their paths.
 
-**Test.** `TestRestoreKeepsACopyThatAwaitsItsSweep`, and
+**Second fix.** A backup from the seconds between a tag's deletion and the removal of its holds gave such a copy only a new retention
+period. So did a `durability` group that was ahead of `access`. The restore now compares each hold with the items of its project's tags, and
+pins the copies of the others. Comparing `hold_version` would be cheaper, but misses a lost tag of a project that has another one.
+
+**Test.** `TestRestoreKeepsACopyThatAwaitsItsSweep`, `TestRestoreChecksEachGroupAgainstAccess`, and
 `test/reproductions/loss/sweep_after_restore_deletes_retained_copy.py`.
