@@ -26,11 +26,25 @@ stripes. A second local pass reads every file twice, and fails a stripe whose fi
 | One of 256 MiB | 2,296, 2,244, 1,868 | 897, 1,318, 1,372 |
 | 8,192 of 13.5 kB | 375, 317, 311 | 105, 111, 133 |
 
-**Still open.** A machine cannot vouch for itself. A byte can change between its check and the computation of its row's
-parity, and so can an entry that is copied from an earlier version. A binary whose reader has its writer's defect passes
-too. Only a read on another machine excludes these: `fetch --source durable`.
+**Changes after the check.** A byte could still change between its verification and its parity, and so could a reused entry. Each
+segment now gets a CRC32C before it is verified. Those CRCs, the zero padding and the parity are checked after every stream has
+hashed the batch, and the commit waits for that. An earlier change fails the verification, and a later one the store's hash. A
+reused entry carries a checksum from a second decryption of its page, or a second derivation for a resumed part.
+
+CPU seconds of `BenchmarkEncode`, setup included, in three alternating runs on four cores. The machine was too loaded for rates.
+
+| Files | Before | After |
+|---|---|---|
+| One of 256 MiB, 20 times | 12.2, 12.2, 11.8 | 13.4, 13.2, 12.5 |
+| 8,192 of 13.5 kB, 3 times | 10.1, 9.8, 10.0 | 10.3, 10.2, 10.0 |
+
+That is 8% more for large files, or 0.18 s per GB, and 2% for small ones.
+
+**Limit.** A machine cannot vouch for itself: a processor or binary whose check has its writer's defect passes, and so does a
+change of the commit's message in memory. Only a read on another machine excludes these: `fetch --source durable`.
 
 **Tests.** `TestStripeWithAWrongBlockIsNotCommitted` and `TestPayloadWithAWrongKeyIsNotSent` fail without the fix. Also
 `TestCompactionDetectsChangedBytesAndKeys` and `TestWriterDetectsACapsuleThatNoReaderCanOpen`.
 `TestOnlyTheCapsuleOfAStripesSeedIsAccepted` was an expected failure that asked a core for this check; it now asks the writer.
-`TestKnownIssueByteChangesBetweenItsCheckAndItsParity` is an expected failure.
+`TestByteThatChangesBetweenItsVerificationAndItsHashIsDetected`, `TestStripeWithAChangedByteIsNotCommitted` and
+`TestPageWithAChangedReusedEntryIsNotCommitted` cover the later changes.

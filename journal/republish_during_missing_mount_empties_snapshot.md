@@ -9,8 +9,11 @@
 
 **Fix.** Only `--confirm-deletions`, or a publish of another root, forgets them. An empty root on another mount is refused too.
 
-**Cost.** A collection that has always been empty needs that flag, or a file, after its file system is replaced.
+**Cost.** A collection that has always been empty needs that flag after its file system is replaced.
 
-**Not covered** (from reading the code). Without records, a scan accepts any other file system on a mount point beneath the root.
+**Same mistake elsewhere.** Without records, a scan accepted any other file system on a recorded mount point. It now refuses one
+while the index has no entry at or beneath it. Testing for an empty index would hold for one scan only, and testing for files
+would refuse an empty scratch mount after each reboot.
 
-**Tests.** `TestMissingMountIsReportedAfterTheIndexWasCleared`, `test/reproductions/loss/republish_during_missing_mount_empties_snapshot.py`.
+**Tests.** `TestMissingMountIsReportedAfterTheIndexWasCleared`, `TestOtherMountIsReportedAfterTheIndexWasCleared`,
+`test/reproductions/loss/republish_during_missing_mount_empties_snapshot.py`.

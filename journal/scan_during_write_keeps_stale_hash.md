@@ -12,8 +12,9 @@ writer, so no later scan read the file.
 hash of a file that has a writer. Where there is no lease (another user's file, NFS), it does not trust a file whose
 ctime is within a minute of the agent's clock. Hashing every such file a second time was rejected, since it doubles the
 first scan of an old collection. A direct or remote write call of over a minute is still missed where there is no lease.
+No attribute shows such a write, so `publish --rehash` reads every file, after evicting its cached pages.
 
 **Cost.** Each scan hashes a file that is open for writing. A new file without a lease is hashed again by the next scan.
 
 **Test.** `TestWriteCallThatOverlapsAScanIsFound` stalls a write with userfaultfd;
-`TestFileIsHashedAgainAfterItsWriterHasClosedIt`.
+`TestFileIsHashedAgainAfterItsWriterHasClosedIt`. `TestNetworkFileSystems/rehash` shows the limit and its remedy.

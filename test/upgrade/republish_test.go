@@ -40,3 +40,21 @@ func TestRehashAndMoveAreRefusedUntilTheyAreSupported(t *testing.T) {
 	f.restartNodes(t, released, originSite, "agent")
 	require.Contains(t, runPublish(1, nextRoot), "needs an upgrade")
 }
+
+func TestUnlinkedFileThatAnEarlierAgentIndexedIsNotServed(t *testing.T) {
+	t.Parallel()
+	simtest.AcquireSlot(t)
+	const name = ".nfs000000000209a1b400000001"
+	f := startFederation(t, newTopology(3, 3), releases[2].getExecutable(t))
+	root := f.WriteFiles(t, "survey", map[string][]byte{"kept": nil, name: []byte("excluded")})
+	f.RunAsUser(t, originSite, "publish", root, "--name", "survey")
+	f.RunAsUser(t, originSite, "project", "create", "study")
+	f.RunAsUser(t, originSite, "project", "add", "study", "survey:")
+	f.RunAsUser(t, originSite, "cat", "study:survey/"+name)
+
+	f.restartNodes(t, simtest.GetExecutable(), originSite, "agent")
+
+	f.RequireExit(t, 5, f.GetUserProfile(originSite), "cat", "study:survey/"+name)
+	f.RunAsUser(t, originSite, "project", "update", "study")
+	require.NotContains(t, string(f.RunAsUser(t, originSite, "find", "study:").Stdout), name)
+}
