@@ -109,7 +109,7 @@ func (s *scanner) noteAbsence(path string) {
 // records and its listing. old is its record or nil.
 func (s *scanner) noteEarlierChange(path string, stat dataset.Stat, listing statcache.Listing, old *statcache.Record) {
 	precedesScan := s.startTime.Sub(time.Unix(0, stat.CtimeNanos)) > getTick(stat)
-	isUnchanged := listing.IsTrusted && precedesScan && old != nil && old.HasSameStat(stat)
+	isUnchanged := listing.IsTrusted && precedesScan && old != nil && old.CtimeNanos == stat.CtimeNanos && old.Inode == stat.Inode
 	// The root's record does not outlast a restart.
 	if hasRecords := old != nil || path == "" && s.hasRecords; s.Commit != nil && hasRecords && !isUnchanged {
 		s.incompleteDirectories.addPath(path)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
 func newRenameFixture(t *testing.T) *fixture {
@@ -158,4 +159,21 @@ func TestRecordedPathThatIsRenamedBetweenThePassesLeavesTheIndex(t *testing.T) {
 		}
 		f.requireExactScan(job)
 	}
+}
+
+func TestUnchangedDirectoryIsNotComparedWithItsRecords(t *testing.T) {
+	f := newRenameFixture(t)
+	root, err := dataset.OpenRoot([]string{"/"}, f.root)
+	require.NoError(t, err)
+	defer root.Close()
+	s := &scanner{Job: newCommandJob(func() {}), startTime: time.Now().Add(coarseTick)}
+	for _, path := range []string{"done", "incoming"} {
+		require.NoError(t, os.Chmod(f.getPath("incoming"), 0o755))
+		stat, err := root.GetStat(path)
+		require.NoError(t, err)
+		record, err := f.cache.GetRecord(path)
+		require.NoError(t, err)
+		s.noteEarlierChange(path, stat, statcache.Listing{IsTrusted: true}, record)
+	}
+	require.Equal(t, map[string]bool{"incoming": true}, s.incompleteDirectories.paths)
 }
