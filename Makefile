@@ -7,6 +7,8 @@ PLATFORMS = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 WALL_CLOCK_TESTS = TestAuditSurvivesRestart|TestCommands/restore_at_a_time|TestDivergence
 SCRIPTS = .ci/run $(wildcard bench/*.sh bench/*/*.sh test/*/*.sh) test/planted/run
 SEEDS = 1-4
+SEED = 1
+DURATION = 600
 PARALLEL = 1
 DURATIONS = $(CURDIR)/bin/test-durations.txt
 # The leading dot keeps the go command out of this directory.
@@ -14,7 +16,7 @@ PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
 export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
 export PATH := $(PATH):$(PYTHON_ENVIRONMENT)/bin
 
-.PHONY: build chaos chaos-extended chaos-scenarios dist generate help planted python race reproductions skew test test-short verify
+.PHONY: build chaos chaos-extended chaos-scenarios dist generate help planted power-loss python race reproductions skew test test-short verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -56,7 +58,8 @@ verify: ## Check formatting, lint, the module files and the other platforms' bui
 	shellcheck $(SCRIPTS)
 	mypy --strict --cache-dir=/dev/null bench/generate.py
 	cd test/reproductions && mypy --strict --cache-dir=/dev/null *.py */*.py
-	pyflakes3 bench/generate.py test/reproductions
+	cd test/powerloss && mypy --strict --cache-dir=/dev/null *.py
+	pyflakes3 bench/generate.py test/powerloss test/reproductions
 	GOOS=darwin go build ./...
 	GOOS=windows go build ./...
 
@@ -89,6 +92,9 @@ chaos-scenarios: ## Run the fault campaign's scenarios: opposite commands on sta
 
 planted: ## Show that the checkers catch each bug in test/planted, or those named in BUGS
 	test/planted/run $(BUGS)
+
+power-loss: build ## Cut the power of sites under load for DURATION seconds; needs root and loop devices
+	FEDSTORE_BINARY=$(CURDIR)/bin/fedstore python3 -B test/powerloss/power_loss.py --seed $(SEED) --duration $(DURATION)
 
 reproductions: ## Run the script of each bug in test/reproductions, or those named in BUGS; some need root
 	test/reproductions/run.py $(BUGS)
