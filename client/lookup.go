@@ -42,6 +42,8 @@ type Entry struct {
 	Durable bool
 	// CopyLost is set instead if its copy is damaged beyond repair. Protect saves the original again.
 	CopyLost bool
+	// CopyOffline is set while too many sites or stores are down to read its copy.
+	CopyOffline bool
 	// Missing is set in a snapshot that could not save the entry.
 	Missing bool
 	// Superseded is set if the origin no longer has this version.
@@ -63,7 +65,7 @@ func toEntry(entry *pb.Entry) Entry {
 		Mode: fs.FileMode(file.GetMode()) & fs.ModePerm, Durable: entry.GetDurable(), Superseded: entry.GetSuperseded(),
 		CopyLost: entry.GetIsCopyLost(), Missing: errcode.Code(entry.GetFailure().GetCode()) == errcode.Corrupt,
 		Withdrawn: entry.GetIsWithdrawn(), isCopyDeleted: errcode.Code(entry.GetFailure().GetCode()) == errcode.NotFound,
-		Region: entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
+		CopyOffline: entry.GetIsCopyOffline(), Region: entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
 		RetainUntil: fromNanos(entry.GetRetainUntilNs()), DeleteAfter: fromNanos(entry.GetDeleteAfterNs()),
 	}
 	if len(file.GetHash()) > 0 || file.GetMtimeNs() != 0 {

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -44,6 +46,8 @@ type resolvedCopy struct {
 
 // Resolve returns the version of the one regular file that query names.
 func (e *Engine) Resolve(ctx context.Context, query *pb.ResolveFetchRequest) (*Version, error) {
+	query = proto.CloneOf(query)
+	query.RequiresRegularFile = true
 	version, err := e.resolveEntry(ctx, query)
 	if err == nil && version.Entry.GetFile().GetType() == pb.EntryType_ENTRY_TYPE_SYMLINK {
 		return nil, errcode.New(errcode.Invalid, "%q in %q is a symbolic link, not a file; fetch restores it as a link",

@@ -53,6 +53,13 @@ func TestConsoleAnswers(t *testing.T) {
 	profile := federation.GetUserProfile(readerSite)
 	session := openConsole(t, federation, profile)
 
+	t.Run("a refused directory is not audited", func(t *testing.T) {
+		for _, path := range []string{"data/many", "data", ""} {
+			require.Equal(t, http.StatusBadRequest, session.sendRequest(t, http.MethodGet, "/download/study?path="+path).status, path)
+			require.Contains(t, string(federation.RequireExit(t, 2, profile, "cat", "study:"+path).Stderr), "directory")
+		}
+		require.NotContains(t, string(federation.RunAsUser(t, ownerSite, "audit", "study").Stdout), "fetch")
+	})
 	t.Run("ranges need a validator", func(t *testing.T) {
 		const target = "/download/study?path=data/file"
 		for _, byteRange := range []string{"bytes=6-", "bytes=100-"} {

@@ -1130,10 +1130,11 @@ type ResolveFetchRequest struct {
 	// The version of the earlier pages. The call fails with DATA_LOSS once the project has another.
 	Version *ListingVersion `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
 	// If set, only these files and subtrees within path, and their ancestors. Absent ones are no error.
-	// Cores of version 1 ignore it.
 	SelectedPaths [][]byte `protobuf:"bytes,71,rep,name=selected_paths,json=selectedPaths,proto3" json:"selected_paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unless path is a regular file, the reply has only the first entry, as a listing has it, and is not audited.
+	RequiresRegularFile bool `protobuf:"varint,72,opt,name=requires_regular_file,json=requiresRegularFile,proto3" json:"requires_regular_file,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ResolveFetchRequest) Reset() {
@@ -1220,6 +1221,13 @@ func (x *ResolveFetchRequest) GetSelectedPaths() [][]byte {
 		return x.SelectedPaths
 	}
 	return nil
+}
+
+func (x *ResolveFetchRequest) GetRequiresRegularFile() bool {
+	if x != nil {
+		return x.RequiresRegularFile
+	}
+	return false
 }
 
 // FetchPage is self-contained: it holds every collection and stripe that its entries name.
@@ -1953,7 +1961,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
 	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x12;\n" +
 	"\fregion_check\x18\x04 \x01(\v2\x18.fedstore.v1.RegionCheckR\vregionCheck\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xc5\x02\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xf9\x02\n" +
 	"\x13ResolveFetchRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
@@ -1964,7 +1972,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"snapshotId\x88\x01\x01\x12<\n" +
 	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\x125\n" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x12%\n" +
-	"\x0eselected_paths\x18G \x03(\fR\rselectedPathsB\x0e\n" +
+	"\x0eselected_paths\x18G \x03(\fR\rselectedPaths\x122\n" +
+	"\x15requires_regular_file\x18H \x01(\bR\x13requiresRegularFileB\x0e\n" +
 	"\f_snapshot_id\"\xcf\x02\n" +
 	"\tFetchPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +

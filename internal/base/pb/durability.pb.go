@@ -2171,8 +2171,10 @@ type RepairStatus struct {
 	RepairedBytes      uint64 `protobuf:"varint,4,opt,name=repaired_bytes,json=repairedBytes,proto3" json:"repaired_bytes,omitempty"`
 	// Over the last minute or, if shorter, since repair started.
 	BytesPerSecond uint64 `protobuf:"varint,5,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The length of that period. A core of 6960906 omits it.
+	RateWindowNs  int64 `protobuf:"varint,6,opt,name=rate_window_ns,json=rateWindowNs,proto3" json:"rate_window_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepairStatus) Reset() {
@@ -2236,6 +2238,13 @@ func (x *RepairStatus) GetRepairedBytes() uint64 {
 func (x *RepairStatus) GetBytesPerSecond() uint64 {
 	if x != nil {
 		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetRateWindowNs() int64 {
+	if x != nil {
+		return x.RateWindowNs
 	}
 	return 0
 }
@@ -2460,13 +2469,14 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12*\n" +
 	"\x11first_deletion_ns\x18\x03 \x01(\x03R\x0ffirstDeletionNs\x12 \n" +
-	"\vcollections\x18\x04 \x03(\tR\vcollections\"\xea\x01\n" +
+	"\vcollections\x18\x04 \x03(\tR\vcollections\"\x90\x02\n" +
 	"\fRepairStatus\x12.\n" +
 	"\x13pending_group_count\x18\x01 \x01(\x04R\x11pendingGroupCount\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x120\n" +
 	"\x14repaired_group_count\x18\x03 \x01(\x04R\x12repairedGroupCount\x12%\n" +
 	"\x0erepaired_bytes\x18\x04 \x01(\x04R\rrepairedBytes\x12(\n" +
-	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond2\xd8\b\n" +
+	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond\x12$\n" +
+	"\x0erate_window_ns\x18\x06 \x01(\x03R\frateWindowNs2\xd8\b\n" +
 	"\n" +
 	"Durability\x12P\n" +
 	"\vReportStore\x12\x1f.fedstore.v1.ReportStoreRequest\x1a .fedstore.v1.ReportStoreResponse\x12R\n" +

@@ -366,6 +366,51 @@ func (x *ApproveReleaseRequest) GetRestoreId() uint64 {
 	return 0
 }
 
+type StoreOutages struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has a store that is down, and has not been declared lost.
+	Sites         []string `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreOutages) Reset() {
+	*x = StoreOutages{}
+	mi := &file_fedstore_v1_maintenance_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreOutages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreOutages) ProtoMessage() {}
+
+func (x *StoreOutages) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_maintenance_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreOutages.ProtoReflect.Descriptor instead.
+func (*StoreOutages) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_maintenance_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StoreOutages) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
 var File_fedstore_v1_maintenance_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_maintenance_proto_rawDesc = "" +
@@ -396,8 +441,11 @@ const file_fedstore_v1_maintenance_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"6\n" +
 	"\x15ApproveReleaseRequest\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x01 \x01(\x04R\trestoreId2\xdd\x03\n" +
-	"\x12StorageMaintenance\x12@\n" +
+	"restore_id\x18\x01 \x01(\x04R\trestoreId\"$\n" +
+	"\fStoreOutages\x12\x14\n" +
+	"\x05sites\x18\x01 \x03(\tR\x05sites2\xa0\x04\n" +
+	"\x12StorageMaintenance\x12A\n" +
+	"\x10ListStoreOutages\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.StoreOutages\x12@\n" +
 	"\x0fGetStorageSites\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.StorageSites\x12K\n" +
 	"\x0eCheckManifests\x12\x12.fedstore.v1.Empty\x1a#.fedstore.v1.CheckManifestsProgress0\x01\x12@\n" +
 	"\n" +
@@ -418,7 +466,7 @@ func file_fedstore_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_maintenance_proto_rawDescData
 }
 
-var file_fedstore_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fedstore_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fedstore_v1_maintenance_proto_goTypes = []any{
 	(*StorageSites)(nil),            // 0: fedstore.v1.StorageSites
 	(*CheckManifestsProgress)(nil),  // 1: fedstore.v1.CheckManifestsProgress
@@ -426,33 +474,36 @@ var file_fedstore_v1_maintenance_proto_goTypes = []any{
 	(*UpdateCopiesProgress)(nil),    // 3: fedstore.v1.UpdateCopiesProgress
 	(*DeclareStoreLostRequest)(nil), // 4: fedstore.v1.DeclareStoreLostRequest
 	(*ApproveReleaseRequest)(nil),   // 5: fedstore.v1.ApproveReleaseRequest
-	(*StorageSite)(nil),             // 6: fedstore.v1.StorageSite
-	(CopyAction)(0),                 // 7: fedstore.v1.CopyAction
-	(*FileFailure)(nil),             // 8: fedstore.v1.FileFailure
-	(*Position)(nil),                // 9: fedstore.v1.Position
-	(*Empty)(nil),                   // 10: fedstore.v1.Empty
-	(*ChangeDiskCommand)(nil),       // 11: fedstore.v1.ChangeDiskCommand
-	(*RestoreRelease)(nil),          // 12: fedstore.v1.RestoreRelease
+	(*StoreOutages)(nil),            // 6: fedstore.v1.StoreOutages
+	(*StorageSite)(nil),             // 7: fedstore.v1.StorageSite
+	(CopyAction)(0),                 // 8: fedstore.v1.CopyAction
+	(*FileFailure)(nil),             // 9: fedstore.v1.FileFailure
+	(*Position)(nil),                // 10: fedstore.v1.Position
+	(*Empty)(nil),                   // 11: fedstore.v1.Empty
+	(*ChangeDiskCommand)(nil),       // 12: fedstore.v1.ChangeDiskCommand
+	(*RestoreRelease)(nil),          // 13: fedstore.v1.RestoreRelease
 }
 var file_fedstore_v1_maintenance_proto_depIdxs = []int32{
-	6,  // 0: fedstore.v1.StorageSites.sites:type_name -> fedstore.v1.StorageSite
-	7,  // 1: fedstore.v1.UpdateCopiesRequest.action:type_name -> fedstore.v1.CopyAction
-	8,  // 2: fedstore.v1.UpdateCopiesProgress.failures:type_name -> fedstore.v1.FileFailure
-	9,  // 3: fedstore.v1.UpdateCopiesProgress.position:type_name -> fedstore.v1.Position
-	10, // 4: fedstore.v1.StorageMaintenance.GetStorageSites:input_type -> fedstore.v1.Empty
-	10, // 5: fedstore.v1.StorageMaintenance.CheckManifests:input_type -> fedstore.v1.Empty
-	11, // 6: fedstore.v1.StorageMaintenance.ChangeDisk:input_type -> fedstore.v1.ChangeDiskCommand
-	4,  // 7: fedstore.v1.StorageMaintenance.DeclareStoreLost:input_type -> fedstore.v1.DeclareStoreLostRequest
-	5,  // 8: fedstore.v1.StorageMaintenance.ApproveRelease:input_type -> fedstore.v1.ApproveReleaseRequest
-	2,  // 9: fedstore.v1.StorageMaintenance.UpdateCopies:input_type -> fedstore.v1.UpdateCopiesRequest
-	0,  // 10: fedstore.v1.StorageMaintenance.GetStorageSites:output_type -> fedstore.v1.StorageSites
-	1,  // 11: fedstore.v1.StorageMaintenance.CheckManifests:output_type -> fedstore.v1.CheckManifestsProgress
-	10, // 12: fedstore.v1.StorageMaintenance.ChangeDisk:output_type -> fedstore.v1.Empty
-	10, // 13: fedstore.v1.StorageMaintenance.DeclareStoreLost:output_type -> fedstore.v1.Empty
-	12, // 14: fedstore.v1.StorageMaintenance.ApproveRelease:output_type -> fedstore.v1.RestoreRelease
-	3,  // 15: fedstore.v1.StorageMaintenance.UpdateCopies:output_type -> fedstore.v1.UpdateCopiesProgress
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
+	7,  // 0: fedstore.v1.StorageSites.sites:type_name -> fedstore.v1.StorageSite
+	8,  // 1: fedstore.v1.UpdateCopiesRequest.action:type_name -> fedstore.v1.CopyAction
+	9,  // 2: fedstore.v1.UpdateCopiesProgress.failures:type_name -> fedstore.v1.FileFailure
+	10, // 3: fedstore.v1.UpdateCopiesProgress.position:type_name -> fedstore.v1.Position
+	11, // 4: fedstore.v1.StorageMaintenance.ListStoreOutages:input_type -> fedstore.v1.Empty
+	11, // 5: fedstore.v1.StorageMaintenance.GetStorageSites:input_type -> fedstore.v1.Empty
+	11, // 6: fedstore.v1.StorageMaintenance.CheckManifests:input_type -> fedstore.v1.Empty
+	12, // 7: fedstore.v1.StorageMaintenance.ChangeDisk:input_type -> fedstore.v1.ChangeDiskCommand
+	4,  // 8: fedstore.v1.StorageMaintenance.DeclareStoreLost:input_type -> fedstore.v1.DeclareStoreLostRequest
+	5,  // 9: fedstore.v1.StorageMaintenance.ApproveRelease:input_type -> fedstore.v1.ApproveReleaseRequest
+	2,  // 10: fedstore.v1.StorageMaintenance.UpdateCopies:input_type -> fedstore.v1.UpdateCopiesRequest
+	6,  // 11: fedstore.v1.StorageMaintenance.ListStoreOutages:output_type -> fedstore.v1.StoreOutages
+	0,  // 12: fedstore.v1.StorageMaintenance.GetStorageSites:output_type -> fedstore.v1.StorageSites
+	1,  // 13: fedstore.v1.StorageMaintenance.CheckManifests:output_type -> fedstore.v1.CheckManifestsProgress
+	11, // 14: fedstore.v1.StorageMaintenance.ChangeDisk:output_type -> fedstore.v1.Empty
+	11, // 15: fedstore.v1.StorageMaintenance.DeclareStoreLost:output_type -> fedstore.v1.Empty
+	13, // 16: fedstore.v1.StorageMaintenance.ApproveRelease:output_type -> fedstore.v1.RestoreRelease
+	3,  // 17: fedstore.v1.StorageMaintenance.UpdateCopies:output_type -> fedstore.v1.UpdateCopiesProgress
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -472,7 +523,7 @@ func file_fedstore_v1_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_maintenance_proto_rawDesc), len(file_fedstore_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,6 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	StorageMaintenance_ListStoreOutages_FullMethodName = "/fedstore.v1.StorageMaintenance/ListStoreOutages"
 	StorageMaintenance_GetStorageSites_FullMethodName  = "/fedstore.v1.StorageMaintenance/GetStorageSites"
 	StorageMaintenance_CheckManifests_FullMethodName   = "/fedstore.v1.StorageMaintenance/CheckManifests"
 	StorageMaintenance_ChangeDisk_FullMethodName       = "/fedstore.v1.StorageMaintenance/ChangeDisk"
@@ -33,6 +34,8 @@ const (
 //
 // StorageMaintenance is served by every core.
 type StorageMaintenanceClient interface {
+	// For every role, from the local replica.
+	ListStoreOutages(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreOutages, error)
 	// For administrators; both are linearizable.
 	GetStorageSites(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StorageSites, error)
 	CheckManifests(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CheckManifestsProgress], error)
@@ -52,6 +55,16 @@ type storageMaintenanceClient struct {
 
 func NewStorageMaintenanceClient(cc grpc.ClientConnInterface) StorageMaintenanceClient {
 	return &storageMaintenanceClient{cc}
+}
+
+func (c *storageMaintenanceClient) ListStoreOutages(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreOutages, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoreOutages)
+	err := c.cc.Invoke(ctx, StorageMaintenance_ListStoreOutages_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *storageMaintenanceClient) GetStorageSites(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StorageSites, error) {
@@ -138,6 +151,8 @@ type StorageMaintenance_UpdateCopiesClient = grpc.ServerStreamingClient[UpdateCo
 //
 // StorageMaintenance is served by every core.
 type StorageMaintenanceServer interface {
+	// For every role, from the local replica.
+	ListStoreOutages(context.Context, *Empty) (*StoreOutages, error)
 	// For administrators; both are linearizable.
 	GetStorageSites(context.Context, *Empty) (*StorageSites, error)
 	CheckManifests(*Empty, grpc.ServerStreamingServer[CheckManifestsProgress]) error
@@ -159,6 +174,9 @@ type StorageMaintenanceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedStorageMaintenanceServer struct{}
 
+func (UnimplementedStorageMaintenanceServer) ListStoreOutages(context.Context, *Empty) (*StoreOutages, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListStoreOutages not implemented")
+}
 func (UnimplementedStorageMaintenanceServer) GetStorageSites(context.Context, *Empty) (*StorageSites, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStorageSites not implemented")
 }
@@ -196,6 +214,24 @@ func RegisterStorageMaintenanceServer(s grpc.ServiceRegistrar, srv StorageMainte
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&StorageMaintenance_ServiceDesc, srv)
+}
+
+func _StorageMaintenance_ListStoreOutages_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StorageMaintenanceServer).ListStoreOutages(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StorageMaintenance_ListStoreOutages_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StorageMaintenanceServer).ListStoreOutages(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _StorageMaintenance_GetStorageSites_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -299,6 +335,10 @@ var StorageMaintenance_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "fedstore.v1.StorageMaintenance",
 	HandlerType: (*StorageMaintenanceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ListStoreOutages",
+			Handler:    _StorageMaintenance_ListStoreOutages_Handler,
+		},
 		{
 			MethodName: "GetStorageSites",
 			Handler:    _StorageMaintenance_GetStorageSites_Handler,

@@ -39,12 +39,23 @@ func DescribeUnconfirmed(stripeCount uint64) string {
 		"see 'fedstore disk list'", stripeCount)
 }
 
-// EstimateRepairEnd returns "" while nothing remains or nothing moves.
+// The first groups of a repair may be tiny, and their rate then reflects only latency. So a rate of less than
+// minRateWindow predicts at most maxExtrapolationFactor times its own period.
+const (
+	minRateWindow          = 20 * time.Second
+	maxExtrapolationFactor = 60
+)
+
+// EstimateRepairEnd returns "" while nothing remains, nothing moves, or the rate is not yet reliable.
 func EstimateRepairEnd(repair *pb.RepairStatus) string {
 	if repair.GetRemainingBytes() == 0 || repair.GetBytesPerSecond() == 0 {
 		return ""
 	}
-	return time.Unix(time.Now().Unix()+int64(repair.RemainingBytes/repair.BytesPerSecond)+1, 0).UTC().Format(time.RFC3339)
+	remainingSeconds, window := int64(repair.RemainingBytes/repair.BytesPerSecond), time.Duration(repair.RateWindowNs)
+	if window > 0 && window < minRateWindow && float64(remainingSeconds) > maxExtrapolationFactor*window.Seconds() {
+		return ""
+	}
+	return time.Unix(time.Now().Unix()+remainingSeconds+1, 0).UTC().Format(time.RFC3339)
 }
 
 // DescribeRepair says what repair does or waits for. It returns "" only if no stripe needs it.

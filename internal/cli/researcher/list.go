@@ -29,6 +29,7 @@ type entryJSON struct {
 	Hash        string           `json:"hash"`
 	Durable     bool             `json:"durable"`
 	CopyLost    bool             `json:"copy_lost,omitempty"`
+	CopyOffline bool             `json:"copy_offline,omitempty"`
 	Missing     bool             `json:"missing,omitempty"`
 	Withdrawn   bool             `json:"withdrawn,omitempty"`
 	State       string           `json:"state"`
@@ -45,7 +46,7 @@ func toEntryJSON(entry client.Entry) entryJSON {
 	converted := entryJSON{
 		Path: entry.Path, PathHex: getPathHex(entry.Path), Type: entry.Type, Size: entry.Size, Hash: entry.Hash,
 		Durable: entry.Durable, State: "current", Mtime: command.FormatTime(entry.ModificationTime), Region: entry.Region,
-		CopyLost: entry.CopyLost, Missing: entry.Missing, Withdrawn: entry.Withdrawn,
+		CopyLost: entry.CopyLost, CopyOffline: entry.CopyOffline, Missing: entry.Missing, Withdrawn: entry.Withdrawn,
 		ProtectedAt: command.FormatTime(entry.ProtectTime), RetainUntil: command.FormatTime(entry.RetainUntil), DeleteAfter: command.FormatTime(entry.DeleteAfter),
 	}
 	if entry.Superseded {
@@ -71,7 +72,9 @@ func formatLongEntry(entry client.Entry) string {
 	if !entry.ModificationTime.IsZero() {
 		mode, modificationTime = entry.Mode.String()[1:], entry.ModificationTime.Format("2006-01-02 15:04")
 	}
-	if entry.Durable {
+	if entry.Durable && entry.CopyOffline {
+		flags[0] = 'U'
+	} else if entry.Durable {
 		flags[0] = 'D'
 	} else if entry.CopyLost {
 		flags[0] = 'L'
@@ -284,6 +287,9 @@ func formatDurability(value entryJSON) string {
 	}
 	if value.CopyLost {
 		return "false: its copy is lost"
+	}
+	if value.Durable && value.CopyOffline {
+		return "true, but unreadable until more of its sites or stores return"
 	}
 	return fmt.Sprint(value.Durable)
 }

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"math"
@@ -25,6 +27,11 @@ func (r *request) resolveFetch(ctx context.Context, message *pb.ResolveFetchRequ
 	listing.version, listing.snapshotID = message.Version, message.SnapshotId
 	isAudited, lowestKeyID := false, uint64(math.MaxUint64)
 	return r.scanPages(ctx, message.Name, &pb.Consistency{Linearizable: true}, listing, func(resolved *resolution, _ []raftgroup.ID, result *page) error {
+		if message.RequiresRegularFile && len(result.entries) > 0 && !isRegularFileAt(result.entries[0], message.Path) {
+			first := &pb.Entry{Path: result.entries[0].Path, File: result.entries[0].File, Failure: result.entries[0].Failure}
+			return cmp.Or(send(&pb.FetchPage{Version: listing.version, Entries: []*pb.Entry{first}}),
+				error(errcode.New(errcode.Invalid, "%q in %q is not a regular file", message.Path, message.Name)))
+		}
 		if !isAudited {
 			if err := r.recordRead(resolved, &pb.AuditRecord{Action: "fetch", Paths: getFetchedPaths(resolved, message)}); err != nil {
 				return err
@@ -160,4 +167,8 @@ func (s *server) addStripes(page *pb.FetchPage) error {
 func trimStripe(stripe *pb.Stripe) *pb.Stripe {
 	stripe.SessionId, stripe.RetiredGroups, stripe.PendingGroups = 0, nil, nil
 	return stripe
+}
+
+func isRegularFileAt(entry *pb.Entry, path []byte) bool {
+	return bytes.Equal(entry.Path, path) && entry.File.GetType() == pb.EntryType_ENTRY_TYPE_FILE
 }

@@ -148,6 +148,7 @@ func (s *service) getRepairStatus(state snapshot) (*pb.RepairStatus, error) {
 	status := &pb.RepairStatus{
 		RemainingBytes:     repair.CountRemainingBytes(state.table, header, s.replica.GetUnixNanos()),
 		RepairedGroupCount: header.RepairedGroupCount, RepairedBytes: header.RepairedBytes, BytesPerSecond: s.repairRate.getBytesPerSecond(),
+		RateWindowNs: int64(s.repairRate.getWindow()),
 	}
 	for _, site := range state.table.Sites {
 		for _, store := range site.Stores {
@@ -218,4 +219,14 @@ func getSiteStatus(site *pb.StorageSite) *pb.SiteStatus {
 		}
 	}
 	return status
+}
+
+// getWindow returns the period that getBytesPerSecond covers.
+func (m *rateMeter) getWindow() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.samples) == 0 {
+		return controlInterval
+	}
+	return max(m.samples[len(m.samples)-1].time.Sub(m.samples[0].time), controlInterval)
 }

@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -38,6 +39,8 @@ type siteRow struct {
 	PledgedBytes         uint64
 	// Maintenance describes the booked or current window, if any.
 	Maintenance string
+	// HasStoreOutage is set if the site is up, but one of its stores is down.
+	HasStoreOutage bool
 
 	// The rest is for administrators.
 	Storage                   *pb.SiteStatus
@@ -82,8 +85,15 @@ func (c *Console) showSites(response http.ResponseWriter, request *http.Request,
 	} else if user.Disabled {
 		return errcode.New(errcode.Denied, "user %s is disabled", subject.GetAddress())
 	}
-	for _, row := range view.Sites {
-		if row.State == membership.FormatState(pb.SiteState_SITE_STATE_UP) {
+	ctx, cancel := context.WithTimeout(request.Context(), reportTimeout)
+	defer cancel()
+	// Without an answer, the page has a notice, or the core is of 6960906.
+	outages, _ := pb.NewStorageMaintenanceClient(viewer.Profile.Core).ListStoreOutages(ctx, &pb.Empty{})
+	for i, row := range view.Sites {
+		if row.State != membership.FormatState(pb.SiteState_SITE_STATE_UP) {
+			continue
+		}
+		if view.Sites[i].HasStoreOutage = slices.Contains(outages.GetSites(), row.Name); !view.Sites[i].HasStoreOutage {
 			view.UpCount++
 		}
 	}

@@ -1,0 +1,24 @@
+package durabilityservice
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// ListStoreOutages implements pb.StorageMaintenanceServer.
+func (s *service) ListStoreOutages(context.Context, *pb.Empty) (*pb.StoreOutages, error) {
+	table, err := s.loadSiteTable()
+	if err != nil {
+		return nil, err
+	}
+	outages := &pb.StoreOutages{}
+	for _, site := range table.Sites {
+		if slices.ContainsFunc(site.Stores, func(store *pb.StorageStore) bool { return store.Down && !placement.IsStoreLost(store) }) {
+			outages.Sites = append(outages.Sites, site.Name)
+		}
+	}
+	return outages, nil
+}
