@@ -15,7 +15,7 @@ import (
 // maxExaminedCopyCount bounds the copies of one collection that a repair pass reads for RestoredRegions.
 const maxExaminedCopyCount = 1 << 17
 
-// restoredRules are the carried-over rules of one collection.
+// restoredRules are the pending rules of one collection.
 type restoredRules struct {
 	regionByPath map[string]string
 	// regionsByStripe binds the stripes that the copies beneath a rule use, since their items may name other paths.
@@ -38,8 +38,7 @@ func (r *restoredRules) addStripe(stripeID uint64, region string) {
 	r.regionsByStripe[stripeID] = appendRegions(r.regionsByStripe[stripeID], region)
 }
 
-// RestoredRegions finds the region rules that a restore has carried over, and that bind the items of a wider stripe
-// from its backup.
+// RestoredRegions finds the pending region rules that bind the items of a wider stripe from before a restore.
 type RestoredRegions struct {
 	reader            kv.Reader
 	table             *SiteTable
@@ -83,11 +82,11 @@ func (r *RestoredRegions) loadRules(collectionID uint64) (*restoredRules, error)
 	prefix := encodeRuleKey(collectionID, nil)
 	err := kv.ScanPrefix(r.reader, prefix, func(key, value []byte) error {
 		rule := &pb.RegionRule{}
-		// A rule that a restore has carried over is pending again, or has a further narrowing pending.
-		if err := proto.Unmarshal(value, rule); err != nil || rule.Region == "" || rule.PendingRegion == "" {
+		// A narrowing that an agent has repeated after a restore stays pending until its owner repeats it.
+		if err := proto.Unmarshal(value, rule); err != nil || rule.PendingRegion == "" {
 			return err
 		}
-		rules.regionByPath[string(key[len(prefix):])] = rule.Region
+		rules.regionByPath[string(key[len(prefix):])] = cmp.Or(rule.Region, rule.PendingRegion)
 		return nil
 	})
 	if err == nil {

@@ -15,7 +15,8 @@ import (
 
 func TestRepairKeepsToARegionThatIsRepeatedAfterARestore(t *testing.T) {
 	const narrowSiteCount = 4
-	for _, isRepeated := range []bool{false, true} {
+	const beginStep, confirmStep = pb.NarrowingStep_NARROWING_STEP_BEGIN, pb.NarrowingStep_NARROWING_STEP_CONFIRM
+	for _, steps := range [][]pb.NarrowingStep{nil, {beginStep}, {beginStep, confirmStep, beginStep}} {
 		f := newTimedFixture(t, version.V3, slices.Repeat([]int{4}, 9)...)
 		f.addNarrowRegion(narrowSiteCount)
 		require.Equal(t, 1, f.saveStripes(durabilitytest.Region, 1))
@@ -23,8 +24,7 @@ func TestRepairKeepsToARegionThatIsRepeatedAfterARestore(t *testing.T) {
 		f.entry.Index += 100
 		entry := kv.LogEntry{Index: f.entry.Index, TimeNanos: int64(f.now), Version: version.V3}
 		require.NoError(t, durability.PrepareRestore(f.state, entry, backupIndex))
-		const beginStep, confirmStep = pb.NarrowingStep_NARROWING_STEP_BEGIN, pb.NarrowingStep_NARROWING_STEP_CONFIRM
-		for _, step := range map[bool][]pb.NarrowingStep{true: {beginStep, confirmStep, beginStep}}[isRepeated] {
+		for _, step := range steps {
 			_, err := f.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_NarrowRegion{NarrowRegion: &pb.NarrowRegionCommand{
 				CollectionId: 1, Step: step, Paths: [][]byte{nil}, Region: durabilitytest.NarrowRegion, LastStripeId: entry.Index,
 			}}})
@@ -37,7 +37,7 @@ func TestRepairKeepsToARegionThatIsRepeatedAfterARestore(t *testing.T) {
 		lostSite := f.getGroup(0).Site
 		f.setHolderState(f.getGroup(0), lost)
 		f.runRepairs(3)
-		require.Equal(t, isRepeated, f.getGroup(0).Site == lostSite)
+		require.Equal(t, len(steps) > 0, f.getGroup(0).Site == lostSite)
 	}
 }
 
