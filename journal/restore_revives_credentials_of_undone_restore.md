@@ -18,10 +18,13 @@ federation of three cores of cbb6760 and two of this release reported no mismatc
 
 **A wrong guess.** The site's gateway is no sure witness: in one run it had never cached the undone directory.
 
-**Still open.** If no node that followed the undone restore answers, the chance of 1 in 1,000 remains. Two restores
-that know nothing of each other can only draw at random, from a range that exact JSON numbers bound.
+**What remained.** If no node that followed the undone restore answered, the chance of 1 in 1,000 stayed. Two restores
+that know nothing of each other can only draw indexes at random, from a range that exact JSON numbers bound.
 
-**Tests.** `TestLaterRestoreKeepsUndoneGenerationsCleared`, `TestSiteReturnsFromAMistakenRestore`,
-`TestRestoreOfAnyVersionSkipsTheGenerationsOfAnUndoneRestore`,
-`test/reproductions/access/restore_revives_credentials_of_undone_restore.py`, and
-`TestRestoreThatIsUnawareOfAnUndoneOneMayReuseItsIndexes`, an expected failure.
+**Final fix.** From version 4 on, each restore draws a 128-bit ID, which credentials carry beside their generation. The
+directory lists the ancestors with their restored indexes, so validity no longer depends on the distance of two indexes.
+Credentials of an undone restore are now refused outright, instead of counting as generation 0. The index rule remains for
+credentials without an ID: those of restores before version 4, and readers as an agent of 6960906 names them.
+
+**Tests.** `TestCredentialsAreValidOnlyInTheRestoredPartOfTheirHistory`, `TestCredentialsEndWithTheirPartOfTheHistory` and
+`TestLaterRestoreKeepsUndoneGenerationsCleared`.
