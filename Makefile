@@ -16,7 +16,7 @@ PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
 export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
 export PATH := $(PATH):$(PYTHON_ENVIRONMENT)/bin
 
-.PHONY: build chaos chaos-extended chaos-scenarios dist generate help planted power-loss python race reproductions skew test test-short verify
+.PHONY: build chaos chaos-extended chaos-scenarios dist generate help model planted power-loss python race reproductions skew test test-short verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -89,6 +89,9 @@ chaos-scenarios: ## Run the fault campaign's scenarios: opposite commands on sta
 	set -e; for scenario in opposite-commands departures; do \
 		bin/chaos -scenario $$scenario -seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results/$$scenario; \
 	done
+
+model: ## Run the whole-system test of docs/model-test.md, such as: make model SEEDS=100-199
+	FEDSTORE_MODEL_SEEDS=$(SEEDS) go test -count=1 -timeout 0 -run TestSeededPlans ./test/system
 
 planted: ## Show that the checkers catch each bug in test/planted, or those named in BUGS
 	test/planted/run $(BUGS)

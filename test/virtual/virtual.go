@@ -34,7 +34,7 @@ func Run(t *testing.T, topology sim.Topology, test func(*testing.T, *simtest.Fed
 func runBubble(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	if os.Getenv(childVariable) != t.Name() {
-		simtest.AcquireSlot(t)
+		simtest.AcquireSlots(t, 1) // A federation in virtual time uses about one core.
 		runChild(t)
 		return
 	}

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -67,7 +67,7 @@ func (s *server) raiseMinLogIndex(logIndex uint64) {
 func (s *server) getView(ctx context.Context, stripeID, minLogIndex uint64) (*stripeView, error) {
 	view, err := s.requestView(ctx, &pb.GetStripeRequest{StripeId: stripeID, MinLogIndex: minLogIndex})
 	if err == nil {
-		view.getAgreed = sync.OnceValues(func() (*stripeView, error) { return s.getAgreedView(ctx, stripeID) })
+		view.getAgreed = once.NewValues(func() (*stripeView, error) { return s.getAgreedView(ctx, stripeID) })
 	}
 	return view, err
 }

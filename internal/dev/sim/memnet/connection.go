@@ -1,11 +1,13 @@
 package memnet
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -140,6 +142,9 @@ func (e *endpoint) Write(data []byte) (int, error) {
 	}
 	e.network.mutex.Lock()
 	defer e.network.mutex.Unlock()
+	if e == e.client && slices.Contains(e.network.conditions.UnrelayedSites, e.host.Site) && wan.IsCoreTunnel(bufio.NewReader(bytes.NewReader(data))) {
+		e.isSevered = true
+	}
 	for {
 		if err := e.checkUsable("write", e.writeDeadline); err != nil || len(data) == 0 {
 			return 0, err

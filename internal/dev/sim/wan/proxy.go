@@ -64,7 +64,7 @@ func (n *Network) serveTunnel(ctx context.Context, source *endpoint, client *net
 	if _, err := io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n"); err != nil {
 		return
 	}
-	if slices.Contains(current.UnrelayedSites, source.name) && isCoreTunnel(reader) {
+	if slices.Contains(current.UnrelayedSites, source.name) && IsCoreTunnel(reader) {
 		return
 	}
 	_ = client.SetReadBuffer(receiveBufferSize)

@@ -8,9 +8,9 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
-// isCoreTunnel reports whether the TLS ClientHello that reader starts with asks a core to relay a connection.
+// IsCoreTunnel reports whether the TLS ClientHello that reader starts with asks a core to relay a connection.
 // The list of protocols is not encrypted.
-func isCoreTunnel(reader *bufio.Reader) bool {
+func IsCoreTunnel(reader *bufio.Reader) bool {
 	const recordHeaderSize, handshakeRecordType = 5, 22
 	header, err := reader.Peek(recordHeaderSize)
 	if err != nil || header[0] != handshakeRecordType {

@@ -1,0 +1,73 @@
+package system
+
+import "slices"
+
+func init() {
+	registerAction("grant", 5, func(w *world) *operation {
+		project := w.chooseProject()
+		grantee, role := chooseOne(w, users[2:]...), "reader"
+		if w.drawChance(50) {
+			grantee, role = getOtherOwner(w.getOwner(project)), chooseOne(w, "manager", "manager", "reader")
+		}
+		return w.newGrant(w.chooseActor(project), project, grantee, role)
+	}, "grant")
+	registerAction("revoke", 3, func(w *world) *operation {
+		grant := chooseOne(w, w.state.listFacts(kindGrant)...)
+		if grant.path == "" {
+			return nil
+		}
+		return w.newRevoke(w.chooseActor(grant.name), grant.name, grant.path)
+	}, "revoke")
+}
+
+// getOwner returns one of owners also if the owner of name is unknown.
+func (w *world) getOwner(name string) string {
+	return owners[max(0, slices.Index(owners, w.state[newFact(kindOwner, name)]))]
+}
+
+func getOtherOwner(owner string) string { return owners[(slices.Index(owners, owner)+1)%len(owners)] }
+
+// chooseActor returns the owner of name, and sometimes a user who may lack the right.
+func (w *world) chooseActor(name string) string {
+	if w.drawChance(8) {
+		return getOtherOwner(w.getOwner(name))
+	}
+	return w.getOwner(name)
+}
+
+func (s state) requireActive(user string) verdict {
+	return max(s.requireValue(newFact(kindDisabled, user), ""), s.requireValue(newFact(kindRevoked, user), ""),
+		s.requireValue(newFact(kindExpelled, getSite(user)), ""))
+}
+
+func (s state) requireOwner(user, name string) verdict {
+	return max(s.requireActive(user), s.requireValue(newFact(kindOwner, name), user))
+}
+
+// requireRole accepts the owner too.
+func (s state) requireRole(user, name string, roles ...string) verdict {
+	return min(s.requireOwner(user, name), max(s.requireActive(user), s.requireValue(newPathFact(kindGrant, name, user), roles...)))
+}
+
+func (w *world) newGrant(user, project, grantee, role string) *operation {
+	o := w.newUserOperation(user, []string{project}, "grant", project, grantee, "--role", role)
+	o.apply = func(s state) verdict {
+		result := max(s.requireRole(user, project, "manager"), min(mayFail, s.requireActive(grantee)), mayFailIf(user == grantee))
+		s[newPathFact(kindGrant, project, grantee)] = role
+		return result
+	}
+	o.buildOpposite = func() *operation { return w.newRevoke(user, project, grantee) }
+	return o
+}
+
+func (w *world) newRevoke(user, project, grantee string) *operation {
+	o := w.newUserOperation(user, []string{project}, "revoke", project, grantee)
+	o.apply = func(s state) verdict {
+		grant := newPathFact(kindGrant, project, grantee)
+		result := max(s.requireRole(user, project, "manager"), mayFailIf(user == grantee || s[grant] == "" || s[grant] == unknown))
+		delete(s, grant)
+		return result
+	}
+	o.buildOpposite = func() *operation { return w.newGrant(user, project, grantee, "reader") }
+	return o
+}

@@ -1,0 +1,303 @@
+package system
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"strings"
+)
+
+// kindRule has, with the name and path of kindItem, what the last addition or removal at or above it has left.
+const kindRule = "rule"
+
+// kindFollowed has, likewise, the text of a link whose targets --links content has pinned.
+const kindFollowed = "followed"
+
+const (
+	ruleMirror = "mirror"
+	ruleName   = "name"
+	rulePinned = "pinned"
+	// ruleRemoved is followed by the operand of the removal.
+	ruleRemoved = "removed:"
+)
+
+var projects = []string{"paper", "thesis", "poster", "report"}
+
+func init() {
+	registerAction("project create", 1, func(w *world) *operation {
+		return w.newProjectCreate(chooseOne(w, owners...), chooseOne(w, projects[2:]...))
+	}, "project create")
+	registerAction("project add", 12, buildProjectAdd, "project add")
+	registerAction("project update", 6, func(w *world) *operation {
+		project := w.chooseProject()
+		user := w.chooseContributor(project)
+		w.editTreeRandomly(w.chooseCollectionOf(user))
+		return w.newProjectUpdate(user, project, chooseOne(w, "content", "content", "keep"))
+	}, "project update")
+	registerAction("project remove", 7, func(w *world) *operation {
+		item := chooseOne(w, w.state.listFacts(kindItem)...)
+		if item.path == "" {
+			return nil
+		}
+		version := w.state.getItemVersion(item)
+		subtree := chooseOne(w, version.path, version.path, chooseOne(w, linkPaths...), strings.Split(version.path, "/")[0])
+		return w.newProjectRemove(item.name, version.collection, subtree)
+	}, "project remove")
+}
+
+func (w *world) listProjects() []string {
+	return slices.DeleteFunc(slices.Clone(projects), func(project string) bool { return w.state[newFact(kindOwner, project)] == "" })
+}
+
+// chooseProject prefers a project that is not frozen.
+func (w *world) chooseProject() (project string) {
+	for range 3 {
+		if project = chooseOne(w, w.listProjects()...); w.state[newFact(kindFrozen, project)] == "" {
+			break
+		}
+	}
+	return project
+}
+
+// chooseContributor returns a manager of project, or the result of chooseActor.
+func (w *world) chooseContributor(project string) string {
+	if other := getOtherOwner(w.getOwner(project)); w.drawChance(40) && w.state[newPathFact(kindGrant, project, other)] == "manager" {
+		return other
+	}
+	return w.chooseActor(project)
+}
+
+// itemSet is the part of PROJECT or PROJECT@TAG that is from one collection.
+type itemSet struct {
+	state               state
+	version, collection string
+}
+
+func (i itemSet) getValue(kind, leaf string) string {
+	return i.state[newPathFact(kind, i.version, i.collection+"/"+leaf)]
+}
+
+func (i itemSet) setValue(kind, leaf, value string) {
+	i.state.setValue(newPathFact(kind, i.version, i.collection+"/"+leaf), value)
+}
+
+func (i itemSet) getTree() tree {
+	items := tree{}
+	for _, leaf := range leafPaths {
+		if content := i.getValue(kindItem, leaf); content != "" {
+			items[leaf] = content
+		}
+	}
+	return items
+}
+
+func (i itemSet) listLeavesWithRule(rules ...string) []string {
+	return slices.DeleteFunc(slices.Clone(leafPaths), func(leaf string) bool { return !slices.Contains(rules, i.getValue(kindRule, leaf)) })
+}
+
+// forgetLeaves makes the items and rules of leaves unknown.
+func (i itemSet) forgetLeaves(leaves ...string) {
+	for _, leaf := range leaves {
+		i.setValue(kindItem, leaf, unknown)
+		i.setValue(kindRule, leaf, unknown)
+	}
+}
+
+// pinTargets applies --links content. The targets of requiredLinks must be pinned, and those of optionalLinks may be.
+func (i itemSet) pinTargets(files tree, requiredLinks, optionalLinks []string) {
+	var required []string
+	changeable := i.listLeavesWithRule("", ruleMirror, ruleName)
+	for _, link := range files.listResolvedLinks(requiredLinks) {
+		closure := files.findClosure([]string{link})
+		if !slices.ContainsFunc(closure, func(leaf string) bool { return !slices.Contains(changeable, leaf) }) {
+			required = append(required, closure...)
+			i.setValue(kindFollowed, link, files[link])
+		}
+	}
+	// A chain may continue with a pinned text.
+	links := slices.Concat(requiredLinks, optionalLinks)
+	for range 2 {
+		links = slices.Concat(links, files.findClosure(links), i.getTree().findClosure(links))
+	}
+	for _, leaf := range slices.Concat(files.findClosure(links), i.getTree().findClosure(links)) {
+		item, rule := i.getValue(kindItem, leaf), i.getValue(kindRule, leaf)
+		if item == files[leaf] || rule == rulePinned && item != "" {
+			continue
+		}
+		if item == "" && rule != "" && !strings.HasPrefix(rule, ruleRemoved) {
+			i.setValue(kindRule, leaf, unknown)
+		}
+		if i.setValue(kindItem, leaf, unknown); slices.Contains(required, leaf) && files[leaf] != "" {
+			i.setValue(kindItem, leaf, files[leaf])
+		}
+	}
+}
+
+// releaseTargets allows each item to leave that no added link certainly needs. checkLinkTargets requires that it does.
+func (i itemSet) releaseTargets() {
+	items, named := i.getTree(), i.listLeavesWithRule(ruleMirror, ruleName, rulePinned)
+	var followed []string
+	for _, link := range linkPaths {
+		if i.getValue(kindFollowed, link) == items[link] && slices.Contains(named, link) {
+			followed = append(followed, link)
+		} else {
+			i.setValue(kindFollowed, link, "")
+		}
+	}
+	needed := slices.Concat(named, items.findClosure(items.listResolvedLinks(followed)))
+	for leaf := range items {
+		if !slices.Contains(needed, leaf) {
+			i.setValue(kindItem, leaf, unknown)
+		}
+	}
+}
+
+func (w *world) newProjectCreate(user, project string) *operation {
+	o := w.newUserOperation(user, []string{project}, "project", "create", project)
+	o.apply = func(s state) verdict {
+		owner := newFact(kindOwner, project)
+		result := max(s.requireActive(user), s.requireValue(owner, "", user), mayFailIf(s[owner] == user))
+		s[owner] = user
+		return result
+	}
+	return o
+}
+
+func buildProjectAdd(w *world) *operation {
+	project := w.chooseProject()
+	user := w.chooseContributor(project)
+	collection := w.chooseCollectionOf(user)
+	w.editTreeRandomly(collection)
+	if w.drawChance(15) {
+		return w.newProjectAdd(user, project, collection, w.choosePath(), "keep", chooseOne(w, w.state.listSnapshots(collection)...))
+	}
+	return w.newProjectAdd(user, project, collection, w.choosePath(), chooseOne(w, "content", "content", "content", "keep", ""), "")
+}
+
+// newProjectAdd omits --links or --snapshot if linkMode or snapshotID is empty.
+func (w *world) newProjectAdd(user, project, collection, subtree, linkMode, snapshotID string) *operation {
+	o := w.newUserOperation(user, []string{project, collection}, "project", "add", project, collection+":"+subtree)
+	rule := ruleMirror
+	if linkMode != "" {
+		o.arguments = append(o.arguments, "--links", linkMode)
+	}
+	if snapshotID != "" {
+		rule, o.arguments = rulePinned, append(o.arguments, "--snapshot", snapshotID)
+	} else if slices.Contains(leafPaths, subtree) {
+		rule = ruleName
+	}
+	o.apply = func(s state) verdict {
+		items, files, leaves := itemSet{s, project, collection}, w.getIndexedTree(s, collection), listLeaves(subtree)
+		result := max(s.requireRole(user, project, "manager"), s.requireOwner(user, collection), s.requireValue(newFact(kindFrozen, project), ""))
+		if snapshotID != "" {
+			files = s.getSnapshotTree(collection, snapshotID)
+		}
+		if !s.isScanned(collection) || !slices.ContainsFunc(leaves, func(leaf string) bool { return files[leaf] != "" && files[leaf] != unknown }) {
+			// The versions are those of an earlier scan or snapshot.
+			items.forgetLeaves(leaves...)
+			for _, leaf := range leafPaths {
+				items.setValue(kindItem, leaf, unknown)
+			}
+			return max(result, mayFail)
+		}
+		added := items.addLeaves(files, subtree, rule)
+		if linkMode == "content" {
+			isRemovedOrPinned := func(leaf string) bool {
+				return !slices.Contains(items.listLeavesWithRule("", ruleMirror, ruleName), leaf)
+			}
+			result = max(result, mayFailIf(slices.ContainsFunc(files.findClosure(leaves), isRemovedOrPinned)))
+			items.pinTargets(files, added, leaves)
+		}
+		items.releaseTargets()
+		return max(result, mayFailIf(linkMode == "" || snapshotID != "" || len(added) == 0))
+	}
+	o.buildOpposite = func() *operation { return w.newProjectRemove(project, collection, w.chooseOverlappingPath(subtree)) }
+	return o
+}
+
+// addLeaves pins subtree, except for the paths beneath it that were removed, and returns the pinned leaves.
+func (i itemSet) addLeaves(files tree, subtree, rule string) (added []string) {
+	for _, leaf := range listLeaves(subtree) {
+		removedPath, isRemoved := strings.CutPrefix(i.getValue(kindRule, leaf), ruleRemoved)
+		switch {
+		case removedPath == unknown && leaf != subtree:
+			i.forgetLeaves(leaf)
+		case !isRemoved || leaf == subtree || isWithin(subtree, removedPath):
+			i.setValue(kindItem, leaf, files[leaf])
+			i.setValue(kindRule, leaf, rule)
+			i.setValue(kindFollowed, leaf, "")
+			added = append(added, leaf)
+		}
+	}
+	return added
+}
+
+func (w *world) newProjectUpdate(user, project, linkMode string) *operation {
+	o := w.newUserOperation(user, append([]string{project}, collections...), "project", "update", project, "--links", linkMode, "--owned-only")
+	o.apply = func(s state) verdict {
+		for _, collection := range collections {
+			items, files := itemSet{s, project, collection}, w.getIndexedTree(s, collection)
+			if s.requireOwner(user, collection) == mustFail {
+				continue
+			}
+			var changed []string
+			for _, leaf := range leafPaths {
+				switch item, rule := items.getValue(kindItem, leaf), items.getValue(kindRule, leaf); {
+				case rule == rulePinned || item == "" && strings.HasPrefix(rule, ruleRemoved):
+				case !s.isScanned(collection):
+					items.setValue(kindItem, leaf, unknown)
+				case item == files[leaf] || rule == ruleName && files[leaf] == "":
+				case rule == ruleMirror || rule == ruleName:
+					if items.setValue(kindItem, leaf, files[leaf]); item != unknown {
+						changed = append(changed, leaf)
+					}
+				case item != "" || rule == unknown:
+					items.setValue(kindItem, leaf, unknown)
+				}
+			}
+			if linkMode == "content" {
+				items.pinTargets(files, changed, slices.Collect(maps.Keys(items.getTree())))
+			}
+			items.releaseTargets()
+		}
+		return max(mayFail, s.requireRole(user, project, "manager"), s.requireValue(newFact(kindFrozen, project), ""))
+	}
+	o.buildOpposite = func() *operation { return w.newProjectRemove(project, w.chooseCollectionOf(user), w.choosePath()) }
+	return o
+}
+
+// newProjectRemove removes from PROJECT or PROJECT@TAG, as the owner of the project or of the collection.
+func (w *world) newProjectRemove(version, collection, subtree string) *operation {
+	project, tag, isTag := strings.Cut(version, "@")
+	user := w.getOwner(chooseOne(w, project, collection))
+	o := w.newUserOperation(user, []string{project, collection}, "project", "remove", project, path.Join(collection, subtree))
+	if isTag {
+		o.arguments = append(o.arguments, "--tag", tag)
+	} else {
+		o.buildOpposite = func() *operation {
+			return w.newProjectAdd(w.getOwner(collection), project, collection, subtree, "content", "")
+		}
+	}
+	o.apply = func(s state) verdict {
+		for _, affected := range s.listVersions(project) {
+			if !isTag || affected == version {
+				itemSet{s, affected, collection}.removeLeaves(subtree)
+			}
+		}
+		return max(mayFail, min(s.requireRole(user, project, "manager"), s.requireOwner(user, collection)))
+	}
+	return o
+}
+
+func (i itemSet) removeLeaves(subtree string) {
+	for _, leaf := range listLeaves(subtree) {
+		rule := ruleRemoved + subtree
+		// The manual leaves open whether an earlier removal within subtree outlasts the next addition of subtree.
+		if earlier := i.getValue(kindRule, leaf); leaf != subtree && earlier != rule && (earlier == unknown || strings.HasPrefix(earlier, ruleRemoved)) {
+			rule = ruleRemoved + unknown
+		}
+		i.setValue(kindItem, leaf, "")
+		i.setValue(kindRule, leaf, rule)
+	}
+	i.releaseTargets()
+}

@@ -1,0 +1,160 @@
+package system
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+func init() {
+	registerAction("protect", 12, func(w *world) *operation {
+		collection := chooseOne(w, collections...)
+		w.editTreeRandomly(collection)
+		return w.newProtect(w.chooseActor(collection), collection, w.choosePath())
+	}, "protect")
+	registerAction("protect --retain-until", 1, func(w *world) *operation {
+		return w.newProtect(w.chooseActor(collections[1]), collections[1], w.choosePath(), "--retain-until", "+1d")
+	})
+	registerAction("protect --region", 3, func(w *world) *operation {
+		collection := chooseOne(w, collections...)
+		w.editTreeRandomly(collection)
+		return w.newProtect(w.chooseActor(collection), collection, cmp.Or(w.choosePath(), "a"), "--region", narrowRegion)
+	})
+	registerAction("protect project", 5, func(w *world) *operation {
+		project := w.chooseProject()
+		return w.newProjectProtect(w.chooseActor(project), project, chooseOne(w, nil, nil, nil, nil, []string{"--region", narrowRegion})...)
+	})
+	registerAction("compact", 2, func(w *world) *operation {
+		collection := chooseOne(w, collections...)
+		o := w.newUserOperation(w.chooseActor(collection), []string{collection}, "compact", collection)
+		o.apply = func(s state) verdict { return max(mayFail, s.requireOwner(o.user, collection)) }
+		return o
+	}, "compact")
+}
+
+func (s state) restrictLeaves(collection string, leaves []string) {
+	for _, leaf := range leaves {
+		s[newPathFact(kindRestricted, collection, leaf)] = isSet
+	}
+}
+
+// cancelRelease ends the release of version, or makes it unknown unless isCertain.
+func (s state) cancelRelease(version fileVersion, isCertain bool) {
+	if release := version.getFact(kindReleased); isCertain {
+		delete(s, release)
+	} else if s[release] != "" {
+		s[release] = unknown
+	}
+}
+
+func (w *world) newProtect(user, collection, subtree string, flags ...string) *operation {
+	o := w.newUserOperation(user, []string{collection}, append([]string{"protect", collection + ":" + subtree}, flags...)...)
+	o.apply = func(s state) verdict {
+		files, named := w.getIndexedTree(s, collection), listLeaves(subtree)
+		targets := slices.DeleteFunc(files.findClosure(files.listResolvedLinks(named)), func(leaf string) bool { return files[leaf] == "" })
+		saved := slices.Concat(named, targets)
+		for _, leaf := range slices.Concat(named, files.findClosure(named)) {
+			isCertain := s.isScanned(collection) && slices.Contains(saved, leaf) && files[leaf] == w.trees[collection][leaf]
+			s.cancelRelease(fileVersion{collection, leaf, w.trees[collection][leaf]}, isCertain)
+			if s.setValue(newPathFact(kindLatest, collection, leaf), files[leaf]); !s.isScanned(collection) || !slices.Contains(saved, leaf) || o.result.ExitCode != 0 {
+				s[newPathFact(kindLatest, collection, leaf)] = unknown
+			}
+		}
+		if slices.Contains(flags, "--region") {
+			s.restrictLeaves(collection, named)
+		}
+		s.restrictLinkTargets(collection, files, saved)
+		if id := s.recordSnapshot(collection, o); slices.Contains(flags, "--retain-until") {
+			w.retainSnapshot(s, collection, id, saved)
+		}
+		isAbsent := slices.Contains(leafPaths, subtree) && (files[subtree] == "" || files[subtree] == unknown)
+		return max(s.requireOwner(user, collection), mayFailIf(!s.isScanned(collection) || isAbsent || len(flags) > 0))
+	}
+	o.buildOpposite = func() *operation { return w.newUnprotect(user, collection, w.chooseOverlappingPath(subtree)) }
+	return o
+}
+
+// restrictLinkTargets passes the region of each restricted link to those of its targets that are in saved.
+func (s state) restrictLinkTargets(collection string, files tree, saved []string) {
+	for _, link := range files.listResolvedLinks(linkPaths) {
+		_, targets := files.resolveLink(link)
+		for _, leaf := range targets {
+			if s[newPathFact(kindRestricted, collection, link)] == isSet && slices.Contains(saved, leaf) && files[leaf] != "" {
+				s[fileVersion{collection, leaf, files[leaf]}.getFact(kindRestricted)] = isSet
+			}
+		}
+	}
+}
+
+// recordSnapshot adds the snapshot that protect has printed, or allows any new one if it has failed.
+func (s state) recordSnapshot(collection string, protect *operation) (id string) {
+	var output struct {
+		SnapshotID uint64 `json:"snapshot_id"`
+	}
+	if protect.result.ExitCode != 0 || protect.isFaulted {
+		s[newFact(kindSnapshot, collection)] = unknown
+	}
+	if protect.result.ExitCode != 0 {
+		return ""
+	}
+	_ = protect.result.DecodeJSON(&output) // No snapshot has the ID 0.
+	id = fmt.Sprint(output.SnapshotID)
+	s[newPathFact(kindSnapshot, collection, id)], s[newPathFact(kindRecorded, collection, id)] = isSet, isSet
+	for _, leaf := range leafPaths {
+		s.setValue(fact{kindSaved, collection, leaf, id}, s[newPathFact(kindLatest, collection, leaf)])
+	}
+	return id
+}
+
+// retainSnapshot records a --retain-until that outlasts the run. It may also bind the snapshot's files outside saved.
+func (w *world) retainSnapshot(s state, collection, id string, saved []string) {
+	s[newPathFact(kindRetained, collection, id)], s[newFact(kindRetained, collection)] = isSet, isSet
+	for _, version := range w.listPastVersions(collection, "") {
+		retention, latest := version.getFact(kindRetained), s[newPathFact(kindLatest, collection, version.path)]
+		if latest == version.content && slices.Contains(saved, version.path) {
+			s[retention] = isSet
+		} else if latest == version.content || latest == unknown {
+			s[retention] = cmp.Or(s[retention], unknown)
+		}
+	}
+}
+
+func (w *world) newProjectProtect(user, project string, flags ...string) *operation {
+	o := w.newUserOperation(user, append([]string{project}, collections...), append([]string{"protect", project + ":"}, flags...)...)
+	o.apply = func(s state) verdict {
+		for _, item := range s.listFacts(kindItem) {
+			version := s.getItemVersion(item)
+			if item.name != project || s.requireOwner(user, version.collection) == mustFail {
+				continue
+			}
+			if version.content == unknown {
+				w.forgetReleases(s, version.collection, version.path)
+				continue
+			}
+			s.cancelRelease(version, true)
+			if s[version.getFact(kindKept)] = isSet; len(flags) > 0 && !strings.HasPrefix(version.content, linkPrefix) {
+				s.restrictLeaves(version.collection, []string{version.path})
+			}
+		}
+		return max(mayFail, s.requireRole(user, project, "reader", "manager"))
+	}
+	o.buildOpposite = func() *operation {
+		collection := w.chooseCollectionOf(user)
+		return w.newUnprotect(user, collection, chooseOne(w, "", "a"))
+	}
+	return o
+}
+
+// chooseCollectionOf prefers a collection that user owns.
+func (w *world) chooseCollectionOf(user string) string {
+	owned := slices.DeleteFunc(slices.Clone(collections), func(collection string) bool { return w.getOwner(collection) != user })
+	return cmp.Or(chooseOne(w, owned...), collections[0])
+}
+
+// forgetReleases makes the release of each version of a path unknown.
+func (w *world) forgetReleases(s state, collection, subtree string) {
+	for _, version := range w.listPastVersions(collection, subtree) {
+		s.cancelRelease(version, false)
+	}
+}

@@ -1,0 +1,190 @@
+package system
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// checkInvariants checks the promises for names, or for all names if it is empty.
+func (w *world) checkInvariants(names []string) {
+	w.checkEndedAccess(w.state, names)
+	w.checkCopies()
+	w.checkFragments()
+	for _, name := range slices.Concat(collections, projects) {
+		if w.state.requireOwner(w.getOwner(name), name) != mustSucceed || len(names) > 0 && !slices.Contains(names, name) {
+			continue
+		}
+		if slices.Contains(projects, name) {
+			w.checkLinkTargets(name)
+			w.checkProjectBytes(chooseOne(w, w.state.listVersions(name)...))
+		} else if ids := w.state.listSnapshots(name); len(ids) > 0 {
+			w.checkSnapshotBytes(name, chooseOne(w, ids[len(ids)-1], chooseOne(w, ids...)))
+		}
+	}
+}
+
+// checkFinalState lets every release expire, and reads all saved data without two sites.
+func (w *world) checkFinalState() {
+	w.recordEvent("final checks")
+	w.activateVersion4()
+	for enable := buildUserEnable(w); enable != nil; enable = buildUserEnable(w) {
+		w.runOperation(enable, "")
+	}
+	time.Sleep(retentionPeriod + lateEffectDelay)
+	w.waitUntilHealthy()
+	w.adoptState([]state{w.state})
+	w.checkInvariants(nil)
+	if w.getStatus().Stripes.Unreadable == 0 {
+		w.repeatUntilSuccess(w.GetAdminProfile("site01"), "fsck")
+	}
+	w.killTarget("site04")
+	w.killTarget("site05")
+	time.Sleep(lateEffectDelay)
+	for _, key := range w.state.listFacts(kindSnapshot) {
+		w.checkSnapshotBytes(key.name, key.path)
+	}
+	for _, project := range w.listProjects() {
+		for _, version := range w.state.listVersions(project) {
+			w.checkProjectBytes(version)
+		}
+	}
+}
+
+// checkEndedAccess requires that no read succeeds which s forbids. It may run during a fault.
+func (w *world) checkEndedAccess(s state, names []string) {
+	var probes sync.WaitGroup
+	requireRefusal := func(profile string, target []string) {
+		arguments := append([]string{"cat", "--timeout", "3s", "--source", chooseOne(w, "auto", "durable")}, target...)
+		probes.Go(func() {
+			if result, err := w.RunCommand(w.t.Context(), profile, arguments...); err == nil || len(result.Stdout) > 0 {
+				w.recordEvent("VIOLATION: %s has no access, but %q returned %d bytes", filepath.Base(profile), arguments, len(result.Stdout))
+				w.t.Fail()
+			}
+		})
+	}
+	for _, name := range slices.Concat(collections, projects) {
+		if len(names) > 0 && !slices.Contains(names, name) {
+			continue
+		}
+		var targets, removedTargets [][]string
+		for _, key := range w.state.listFacts(kindItem) {
+			if strings.Split(key.name, "@")[0] == name && strings.HasPrefix(w.state[key], "file") {
+				if targets = append(targets, formatTarget(key.name, key.path)); s[key] == "" {
+					removedTargets = append(removedTargets, formatTarget(key.name, key.path))
+				}
+			}
+		}
+		if slices.Contains(collections, name) {
+			targets = append(targets, formatTarget(name, chooseOne(w, filePaths...)))
+		}
+		if len(targets) == 0 {
+			continue
+		}
+		for _, user := range users {
+			if s.requireRole(user, name, "reader", "manager") == mustFail {
+				requireRefusal(w.getProfile(user), chooseOne(w, targets...))
+			} else if len(removedTargets) > 0 {
+				requireRefusal(w.getProfile(user), chooseOne(w, removedTargets...))
+			}
+		}
+		if len(w.revokedProfiles) > 0 {
+			requireRefusal(chooseOne(w, w.revokedProfiles...), chooseOne(w, targets...))
+		}
+	}
+	if probes.Wait(); w.t.Failed() {
+		w.t.FailNow()
+	}
+}
+
+// checkLinkTargets requires that each item of project was added by name, or is needed by a link that was.
+func (w *world) checkLinkTargets(project string) {
+	for _, version := range w.state.listVersions(project) {
+		for _, collection := range collections {
+			items := itemSet{w.state, version, collection}
+			named := items.listLeavesWithRule(ruleMirror, ruleName, rulePinned, unknown)
+			closure := items.getTree().findClosure(named)
+			for leaf := range items.getTree() {
+				w.requireThat(slices.Contains(named, leaf) || slices.Contains(closure, leaf),
+					"%s shares %s/%s, which no added link needs: %v", version, collection, leaf, items.getTree())
+			}
+		}
+	}
+}
+
+// checkCopies compares the listed copies with the releases and regions of the model.
+func (w *world) checkCopies() {
+	for version, listed := range w.copies {
+		release := w.state[version.getFact(kindReleased)]
+		w.requireThat(release == "" || release == unknown || listed.DeleteAfter != "", "%v was released, but has no delete_after", version)
+		isRestricted := w.state[newPathFact(kindRestricted, version.collection, version.path)] == isSet &&
+			w.state[version.getFact(kindRestricted)] == "" || w.state[version.getFact(kindRestricted)] == isSet
+		w.requireThat(!isRestricted || listed.Region == narrowRegion, "%v is in the region %q, expected %q", version, listed.Region, narrowRegion)
+	}
+	for _, version := range w.state.listReferencedVersions() {
+		if w.state.requireOwner(w.getOwner(version.collection), version.collection) == mustSucceed {
+			listed, found := w.copies[version]
+			w.requireThat(found && listed.DeleteAfter == "", "%v was saved and not released, but its copy is %+v", version, listed)
+		}
+	}
+}
+
+// checkFragments requires one group of a stripe for each site, one fragment for each disk, and only sites of its region.
+func (w *world) checkFragments() {
+	type listedStripe struct {
+		ID        uint64
+		Region    string
+		Fragments []struct {
+			Group      int
+			Site, Disk string
+		}
+	}
+	for _, stripe := range queryLines[listedStripe](w, w.GetAdminProfile("site01"), "stripe", "list") {
+		groupsBySite, usedDisks := map[string]int{}, map[string]bool{}
+		for _, fragment := range stripe.Fragments {
+			group, found := groupsBySite[fragment.Site]
+			isInRegion := stripe.Region == "" || slices.Contains(w.regions[fragment.Site], stripe.Region)
+			w.requireThat((!found || group == fragment.Group) && !usedDisks[fragment.Disk] && isInRegion, "%+v is illegal in %+v", fragment, stripe)
+			groupsBySite[fragment.Site], usedDisks[fragment.Disk] = fragment.Group, true
+		}
+	}
+}
+
+// fetchDurable returns the output directory, which the caller removes, and the error of the fetch.
+func (w *world) fetchDurable(user string, target ...string) (string, error) {
+	outputDirectory := w.allocatePath("output")
+	_, err := w.runQuery(w.getProfile(user), append([]string{"fetch", target[0], outputDirectory, "--source", "durable"}, target[1:]...)...)
+	return outputDirectory, err
+}
+
+func (w *world) checkSnapshotBytes(collection, id string) {
+	outputDirectory, err := w.fetchDurable(w.getOwner(collection), collection+":", "--snapshot", id)
+	defer os.RemoveAll(outputDirectory)
+	actual := readTree(outputDirectory)
+	for leaf, expected := range w.state.getSnapshotTree(collection, id) {
+		mayBeDeleted := w.state[fileVersion{collection, leaf, expected}.getFact(kindReleased)] != ""
+		w.requireThat(actual[leaf] == expected || expected == unknown || mayBeDeleted && actual[leaf] == "",
+			"snapshot %s of %s has %q at %s, expected %q: %v", id, collection, actual[leaf], leaf, expected, err)
+	}
+}
+
+// checkProjectBytes fetches PROJECT or PROJECT@TAG as one of the users who have access.
+func (w *world) checkProjectBytes(version string) {
+	readers := slices.DeleteFunc(slices.Clone(users), func(user string) bool {
+		return w.state.requireRole(user, strings.Split(version, "@")[0], "reader", "manager") != mustSucceed
+	})
+	reader := chooseOne(w, readers...)
+	outputDirectory, err := w.fetchDurable(reader, formatTarget(version, "")...)
+	defer os.RemoveAll(outputDirectory)
+	for _, collection := range collections {
+		items, actual := itemSet{w.state, version, collection}, readTree(filepath.Join(outputDirectory, collection))
+		for _, leaf := range leafPaths {
+			expected := items.getValue(kindItem, leaf)
+			w.requireThat(actual[leaf] == expected || actual[leaf] == "" && items.getValue(kindHeld, leaf) != expected,
+				"%s reads %q at %s/%s of %s, expected %q: %v", reader, actual[leaf], collection, leaf, version, expected, err)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package system
+
+import (
+	"context"
+	"hash/crc32"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/memnet"
+	"github.com/fedstore/fedstore/test/virtual"
+)
+
+const (
+	// minRequestSize tells the writes of requests from those of HTTP/2's settings, pings and window updates.
+	minRequestSize = 70
+	// replicationDelay lets a committed entry reach every replica and cached directory.
+	replicationDelay = 300 * time.Millisecond
+	// lateEffectDelay lets the nodes finish, after the end of a fault, what a failed command has begun.
+	lateEffectDelay = 8 * time.Second
+)
+
+// operation is one command line with its specification.
+type operation struct {
+	site, profile string
+	// user is empty for an administrator's command.
+	user      string
+	arguments []string
+	// names are the collections and projects that the command changes or reads.
+	names []string
+	// apply changes a state as exit code 0 promises. It runs after the command, on each possible state. nil
+	// means that the command must succeed and changes no fact.
+	apply func(state) verdict
+	// buildOpposite, unless nil, returns a command after whose success this one must not take effect.
+	buildOpposite func() *operation
+	// finish, unless nil, runs after the fault has ended. It completes a procedure of several commands.
+	finish func()
+
+	// isFaulted means that the nodes may have executed the command several times.
+	isFaulted          bool
+	result             sim.CommandResult
+	startTime, endTime time.Time
+}
+
+// cost tells a fault where a command's last request is likely to be.
+type cost struct {
+	requestCount int
+	duration     time.Duration
+}
+
+func (w *world) newUserOperation(user string, names []string, arguments ...string) *operation {
+	return &operation{site: getSite(user), profile: w.getProfile(user), user: user, names: names, arguments: arguments}
+}
+
+func (w *world) newAdminOperation(site string, arguments ...string) *operation {
+	return &operation{site: site, profile: w.GetAdminProfile(site), arguments: arguments}
+}
+
+// newProcedure returns an administrator's command that is repeated until it succeeds, and is followed by finish.
+func (w *world) newProcedure(site string, arguments []string, finish func(sim.CommandResult)) *operation {
+	o := w.newAdminOperation(site, arguments...)
+	o.apply = func(state) verdict { return mayFail }
+	o.finish = func() {
+		if o.result.ExitCode != 0 {
+			o.result = w.repeatUntilSuccess(o.profile, o.arguments...)
+		}
+		finish(o.result)
+	}
+	return o
+}
+
+// getCostKey returns the words of the command line that precede its operands.
+func (o *operation) getCostKey() string {
+	if len(o.names) > 0 && o.arguments[0] != "project" {
+		return o.arguments[0]
+	}
+	return strings.Join(o.arguments[:2], " ")
+}
+
+// executeOperation runs o. It calls observeRequest, unless that is nil, before each request, numbered from 1.
+func (w *world) executeOperation(ctx context.Context, o *operation, observeRequest func(int, *memnet.Connection)) {
+	var requestCount atomic.Int64
+	ctx = virtual.WithHostSetup(ctx, func(host *memnet.Host) {
+		host.ObserveWrite = func(connection *memnet.Connection, size int) {
+			if size >= minRequestSize {
+				if number := requestCount.Add(1); observeRequest != nil {
+					observeRequest(int(number), connection)
+				}
+			}
+		}
+	})
+	o.startTime, o.isFaulted = time.Now(), observeRequest != nil
+	o.result = w.runRecorded(ctx, o.profile, o.arguments...)
+	if o.endTime = time.Now(); observeRequest == nil && o.result.ExitCode == 0 {
+		w.costs[o.getCostKey()] = cost{int(requestCount.Load()), min(o.endTime.Sub(o.startTime), 2*time.Second)}
+	}
+}
+
+func (w *world) runStep(next step) {
+	w.random = rand.New(rand.NewPCG(uint64(next.Seed), uint64(crc32.ChecksumIEEE([]byte(next.Action)))))
+	if first := actions[next.Action].build(w); first != nil {
+		w.runOperation(first, next.Fault)
+	}
+}
+
+// runOperation runs first under a fault, or without one if faultName is empty, and checks the outcome.
+func (w *world) runOperation(first *operation, faultName string) {
+	outcome := execution{orders: [][]*operation{{first}}}
+	if faultName != "" {
+		outcome = faults[faultName].execute(w, first)
+	} else if w.executeOperation(w.t.Context(), first, nil); first.result.ExitCode != 0 {
+		w.requireThat(first.apply != nil && first.apply(maps.Clone(w.state)) != mustSucceed, "the command has failed without a fault")
+	}
+	if outcome.endFault != nil {
+		w.checkEndedAccess(mergeStates(w.listCandidates(outcome)), first.names)
+		outcome.endFault()
+		w.recordEvent("  the fault has ended")
+		time.Sleep(time.Second)
+		if slices.ContainsFunc(outcome.orders[0], func(o *operation) bool { return o.result.ExitCode != 0 }) {
+			time.Sleep(lateEffectDelay)
+		}
+	}
+	if first.finish != nil {
+		first.finish()
+	}
+	time.Sleep(replicationDelay)
+	if faultName != "" || first.finish != nil {
+		w.waitUntilHealthy()
+	}
+	w.adoptState(w.listCandidates(outcome))
+	var names []string
+	for _, executed := range outcome.orders[0] {
+		names = append(names, executed.names...)
+	}
+	w.checkInvariants(names)
+}
+
+func (w *world) listCandidates(outcome execution) (candidates []state) {
+	for _, order := range outcome.orders {
+		candidates = append(candidates, applyOrder(w.state, order)...)
+	}
+	w.requireThat(len(candidates) > 0, "a command has succeeded that must be refused")
+	return candidates
+}
+
+// adoptState requires that the federation's state is among candidates, and continues from it.
+func (w *world) adoptState(candidates []state) {
+	var violations []string
+	w.state, violations = reconcileStates(candidates, w.observeState())
+	w.requireThat(len(violations) == 0, "%s", strings.Join(violations, "\n"))
+	if w.renewRevokedUsers() {
+		w.adoptState([]state{w.state})
+	}
+	w.updateObligations()
+}

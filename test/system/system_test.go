@@ -1,0 +1,67 @@
+// Package system compares a whole federation with a model of every mutating command, under faults and in
+// virtual time. See docs/model-test.md.
+package system
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// These are environment variables, so that the process of each federation inherits them.
+const (
+	seedsVariable     = "FEDSTORE_MODEL_SEEDS"
+	stepCountVariable = "FEDSTORE_MODEL_STEPS"
+	planVariable      = "FEDSTORE_MODEL_PLAN"
+	searchVariable    = "FEDSTORE_MODEL_SEARCH"
+)
+
+func getStepCount(t *testing.T) int {
+	stepCount, err := strconv.Atoi(cmp.Or(os.Getenv(stepCountVariable), "60"))
+	require.NoError(t, err, stepCountVariable)
+	return stepCount
+}
+
+func TestSeededPlans(t *testing.T) {
+	t.Parallel()
+	var firstSeed, lastSeed int
+	_, err := fmt.Sscanf(cmp.Or(os.Getenv(seedsVariable), "1-6"), "%d-%d", &firstSeed, &lastSeed)
+	require.NoError(t, err, "%s must be FIRST-LAST", seedsVariable)
+	for seed := firstSeed; seed <= lastSeed; seed++ {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			runPlan(t, newPlanGenerator(getStepCount(t)).Example(seed))
+		})
+	}
+}
+
+// TestReplayPlan runs the plan that a failure has printed.
+func TestReplayPlan(t *testing.T) {
+	if os.Getenv(planVariable) == "" {
+		t.Skip(planVariable, "is not set")
+	}
+	var replayed plan
+	require.NoError(t, json.Unmarshal([]byte(os.Getenv(planVariable)), &replayed))
+	runPlan(t, replayed)
+}
+
+// TestSearchPlans draws new plans, and shrinks one that fails. It takes the -rapid flags.
+func TestSearchPlans(t *testing.T) {
+	if os.Getenv(searchVariable) == "" {
+		t.Skip(searchVariable, "is not set")
+	}
+	generator := newPlanGenerator(getStepCount(t))
+	rapid.Check(t, func(t *rapid.T) {
+		replay := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestReplayPlan$")
+		replay.Env = append(os.Environ(), planVariable+"="+generator.Draw(t, "plan").encodeJSON())
+		output, err := replay.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	})
+}

@@ -1,0 +1,207 @@
+package system
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+	"lukechampine.com/blake3"
+
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+// tree maps a path to its content: "fileN", or linkPrefix and the text of a symbolic link.
+type tree map[string]string
+
+const linkPrefix = "->"
+
+// fileVersion identifies a durable copy.
+type fileVersion struct{ collection, path, content string }
+
+var (
+	collections = []string{"survey", "images"}
+	// Every tree has these directories, and some of these files and links.
+	directories = []string{"a", "b", "c"}
+	filePaths   = []string{"a/f1", "a/f2", "b/f1", "b/f2", "c/f1", "c/f2"}
+	linkPaths   = []string{"a/l1", "a/l2", "b/l1", "current"}
+	leafPaths   = slices.Concat(filePaths, linkPaths)
+	// linkTexts has chains, directories, a path through a link, a cycle, and dangling and external targets.
+	linkTexts = map[string][]string{
+		"a/l1":    {"../b/f1", "../b/l1", "../c/f1", "../current/f1", "f1"},
+		"a/l2":    {"../b/f1", "../b/l1", "../c", "../current/f2", "../absent", "/external"},
+		"b/l1":    {"../c/f1", "../c/f2", "f2", "../a/l1"},
+		"current": {"b", "c"},
+	}
+)
+
+func init() {
+	registerAction("edit", 4, func(w *world) *operation {
+		w.editTree(chooseOne(w, collections...))
+		return nil
+	})
+}
+
+func isWithin(leaf, subtree string) bool {
+	return subtree == "" || leaf == subtree || strings.HasPrefix(leaf, subtree+"/")
+}
+
+func listLeaves(subtree string) []string {
+	return slices.DeleteFunc(slices.Clone(leafPaths), func(leaf string) bool { return !isWithin(leaf, subtree) })
+}
+
+// choosePath returns the root, a directory, a file or a link.
+func (w *world) choosePath() string {
+	return chooseOne(w, "", "a", chooseOne(w, directories...), chooseOne(w, linkPaths...), chooseOne(w, leafPaths...))
+}
+
+// chooseOverlappingPath returns subtree, or a path above or beneath it.
+func (w *world) chooseOverlappingPath(subtree string) string {
+	return chooseOne(w, subtree, subtree, strings.Split(subtree, "/")[0], chooseOne(w, listLeaves(subtree)...))
+}
+
+// getBytes returns the bytes of a file, or the text of a link.
+func getBytes(content string) []byte {
+	if text, isLink := strings.CutPrefix(content, linkPrefix); isLink {
+		return []byte(text)
+	}
+	var id int
+	_, _ = fmt.Sscanf(content, "file%d", &id)
+	sizes := []int{0, 100, 5000, 30, 70_000, 1000, 300_000}
+	return append([]byte(content+"\n"), simtest.GenerateBytes(byte(id), sizes[id%len(sizes)])...)
+}
+
+var hashesByContent = map[string]string{}
+
+// findContent returns the content with hash, or hash if no tree has had it.
+func findContent(hash string) string {
+	for content, candidate := range hashesByContent {
+		if candidate == hash {
+			return content
+		}
+	}
+	return hash
+}
+
+func computeHash(data []byte) string {
+	sum := blake3.Sum256(data)
+	return hex.EncodeToString(sum[:])
+}
+
+// readTree returns the files and links that a fetch has written to directory.
+func readTree(directory string) tree {
+	found := tree{}
+	for _, leaf := range leafPaths {
+		if text, err := os.Readlink(filepath.Join(directory, leaf)); err == nil {
+			found[leaf] = linkPrefix + text
+		} else if data, err := os.ReadFile(filepath.Join(directory, leaf)); err == nil {
+			found[leaf] = findContent(computeHash(data))
+		}
+	}
+	return found
+}
+
+func (w *world) getRoot(collection string) string { return filepath.Join(w.PublishRoot, collection) }
+
+// writeLeaf replaces a file or link, or deletes it if content is empty.
+func (w *world) writeLeaf(collection, leaf, content string) {
+	w.recordEvent("  %s:%s = %q", collection, leaf, content)
+	target, temporary := filepath.Join(w.getRoot(collection), leaf), filepath.Join(w.PublishRoot, "temporary")
+	if content == "" {
+		delete(w.trees[collection], leaf)
+		require.NoError(w.t, os.RemoveAll(target))
+		return
+	}
+	if text, isLink := strings.CutPrefix(content, linkPrefix); isLink {
+		require.NoError(w.t, os.Symlink(text, temporary))
+	} else {
+		require.NoError(w.t, os.WriteFile(temporary, getBytes(content), 0o644))
+	}
+	require.NoError(w.t, os.Rename(temporary, target))
+	w.trees[collection][leaf], hashesByContent[content] = content, computeHash(getBytes(content))
+	w.pastVersions[fileVersion{collection, leaf, content}] = true
+}
+
+func (w *world) createTree(collection string) {
+	w.trees[collection] = tree{}
+	for _, directory := range directories {
+		require.NoError(w.t, os.MkdirAll(filepath.Join(w.getRoot(collection), directory), 0o755))
+	}
+	for _, leaf := range filePaths {
+		w.writeLeaf(collection, leaf, fmt.Sprint("file", w.allocateID()))
+	}
+	for _, leaf := range linkPaths {
+		w.writeLeaf(collection, leaf, linkPrefix+linkTexts[leaf][w.allocateID()%2])
+	}
+}
+
+// editTree rewrites, duplicates, redirects or deletes one path.
+func (w *world) editTree(collection string) {
+	leaf, content := chooseOne(w, leafPaths...), fmt.Sprint("file", w.allocateID())
+	switch {
+	case w.drawChance(15) && len(w.trees[collection]) > len(leafPaths)*3/4:
+		content = ""
+	case linkTexts[leaf] != nil:
+		content = linkPrefix + chooseOne(w, linkTexts[leaf]...)
+	case w.drawChance(15):
+		content = cmp.Or(w.trees[collection][chooseOne(w, filePaths...)], content)
+	}
+	w.writeLeaf(collection, leaf, content)
+}
+
+// editTreeRandomly makes up to two edits.
+func (w *world) editTreeRandomly(collection string) {
+	for range w.random.IntN(3) {
+		w.editTree(collection)
+	}
+}
+
+// resolveLink returns the links through which link leads, and the leaves at its end, which may be absent. It is
+// independent of the product's resolver.
+func (t tree) resolveLink(link string) (chain, targets []string) {
+	current := link
+	for range leafPaths {
+		// Only the whole path or its first component can be a link.
+		next, rest := current, ""
+		if first, remainder, _ := strings.Cut(current, "/"); slices.Contains(linkPaths, first) {
+			next, rest = first, remainder
+		}
+		text, isLink := strings.CutPrefix(t[next], linkPrefix)
+		if !isLink {
+			return chain, listLeaves(next)
+		}
+		if chain = append(chain, next); path.IsAbs(text) {
+			break
+		}
+		current = path.Join(path.Dir(next), text, rest)
+	}
+	return chain, nil
+}
+
+// findClosure returns the leaves that the links among roots need, also through the links in their targets.
+func (t tree) findClosure(roots []string) (closure []string) {
+	queue := slices.Clone(roots)
+	for index := 0; index < len(queue); index++ {
+		if !strings.HasPrefix(t[queue[index]], linkPrefix) {
+			continue
+		}
+		chain, targets := t.resolveLink(queue[index])
+		closure = slices.Concat(closure, chain[1:], targets)
+		queue = append(queue, slices.DeleteFunc(targets, func(leaf string) bool { return slices.Contains(queue, leaf) })...)
+	}
+	slices.Sort(closure)
+	return slices.Compact(closure)
+}
+
+// listResolvedLinks returns the links among roots that neither dangle nor leave the tree.
+func (t tree) listResolvedLinks(roots []string) []string {
+	return slices.DeleteFunc(slices.Clone(roots), func(root string) bool {
+		chain, targets := t.resolveLink(root)
+		return len(chain) == 0 || !slices.ContainsFunc(targets, func(leaf string) bool { return t[leaf] != "" && t[leaf] != unknown })
+	})
+}
