@@ -35,7 +35,15 @@ confirmation under that index, so the next restore voids all confirmations and a
   confirmation. The agent saves nothing at that path, and the output names it.
 - **An owner who confirms some names is not silent.** Sites could otherwise confirm what the owner has left out on purpose.
 
+## What the tests found
+
+- The first design began the agent's recorded narrowings again, but repair obeyed only rules that were also confirmed. So a
+  confirmation let repair leave the region. `TestRepairKeepsToARegionThatIsRepeatedAfterARestore` failed until pending rules bound too.
+- Five rules were removed together from one build, and each failed its own test in `test/suspension`: the check of lookup
+  connections, the skipped sweeps, the refusal of a new gateway, the login's generation, and the repeated narrowings.
+
 ## Limits
 
 - An agent of 6960906 does not know of the suspension. It scans, the core refuses each batch, and that ends its epoch.
 - A confirmation by sites asks no agent, so a lost narrowing binds only that agent's later saves and regenerations.
+- If the restore undoes a `publish --move`, only the former agent is asked for its record.
