@@ -56,9 +56,8 @@ type fakeFederation struct {
 	// authorize, if set, is called for each request, with the file of a fragment read.
 	authorize func(call string, file *pb.FileVersion) error
 
-	// version is empty for a collection. omitsVersion makes the core one of federation version 1.
-	version      *pb.ListingVersion
-	omitsVersion bool
+	// version is empty for a collection.
+	version *pb.ListingVersion
 
 	mutex      sync.Mutex
 	callCounts map[string]int
@@ -179,12 +178,10 @@ func (s *fakePageStream) Recv() (*pb.FetchPage, error) {
 	page := &pb.FetchPage{
 		Collections: []*pb.Collection{{Id: 1, AgentSite: "origin", AgentName: "agent"}, {Id: 2, AgentSite: "other", AgentName: "agent"}},
 	}
-	if !f.omitsVersion {
-		if request.Version != nil && request.Version.ItemVersion != f.version.ItemVersion {
-			return nil, errcode.New(errcode.Corrupt, "the project changed")
-		}
-		page.Version, request.Version = f.version, f.version
+	if request.Version != nil && request.Version.ItemVersion != f.version.ItemVersion {
+		return nil, errcode.New(errcode.Corrupt, "the project changed")
 	}
+	page.Version, request.Version = f.version, f.version
 	for _, entry := range f.entries {
 		if len(page.Entries) < 100 && names.IsWithin(entry.Path, request.Path) &&
 			bytes.Compare(entry.Path, request.StartAfter) > 0 {

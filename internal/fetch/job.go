@@ -240,14 +240,7 @@ func (t *transfer) listPages(
 		return t.federation.ResolveFetch(ctx, proto.CloneOf(request))
 	}
 	visitPage := func(page *pb.FetchPage) error {
-		if t.query.SnapshotId != nil && page.GetVersion() == nil {
-			return ErrNoSnapshots
-		}
 		for _, entry := range page.GetEntries() {
-			// A core of version 1 omits the files of a project that have changed since that time.
-			if request.GetAtNs() != 0 && !bytes.Equal(entry.GetPath(), entry.GetFile().GetPath()) {
-				return errcode.New(errcode.Invalid, "--at applies to collections, and %q is a project", request.GetName())
-			}
 			// No start_after stands for the position after a collection's root.
 			if len(entry.GetFile().GetPath()) > 0 {
 				request.StartAfter = entry.GetPath()

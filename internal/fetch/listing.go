@@ -1,8 +1,8 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -48,46 +48,14 @@ func (p *VersionPin) checkCurrentVersion(ctx context.Context, timeout time.Durat
 	return nil
 }
 
-// ErrNoSnapshots reports a core that ignores the snapshot of a request.
-var ErrNoSnapshots = errcode.New(errcode.Unavailable, "snapshots need federation version 2, and a core that answered is older")
-
-var errRestartListing = errors.New("the first page preceded the lookup of the project's version")
-
 // ReadListing is watchdog.ReadStream for a listing. It returns errcode.Corrupt unless all pages are
-// of one project version. A core of federation version 1 neither reports nor checks that version,
-// so its pages are enclosed between two lookups.
+// of one project version. open must put pin.Version into its request, for the core to check.
 func ReadListing[Page interface{ GetVersion() *pb.ListingVersion }, Stream interface{ Recv() (Page, error) }](
 	ctx context.Context, timeout time.Duration, pin *VersionPin,
 	open func(context.Context) (Stream, error), visit func(Page) error,
 ) error {
-	// isChecked is set while every page so far, and the stream that will end the listing, is known to
-	// come from a core that checks the version.
-	isChecked, hasUncheckedPage := false, false
-	openStream := func(ctx context.Context) (Stream, error) {
-		isChecked = false
-		return open(ctx)
-	}
-	visitPage := func(page Page) error {
-		hasUncheckedPage = hasUncheckedPage || page.GetVersion() == nil
-		isChecked = !hasUncheckedPage
-		if pin.Version == nil && page.GetVersion() != nil {
-			pin.Version = page.GetVersion()
-		} else if pin.Version == nil {
-			if err := pin.checkCurrentVersion(ctx, timeout); err != nil {
-				return err
-			}
-			if pin.IsProject() {
-				return errRestartListing
-			}
-		}
+	return watchdog.ReadStream(ctx, timeout, open, func(page Page) error {
+		pin.Version = cmp.Or(pin.Version, page.GetVersion())
 		return visit(page)
-	}
-	err := watchdog.ReadStream(ctx, timeout, openStream, visitPage)
-	if errors.Is(err, errRestartListing) {
-		err = watchdog.ReadStream(ctx, timeout, openStream, visitPage)
-	}
-	if err != nil || isChecked || !pin.IsProject() {
-		return err
-	}
-	return pin.checkCurrentVersion(ctx, timeout)
+	})
 }

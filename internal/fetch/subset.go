@@ -38,7 +38,7 @@ func (s Subset) getRequestPaths() [][]byte {
 	return s.Selection.Paths
 }
 
-// SubsetFilter applies a Subset to one listing. It does not rely on the core, which may be of version 1.
+// SubsetFilter applies a Subset to one listing.
 type SubsetFilter struct {
 	Subset
 	// isFound has an element for each path of the selection.

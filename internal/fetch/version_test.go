@@ -39,21 +39,18 @@ func newProjectVersions(f *fakeFederation, versionCount int) (versions [][]*pb.E
 
 func TestOvertakenFetchDeliversOneVersion(t *testing.T) {
 	for _, trigger := range []string{"page", "origin"} {
-		for _, omitsVersion := range []bool{false, true} {
-			for _, updateCount := range []int{1, maxRecheckCount, maxRecheckCount + 1} {
-				t.Run(fmt.Sprint(trigger, " ", omitsVersion, " ", updateCount), func(t *testing.T) {
-					synctest.Test(t, func(t *testing.T) { testOvertakenFetch(t, trigger, omitsVersion, updateCount) })
-				})
-			}
+		for _, updateCount := range []int{1, maxRecheckCount, maxRecheckCount + 1} {
+			t.Run(fmt.Sprint(trigger, " ", updateCount), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { testOvertakenFetch(t, trigger, updateCount) })
+			})
 		}
 	}
 }
 
 // testOvertakenFetch updates the project once in each pass, at the second page or during the transfer.
-func testOvertakenFetch(t *testing.T, trigger string, omitsVersion bool, updateCount int) {
+func testOvertakenFetch(t *testing.T, trigger string, updateCount int) {
 	f, directory := newFakeFederation(), t.TempDir()
 	versions, versionIndex, recheckCount, triggerCount := newProjectVersions(f, updateCount+1), 0, 0, 0
-	f.omitsVersion = omitsVersion
 	f.setProjectVersion(versions, 0)
 	if trigger == "origin" {
 		// The origin has lost one file of each version that is replaced, and serves the others.
@@ -63,9 +60,6 @@ func testOvertakenFetch(t *testing.T, trigger string, omitsVersion bool, updateC
 		f.setProjectVersion(versions, 0)
 	}
 	dueCount := map[string]int{"page": 2, "origin": 1}[trigger]
-	if omitsVersion && trigger == "page" {
-		dueCount++ // The first page is read twice.
-	}
 	f.authorize = func(call string, _ *pb.FileVersion) error {
 		if call == trigger {
 			triggerCount++
@@ -100,15 +94,6 @@ func testOvertakenFetch(t *testing.T, trigger string, omitsVersion bool, updateC
 		require.NoError(t, err)
 		require.Equal(t, f.data[string(entry.File.Path)], actual)
 	}
-}
-
-func TestProjectRefusesAtOnACoreOfVersion1(t *testing.T) {
-	f := newFakeFederation()
-	f.setProjectVersion(newProjectVersions(f, 1), 0)
-	f.omitsVersion = true
-	_, err := NewEngine(f, testTimeout).Resolve(t.Context(),
-		&pb.ResolveFetchRequest{Name: "study", Path: []byte("c/a"), AtNs: 1})
-	require.ErrorContains(t, err, "--at applies to collections")
 }
 
 func TestDirectoryOfACollectionWithoutItemsIsALeftover(t *testing.T) {

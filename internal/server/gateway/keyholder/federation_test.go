@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -19,7 +18,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/statedir"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
@@ -272,12 +270,7 @@ func TestHoldersReleaseOnlyWhatIsGranted(t *testing.T) {
 	}
 	require.Equal(t, pack.DeriveKey(f.seed, granted.File, granted.Extent), results[1].Key)
 
-	// Only a core of version 1 may omit its permits.
 	f.catalog.omitsPermits.Store(true)
-	f.requireKeys(epoch, granted)
-	directory := proto.CloneOf(f.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, version.V2
-	f.Trust.Update(directory)
 	_, err = client.GetFileKeys(t.Context(), epoch, projectName, []keyclient.FileCapsule{granted})
 	require.ErrorContains(t, err, "neither permitted nor refused")
 
