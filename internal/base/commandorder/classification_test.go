@@ -25,12 +25,12 @@ var unorderedMethods = map[string]string{
 		GetSnapshotProgress ListRegionRules WatchLog RaiseLogSizes GetLogSizes StreamServingProjects
 		GetCachedDirectory GetReplicaExtract GetNewestBackup ListRestoreSources ReadSourceGroup ListStoredStripes CheckHistory CheckKeptGroup
 		CheckDisks SaveManifestCopy GetManifestCopy GetRepairManifest ResolveLinkChain ResolvePinnedLink
-		ListEndorsements OfferDirectory`,
+		ListEndorsements OfferDirectory ReadLinkTargets ListStoreOutages`,
 	"it names a history, and only a restore opposes it": `ConfirmSite ConfirmNames`,
 	"it reads the suspension, or passes its command on": `GetRestoreStatus DescribeCollection CheckCollection
 		ApplyRestoreRecord`,
 	"it only calls other methods, and passes its command on": `Publish Protect Compact ScanPaths ResolveLinks EnrollUser
-		SignIn EnrollNode`,
+		SignIn EnrollNode Republish`,
 	"it names a protect session or a stage": `ReserveStripes ReassignGroups AbortStripe RenewSession
 		EndSession SwitchStripes StageScan`,
 	"it names the epoch, generation, version or index that it has read": `PublishChanges
@@ -48,11 +48,12 @@ var unorderedVariants = map[string]string{
 		renew_session end_session switch_stripes stage_entries stage_items abandon_stages change_holds`,
 	"it names the epoch, generation, version or index that it has read": `apply_changes clear_collection key claim_epoch
 		set_site_state set_voters sync_sites activate_version reserve_repairs finish_repairs report_damage adopt_group
-		confirm_deletions clear_garbage_marks delete_replaced_stripes approve_release prune_items`,
+		confirm_deletions clear_garbage_marks delete_replaced_stripes approve_release prune_items
+		fence_sweep mark_project_items change_link_targets`,
 	"it needs a token or a generation that the opposite command invalidates": `join_site redeem_token register_publisher`,
 	"it has no opposite": `create_federation create_project freeze_project begin_epoch`,
 	"Apply checks that it is due": `complete_leave expire_grants summarize_stripes begin_sweep sweep_paths sweep_blobs
-		finish_sweep`,
+		finish_sweep charge_trailers`,
 }
 
 func listNames(namesByReason map[string]string) map[protoreflect.Name]bool {

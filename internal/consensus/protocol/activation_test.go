@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 )
 
@@ -71,7 +72,7 @@ func TestOnlyAnAcceptedActivationEntryChangesTheVersion(t *testing.T) {
 
 	require.NoError(t, r.tryActivation(3, "next key"))
 	require.EqualValues(t, 3, protocol.GetVersion(r.state))
-	require.ErrorContains(t, r.tryActivation(4, ""), "upgrade")
+	require.ErrorContains(t, r.tryActivation(version.Supported+1, ""), "upgrade")
 	unknown := &pb.RaftCommand{Body: []byte("key")}
 	unknown.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
 	require.ErrorContains(t, r.tryEntry(nil, unknown), "upgrade")
