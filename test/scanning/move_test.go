@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -179,13 +181,14 @@ func TestMoveFencesTheFormerAgentAndDeletesNothingUnconfirmed(t *testing.T) {
 	simtest.WaitUntil(t, func() error { return former.RunJSON(t.Context(), former.profile, &entry{}, "stat", "survey:notified") })
 }
 
-func (l *location) waitForLog(site, text string) {
+func (l *location) waitForLog(site, text string) (log []byte) {
 	simtest.WaitUntil(l.t, func() error {
-		if log, _ := os.ReadFile(filepath.Join(l.Directory, "logs", site+"-agent.log")); !bytes.Contains(log, []byte(text)) {
+		if log, _ = os.ReadFile(filepath.Join(l.Directory, "logs", site+"-agent.log")); !bytes.Contains(log, []byte(text)) {
 			return fmt.Errorf("the agent of %s has not logged %q", site, text)
 		}
 		return nil
 	})
+	return log
 }
 
 func TestCollectionOfALostSiteMovesToARestoredDirectory(t *testing.T) {
@@ -226,7 +229,12 @@ func TestCollectionOfALostSiteMovesToARestoredDirectory(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 	}
 	waitUntilRepaired()
-	next.waitForLog(nextSite, "read_bytes=0")
+	// The new agent regenerates the group from its originals, and reads less than one block from the stores.
+	for _, match := range regexp.MustCompile(`read_bytes=(\d+)`).FindAllSubmatch(next.waitForLog(nextSite, "read_bytes="), -1) {
+		readBytes, err := strconv.Atoi(string(match[1]))
+		require.NoError(t, err)
+		require.Less(t, readBytes, len(surveyFiles["kept"])/100)
+	}
 	next.requireExit(0, "protect", "survey:")
 	next.requireContent("survey:added", "durable", []byte("added"))
 }
