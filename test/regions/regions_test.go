@@ -22,6 +22,8 @@ import (
 const (
 	ownerSite   = "site01"
 	partnerSite = "site02"
+	// federationCount federations share testCases, and run in parallel.
+	federationCount = 4
 )
 
 // Every site is in valley, the default. The owner's site takes a group only if it must, so each stripe of
@@ -78,7 +80,65 @@ func (f fixture) hasStripe(stripeID uint64) bool {
 	return slices.ContainsFunc(f.listStripes(), func(s stripe) bool { return s.ID == stripeID })
 }
 
+var testCases = []struct {
+	name string
+	run  func(fixture)
+}{
+	{"later protects follow the rules", testRules},
+	{"a narrowing moves copies", testMove},
+	{"a refused narrowing leaves no rule", testRefusal},
+	{"a narrowing follows shared blobs", testSharedBlobs},
+	{"a replaced blob narrows its other copies", testReplacedBlob},
+	{"equal content in unrelated regions", testUnrelatedRegions},
+	{"a shared blob is saved again in a second region", testSharedBlobInTwoRegions},
+	{"link targets follow the rules of their links", testLinkTargets},
+	{"a link to a directory drops no saved file", testLinkToDirectory},
+	{"a traversed link passes on no region", testTraversedLink},
+	{"a project's link targets follow the rules of their links", testProjectLinkTargets},
+	{"the target of a changed pinned link stays in its region", testChangedPinnedLink},
+	{"the target behind a changed saved link stays in its region", testChangedSavedLink},
+	{"the target of a changed link whose text is cached is saved in its region", testChangedCachedLinks},
+	{"a project cancels releases without the originals", testReleaseWithoutOriginals},
+	{"a project cancels the release of a refused link target", testReleaseOfRefusedTarget},
+	{"a requested region follows a link to another directory", testRedirectedLink},
+	{"a target that is saved alone follows the rule of its link", testTargetSavedAlone},
+	{"a rule follows a link that has replaced its parent", testReplacedParent},
+	{"a narrowing beneath a link leaves no rule", testNarrowingBeneathLink},
+	{"a rule follows a pinned link at its parent", testPinnedLinkAtParent},
+	{"the absent target of a link gets its rule", testAbsentTarget},
+	{"the absent target of a named, pinned or chained link gets its rule", testAbsentTargetOfNamedLink},
+	{"a narrowing moves the former targets of links", testFormerTargets},
+	{"a changed pinned link fails alone", testPinnedLinkFailsAlone},
+	{"a changed link that was pinned unchecked fails alone", testUncheckedLinkFailsAlone},
+	{"an indexed link binds its target while it cannot be read", testLinkOnMissingMount},
+	{"an earlier release's rule on a traversed link passes on no region", testTraversalRule},
+	{"an earlier release's rule on a project's link passes on its region", testUntraversedLinkRule},
+	{"a project's traversed link gets no rule", testProjectChainLink},
+	{"a project's narrowing moves the target of a replaced link", testProjectReplacedLink},
+	{"a narrowing takes no link for a directory", testParentOfLinkTarget},
+	{"a pinned link binds a target that is saved without it", testPinnedLinkOutsidePath},
+	{"a refused link target leaves no rule", testRefusedLinkTarget},
+	{"an unpublished collection is not narrowed", testUnpublishedCollection},
+	{"publish", testPublish},
+	{"project", testProject},
+	{"another owner releases a copy during the upload", testForeignReleaseDuringUpload},
+	{"a repeated protect finishes the move of a link's target", testInterruptedMoveOfTarget},
+	{"a narrowing overtakes an upload", testRace},
+	{"a store has not confirmed", testUnconfirmedDeletion},
+	{"another owner's file still has wider data", testForeignWiderData},
+}
+
 func TestRegions(t *testing.T) {
+	for index := range federationCount {
+		t.Run(fmt.Sprint("federation", index), func(t *testing.T) {
+			t.Parallel()
+			runTestCases(t, index)
+		})
+	}
+}
+
+// runTestCases runs every federationCount-th case from firstIndex on, serially on one federation.
+func runTestCases(t *testing.T, firstIndex int) {
 	topology := sim.NewTopology(5)
 	topology.RoundTripMS = new(2.0)
 	for i := range topology.Sites {
@@ -91,54 +151,8 @@ func TestRegions(t *testing.T) {
 		}
 	}
 	federation := simtest.Start(t, topology)
-	for _, test := range []struct {
-		name string
-		run  func(fixture)
-	}{
-		{"later protects follow the rules", testRules},
-		{"a narrowing moves copies", testMove},
-		{"a refused narrowing leaves no rule", testRefusal},
-		{"a narrowing follows shared blobs", testSharedBlobs},
-		{"a replaced blob narrows its other copies", testReplacedBlob},
-		{"equal content in unrelated regions", testUnrelatedRegions},
-		{"a shared blob is saved again in a second region", testSharedBlobInTwoRegions},
-		{"link targets follow the rules of their links", testLinkTargets},
-		{"a link to a directory drops no saved file", testLinkToDirectory},
-		{"a traversed link passes on no region", testTraversedLink},
-		{"a project's link targets follow the rules of their links", testProjectLinkTargets},
-		{"the target of a changed pinned link stays in its region", testChangedPinnedLink},
-		{"the target behind a changed saved link stays in its region", testChangedSavedLink},
-		{"the target of a changed link whose text is cached is saved in its region", testChangedCachedLinks},
-		{"a project cancels releases without the originals", testReleaseWithoutOriginals},
-		{"a project cancels the release of a refused link target", testReleaseOfRefusedTarget},
-		{"a requested region follows a link to another directory", testRedirectedLink},
-		{"a target that is saved alone follows the rule of its link", testTargetSavedAlone},
-		{"a rule follows a link that has replaced its parent", testReplacedParent},
-		{"a narrowing beneath a link leaves no rule", testNarrowingBeneathLink},
-		{"a rule follows a pinned link at its parent", testPinnedLinkAtParent},
-		{"the absent target of a link gets its rule", testAbsentTarget},
-		{"the absent target of a named, pinned or chained link gets its rule", testAbsentTargetOfNamedLink},
-		{"a narrowing moves the former targets of links", testFormerTargets},
-		{"a changed pinned link fails alone", testPinnedLinkFailsAlone},
-		{"a changed link that was pinned unchecked fails alone", testUncheckedLinkFailsAlone},
-		{"an indexed link binds its target while it cannot be read", testLinkOnMissingMount},
-		{"an earlier release's rule on a traversed link passes on no region", testTraversalRule},
-		{"an earlier release's rule on a project's link passes on its region", testUntraversedLinkRule},
-		{"a project's traversed link gets no rule", testProjectChainLink},
-		{"a project's narrowing moves the target of a replaced link", testProjectReplacedLink},
-		{"a narrowing takes no link for a directory", testParentOfLinkTarget},
-		{"a pinned link binds a target that is saved without it", testPinnedLinkOutsidePath},
-		{"a refused link target leaves no rule", testRefusedLinkTarget},
-		{"an unpublished collection is not narrowed", testUnpublishedCollection},
-		{"publish", testPublish},
-		{"project", testProject},
-		{"another owner releases a copy during the upload", testForeignReleaseDuringUpload},
-		{"a repeated protect finishes the move of a link's target", testInterruptedMoveOfTarget},
-		{"a narrowing overtakes an upload", testRace},
-		{"a store has not confirmed", testUnconfirmedDeletion},
-		{"another owner's file still has wider data", testForeignWiderData},
-	} {
-		t.Run(test.name, func(t *testing.T) { test.run(fixture{t, federation}) })
+	for i := firstIndex; i < len(testCases); i += federationCount {
+		t.Run(testCases[i].name, func(t *testing.T) { testCases[i].run(fixture{t, federation}) })
 	}
 	for _, listed := range (fixture{t, federation}).listStripes() {
 		for _, fragment := range listed.Fragments {
