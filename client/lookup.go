@@ -56,6 +56,8 @@ type Entry struct {
 
 	// isCopyDeleted is set in a snapshot whose copy of the entry was released, and has been deleted.
 	isCopyDeleted bool
+	// linkTarget is set with ListOptions.includesLinkTargets, if the index has it.
+	linkTarget *pb.LinkTarget
 }
 
 func toEntry(entry *pb.Entry) Entry {
@@ -75,7 +77,7 @@ func toEntry(entry *pb.Entry) Entry {
 	case pb.EntryType_ENTRY_TYPE_DIRECTORY:
 		converted.Type, converted.Hash, converted.HasEntries = TypeDirectory, "", len(file.GetHash()) == 0
 	case pb.EntryType_ENTRY_TYPE_SYMLINK:
-		converted.Type = TypeSymlink
+		converted.Type, converted.linkTarget = TypeSymlink, entry.GetLinkTarget()
 	}
 	return converted
 }
@@ -120,6 +122,8 @@ type ListOptions struct {
 	// requiredRegion, if set, makes regionCheck receive the regions of each page before its entries, and the first failure.
 	requiredRegion string
 	regionCheck    *pb.RegionCheck
+
+	includesLinkTargets bool
 }
 
 var errStopped = errors.New("the caller stopped the iteration")
@@ -159,6 +163,7 @@ func (c *Client) listInKeyOrder(ctx context.Context, target Target, options List
 				Name: target.getTaggedName(), Path: []byte(target.Path), Consistency: consistency, Version: pin.Version,
 				Recursive: options.Recursive, IncludeVersions: options.Versions, StartAfter: startAfter,
 				AtNs: toNanos(options.At), SnapshotId: toSnapshotID(options.SnapshotID), RequiredRegion: options.requiredRegion,
+				IncludeLinkTargets: options.includesLinkTargets,
 			})
 		}
 		visit := func(page *pb.ListPage) error {

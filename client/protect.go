@@ -226,6 +226,7 @@ func (r *protectRun) scanForeignFiles(ctx context.Context, path string, refusal 
 	selected := Target{Name: r.target.Name, Path: path}
 	check := &pb.RegionCheck{}
 	options := ListOptions{Recursive: true, Linearizable: true, requiredRegion: r.options.Region, regionCheck: check}
+	options.includesLinkTargets = r.target.Path != ""
 	for entry, err := range r.client.List(ctx, selected, options) {
 		if r.target.Path == "" && errcode.Get(err) == errcode.NotFound {
 			break // Every file of the collection has been removed from the project.

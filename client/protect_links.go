@@ -1,64 +1,66 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/symlink"
 )
 
-const (
-	// maxLinkHopCount is the number of links after which Linux reports a loop.
-	maxLinkHopCount = 40
-	// maxLinkReadCount is the number of chains that are read at once.
-	maxLinkReadCount = 32
-)
+// maxLinkReadCount is the number of chains that are resolved at once.
+const maxLinkReadCount = 32
 
-// pinnedTree resolves the symbolic links of one collection of a project. Its paths are the project's.
+// pinnedTree is one collection in one version of a project. Its paths are the collection's.
 type pinnedTree struct {
-	collection string
-	// resolveAtAgent is Catalog.ResolveLinkChain.
-	resolveAtAgent func([]*pb.PinnedLink) (*pb.ResolvedLink, error)
-	// textReaders is by the path of a link.
-	textReaders map[string]func() (string, error)
+	// resolveAtCore is Catalog.ResolveLinkChain, which knows where the collection's root is.
+	resolveAtCore func([]*pb.PinnedLink) (*pb.ResolvedLink, error)
+	// targetReaders is by the path of a link.
+	targetReaders map[string]func() (*pb.LinkTarget, error)
+	directories   map[string]bool
 }
 
-// checkForeignTargets fails the files of collection outside the target to which its links lead. It reads links only
+// checkForeignTargets fails the files of collection outside the target to which its links lead. It resolves links only
 // if a file fails the check.
 func (r *protectRun) checkForeignTargets(ctx context.Context, collection string, refusal error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	resolveAtAgent := func(links []*pb.PinnedLink) (*pb.ResolvedLink, error) {
+	resolveAtCore := func(links []*pb.PinnedLink) (*pb.ResolvedLink, error) {
 		callCtx, cancelCall := context.WithTimeout(ctx, r.client.options.Timeout)
 		defer cancelCall()
 		request := &pb.ResolveLinkChainRequest{Project: r.target.Name, Collection: collection, Links: links}
 		resolved, err := r.client.catalog.ResolveLinkChain(callCtx, request)
-		if err != nil {
+		if err != nil && errcode.Get(err) != errcode.Conflict {
 			cancel(err)
 		}
-		return resolved, context.Cause(ctx)
+		return resolved, cmp.Or(context.Cause(ctx), err)
 	}
-	tree := pinnedTree{collection, resolveAtAgent, map[string]func() (string, error){}}
+	tree := pinnedTree{resolveAtCore, map[string]func() (*pb.LinkTarget, error){}, map[string]bool{}}
 	var failures []FileFailure
 	err := r.scanForeignFiles(ctx, collection, refusal, func(entry Entry, failure error) {
+		itemPath := getCollectionPath(entry.Path)
+		tree.addDirectories(itemPath, entry.Type == TypeDirectory)
 		if entry.Type == TypeSymlink {
-			tree.textReaders[entry.Path] = sync.OnceValues(func() (string, error) {
-				if entry.Withdrawn || !entry.Durable {
-					return "", nil // A link without a copy fails by itself.
+			tree.targetReaders[itemPath] = sync.OnceValues(func() (*pb.LinkTarget, error) {
+				if entry.linkTarget != nil || entry.Withdrawn || !entry.Durable {
+					return entry.linkTarget, nil // A link without a copy fails by itself.
 				}
+				// The index has no targets before federation version 4.
 				text, err := r.client.engine.ReadCurrentLinkText(ctx, r.target.Name, []byte(entry.Path))
 				if err != nil {
 					cancel(err)
 				}
-				return string(text), context.Cause(ctx)
+				return newUntranslatedTarget(text), context.Cause(ctx)
 			})
 		}
 		if failure != nil && !names.IsWithin([]byte(entry.Path), []byte(r.target.Path)) {
@@ -68,125 +70,117 @@ func (r *protectRun) checkForeignTargets(ctx context.Context, collection string,
 	if err != nil || len(failures) == 0 {
 		return err
 	}
-	needed, err := tree.findNeededPaths(r.target.Path)
+	needed, err := tree.findNeededPaths(getCollectionPath(r.target.Path))
 	for _, failure := range failures {
-		if needed.coversPath(failure.Path) {
+		if needed.HasPath(getCollectionPath(failure.Path)) {
 			r.failures.addFailure([]byte(failure.Path), failure.Err)
 		}
 	}
 	return err
 }
 
-// subtreeSet is a set of paths, each with everything beneath it.
-type subtreeSet map[string]bool
+func getCollectionPath(projectPath string) string {
+	_, itemPath := names.SplitProjectPath([]byte(projectPath))
+	return string(itemPath)
+}
 
-func (s subtreeSet) coversPath(itemPath string) bool {
-	for ancestor := range names.WalkAncestors([]byte(itemPath)) {
-		if s[string(ancestor)] {
-			return true
-		}
+// newUntranslatedTarget takes an absolute text for an external one, and keeps it for the core.
+func newUntranslatedTarget(text []byte) *pb.LinkTarget {
+	if path.IsAbs(string(text)) {
+		return &pb.LinkTarget{Kind: pb.LinkTargetKind_LINK_TARGET_KIND_EXTERNAL, Text: text}
 	}
-	return false
+	return &pb.LinkTarget{Text: text}
+}
+
+func (t pinnedTree) addDirectories(itemPath string, isDirectory bool) {
+	if !isDirectory {
+		itemPath = path.Dir(itemPath)
+	}
+	for ; !t.directories[itemPath]; itemPath = path.Dir(itemPath) {
+		t.directories[itemPath] = true
+	}
 }
 
 // findNeededPaths returns root, the chains of its links, and those of the links in the directories at their ends.
-func (t pinnedTree) findNeededPaths(root string) (subtreeSet, error) {
-	var mutex sync.Mutex
-	needed, ends, unresolved := subtreeSet{}, subtreeSet{root: true}, slices.Collect(maps.Keys(t.textReaders))
-	for len(ends) > 0 {
-		current := ends
-		maps.Copy(needed, current)
-		ends = subtreeSet{}
+func (t pinnedTree) findNeededPaths(root string) (symlink.NeededPaths, error) {
+	needed := symlink.NeededPaths{root: true}
+	return needed, needed.AddChains(slices.Collect(maps.Keys(t.targetReaders)), func(linkPaths []string) ([]symlink.Chain, error) {
+		chains := make([]symlink.Chain, len(linkPaths))
 		var reads errgroup.Group
 		reads.SetLimit(maxLinkReadCount)
-		unresolved = slices.DeleteFunc(unresolved, func(link string) bool {
-			if !current.coversPath(link) {
-				return false
-			}
-			reads.Go(func() error {
-				links, end, err := t.resolveChain(link)
-				mutex.Lock()
-				defer mutex.Unlock()
-				for _, traversed := range links {
-					needed[traversed] = true
+		for i, linkPath := range linkPaths {
+			reads.Go(func() (err error) {
+				if chains[i], err = t.resolveChain(linkPath); err != nil {
+					return fmt.Errorf("symbolic link %q may lead to a file that lacks a copy: %w", linkPath, err)
 				}
-				if end != "" {
-					ends[end] = true
-				}
-				return err
+				return nil
 			})
-			return true
-		})
-		if err := reads.Wait(); err != nil {
-			return nil, err
 		}
-	}
-	return needed, nil
+		return chains, reads.Wait()
+	})
 }
 
-// resolveChain returns link and the links that it passes through. end is empty unless the chain ends in the collection.
-func (t pinnedTree) resolveChain(link string) (links []string, end string, _ error) {
-	current, components := path.Dir(link), []string{path.Base(link)}
-	for len(components) > 0 {
-		if components[0] == ".." && current == t.collection {
-			return t.resolveExternalChain(link)
-		}
-		next := path.Join(current, components[0])
-		components = components[1:]
-		readText := t.textReaders[next]
-		if readText == nil {
-			current = next
-			continue
-		}
-		links = append(links, next)
-		text, err := readText()
-		if text == "" || err != nil || len(links) > maxLinkHopCount {
-			return links, "", err
-		}
-		if path.IsAbs(text) {
-			return t.resolveExternalChain(link)
-		}
-		components = append(strings.Split(text, "/"), components...)
+// resolveChain takes an absent entry for a regular file, which also ends a chain.
+func (t pinnedTree) resolveChain(linkPath string) (symlink.Chain, error) {
+	target, err := t.targetReaders[linkPath]()
+	if err != nil {
+		return symlink.Chain{}, err
 	}
-	return links, current, nil
+	chain := symlink.Tree{GetNode: func(itemPath string, _ []string) (symlink.Node, error) {
+		node := symlink.Node{Type: pb.EntryType_ENTRY_TYPE_FILE}
+		if readTarget := t.targetReaders[itemPath]; readTarget != nil {
+			node.Type = pb.EntryType_ENTRY_TYPE_SYMLINK
+			node.Target, err = readTarget()
+		} else if t.directories[itemPath] {
+			node.Type = pb.EntryType_ENTRY_TYPE_DIRECTORY
+		}
+		return node, err
+	}}.ResolveLink(linkPath, target)
+	if !errors.Is(chain.Err, symlink.ErrExternal) {
+		return chain, err
+	}
+	resolved, err := t.resolveAtCore([]*pb.PinnedLink{{Path: []byte(linkPath)}})
+	if errcode.Get(err) == errcode.Conflict && len(target.Hash) == 0 {
+		return t.resolveWithTexts(linkPath)
+	}
+	return toChain(resolved), err
 }
 
-// resolveExternalChain is resolveChain for a chain that depends on where the collection's root is. The agent takes a
-// link whose text it lacks for a directory, so each call adds the first such link.
-func (t pinnedTree) resolveExternalChain(link string) (links []string, end string, _ error) {
+func toChain(resolved *pb.ResolvedLink) symlink.Chain {
+	chain := symlink.Chain{Err: symlink.ErrExternal}
+	for _, target := range resolved.GetTargets() {
+		chain.Links = append(chain.Links, string(target))
+	}
+	if last := len(chain.Links) - 1; last >= 0 && resolved.UnresolvedReason == "" {
+		return symlink.Chain{Links: chain.Links[:last], End: chain.Links[last]}
+	}
+	return chain
+}
+
+// resolveWithTexts is for a core of federation version 3, which takes a link whose text it lacks for a directory. So
+// each call adds the first such link.
+func (t pinnedTree) resolveWithTexts(linkPath string) (chain symlink.Chain, _ error) {
 	var pinned []*pb.PinnedLink
-	for link != "" {
-		links, end = append(links, link), ""
-		text, err := t.textReaders[link]()
-		if text == "" || err != nil || len(links) > maxLinkHopCount {
-			return links, "", err
+	var linkPaths []string
+	for linkPath != "" {
+		linkPaths = append(linkPaths, linkPath)
+		target, err := t.targetReaders[linkPath]()
+		if target == nil || err != nil || len(linkPaths) > symlink.MaxHopCount {
+			return symlink.Chain{Links: linkPaths, Err: symlink.ErrUnknown}, err
 		}
-		pinned = append(pinned, &pb.PinnedLink{Path: []byte(strings.TrimPrefix(link, t.collection+"/")), Text: []byte(text)})
-		resolved, err := t.resolveAtAgent(pinned)
+		pinned = append(pinned, &pb.PinnedLink{Path: []byte(linkPath), Text: target.Text})
+		resolved, err := t.resolveAtCore(pinned)
 		if err != nil {
-			return nil, "", fmt.Errorf("symbolic link %q may lead to a file that lacks a copy: %w", links[0], err)
+			return chain, err
 		}
-		var visited []string
-		for _, directory := range resolved.TraversedDirectories {
-			visited = append(visited, path.Join(t.collection, string(directory)))
-		}
-		if count := len(resolved.Targets); count > 0 && resolved.UnresolvedReason == "" {
-			end = path.Join(t.collection, string(resolved.Targets[count-1]))
-		}
-		link = t.findOtherLink(append(visited, end), links)
-	}
-	return links, end, nil
-}
-
-// findOtherLink returns the first link at or above one of paths that is not in known, or "".
-func (t pinnedTree) findOtherLink(paths, known []string) string {
-	for _, visited := range paths {
-		current := ""
-		for name := range strings.SplitSeq(visited, "/") {
-			if current = path.Join(current, name); t.textReaders[current] != nil && !slices.Contains(known, current) {
-				return current
+		chain, linkPath = toChain(resolved), ""
+		for _, visited := range slices.Concat(resolved.TraversedDirectories, resolved.Targets) {
+			for ancestor := range names.WalkAncestors(visited) {
+				if linkPath == "" && t.targetReaders[string(ancestor)] != nil && !slices.Contains(linkPaths, string(ancestor)) {
+					linkPath = string(ancestor)
+				}
 			}
 		}
 	}
-	return ""
+	return chain, nil
 }

@@ -7,28 +7,37 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/symlink"
 )
 
 func TestPinnedTreeFindsWhatLinksNeed(t *testing.T) {
-	resolveAtAgent := func(links []*pb.PinnedLink) (*pb.ResolvedLink, error) {
-		return map[string]*pb.ResolvedLink{
-			"data/absolute": {Targets: [][]byte{[]byte("o/absolute")}}, "data/above": {Targets: [][]byte{[]byte("o/above")}},
-			"data/outside": {UnresolvedReason: "its target is outside the collection"},
-		}[string(links[0].Path)], nil
-	}
-	tree := pinnedTree{"c", resolveAtAgent, map[string]func() (string, error){}}
-	for link, text := range map[string]string{
-		"c/data/chain": "../current/../shared", "c/current": "runs/first", "c/runs/first/unused": "../../o/unused",
-		"c/data/directory": "../tree/", "c/tree/link": "../o/nested", "c/data/loop": "loop",
-		"c/data/absolute": "/srv/c/o/absolute", "c/data/above": "../../c/o/above", "c/data/outside": "/",
-	} {
-		tree.textReaders[link] = func() (string, error) { return text, nil }
-	}
+	for _, coreNeedsTexts := range []bool{false, true} {
+		resolveAtCore := func(links []*pb.PinnedLink) (*pb.ResolvedLink, error) {
+			if coreNeedsTexts && len(links[0].Text) == 0 {
+				return nil, errcode.New(errcode.Conflict, "the text has another hash")
+			}
+			return map[string]*pb.ResolvedLink{
+				"data/absolute": {Targets: [][]byte{[]byte("o/absolute")}}, "data/above": {Targets: [][]byte{[]byte("o/above")}},
+				"data/outside": {UnresolvedReason: "its target is outside the collection"},
+			}[string(links[0].Path)], nil
+		}
+		tree := pinnedTree{resolveAtCore, map[string]func() (*pb.LinkTarget, error){}, map[string]bool{"o": true}}
+		for link, text := range map[string]string{
+			"data/chain": "../current/../shared", "current": "runs/first", "runs/first/unused": "../../o/unused",
+			"data/directory": "../tree/", "tree/link": "../o/nested", "data/loop": "loop", "data/dangling": "../absent/../o/unused",
+			"data/absolute": "/srv/c/o/absolute", "data/above": "../../c/o/above", "data/outside": "/",
+		} {
+			tree.addDirectories(link, false)
+			tree.targetReaders[link] = func() (*pb.LinkTarget, error) { return newUntranslatedTarget([]byte(text)), nil }
+		}
 
-	needed, err := tree.findNeededPaths("c/data")
+		needed, err := tree.findNeededPaths("data")
 
-	require.NoError(t, err)
-	actual := slices.DeleteFunc(slices.Sorted(maps.Keys(needed)), subtreeSet{"c/data": true}.coversPath)
-	require.Equal(t, []string{"c/current", "c/o/above", "c/o/absolute", "c/o/nested", "c/runs/shared", "c/tree", "c/tree/link"}, actual)
+		require.NoError(t, err)
+		actual := slices.DeleteFunc(slices.Sorted(maps.Keys(needed)), symlink.NeededPaths{"data": true}.CoversPath)
+		require.Equal(t, []string{"current", "o/above", "o/absolute", "o/nested", "runs/shared", "tree"}, actual)
+		require.True(t, needed.HasPath("tree/link"))
+	}
 }

@@ -35,3 +35,18 @@ func testForeignWiderData(f fixture) {
 	f.requireExit(0, "protect", "delayed:a", "--region", "north")
 	protectAsManager(0)
 }
+
+func testForeignLinkThroughAbsentDirectory(f fixture) {
+	directory := f.publishFiles("gapped", "dangling/notes", "resolving/notes")
+	f.setLink(directory, "dangling/absolute", directory+"/absent/../table")
+	f.setLink(directory, "dangling/relative", "../absent/../table")
+	f.setLink(directory, "resolving/link", directory+"/dangling/../table")
+	f.requireExit(0, "protect", "gapped:")
+	f.publishFiles("gapped", "table")
+	f.requireExit(0, "project", "create", "gaps")
+	f.requireExit(0, "project", "add", "gaps", "gapped:")
+	f.requireExit(0, "grant", "gaps", sim.GetUser(partnerSite), "--role", "manager")
+	manager := f.federation.GetUserProfile(partnerSite)
+	f.federation.RequireExit(f.T, 0, manager, "protect", "gaps:gapped/dangling")
+	require.Contains(f, string(f.federation.RequireExit(f.T, 3, manager, "protect", "gaps:gapped/resolving").Stderr), "gapped/table")
+}

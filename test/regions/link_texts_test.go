@@ -57,3 +57,34 @@ func testLinkOnMissingMount(f fixture) {
 	f.requireRegion("north", "unmounted:o/first", "unmounted:o/second")
 	f.requireRegion("valley", "unmounted:public")
 }
+
+// testAllSavedVersions has three snapshots, none of which has the chain from n/link to v1/b or to v2/a.
+func testAllSavedVersions(f fixture) {
+	directory := f.publishFiles("versions", "n/a", "v1/a", "v1/b", "v1/public", "v2/a", "v2/b", "tree/a", "nested")
+	f.setLink(directory, "tree/link", "../nested")
+	for _, texts := range [][2]string{{"../current/a", "v1"}, {"../current/b", "v2"}, {directory + "/tree", "v2"}} {
+		f.setLink(directory, "n/link", texts[0])
+		f.setLink(directory, "current", texts[1])
+		f.requireExit(0, "protect", "versions:")
+	}
+	for _, link := range []string{"n/link", "current", "tree/link"} {
+		require.NoError(f, os.Remove(filepath.Join(directory, link)))
+	}
+	f.requireExit(0, "protect", "versions:")
+	f.deleteStatCache()
+	f.requireExit(0, "protect", "versions:n", "--region", "north")
+	for _, path := range []string{"v1/a", "v1/b", "v2/a", "v2/b", "tree/a", "nested"} {
+		f.requireStoredInRegion("north", "versions", path, []byte("versions:"+path))
+	}
+	f.requireRegion("valley", "versions:v1/public")
+}
+
+func testFormerLinkToAncestor(f fixture) {
+	directory := f.publishFiles("upward", "d/n/a", "d/sibling", "public")
+	f.setLink(directory, "d/n/link", "..")
+	f.requireExit(0, "protect", "upward:")
+	f.setLink(directory, "d/n/link", "a")
+	f.requireExit(0, "protect", "upward:d/n", "--region", "north")
+	f.requireRegion("north", "upward:d/sibling")
+	f.requireRegion("valley", "upward:public")
+}

@@ -108,7 +108,7 @@ func testProjectLinkTargets(f fixture) {
 }
 
 func testChangedPinnedLink(f fixture) {
-	directory := f.publishFiles("changed", "n/a", "v1/object", "v2/object")
+	directory := f.publishFiles("changed", "n/a", "v1/object", "v1/public", "v2/object")
 	f.requireExit(0, "protect", "changed:n", "--region", "north")
 	linkPath, aliasPath := filepath.Join(directory, "n", "link"), filepath.Join(directory, "current")
 	require.NoError(f, errors.Join(os.Symlink("../current/object", linkPath), os.Symlink("v1", aliasPath)))
@@ -124,8 +124,9 @@ func testChangedPinnedLink(f fixture) {
 		require.NoError(f, changeLink())
 		f.deleteStatCache()
 		message := f.requireExit(5, "protect", "outdated:")
-		f.requireRegion("", "changed:v1/object")
-		require.Contains(f, message, "may be the target")
+		f.requireStoredInRegion("north", "changed", "v1/object", []byte("changed:v1/object"))
+		require.NotContains(f, message, "may be the target")
+		f.requireRegion("valley", "changed:v1/public")
 		f.requireRegion("north", "changed:n/new")
 	}
 }

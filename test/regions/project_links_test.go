@@ -85,10 +85,39 @@ func testChangedSavedLink(f fixture) {
 	f.requireExit(0, "project", "add", "chained", "chain:n", "chain:current", "chain:v1", "--links", "keep", "--no-scan")
 	require.NoError(f, errors.Join(os.Remove(aliasPath), os.Symlink("v2", aliasPath)))
 	f.deleteStatCache()
-	require.Contains(f, f.requireExit(5, "protect", "chained:"), "may be the target")
-	f.requireRegion("", "chain:v1/object")
-
-	require.NoError(f, errors.Join(os.Remove(aliasPath), os.Symlink("v1", aliasPath)))
 	f.requireExit(0, "protect", "chained:")
-	f.requireRegion("north", "chain:v1/object")
+	f.requireStoredInRegion("north", "chain", "v1/object", []byte("chain:v1/object"))
+}
+
+func testAbsentTargetBeyondParent(f fixture) {
+	directory := f.publishFiles("detour", "d/a", "runs/r1/a")
+	f.setLink(directory, "latest", "runs/r1")
+	f.setLink(directory, "direct", "d/../later")
+	f.setLink(directory, "chained", "latest/../public")
+	f.publishFiles("detour")
+	f.requireExit(0, "project", "create", "detours")
+	f.requireExit(0, "project", "add", "detours", "detour:direct", "detour:chained", "--links", "keep")
+	f.requireExit(0, "protect", "detours:", "--region", "north")
+	for _, link := range []string{"latest", "direct", "chained"} {
+		require.NoError(f, os.Remove(filepath.Join(directory, link)))
+	}
+	f.publishFiles("detour", "later", "public", "runs/public")
+	f.requireExit(0, "protect", "detour:")
+	f.requireRegion("north", "detour:later", "detour:runs/public")
+	f.requireRegion("valley", "detour:public")
+}
+
+// testPinnedDirectoryReplacedByLink has a pinned chain that the file system would now lead elsewhere.
+func testPinnedDirectoryReplacedByLink(f fixture) {
+	directory := f.publishFiles("swapped", "n/a", "d/a", "object", "runs/object", "runs/r1/a")
+	f.requireExit(0, "protect", "swapped:n", "--region", "north")
+	f.requireExit(0, "protect", "swapped:d")
+	f.setLink(directory, "n/link", "../d/../object")
+	f.requireExit(0, "project", "create", "swapping")
+	f.requireExit(0, "project", "add", "swapping", "swapped:")
+	f.setLink(directory, "d", "runs/r1")
+	require.NoError(f, os.Remove(filepath.Join(directory, "n/link")))
+	f.requireExit(5, "protect", "swapping:")
+	f.requireRegion("north", "swapped:object")
+	f.requireRegion("valley", "swapped:runs/object")
 }

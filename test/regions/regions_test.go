@@ -80,6 +80,21 @@ func (f fixture) hasStripe(stripeID uint64) bool {
 	return slices.ContainsFunc(f.listStripes(), func(s stripe) bool { return s.ID == stripeID })
 }
 
+func startFederation(t *testing.T) *simtest.Federation {
+	topology := sim.NewTopology(5)
+	topology.RoundTripMS = new(2.0)
+	for i := range topology.Sites {
+		site := &topology.Sites[i]
+		site.Regions, site.DiskCount = []string{"valley"}, new(3)
+		for region, sites := range sitesByRegion {
+			if slices.Contains(sites, site.Name) {
+				site.Regions = append(site.Regions, region)
+			}
+		}
+	}
+	return simtest.Start(t, topology)
+}
+
 var testCases = []struct {
 	name string
 	run  func(fixture)
@@ -126,6 +141,11 @@ var testCases = []struct {
 	{"a narrowing overtakes an upload", testRace},
 	{"a store has not confirmed", testUnconfirmedDeletion},
 	{"another owner's file still has wider data", testForeignWiderData},
+	{"a narrowing resolves over all saved versions", testAllSavedVersions},
+	{"a narrowing follows a former link to its ancestor", testFormerLinkToAncestor},
+	{"the absent target of a pinned link with a parent component gets its rule", testAbsentTargetBeyondParent},
+	{"a pinned link resolves in its project", testPinnedDirectoryReplacedByLink},
+	{"another owner's link through an absent directory needs no file", testForeignLinkThroughAbsentDirectory},
 }
 
 func TestRegions(t *testing.T) {
@@ -139,18 +159,7 @@ func TestRegions(t *testing.T) {
 
 // runTestCases runs every federationCount-th case from firstIndex on, serially on one federation.
 func runTestCases(t *testing.T, firstIndex int) {
-	topology := sim.NewTopology(5)
-	topology.RoundTripMS = new(2.0)
-	for i := range topology.Sites {
-		site := &topology.Sites[i]
-		site.Regions, site.DiskCount = []string{"valley"}, new(3)
-		for region, sites := range sitesByRegion {
-			if slices.Contains(sites, site.Name) {
-				site.Regions = append(site.Regions, region)
-			}
-		}
-	}
-	federation := simtest.Start(t, topology)
+	federation := startFederation(t)
 	for i := firstIndex; i < len(testCases); i += federationCount {
 		t.Run(testCases[i].name, func(t *testing.T) { testCases[i].run(fixture{t, federation}) })
 	}

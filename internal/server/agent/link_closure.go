@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -20,22 +21,40 @@ func newLinkClosure(subtrees map[string]scan.Scope) *linkClosure {
 	return &linkClosure{maps.Clone(subtrees), maps.Clone(subtrees), map[string]string{}}
 }
 
-func (c *linkClosure) takePending() map[string]scan.Scope {
-	pending := c.pending
-	c.pending = map[string]scan.Scope{}
-	return pending
+// followLinks passes the links that trees have within the pending subtrees to addLinks, until none is pending.
+func (c *linkClosure) followLinks(ctx context.Context, trees []linkTree, addLinks func([]resolvedLink) error) error {
+	for len(c.pending) > 0 {
+		subtrees := c.pending
+		c.pending = map[string]scan.Scope{}
+		for _, tree := range trees {
+			if err := scanChains(ctx, tree, subtrees, addLinks); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
-// addLinks adds the targets of links, except traversed links and a link's own ancestors.
-func (c *linkClosure) addLinks(links []resolvedLink) {
+// scanChains resolves the links that tree has within subtrees, in batches.
+func scanChains(ctx context.Context, tree linkTree, subtrees map[string]scan.Scope, visit func([]resolvedLink) error) error {
+	return tree.scanLinks(ctx, subtrees, func(paths []string) error {
+		links, err := tree.resolveLinks(ctx, paths)
+		if err != nil {
+			return err
+		}
+		return visit(links)
+	})
+}
+
+// addLinks adds the targets of links. A link's own ancestor needs includesAncestors.
+func (c *linkClosure) addLinks(links []resolvedLink, includesAncestors bool) {
 	for _, link := range links {
-		for i, target := range link.targets {
-			if isCovered(c.covered, target) || slices.Contains(link.traversedLinks, target) ||
-				names.IsWithin([]byte(link.path), []byte(target)) {
+		for _, target := range link.listRegionTargets() {
+			if isCovered(c.covered, target) || !includesAncestors && names.IsWithin([]byte(link.path), []byte(target)) {
 				continue
 			}
 			c.covered[target], c.linkByTarget[target] = scan.ScopeSubtree, link.path
-			if link.isDirectory && i == len(link.targets)-1 {
+			if link.IsDirectory && target == link.End {
 				c.pending[target] = scan.ScopeSubtree
 			}
 		}
@@ -43,19 +62,19 @@ func (c *linkClosure) addLinks(links []resolvedLink) {
 }
 
 // followAncestorLinks adds the paths at which the pending subtrees are now, because a link to a directory has replaced
-// one of their ancestors. resolveLinks also receives paths that are not links.
-func (c *linkClosure) followAncestorLinks(resolveLinks func(paths []string) ([]resolvedLink, error)) error {
+// one of their ancestors in tree.
+func (c *linkClosure) followAncestorLinks(ctx context.Context, tree linkTree) error {
 	// Each pass shortens the unresolved suffix of a path.
 	for paths := slices.Collect(maps.Keys(c.pending)); len(paths) > 0; {
 		directoryByLink := map[string]string{}
 		for batch := range slices.Chunk(listAncestors(paths), linkBatchCount) {
-			links, err := resolveLinks(batch)
+			links, err := tree.resolveLinks(ctx, batch)
 			if err != nil {
 				return err
 			}
 			for _, link := range links {
-				if link.isDirectory {
-					directoryByLink[link.path] = link.getLastTarget()
+				if link.IsDirectory {
+					directoryByLink[link.path] = link.End
 				}
 			}
 		}

@@ -17,8 +17,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/symlink"
-	"github.com/fedstore/fedstore/internal/server/agent/dataset"
-	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
 func (f *fixture) createLink(path, text string) {
@@ -112,13 +110,8 @@ func TestLinkReturnsThroughAnAliasOfTheRoot(t *testing.T) {
 	f.createLink("../old/disk", "..")
 	for alias, expected := range map[string][]string{"former": {"table"}, "old/disk/data": {"table"}, "old": nil, "absent": nil} {
 		textByPath := map[string][]byte{"link": []byte(filepath.Join(publishRoot, alias, "table"))}
-		resolver := linkResolver{
-			job: scan.Job{Filter: &dataset.Filter{}}, linkTranslator: linkTranslator{f.root, []string{publishRoot}},
-			replaceEntry: func(path string, _ []byte, _ bool) ([]byte, bool) { return textByPath[path], true },
-		}
-		link := resolvedLink{path: "link"}
-		resolver.resolveLink(&link)
-		require.Equal(t, expected, link.targets, alias)
+		link := linkTranslator{f.root, []string{publishRoot}}.resolveTexts("link", textByPath)
+		require.Equal(t, expected, link.ListTargets(), alias)
 	}
 }
 

@@ -5,26 +5,86 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"iter"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/base/symlink"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
 var errTargetNotPinned = errors.New("its target is not in the project")
 
+var pathHashSeed = maphash.MakeSeed()
+
+// pinnedTree is the linkTree of one collection in one version of a project.
+type pinnedTree struct {
+	listedTree
+	// fileHashes has the regular files by the hashes of their paths. A collision only ends a chain at an absent path.
+	fileHashes map[uint64]struct{}
+	// fallsBackToIndex continues a chain in the index where the project has no entry. Otherwise that is a directory.
+	fallsBackToIndex bool
+}
+
+// loadPinnedTree lists the items that project has from collection, and passes each to visit. The caller sets the job.
+func (u *updater) loadPinnedTree(
+	ctx context.Context, project string, collection *pb.Collection, visit func(*pb.Entry),
+) (*pinnedTree, error) {
+	tree := &pinnedTree{u.newListedTree(collection, scan.Job{}), map[uint64]struct{}{}, true}
+	query := &pb.ListRequest{Name: project, Path: []byte(collection.Name), IsForProtect: true, IncludeLinkTargets: true}
+	return tree, u.scanEntries(ctx, query, func(entry *pb.Entry) {
+		if tree.addEntry(entry); entry.File.Type == pb.EntryType_ENTRY_TYPE_FILE {
+			tree.fileHashes[maphash.Bytes(pathHashSeed, entry.File.Path)] = struct{}{}
+		}
+		visit(entry)
+	})
+}
+
+func (t *pinnedTree) hasFile(path string) bool {
+	_, isFile := t.fileHashes[maphash.String(pathHashSeed, path)]
+	return isFile
+}
+
+func (t *pinnedTree) scanLinks(_ context.Context, subtrees map[string]scan.Scope, visit func(paths []string) error) error {
+	return scanKeyBatches(t.linksByPath, subtrees, visit)
+}
+
+// resolveLinks returns one result for each of paths. One that ends with symlink.ErrUnknown has a readErr.
+func (t *pinnedTree) resolveLinks(ctx context.Context, paths []string) ([]resolvedLink, error) {
+	return t.resolveConcurrently(ctx, paths, func(ctx context.Context, linkPath string) ([]resolvedLink, error) {
+		var readErr, indexErr error
+		link := resolveLink(symlink.Tree{Root: string(t.collection.Root), GetNode: func(path string, _ []string) (node symlink.Node, err error) {
+			switch {
+			case t.linksByPath[path] != nil:
+				node, readErr = t.readLinkNode(ctx, t.linksByPath[path][0])
+			case !t.directories[path] && t.hasFile(path):
+				node.Type = pb.EntryType_ENTRY_TYPE_FILE
+			case t.directories[path] || !t.fallsBackToIndex:
+				node = directoryNode
+			default:
+				if node, err = t.getIndexedNode(ctx, t.collection, t.job, path); !errors.Is(err, symlink.ErrDangling) {
+					indexErr = err
+				}
+			}
+			return node, err
+		}}, linkPath)
+		if errors.Is(link.Err, symlink.ErrUnknown) {
+			link.readErr = cmp.Or[error](readErr,
+				errcode.New(errcode.Corrupt, "content changed: the pinned target of symbolic link %q is unknown", link.StopPath))
+		}
+		return []resolvedLink{link}, cmp.Or(indexErr, ctx.Err())
+	})
+}
+
 // linkedItems is a path of a project together with what its pinned links lead to, as paths of the collection.
 type linkedItems struct {
-	// scopes has 0 for a link that a chain only passes through.
-	scopes map[string]scan.Scope
-	// versionsByLink has the pinned version of each of the collection's links.
-	versionsByLink map[string][]*pb.FileVersion
+	symlink.NeededPaths
+	// linksByPath has the pinned version of each of the collection's links.
+	linksByPath map[string][]*pb.Entry
 }
 
 // listItems is listEntries, extended to linked unless that is nil.
@@ -40,11 +100,11 @@ func (a *agent) listItems(ctx context.Context, query *pb.ListRequest, linked *li
 			u.workCount.Add(1)
 			file := entry.GetFile()
 			path := string(file.GetPath())
-			if _, isTarget := linked.scopes[path]; err == nil && !isTarget && !isCovered(linked.scopes, path) {
+			if err == nil && !linked.HasPath(path) {
 				continue
 			}
-			isResolved := func(link *pb.FileVersion) bool { return bytes.Equal(link.Hash, file.Hash) }
-			if file.GetType() == pb.EntryType_ENTRY_TYPE_SYMLINK && !slices.ContainsFunc(linked.versionsByLink[path], isResolved) {
+			isResolved := func(link *pb.Entry) bool { return bytes.Equal(link.File.Hash, file.Hash) }
+			if file.GetType() == pb.EntryType_ENTRY_TYPE_SYMLINK && !slices.ContainsFunc(linked.linksByPath[path], isResolved) {
 				entry, err = nil, errcode.New(errcode.Unavailable, "symbolic link %q was pinned during this protect", path)
 			}
 			if !yield(entry, err) || err != nil {
@@ -54,25 +114,11 @@ func (a *agent) listItems(ctx context.Context, query *pb.ListRequest, linked *li
 	}
 }
 
-// scanItems visits the files of the project name within path, which may have none.
-func (u *updater) scanItems(ctx context.Context, name string, path []byte, visit func(*pb.FileVersion)) error {
-	for entry, err := range u.agent.listEntries(ctx, &pb.ListRequest{Name: name, Path: path, IsForProtect: true}) {
-		if errcode.Get(err) == errcode.NotFound {
-			break
-		} else if err != nil {
-			return err
-		}
-		u.workCount.Add(1)
-		visit(entry.File)
-	}
-	return nil
-}
-
 // claimLinkedItems extends target and its claims to what its links lead to. Reading a link can fail or hang, so the
 // other files of target must have been claimed.
 func (j *protectJob) claimLinkedItems(ctx context.Context, target *protectTarget) error {
 	err := j.findLinkedItems(ctx, target)
-	if target.linked == nil || len(target.linked.scopes) == 1 {
+	if target.linked == nil || len(target.linked.NeededPaths) == 1 {
 		return err
 	}
 	return cmp.Or(err, j.claimListedFiles(ctx, target))
@@ -84,118 +130,36 @@ func (j *protectJob) findLinkedItems(ctx context.Context, target *protectTarget)
 	if len(path) == 0 {
 		return nil
 	}
-	u, versionsByLink := j.getUpdater(name), map[string][]*pb.FileVersion{}
-	addLink := func(file *pb.FileVersion) {
-		if file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
-			versionsByLink[string(file.Path)] = []*pb.FileVersion{file}
-		}
-	}
-	if err := u.scanItems(ctx, j.request.Name, target.path, addLink); err != nil || len(versionsByLink) == 0 {
-		return err
-	}
-	if err := u.scanItems(ctx, j.request.Name, []byte(name), addLink); err != nil {
-		return err
-	}
-	target.linked = &linkedItems{map[string]scan.Scope{string(path): scan.ScopeSubtree}, versionsByLink}
-	linksByTarget, err := j.followPinnedLinks(ctx, target)
-	if err != nil {
-		return err
-	}
-	err = u.scanItems(ctx, j.request.Name, []byte(name), func(file *pb.FileVersion) {
-		for ancestor := range names.WalkAncestors(file.Path) {
-			delete(linksByTarget, string(ancestor))
-		}
+	u, hasLink := j.getUpdater(name), false
+	err := u.scanEntries(ctx, j.newListRequest(target), func(entry *pb.Entry) {
+		hasLink = hasLink || entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK
 	})
+	if err != nil || !hasLink {
+		return err
+	}
+	tree, err := u.loadPinnedTree(ctx, j.request.Name, target.collection, func(*pb.Entry) {})
 	if err != nil {
 		return err
 	}
-	for _, absentTarget := range slices.Sorted(maps.Keys(linksByTarget)) {
-		for _, linkPath := range linksByTarget[absentTarget] {
-			j.reporter.addLinkWarning(linkPath, errTargetNotPinned)
-		}
-	}
-	return nil
-}
-
-// followPinnedLinks completes target.linked.scopes, and returns the links by the ends of their chains.
-func (j *protectJob) followPinnedLinks(ctx context.Context, target *protectTarget) (map[string][]string, error) {
-	job, release, err := j.getUpdater(target.collection.Name).prepareRootlessJob(target.collection)
+	job, release, err := u.prepareRootlessJob(target.collection)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer release()
-	history := j.newLinkHistory(target.collection, job, target.linked.versionsByLink)
-	scopes, linksByTarget := target.linked.scopes, map[string][]string{}
-	for pending := maps.Clone(scopes); len(pending) > 0 && err == nil; {
-		subtrees := pending
-		pending = map[string]scan.Scope{}
-		err = scanKeyBatches(history.versionsByPath, subtrees, func(paths []string) error {
-			links, err := j.resolvePinnedLinks(ctx, history, paths)
-			for _, link := range links {
-				for _, path := range link.targets {
-					scopes[path] |= 0
-				}
-				if link.unresolvedReason != nil {
-					j.reporter.addLinkWarning(link.path, link.unresolvedReason)
-					continue
-				}
-				end := link.getLastTarget()
-				linksByTarget[end] = append(linksByTarget[end], link.path)
-				if !isCovered(scopes, end) {
-					scopes[end], pending[end] = scan.ScopeSubtree, scan.ScopeSubtree
-				}
+	tree.job, tree.fallsBackToIndex = job, false
+	target.linked = &linkedItems{symlink.NeededPaths{string(path): true}, tree.linksByPath}
+	return target.linked.AddChains(slices.Collect(maps.Keys(tree.linksByPath)), func(paths []string) (chains []symlink.Chain, _ error) {
+		links, err := tree.resolveLinks(ctx, paths)
+		for _, link := range links {
+			switch chains = append(chains, link.Chain); {
+			case link.readErr != nil:
+				j.reporter.addFailure(link.path, link.readErr)
+			case link.Err != nil:
+				j.reporter.addLinkWarning(link.path, link.Err)
+			case link.IsDirectory && !tree.directories[link.End]:
+				j.reporter.addLinkWarning(link.path, errTargetNotPinned)
 			}
-			return err
-		})
-	}
-	return linksByTarget, err
-}
-
-// resolvePinnedLinks follows the links at paths through the only version that history has of each link. It fails and
-// omits those whose chain it cannot read.
-func (j *protectJob) resolvePinnedLinks(ctx context.Context, history *linkHistory, paths []string) ([]resolvedLink, error) {
-	u := j.getUpdater(history.collection.Name)
-	var errorByLink sync.Map
-	links, err := history.resolveConcurrently(ctx, paths, func(ctx context.Context, linkPath string) ([]resolvedLink, error) {
-		link := resolvedLink{path: linkPath}
-		u.newLinkResolver(history.job, history.collection, func(path string, _ []byte, _ bool) (text []byte, _ bool) {
-			for _, pinned := range history.versionsByPath[path] {
-				var err error
-				if text, err = history.readPinnedText(ctx, pinned); err != nil {
-					errorByLink.Store(linkPath, err)
-				}
-			}
-			return text, true
-		}).resolveLink(&link)
-		u.workCount.Add(1)
-		if _, hasFailed := errorByLink.Load(linkPath); hasFailed {
-			return nil, ctx.Err()
 		}
-		return []resolvedLink{link}, nil
+		return chains, err
 	})
-	for path, cause := range errorByLink.Range {
-		j.reporter.addFailure(path.(string), cause.(error))
-	}
-	return links, err
-}
-
-// readPinnedText takes the text of link from the cache, its original or its copy.
-func (h *linkHistory) readPinnedText(ctx context.Context, link *pb.FileVersion) ([]byte, error) {
-	if text, _ := h.job.Cache.GetLinkText(link.Hash); text != nil {
-		return text, nil
-	}
-	originals := h.agent.newSource()
-	defer originals.closeRoots()
-	if original, err := originals.OpenFile(ctx, link); err == nil {
-		defer original.Close()
-		text := make([]byte, link.Size)
-		if original.ReadSample(0, text) == nil && content.Sum(text) == content.Hash(link.Hash) {
-			return text, h.job.Cache.StoreLinkText(text)
-		}
-	}
-	text, err := h.readText(ctx, link)
-	if text == nil && err == nil {
-		err = errcode.New(errcode.Corrupt, "content changed: the pinned target of symbolic link %q is unknown", link.Path)
-	}
-	return text, err
 }

@@ -362,7 +362,7 @@ func (p *regionPolicy) listRulePaths(ctx context.Context) iter.Seq2[[][]byte, er
 // directory that it leads to. narrowFormerProjectTargets covers the other links of a chain.
 func (p *regionPolicy) getsRule(item *pb.Entry) bool {
 	return item.File.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY && !item.IsChainLink &&
-		(p.linked == nil || isCovered(p.linked.scopes, string(item.File.Path)))
+		(p.linked == nil || p.linked.CoversPath(string(item.File.Path)))
 }
 
 // listTarget iterates over a project's items, or a collection's files and copies. It may yield none.

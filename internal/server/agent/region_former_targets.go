@@ -27,12 +27,13 @@ func (l *linkRegions) bindFormerTargets(ctx context.Context, update indexUpdate)
 		return err
 	}
 	defer release()
+	requested := map[string]scan.Scope{string(p.path): scan.ScopeSubtree}
 	if job.Counts.LinkCount.Load() == 0 {
-		if history, err := p.loadLinkHistory(ctx, job, string(p.path)); err != nil || len(history.versionsByPath) == 0 {
+		if hasLink, err := p.hasSavedLink(ctx, requested); err != nil || !hasLink {
 			return err
 		}
 	}
-	return l.beginFormerRules(ctx, job, map[string]scan.Scope{string(p.path): scan.ScopeSubtree}, nil)
+	return l.beginFormerRules(ctx, job, requested, map[string]bool{})
 }
 
 // narrowFormerProjectTargets is bindFormerTargets with its confirmation, for the narrowing of a project.
@@ -41,15 +42,12 @@ func (p *regionPolicy) narrowFormerProjectTargets(ctx context.Context) error {
 		return nil
 	}
 	requested, hasLink := map[string]scan.Scope{}, false
-	u, pinnedLinks := p.agent.getUpdater(p.collection.Name), map[string][]*pb.FileVersion{}
+	u := p.agent.getUpdater(p.collection.Name)
 	for entry, err := range p.listTarget(ctx) {
 		if err != nil {
 			return err
 		}
 		u.workCount.Add(1)
-		if entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK && hasCopy(entry) {
-			pinnedLinks[string(entry.File.Path)] = []*pb.FileVersion{entry.File}
-		}
 		if p.getsRule(entry) {
 			requested[string(entry.File.Path)] = scan.ScopeSubtree
 			hasLink = hasLink || entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK
@@ -68,8 +66,28 @@ func (p *regionPolicy) narrowFormerProjectTargets(ctx context.Context) error {
 		return err
 	}
 	defer release()
-	l := &linkRegions{policy: p, regionByTarget: map[string]string{}}
-	return l.finishRules(ctx, l.beginFormerRules(ctx, job, requested, pinnedLinks))
+	pinned, err := u.loadPinnedTree(ctx, p.name, p.collection, func(*pb.Entry) {})
+	if err != nil {
+		return err
+	}
+	// The targets of the pinned links get a rule even if they are absent or have no copy.
+	needsRule := map[string]bool{}
+	pinned.job = job
+	err = scanChains(ctx, pinned, requested, func(links []resolvedLink) error {
+		for _, link := range links {
+			for _, target := range append(link.listRegionTargets(), link.getAbsentTarget()) {
+				if !isCovered(requested, target) && !names.IsWithin([]byte(link.path), []byte(target)) {
+					needsRule[target] = true
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	l := &linkRegions{policy: p, regionByTarget: map[string]string{}, pinned: pinned}
+	return l.finishRules(ctx, l.beginFormerRules(ctx, job, requested, needsRule))
 }
 
 // hasSavedLink reports whether a version of a link within subtrees, which must not be empty, has a copy.
@@ -87,32 +105,31 @@ func (p *regionPolicy) hasSavedLink(ctx context.Context, subtrees map[string]sca
 	return hasLink, err
 }
 
-// beginFormerRules lists the whole collection, because a chain may pass through any of its links. The targets of
-// pinnedLinks get a rule even if they have no copy.
+// beginFormerRules restricts needsRule, and the saved paths to which any version of a link within requested leads. It
+// lists the whole collection, because a chain may pass through any of its links.
 func (l *linkRegions) beginFormerRules(
-	ctx context.Context, job scan.Job, requested map[string]scan.Scope, pinnedLinks map[string][]*pb.FileVersion,
+	ctx context.Context, job scan.Job, requested map[string]scan.Scope, needsRule map[string]bool,
 ) error {
-	p := l.policy
-	history, err := p.loadLinkHistory(ctx, job, "")
+	p, closure, isProject := l.policy, newLinkClosure(requested), l.pinned != nil
+	saved, err := p.loadSavedTree(ctx, job, "")
 	if err != nil {
 		return err
 	}
-	linkByTarget, err := history.findFormerTargets(ctx, requested)
-	maps.DeleteFunc(linkByTarget, func(target, _ string) bool { return l.regionByTarget[target] != "" })
-	if err != nil || len(linkByTarget) == 0 {
-		return err
-	}
-	needsRule, err := history.findPinnedTargets(ctx, requested, pinnedLinks)
-	if err != nil {
-		return err
-	}
-	err = p.scanCopies(ctx, "", func(entry *pb.Entry) {
-		for ancestor := range names.WalkAncestors(entry.File.Path) {
-			if _, isTarget := linkByTarget[string(ancestor)]; isTarget {
-				needsRule[string(ancestor)] = true
-			}
-		}
+	saved.includesIndex = !isProject
+	err = closure.followLinks(ctx, []linkTree{saved}, func(links []resolvedLink) error {
+		closure.addLinks(links, !isProject)
+		return nil
 	})
+	maps.DeleteFunc(closure.linkByTarget, func(target, _ string) bool { return l.regionByTarget[target] != "" })
+	if err == nil && len(closure.linkByTarget) > 0 {
+		err = p.scanCopies(ctx, "", func(entry *pb.Entry) {
+			for ancestor := range names.WalkAncestors(entry.File.Path) {
+				if _, isTarget := closure.linkByTarget[string(ancestor)]; isTarget {
+					needsRule[string(ancestor)] = true
+				}
+			}
+		})
+	}
 	if err == nil {
 		_, err = l.beginRules(ctx, p.requestedRegion, slices.Sorted(maps.Keys(needsRule)))
 	}
@@ -121,55 +138,4 @@ func (l *linkRegions) beginFormerRules(
 			p.path, p.requestedRegion, err)
 	}
 	return err
-}
-
-// findPinnedTargets returns the targets of those of pinnedLinks that are within requested. h then has no other
-// version of pinnedLinks, and none of another link that a file or directory has replaced.
-func (h *linkHistory) findPinnedTargets(
-	ctx context.Context, requested map[string]scan.Scope, pinnedLinks map[string][]*pb.FileVersion,
-) (map[string]bool, error) {
-	for path := range h.versionsByPath {
-		record, err := h.job.Cache.GetRecord(path)
-		if err != nil {
-			return nil, err
-		}
-		if record != nil && record.Type != pb.EntryType_ENTRY_TYPE_SYMLINK {
-			delete(h.versionsByPath, path)
-		}
-	}
-	maps.Copy(h.versionsByPath, pinnedLinks)
-	closure, isTarget := newLinkClosure(requested), map[string]bool{}
-	err := scanKeyBatches(pinnedLinks, requested, func(paths []string) error {
-		links, err := h.resolveVersions(ctx, paths)
-		// What precedes ".." may be an unsaved link, which h takes for a directory.
-		closure.addLinks(slices.DeleteFunc(links, func(link resolvedLink) bool { return len(link.traversedDirectories) > 0 }))
-		return err
-	})
-	for target := range closure.linkByTarget {
-		if names.ValidatePath([]byte(target)) == nil {
-			isTarget[target] = true
-		}
-	}
-	return isTarget, err
-}
-
-func (h *linkHistory) findFormerTargets(
-	ctx context.Context, requested map[string]scan.Scope,
-) (linkByTarget map[string]string, err error) {
-	closure := newLinkClosure(requested)
-	addLinks := func(linkPaths []string) error {
-		links, err := h.resolveVersions(ctx, linkPaths)
-		closure.addLinks(links)
-		return err
-	}
-	addUnsavedLinks := func(linkPaths []string) error {
-		return addLinks(slices.DeleteFunc(linkPaths, func(path string) bool { return h.versionsByPath[path] != nil }))
-	}
-	for len(closure.pending) > 0 && err == nil {
-		subtrees := closure.takePending()
-		if err = scanKeyBatches(h.versionsByPath, subtrees, addLinks); err == nil {
-			err = scanLinkBatches(h.job, subtrees, addUnsavedLinks)
-		}
-	}
-	return closure.linkByTarget, err
 }

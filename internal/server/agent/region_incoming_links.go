@@ -4,14 +4,11 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
-	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
-	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
 // incomingLinks holds the targets that lack the region of a link outside the path of a protect, which may save them.
@@ -49,94 +46,31 @@ func (l *linkRegions) findIncomingLinks(
 		return nil, err
 	}
 	defer release()
+	trees := []linkTree{originTree{updater: u, collection: p.collection, job: job, fallsBackToIndex: true, isUnscanned: true}}
+	if l.pinned != nil && len(l.pinned.linksByPath) > 0 {
+		trees = append(trees, l.pinned)
+	}
 	for _, linkRegion := range slices.Sorted(maps.Keys(rules.subtreesByRegion)) {
 		closure := newLinkClosure(rules.subtreesByRegion[linkRegion])
-		err := closure.followAncestorLinks(func(paths []string) ([]resolvedLink, error) {
-			return u.resolveLinks(ctx, job, p.collection, paths, newIndexReplacer(job))
-		})
-		if err == nil && len(l.hashByPinnedLink) > 0 {
-			err = closure.followAncestorLinks(func(paths []string) ([]resolvedLink, error) {
-				return u.resolveLinks(ctx, job, p.collection, paths, l.newPinReplacer(job))
-			})
-		}
-		if err != nil {
-			return nil, err
-		}
-		maps.DeleteFunc(closure.pending, func(path string, _ scan.Scope) bool { return isCovered(scanned, path) })
-		addLinks := func(linkPaths []string, replaceEntry entryReplacer) error {
-			links, err := u.resolveLinks(ctx, job, p.collection, linkPaths, replaceEntry)
-			if err == nil {
-				links, err = l.omitTraversalRules(ctx, job, links, func(string) string { return linkRegion })
-			}
-			if err == nil {
-				closure.addLinks(links)
-			}
-			return err
-		}
-		for len(closure.pending) > 0 {
-			subtrees := closure.takePending()
-			err := scanPresentLinks(ctx, job, subtrees, func(paths []string) error { return addLinks(paths, newIndexReplacer(job)) })
-			if err == nil {
-				err = scanKeyBatches(l.hashByPinnedLink, subtrees, func(paths []string) error {
-					return addLinks(paths, l.newPinReplacer(job))
-				})
-			}
-			if err != nil {
+		for _, tree := range trees {
+			if err := closure.followAncestorLinks(ctx, tree); err != nil {
 				return nil, err
 			}
+		}
+		maps.DeleteFunc(closure.pending, func(path string, _ scan.Scope) bool { return isCovered(scanned, path) })
+		err := closure.followLinks(ctx, trees, func(links []resolvedLink) error {
+			links, err := l.omitTraversalRules(ctx, job, links, func(string) string { return linkRegion })
+			closure.addLinks(links, false)
+			return err
+		})
+		if err != nil {
+			return nil, err
 		}
 		if targets := closure.linkByTarget; len(targets) > 0 {
 			incoming.targets = append(incoming.targets, unboundTargets{linkRegion, slices.Sorted(maps.Keys(targets)), targets})
 		}
 	}
 	return incoming, nil
-}
-
-// newIndexReplacer restores the indexed version of each link or directory that cannot be read.
-func newIndexReplacer(job scan.Job) entryReplacer {
-	return func(path string, _ []byte, isUnreadable bool) ([]byte, bool) {
-		if !isUnreadable {
-			return nil, false
-		}
-		record, _ := job.Cache.GetRecord(path) // A failed cache ends the scan of the links.
-		if record == nil || record.Type != pb.EntryType_ENTRY_TYPE_SYMLINK {
-			return nil, record != nil && record.Type.IsDirectory()
-		}
-		text, _ := job.Cache.GetLinkText(record.Hash[:])
-		return text, text != nil
-	}
-}
-
-// scanPresentLinks is scanLinkBatches, followed by the links that are new or changed in the file system.
-func scanPresentLinks(
-	ctx context.Context, job scan.Job, subtrees map[string]scan.Scope, visit func(paths []string) error,
-) error {
-	var mutex sync.Mutex
-	var changedPaths []string
-	job.Mode, job.Counts = scan.ModeDetect, &scan.Counts{}
-	// The request does not name these paths.
-	job.ReportFailure, job.ReportUnstable, job.ReportOmission = func(string, error) {}, func(string) {}, nil
-	job.Submit = func(_ context.Context, changes []statcache.Change) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, change := range changes {
-			// The scan also reports a link that has replaced an ancestor of subtrees.
-			if change.Record != nil && change.Record.Type == pb.EntryType_ENTRY_TYPE_SYMLINK && isCovered(subtrees, change.Path) {
-				changedPaths = append(changedPaths, change.Path)
-			}
-		}
-		return nil
-	}
-	err := job.Tasks.RunTask(ctx, func() error { return scan.ScanPaths(ctx, job, subtrees) })
-	if err != nil && !scan.IsMissingRootError(err) {
-		return err
-	}
-	for batch := range slices.Chunk(changedPaths, linkBatchCount) {
-		if err := visit(batch); err != nil {
-			return err
-		}
-	}
-	return scanLinkBatches(job, subtrees, visit)
 }
 
 // bindPaths precedes the uploads of the subtrees at paths. It begins a rule, which stays pending, for each part of them

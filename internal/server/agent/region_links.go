@@ -20,8 +20,8 @@ type linkRegions struct {
 	policy *regionPolicy
 	// regionByTarget has the rules that this protect has begun.
 	regionByTarget map[string]string
-	// hashByPinnedLink is set for a project, whose links replace those of the index.
-	hashByPinnedLink map[string][]byte
+	// pinned is set for a project.
+	pinned *pinnedTree
 	// ruleSet is the result of loadRuleSet.
 	ruleSet *ruleSet
 }
@@ -44,86 +44,17 @@ func (l *linkRegions) bindLinkTargets(ctx context.Context, update indexUpdate, p
 	case p.requestedRegion == "" && p.getRules().UniformRegion != "" && p.refusals.isEmpty():
 		return nil
 	}
-	return l.bindSubtrees(ctx, update, paths)
-}
-
-// bindProjectLinks precedes the uploads of a project. The requested region covers all of them, so it binds only the
-// targets of links in narrower regions, and confirms no rule.
-func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) error {
-	if err := p.loadRules(); err != nil || p.getRules().UniformRegion != "" && p.refusals.isEmpty() {
-		return err
-	}
-	var linkPaths []string
-	hasUnsavedFile, hashByLink, isUnsavedLink := false, map[string][]byte{}, map[string]bool{}
-	for entry, err := range j.listItems(ctx, &pb.ListRequest{Name: p.name, Path: p.path, IsForProtect: true}, p.linked) {
-		if errcode.Get(err) == errcode.NotFound {
-			break // The listing for the uploads decides whether that is an error.
-		} else if err != nil {
-			return err
-		}
-		j.reporter.workCount.Add(1)
-		hasUnsavedFile = hasUnsavedFile || !hasCopy(entry)
-		if entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
-			linkPaths = append(linkPaths, string(entry.File.Path))
-			hashByLink[string(entry.File.Path)] = entry.File.Hash
-			if !hasCopy(entry) {
-				isUnsavedLink[string(entry.File.Path)] = true
-			}
-		}
-	}
-	if !hasUnsavedFile {
-		return nil
-	}
-	hashByAnyLink := maps.Clone(hashByLink)
-	if name, path := names.SplitProjectPath(p.path); len(path) > 0 {
-		err := j.getUpdater(name).scanItems(ctx, p.name, []byte(name), func(file *pb.FileVersion) {
-			if file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
-				hashByAnyLink[string(file.Path)] = file.Hash
-			}
-		})
-		if err != nil {
-			return err
-		}
-	}
-	l := newPendingLinkRegions(p)
-	l.hashByPinnedLink = hashByLink
-	if monitor := j.getMonitor(p.collection.Name); monitor != nil {
-		monitor.interruptRound()
-	}
-	var changedPaths []string
-	var incoming *incomingLinks
-	err := j.getUpdater(p.collection.Name).runExclusive(ctx, func(current *epoch) error {
-		job := scan.Job{Counts: &scan.Counts{}, ReportFailure: j.reporter.addFailure}
-		update := indexUpdate{epoch: current, collection: j.findCollection(p.collection.Name), job: job}
-		err := l.bindSubtrees(ctx, update, linkPaths)
-		if err == nil && len(isUnsavedLink) > 0 {
-			changedPaths, err = l.listChangedLinks(ctx, update, linkPaths)
-		}
-		if err == nil {
-			l.ruleSet = nil // It lacks the rules that bindSubtrees has begun.
-			l.hashByPinnedLink = hashByAnyLink
-			incoming, err = l.findIncomingLinks(ctx, update, nil)
-		}
-		return err
-	})
-	if err == nil {
-		err = incoming.bindProjectFiles(ctx, p)
-	}
-	if err != nil {
-		return err
-	}
-	// The protect that saved a link has bound its target.
-	changedPaths = slices.DeleteFunc(changedPaths, func(path string) bool { return !isUnsavedLink[path] })
-	return l.refusePossibleTargets(ctx, p, changedPaths)
-}
-
-// bindSubtrees binds the targets of the indexed or pinned links within paths. It runs within runExclusive.
-func (l *linkRegions) bindSubtrees(ctx context.Context, update indexUpdate, paths []string) error {
-	job, release, err := l.policy.agent.getUpdater(l.policy.collection.Name).prepareJob(ctx, update)
+	u := p.agent.getUpdater(p.collection.Name)
+	job, release, err := u.prepareJob(ctx, update)
 	if err != nil {
 		return err
 	}
 	defer release()
+	return l.bindSubtrees(ctx, job, originTree{updater: u, collection: p.collection, job: job, fallsBackToIndex: true}, paths)
+}
+
+// bindSubtrees binds the targets of the links that tree has within paths. job comes from prepareJob.
+func (l *linkRegions) bindSubtrees(ctx context.Context, job scan.Job, tree linkTree, paths []string) (err error) {
 	for len(paths) > 0 && err == nil {
 		scopes := map[string]scan.Scope{}
 		for _, path := range paths {
@@ -131,22 +62,17 @@ func (l *linkRegions) bindSubtrees(ctx context.Context, update indexUpdate, path
 		}
 		// A new rule also covers the links beneath its path.
 		paths = nil
-		bindLinks := func(linkPaths []string) error {
-			boundPaths, err := l.bindBatch(ctx, job, linkPaths)
+		err = tree.scanLinks(ctx, scopes, func(linkPaths []string) error {
+			boundPaths, err := l.bindBatch(ctx, job, tree, linkPaths)
 			paths = append(paths, boundPaths...)
 			return err
-		}
-		if l.hashByPinnedLink != nil {
-			err = scanKeyBatches(l.hashByPinnedLink, scopes, bindLinks)
-		} else {
-			err = scanLinkBatches(job, scopes, bindLinks)
-		}
+		})
 	}
 	return err
 }
 
 // bindBatch returns the targets of the links at linkPaths that have got a rule or a refusal.
-func (l *linkRegions) bindBatch(ctx context.Context, job scan.Job, linkPaths []string) (boundPaths []string, _ error) {
+func (l *linkRegions) bindBatch(ctx context.Context, job scan.Job, tree linkTree, linkPaths []string) (boundPaths []string, _ error) {
 	p := l.policy
 	regions, err := l.resolvePaths(ctx, "", linkPaths)
 	if err != nil {
@@ -161,13 +87,12 @@ func (l *linkRegions) bindBatch(ctx context.Context, job scan.Job, linkPaths []s
 			regionByLink[path] = regions[i]
 		}
 	}
-	u := p.agent.getUpdater(p.collection.Name)
-	links, err := u.resolveLinks(ctx, job, p.collection, slices.Sorted(maps.Keys(regionByLink)), l.newPinReplacer(job))
+	links, err := tree.resolveLinks(ctx, slices.Sorted(maps.Keys(regionByLink)))
 	if err == nil {
 		links, err = l.omitTraversalRules(ctx, job, links, func(path string) string { return regionByLink[path] })
 	}
 	if err == nil {
-		err = l.addAbsentTargets(ctx, links)
+		err = l.addAbsentTargets(ctx, job.Filter, links)
 	}
 	if err != nil {
 		return nil, err
@@ -175,10 +100,8 @@ func (l *linkRegions) bindBatch(ctx context.Context, job scan.Job, linkPaths []s
 	targetsByRegion := map[string][]string{}
 	for _, link := range links {
 		linkRegion, refusal := regionByLink[link.path], p.refusals.findRefusal([]byte(link.path))
-		for _, target := range link.targets {
+		for _, target := range link.listRegionTargets() {
 			switch {
-			// A rule on a traversed link would restrict the whole directory that it leads to.
-			case slices.Contains(link.traversedLinks, target):
 			// The owner has restricted only a part of the link's ancestor, so only a request narrows all of it.
 			case names.IsWithin([]byte(link.path), []byte(target)):
 				if l.isRequested(link.path) {
@@ -211,11 +134,11 @@ func (l *linkRegions) bindBatch(ctx context.Context, job scan.Job, linkPaths []s
 // addAbsentTargets makes a target of the path at which a link dangles, which may appear after the link has been deleted.
 // It skips a link that may have its rule from a traversal: with a restricted target, hasTraversalRule would take that
 // for a requested one.
-func (l *linkRegions) addAbsentTargets(ctx context.Context, links []resolvedLink) error {
+func (l *linkRegions) addAbsentTargets(ctx context.Context, filter *dataset.Filter, links []resolvedLink) error {
 	var danglingLinks []*resolvedLink
 	var parents []string
 	for i, link := range links {
-		if names.ValidatePath([]byte(link.absentTarget)) == nil {
+		if target := link.getAbsentTarget(); target != "" && !filter.IsSubtreeExcluded(target) {
 			parent, _ := dataset.SplitPath(link.path)
 			danglingLinks, parents = append(danglingLinks, &links[i]), append(parents, parent)
 		}
@@ -231,7 +154,8 @@ func (l *linkRegions) addAbsentTargets(ctx context.Context, links []resolvedLink
 	for i, parentRegion := range regions {
 		link := danglingLinks[i]
 		if parentRegion != l.policy.collection.Region || l.isRequested(link.path) || isRecorded[link.path] {
-			link.targets = append(link.targets, link.absentTarget)
+			link.End = link.getAbsentTarget()
+			link.Err = nil
 		}
 	}
 	return err
@@ -252,7 +176,7 @@ func (l *linkRegions) failIfRefused(
 	job scan.Job, link resolvedLink, linkRegion string, errorByTarget map[string]error,
 ) (refusedPaths []string) {
 	var refusal error
-	for _, target := range link.targets {
+	for _, target := range link.ListTargets() {
 		if err := errorByTarget[target]; err != nil {
 			refusal = newLinkRefusal(link.path, linkRegion, target, err)
 			if l.policy.refusals.addRefusal(target, refusal) {

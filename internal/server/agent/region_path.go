@@ -27,7 +27,7 @@ type ancestorLink struct {
 // leads.
 func (a *agent) checkNarrowedPath(ctx context.Context, request *pb.ProtectRequest, target *protectTarget) error {
 	links := make(chan *ancestorLink, 1)
-	go func() { links <- a.findAncestorLink(target.collection, string(target.path)) }()
+	go func() { links <- a.findAncestorLink(ctx, target.collection, string(target.path)) }()
 	var link *ancestorLink
 	select {
 	case link = <-links:
@@ -76,7 +76,7 @@ func (p *regionPolicy) checkSubtreeRules(ctx context.Context, subtrees map[strin
 }
 
 // findAncestorLink returns nil unless an ancestor of path can be read as a symbolic link.
-func (a *agent) findAncestorLink(collection *pb.Collection, path string) (outermost *ancestorLink) {
+func (a *agent) findAncestorLink(ctx context.Context, collection *pb.Collection, path string) *ancestorLink {
 	if parent, _ := dataset.SplitPath(path); parent == "" {
 		return nil
 	}
@@ -85,22 +85,20 @@ func (a *agent) findAncestorLink(collection *pb.Collection, path string) (outerm
 		return nil
 	}
 	defer root.Close()
-	resolver := a.getUpdater(collection.Name).newLinkResolver(scan.Job{Root: root, Filter: &dataset.Filter{}}, collection, nil)
-	resolver.mountProbes = nil
-	closure := newLinkClosure(map[string]scan.Scope{path: scan.ScopeSubtree})
-	_ = closure.followAncestorLinks(func(paths []string) ([]resolvedLink, error) {
-		links := make([]resolvedLink, len(paths))
-		for i := range links {
-			links[i].path = paths[i]
-			resolver.resolveLink(&links[i])
-			if outermost == nil && links[i].text != nil {
-				outermost = &ancestorLink{path: paths[i]}
-			}
-		}
-		return links, nil
-	})
-	if outermost != nil {
-		outermost.targets = closure.takePending()
+	u := a.getUpdater(collection.Name)
+	job, release, err := u.prepareRootlessJob(collection)
+	if err != nil {
+		return nil
 	}
-	return outermost
+	defer release()
+	job.Root, job.Filter = root, &dataset.Filter{}
+	tree := originTree{updater: u, collection: collection, job: job}
+	ctx = context.WithoutCancel(ctx) // No task may outlive root.
+	links, _ := tree.resolveLinks(ctx, listAncestors([]string{path}))
+	index := slices.IndexFunc(links, func(link resolvedLink) bool { return link.target != nil })
+	closure := newLinkClosure(map[string]scan.Scope{path: scan.ScopeSubtree})
+	if index < 0 || closure.followAncestorLinks(ctx, tree) != nil {
+		return nil
+	}
+	return &ancestorLink{links[index].path, closure.pending}
 }

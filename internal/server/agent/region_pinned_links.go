@@ -1,67 +1,79 @@
 package agent
 
 import (
-	"bytes"
 	"context"
-	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
-// newPinReplacer restores the pinned version of each changed link whose text the cache of job has. For other
-// entries it is newIndexReplacer.
-func (l *linkRegions) newPinReplacer(job scan.Job) entryReplacer {
-	return func(path string, presentText []byte, isUnreadable bool) ([]byte, bool) {
-		if !l.differsFromPin(path, presentText) {
-			return newIndexReplacer(job)(path, presentText, isUnreadable)
+// bindProjectLinks precedes the uploads of a project. The requested region covers all of them, so it binds only the
+// targets of links in narrower regions, and confirms no rule.
+func (j *protectJob) bindProjectLinks(ctx context.Context, p *regionPolicy) error {
+	if err := p.loadRules(); err != nil || p.getRules().UniformRegion != "" && p.refusals.isEmpty() {
+		return err
+	}
+	var linkPaths, unsavedLinkPaths []string
+	_, path := names.SplitProjectPath(p.path)
+	u, hasUnsavedFile := j.getUpdater(p.collection.Name), false
+	pinned, err := u.loadPinnedTree(ctx, p.name, p.collection, func(entry *pb.Entry) {
+		if file := entry.File; names.IsWithin(file.Path, path) || p.linked != nil && p.linked.HasPath(string(file.Path)) {
+			hasUnsavedFile = hasUnsavedFile || !hasCopy(entry)
+			if file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
+				if linkPaths = append(linkPaths, string(file.Path)); !hasCopy(entry) {
+					unsavedLinkPaths = append(unsavedLinkPaths, string(file.Path))
+				}
+			}
 		}
-		text, _ := job.Cache.GetLinkText(l.hashByPinnedLink[path]) // listChangedLinks reports a link without its text.
-		return text, text != nil
+	})
+	if err != nil || !hasUnsavedFile {
+		return err
 	}
+	l := newPendingLinkRegions(p)
+	l.pinned = pinned
+	if monitor := j.getMonitor(p.collection.Name); monitor != nil {
+		monitor.interruptRound()
+	}
+	var incoming *incomingLinks
+	var unsavedLinks []resolvedLink
+	err = u.runExclusive(ctx, func(current *epoch) error {
+		update := indexUpdate{epoch: current, collection: j.findCollection(p.collection.Name)}
+		update.job = scan.Job{Counts: &scan.Counts{}, ReportFailure: j.reporter.addFailure}
+		job, release, err := u.prepareJob(ctx, update)
+		if err != nil {
+			return err
+		}
+		defer release()
+		pinned.job = job
+		if err = l.bindSubtrees(ctx, job, pinned, linkPaths); err == nil {
+			unsavedLinks, err = pinned.resolveLinks(ctx, unsavedLinkPaths) // The protect that saved a link has bound its target.
+		}
+		if err == nil {
+			l.ruleSet = nil // It lacks the rules that bindSubtrees has begun.
+			incoming, err = l.findIncomingLinks(ctx, update, nil)
+		}
+		return err
+	})
+	if err == nil {
+		err = incoming.bindProjectFiles(ctx, p)
+	}
+	if err != nil {
+		return err
+	}
+	return l.refusePossibleTargets(ctx, p, unsavedLinks)
 }
 
-func (l *linkRegions) differsFromPin(path string, text []byte) bool {
-	pinnedHash := l.hashByPinnedLink[path]
-	if pinnedHash == nil {
-		return false
-	}
-	hash := content.Sum(text)
-	return !bytes.Equal(pinnedHash, hash[:])
-}
-
-// listChangedLinks returns those of linkPaths whose chain has a changed link whose pinned text is unknown. It runs
-// within runExclusive.
-func (l *linkRegions) listChangedLinks(
-	ctx context.Context, update indexUpdate, linkPaths []string,
-) (changedPaths []string, _ error) {
-	u := l.policy.agent.getUpdater(l.policy.collection.Name)
-	job, release, err := u.prepareJob(ctx, update)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	links, err := u.resolveLinks(ctx, job, l.policy.collection, linkPaths, l.newPinReplacer(job))
-	if err != nil {
-		return nil, err
-	}
-	isChanged := map[string]bool{}
+// refusePossibleTargets refuses each unsaved file of p's project whose region is not inside that of every one of links
+// whose target is unknown. That needs a text that was lost before federation version 4 could index it.
+func (l *linkRegions) refusePossibleTargets(ctx context.Context, p *regionPolicy, links []resolvedLink) error {
+	var changedPaths []string
 	for _, link := range links {
-		isChanged[link.path] = l.differsFromPin(link.path, link.text)
-	}
-	for _, link := range links {
-		if isChanged[link.path] || slices.ContainsFunc(link.targets, func(path string) bool { return isChanged[path] }) {
+		if link.readErr != nil {
 			changedPaths = append(changedPaths, link.path)
 		}
 	}
-	return changedPaths, nil
-}
-
-// refusePossibleTargets refuses each unsaved file of p's project whose region is not inside that of every link at
-// changedPaths. The index has only the hash of a link's text, so any file may be the pinned target.
-func (l *linkRegions) refusePossibleTargets(ctx context.Context, p *regionPolicy, changedPaths []string) error {
 	linkRegionNames, err := l.resolvePaths(ctx, "", changedPaths)
 	if err != nil {
 		return err

@@ -34,7 +34,7 @@ func (l *linkRegions) hasTraversalRule(
 	ctx context.Context, job scan.Job, link resolvedLink, linkRegion string,
 ) (bool, error) {
 	p := l.policy
-	if !link.isDirectory || l.isRequested(link.path) {
+	if !link.IsDirectory || l.isRequested(link.path) {
 		return false, nil
 	}
 	rules, err := l.loadRuleSet(ctx)
@@ -44,7 +44,7 @@ func (l *linkRegions) hasTraversalRule(
 	}
 	restricted := rules.subtreesByRegion[linkRegion]
 	isRestricted := func(chain resolvedLink) bool {
-		return chain.isDirectory && isCovered(restricted, chain.getLastTarget())
+		return chain.IsDirectory && isCovered(restricted, chain.End)
 	}
 	if isRestricted(link) {
 		return false, nil
@@ -56,18 +56,18 @@ func (l *linkRegions) hasTraversalRule(
 	if isRecorded, err := p.loadNarrowedPaths(); err != nil || isRecorded[link.path] {
 		return false, err
 	}
-	history, err := p.loadLinkHistory(ctx, job, link.path)
+	saved, err := p.loadSavedTree(ctx, job, link.path)
 	if err != nil {
 		return false, err
 	}
-	chains, err := history.resolveVersions(ctx, []string{link.path})
+	chains, err := saved.resolveLinks(ctx, []string{link.path})
 	if err != nil || slices.ContainsFunc(chains, isRestricted) {
 		return false, err
 	}
 	directories := map[string]scan.Scope{}
-	for _, chain := range chains {
-		if chain.isDirectory {
-			directories[chain.getLastTarget()] = scan.ScopeSubtree
+	for _, chain := range append(chains, link) {
+		if chain.IsDirectory {
+			directories[chain.End] = scan.ScopeSubtree
 		}
 	}
 	for path := range restricted {
@@ -83,25 +83,20 @@ func (l *linkRegions) isTraversed(
 	ctx context.Context, job scan.Job, linkPath string, subtrees map[string]scan.Scope,
 ) (bool, error) {
 	p, isFound := l.policy, false
-	checkChains := func(chains []resolvedLink, err error) error {
+	checkChains := func(chains []resolvedLink) error {
 		for _, chain := range chains {
-			isFound = isFound || slices.Contains(chain.traversedLinks, linkPath)
+			isFound = isFound || slices.Contains(chain.TraversedLinks, linkPath)
 		}
-		return err
+		return nil
 	}
-	err := scanLinkBatches(job, subtrees, func(paths []string) error {
-		return checkChains(p.agent.getUpdater(p.collection.Name).resolveLinks(ctx, job, p.collection, paths, nil))
-	})
-	if err != nil || isFound {
+	origin := originTree{updater: p.agent.getUpdater(p.collection.Name), collection: p.collection, job: job}
+	if err := scanChains(ctx, origin, subtrees, checkChains); err != nil || isFound {
 		return isFound, err
 	}
-	history, err := p.loadLinkHistory(ctx, job, "")
-	if err != nil {
-		return false, err
+	saved, err := p.loadSavedTree(ctx, job, "")
+	if err == nil {
+		err = scanChains(ctx, saved, subtrees, checkChains)
 	}
-	err = scanKeyBatches(history.versionsByPath, subtrees, func(paths []string) error {
-		return checkChains(history.resolveVersions(ctx, paths))
-	})
 	return isFound, err
 }
 

@@ -113,26 +113,22 @@ func (s scanningServer) ResolveLinks(request *pb.ScanRequest, stream scanStream)
 	for i, path := range request.Paths {
 		paths[i] = string(path)
 	}
-	var links []resolvedLink
+	var messages []*pb.ResolvedLink
 	err := s.runRequest(request, stream, func(ctx context.Context, u *updater, update indexUpdate) error {
 		job, release, err := u.prepareJob(ctx, update)
 		if err != nil {
 			return err
 		}
 		defer release()
-		links, err = u.runLinkResolvers(ctx, job, paths, func() *linkResolver {
-			resolver := u.newLinkResolver(job, update.collection, nil)
-			resolver.prefersIndex = request.UsesIndexedLinks
-			return resolver
-		})
-		// A project pins only the hash of a link, and its protect needs the text to find the pinned target.
-		for i := 0; i < len(links) && err == nil; i++ {
-			err = job.Cache.StoreLinkText(links[i].text)
+		tree := originTree{updater: u, collection: update.collection, job: job, prefersIndex: request.UsesIndexedLinks}
+		links, err := tree.resolveLinks(ctx, paths)
+		for _, link := range links {
+			messages = append(messages, link.toMessage(job.Filter))
 		}
 		return err
 	})
-	for i := 0; i < len(links) && err == nil; i++ {
-		err = stream.Send(&pb.ScanProgress{Link: links[i].message})
+	for i := 0; i < len(messages) && err == nil; i++ {
+		err = stream.Send(&pb.ScanProgress{Link: messages[i]})
 	}
 	return err
 }
@@ -149,11 +145,6 @@ func (s scanningServer) ResolvePinnedLink(request *pb.ScanRequest, stream scanSt
 	for _, pinned := range request.PinnedLinks {
 		textByPath[string(pinned.Path)] = pinned.Text
 	}
-	resolver := linkResolver{
-		job: scan.Job{Filter: &dataset.Filter{}}, linkTranslator: s.agent.newLinkTranslator(string(request.Root)),
-		replaceEntry: func(path string, _ []byte, _ bool) ([]byte, bool) { return textByPath[path], true },
-	}
-	link := resolvedLink{path: string(request.Paths[0])}
-	resolver.resolveLink(&link)
-	return stream.Send(&pb.ScanProgress{Link: link.message})
+	link := s.agent.newLinkTranslator(string(request.Root)).resolveTexts(string(request.Paths[0]), textByPath)
+	return stream.Send(&pb.ScanProgress{Link: link.toMessage(&dataset.Filter{})})
 }

@@ -22,25 +22,26 @@ func TestChainSearchVisitsEachLinkVersionOnce(t *testing.T) {
 	job, release, err := a.getUpdater(collection.Name).prepareRootlessJob(collection)
 	require.NoError(t, err)
 	defer release()
-	versionsByPath := map[string][]*pb.FileVersion{}
+	tree := &savedTree{listedTree: a.getUpdater(collection.Name).newListedTree(collection, job)}
 	for index := range linkCount {
 		for offset := range versionCount {
 			path, text := fmt.Sprint("link", index), fmt.Append(nil, "link", (index+offset)%linkCount)
 			if offset == 0 {
 				text = fmt.Append(nil, "file", index)
 			}
-			require.NoError(t, job.Cache.StoreLinkText(text))
 			hash := content.Sum(text)
-			versionsByPath[path] = append(versionsByPath[path], &pb.FileVersion{Hash: hash[:]})
+			link := &pb.FileVersion{Path: []byte(path), Type: pb.EntryType_ENTRY_TYPE_SYMLINK, Hash: hash[:]}
+			// The indexed target outlasts the copy.
+			tree.addEntry(&pb.Entry{File: link, LinkTarget: &pb.LinkTarget{Text: text}, IsCopyLost: true})
 		}
 	}
-	chains, err := a.newLinkHistory(collection, job, versionsByPath).listChains(t.Context(), "link0")
+	chains, err := tree.listChains(t.Context(), "link0")
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(chains), linkCount*versionCount)
 	isReached := map[string]bool{}
 	for _, chain := range chains {
-		if chain.unresolvedReason == nil {
-			isReached[chain.getLastTarget()] = true
+		if chain.Err == nil {
+			isReached[chain.End] = true
 		}
 	}
 	require.Len(t, isReached, linkCount)

@@ -1,0 +1,172 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/symlink"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+// originTree is the linkTree of a collection's file system, for the links that it has now.
+type originTree struct {
+	*updater
+	collection *pb.Collection
+	// job has a root, a filter and a cache.
+	job scan.Job
+	// prefersIndex takes each indexed entry from the index. fallsBackToIndex does so for those that cannot be read.
+	prefersIndex, fallsBackToIndex bool
+	// isUnscanned makes scanLinks find the links that the index lacks too.
+	isUnscanned bool
+}
+
+// unreadableError ends a chain at an entry that may exist.
+type unreadableError struct{ error }
+
+func (t originTree) scanLinks(ctx context.Context, subtrees map[string]scan.Scope, visit func(paths []string) error) error {
+	if t.isUnscanned {
+		isChanged, err := t.findChangedLinks(ctx, subtrees)
+		if err == nil {
+			err = scanKeyBatches(isChanged, subtrees, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return scanLinkBatches(t.job, subtrees, visit)
+}
+
+// findChangedLinks returns the links at, above and beneath subtrees that differ from the index, which it does not change.
+func (t originTree) findChangedLinks(ctx context.Context, subtrees map[string]scan.Scope) (map[string]bool, error) {
+	var mutex sync.Mutex
+	job, isChanged := t.job, map[string]bool{}
+	job.Mode, job.Counts = scan.ModeDetect, &scan.Counts{}
+	// The request does not name these paths.
+	job.ReportFailure, job.ReportUnstable, job.ReportOmission = func(string, error) {}, func(string) {}, nil
+	job.Submit = func(_ context.Context, changes []statcache.Change) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, change := range changes {
+			if change.Record != nil && change.Record.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
+				isChanged[change.Path] = true
+			}
+		}
+		return nil
+	}
+	err := job.Tasks.RunTask(ctx, func() error { return scan.ScanPaths(ctx, job, subtrees) })
+	if err != nil && !scan.IsMissingRootError(err) {
+		return nil, err
+	}
+	return isChanged, nil
+}
+
+// resolveLinks returns one result for each of paths.
+func (t originTree) resolveLinks(ctx context.Context, paths []string) ([]resolvedLink, error) {
+	links := make([]resolvedLink, len(paths))
+	tasks, tasksContext := errgroup.WithContext(ctx)
+	for start := 0; start < len(paths); start += linkChunkCount {
+		tasks.Go(func() error {
+			directories := map[string]bool{"": true}
+			for i := start; i < min(start+linkChunkCount, len(paths)) && tasksContext.Err() == nil; i++ {
+				t.workCount.Add(1)
+				links[i] = t.resolveLink(tasksContext, paths[i], directories)
+			}
+			return tasksContext.Err()
+		})
+	}
+	if err := t.job.Tasks.RunTask(ctx, tasks.Wait); err != nil {
+		return nil, err
+	}
+	return links, nil
+}
+
+// resolveLink reads no path of directories, to which it adds those that it finds.
+func (t originTree) resolveLink(ctx context.Context, linkPath string, directories map[string]bool) resolvedLink {
+	link := resolveLink(symlink.Tree{Root: string(t.collection.Root), GetNode: func(path string, _ []string) (symlink.Node, error) {
+		node, err := directoryNode, error(nil)
+		if !directories[path] {
+			node, err = t.getNode(ctx, path)
+			directories[path] = err == nil && node.Type.IsDirectory()
+		}
+		if err == nil && path != linkPath && (node.Type == dataset.TypeSpecial || t.job.Filter.IsExcluded(path, directories[path])) {
+			err = symlink.ErrExcluded
+		}
+		return node, err
+	}}, linkPath)
+	if unreadable, isUnreadable := errors.AsType[unreadableError](link.Err); isUnreadable {
+		link.readErr, link.Err, link.End = unreadable.error, nil, cmp.Or(link.GetPresumedEnd(), link.StopPath)
+	}
+	return link
+}
+
+func (t originTree) getNode(ctx context.Context, path string) (symlink.Node, error) {
+	findIndexedNode := func() (symlink.Node, bool) {
+		node, err := t.getIndexedNode(ctx, t.collection, t.job, path) // A failed cache ends the scan of the links.
+		return node, err == nil && (node.Type != pb.EntryType_ENTRY_TYPE_SYMLINK || node.Target != nil)
+	}
+	if t.prefersIndex {
+		if node, isIndexed := findIndexedNode(); isIndexed {
+			return node, nil
+		}
+	}
+	node, err := t.readNode(path)
+	if dataset.IsAbsent(err) || errors.Is(err, syscall.ENAMETOOLONG) {
+		if !scan.IsOnMissingMount(t.job.Root, t.job.Cache, &t.mountProbes, path) {
+			return node, symlink.ErrDangling
+		}
+		err = errMissingMount
+	}
+	if err == nil {
+		return node, nil
+	}
+	if t.fallsBackToIndex {
+		if node, isIndexed := findIndexedNode(); isIndexed {
+			return node, nil
+		}
+	}
+	if t.job.Filter.IsSubtreeExcluded(path) {
+		return node, symlink.ErrExcluded
+	}
+	return node, unreadableError{err}
+}
+
+func (t originTree) readNode(path string) (symlink.Node, error) {
+	parentPath, name := dataset.SplitPath(path)
+	parent, err := t.job.Root.OpenDirectory(parentPath)
+	if err != nil {
+		return symlink.Node{}, err
+	}
+	defer parent.Close()
+	stat, err := parent.GetStat(name)
+	if err != nil || stat.Type != pb.EntryType_ENTRY_TYPE_SYMLINK {
+		return symlink.Node{Type: stat.Type}, err
+	}
+	text, err := parent.ReadLink(name)
+	return t.agent.newLinkTranslator(string(t.collection.Root)).newLinkNode(path, text), err
+}
+
+// newLinkNode takes a link that leads to a hung file system for an external one.
+func (t linkTranslator) newLinkNode(path string, text []byte) symlink.Node {
+	hash := content.Sum(text)
+	external := &pb.LinkTarget{Hash: hash[:], Kind: pb.LinkTargetKind_LINK_TARGET_KIND_EXTERNAL}
+	return symlink.Node{Type: pb.EntryType_ENTRY_TYPE_SYMLINK, Target: cmp.Or(t.translateText(path, text), external)}
+}
+
+// resolveTexts follows the link at linkPath in a tree that has the links of textByPath, and otherwise only directories.
+func (t linkTranslator) resolveTexts(linkPath string, textByPath map[string][]byte) resolvedLink {
+	return resolveLink(symlink.Tree{Root: t.root, GetNode: func(path string, _ []string) (symlink.Node, error) {
+		if text := textByPath[path]; text != nil {
+			return t.newLinkNode(path, text), nil
+		}
+		return directoryNode, nil
+	}}, linkPath)
+}
