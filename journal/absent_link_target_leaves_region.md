@@ -17,8 +17,9 @@ restricted path counts as narrowed by name. So a link to which cbb6760 gave a ru
 restrict every directory that it later leads to, for good. The record tells the two apart. That test and its sibling made such a rule
 with a dangling chain, and now use one that leaves the collection.
 
-**Not covered** (from reading the code). A dangling link that only cbb6760 has narrowed by name, until its narrowing is repeated. A
-project's dangling link that enters a directory and leaves it with `..`, until a `protect` of the collection includes it.
+**Later.** A project's dangling link that enters a directory and leaves it with `..` is covered too, since
+[the project and the index](links-in-saving.md) tell a directory from a link. For a dangling link that only cbb6760 has narrowed by
+name, nothing records the request, so repeating it is an upgrade step.
 
 **Tests.** `TestRegions/the_absent_target_of_a_link_gets_its_rule` and `the_absent_target_of_a_named,_pinned_or_chained_link_gets_its_rule`;
 `absent_link_target_leaves_region.py` and `absent_target_of_named_link_leaves_region.py` in `test/reproductions/placement`.

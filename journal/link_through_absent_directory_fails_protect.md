@@ -9,6 +9,7 @@
 **Failed attempt.** The client ignored a chain that leaves, with `..`, a directory that the project lacks. The script then held. But
 if the directory existed at the addition and was deleted later, the protect exited 0 too, with the link's target unsaved.
 
-**Status: open.** Those two histories leave the same items and the same file system, and the refusal is the safe answer.
+**Fix.** A pinned link is now [resolved in its project](links-in-saving.md). Both histories leave the same items, and in a fetched
+copy of either the link dangles. So it needs no file, whatever the origin once had.
 
-**Test.** `test/reproductions/other/link_through_absent_directory_fails_protect.py`, an expected failure.
+**Test.** `TestRegions/federation2/another_owner's_link_through_an_absent_directory_needs_no_file`.

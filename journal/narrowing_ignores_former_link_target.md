@@ -17,8 +17,9 @@ memory. A combination of versions that no snapshot had can restrict a file needl
 region now gives exit code 6, until that version of the link has been pruned and has expired. With 10,000 links of two
 versions each, a narrowing took 40 s instead of 13 s (one run each, on a loaded machine).
 
-**Not fixed** (from reading the code). A version of a link whose copy is lost or has expired cannot be read. A former
-link to its own ancestor does not narrow that ancestor.
+**Later.** A version whose copy is lost now has [its target in the index](links-in-saving.md), and a former link to its own
+ancestor narrows that ancestor, as a present one does. An expired version is no longer saved, so it binds nothing.
 
-**Tests.** `TestRegions/a_narrowing_moves_the_former_targets_of_links`,
+**Tests.** `TestRegions/a_narrowing_moves_the_former_targets_of_links`, `a_narrowing_resolves_over_all_saved_versions`,
+`a_narrowing_follows_a_former_link_to_its_ancestor`,
 `test/reproductions/placement/narrowing_ignores_former_link_target.py`.

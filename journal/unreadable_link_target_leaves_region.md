@@ -12,7 +12,7 @@ reproduced.
 of the whole collection. The agent now follows the indexed version of each link and directory that it cannot read, with
 the [text in its stat cache](unresolved_pinned_link_fails_other_files.md).
 
-**Status: open for a link whose text the agent has never stored.** No fix keeps both P26 and B30. Take two unreadable
+**Limit: a link that has never been indexed.** No fix keeps both P26 and B30. Take two unreadable
 directories, restricted to disjoint regions, and a new unrestricted file. The agent sees the same whether the first, the
 second or neither has a link to it. Without a link P26 requires that it is saved, and any placement is illegal in one of
 the other two cases. So neither of these was chosen:
@@ -31,4 +31,4 @@ The first `protect` that reads the link moves its target.
 
 **Tests.** `TestRegions/an_indexed_link_binds_its_target_while_it_cannot_be_read` and
 `test/reproductions/placement/unreadable_indexed_link_target_leaves_region.py`.
-`test/reproductions/placement/unreadable_link_target_leaves_region.py` is an expected failure.
+`TestLimitUnreadableLinkBindsItsTargetOnlyOnceRead` has the limit, and an indexed link after the loss of the stat cache.

@@ -12,8 +12,10 @@ an earlier release, or has lost its stat cache. Any file may then be the target,
 
 **Cost.** The stat cache keeps one text for each distinct link that it has seen, until it is deleted.
 
-**Status: open after the loss of the cache,** and for a link that only an earlier release has indexed. An unsaved text
-then exists nowhere but as a hash, so any file may be the target. Saving one in the collection's region can break B30, and
+Since federation version 4 [the index has the target](links-in-saving.md), so the loss of the cache no longer matters.
+
+**Limit: a text that was lost before version 4.** It
+exists nowhere but as a hash, so any file may be the target. Saving one in the collection's region can break B30, and
 refusing it breaks P157. Saving all of them in the link's region was dismissed by reading: that never widens again, and
 two such links in unrelated regions leave no legal placement. Nothing is lost or misreported, and `project update` ends it.
 
@@ -22,5 +24,5 @@ held with `../first`, and stayed broken with `./../first` and with a link out of
 for each pair of a link and an item, and the refusal has to stay for every text that it misses.
 
 **Tests.** `TestRegions/a_changed_link_that_was_pinned_unchecked_fails_alone` and
-`test/reproductions/other/unresolved_pinned_link_fails_other_files.py`. The two tests of the refusal now delete the cache, as
-does `test/reproductions/other/forgotten_pinned_link_fails_other_files.py`, an expected failure.
+`test/reproductions/other/unresolved_pinned_link_fails_other_files.py`. `TestRegions/federation3/the_target_of_a_changed_pinned_link_stays_in_its_region`
+deletes the cache, and `TestLinkTextLostBeforeTheUpgradeLetsNoTargetLeaveItsRegion` has the refusal.

@@ -26,7 +26,7 @@ agent has no record of a request. A mark in new rules was rejected: it cannot te
 
 **Cost.** Each former version of such a link is read once from its fragments. No format changes.
 
-**Not fixed** (from reading the code). If the link was pointed elsewhere under cbb6760 and its earlier versions have
+**Upgrade step** (from reading the code). If the link was pointed elsewhere under cbb6760 and its earlier versions have
 expired, only its present directory decides. `protect COLLECTION:LINK --region R` states a request again.
 
 **Tests.** `TestRegions/an_earlier_release's_rule_on_a_traversed_link_passes_on_no_region`,
