@@ -82,6 +82,7 @@ func testAllSavedVersions(f fixture) {
 func testFormerLinkToAncestor(f fixture) {
 	directory := f.publishFiles("upward", "d/n/a", "d/sibling", "public")
 	f.setLink(directory, "d/n/link", "..")
+	f.setLink(directory, "d/n/dangling", "../../absent/..")
 	f.requireExit(0, "protect", "upward:")
 	f.setLink(directory, "d/n/link", "a")
 	f.requireExit(0, "protect", "upward:d/n", "--region", "north")

@@ -46,17 +46,15 @@ func scanChains(ctx context.Context, tree linkTree, subtrees map[string]scan.Sco
 	})
 }
 
-// addLinks adds the targets of links. A link's own ancestor needs includesAncestors.
-func (c *linkClosure) addLinks(links []resolvedLink, includesAncestors bool) {
-	for _, link := range links {
-		for _, target := range link.listRegionTargets() {
-			if isCovered(c.covered, target) || !includesAncestors && names.IsWithin([]byte(link.path), []byte(target)) {
-				continue
-			}
-			c.covered[target], c.linkByTarget[target] = scan.ScopeSubtree, link.path
-			if link.IsDirectory && target == link.End {
-				c.pending[target] = scan.ScopeSubtree
-			}
+// addLink adds the targets of link. One of its own ancestors needs includesAncestors.
+func (c *linkClosure) addLink(link resolvedLink, includesAncestors bool) {
+	for _, target := range link.listRegionTargets() {
+		if isCovered(c.covered, target) || !includesAncestors && names.IsWithin([]byte(link.path), []byte(target)) {
+			continue
+		}
+		c.covered[target], c.linkByTarget[target] = scan.ScopeSubtree, link.path
+		if link.IsDirectory && target == link.End {
+			c.pending[target] = scan.ScopeSubtree
 		}
 	}
 }

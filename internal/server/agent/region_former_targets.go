@@ -117,7 +117,11 @@ func (l *linkRegions) beginFormerRules(
 	}
 	saved.includesIndex = !isProject
 	err = closure.followLinks(ctx, []linkTree{saved}, func(links []resolvedLink) error {
-		closure.addLinks(links, !isProject)
+		for _, link := range links {
+			// "absent/.." must not restrict everything beside the link.
+			isPresumed := slices.ContainsFunc(link.TraversedDirectories, func(path string) bool { return !saved.directories[path] })
+			closure.addLink(link, !isProject && !isPresumed)
+		}
 		return nil
 	})
 	maps.DeleteFunc(closure.linkByTarget, func(target, _ string) bool { return l.regionByTarget[target] != "" })

@@ -60,7 +60,9 @@ func (l *linkRegions) findIncomingLinks(
 		maps.DeleteFunc(closure.pending, func(path string, _ scan.Scope) bool { return isCovered(scanned, path) })
 		err := closure.followLinks(ctx, trees, func(links []resolvedLink) error {
 			links, err := l.omitTraversalRules(ctx, job, links, func(string) string { return linkRegion })
-			closure.addLinks(links, false)
+			for _, link := range links {
+				closure.addLink(link, false)
+			}
 			return err
 		})
 		if err != nil {
