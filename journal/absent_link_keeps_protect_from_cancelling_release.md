@@ -22,6 +22,6 @@ still fails, but its copy is now pinned. The pin is `PIN_KIND_DEGRADED`, because
 
 **Cost.** None in speed or format.
 
-**Tests.** `TestRegions/a_project_cancels_releases_without_the_originals`,
-`TestRegions/a_project_cancels_the_release_of_a_refused_link_target`,
+**Tests.** `TestRegions//a_project_cancels_releases_without_the_originals`,
+`TestRegions//a_project_cancels_the_release_of_a_refused_link_target`,
 `test/reproductions/loss/absent_link_keeps_protect_from_cancelling_release.py`.

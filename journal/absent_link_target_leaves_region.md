@@ -12,7 +12,7 @@ is in the agent's record of narrowings. A project's narrowing restricts the targ
 As for any target, the link fails with exit code 6 if that path has an unrelated region.
 
 **Failed attempt.** Giving every absent target a rule failed
-`TestRegions/an_earlier_release's_rule_on_a_traversed_link_passes_on_no_region`. A link with a rule of its own that has led to a
+`TestRegions//an_earlier_release's_rule_on_a_traversed_link_passes_on_no_region`. A link with a rule of its own that has led to a
 restricted path counts as narrowed by name. So a link to which cbb6760 gave a rule only for a traversal would, after dangling once,
 restrict every directory that it later leads to, for good. The record tells the two apart. That test and its sibling made such a rule
 with a dangling chain, and now use one that leaves the collection.
@@ -21,5 +21,5 @@ with a dangling chain, and now use one that leaves the collection.
 [the project and the index](links-in-saving.md) tell a directory from a link. For a dangling link that only cbb6760 has narrowed by
 name, nothing records the request, so repeating it is an upgrade step.
 
-**Tests.** `TestRegions/the_absent_target_of_a_link_gets_its_rule` and `the_absent_target_of_a_named,_pinned_or_chained_link_gets_its_rule`;
+**Tests.** `TestRegions//the_absent_target_of_a_link_gets_its_rule` and `the_absent_target_of_a_named,_pinned_or_chained_link_gets_its_rule`;
 `absent_link_target_leaves_region.py` and `absent_target_of_named_link_leaves_region.py` in `test/reproductions/placement`.

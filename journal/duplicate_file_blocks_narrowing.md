@@ -22,5 +22,5 @@ of the stored format. A version whose original is gone is [read from its copy](d
 
 **Cost.** Each such file is stored again, uncompressed and with the unsalted label of format 1.
 
-**Test.** `TestRegions/a_shared_blob_is_saved_again_in_a_second_region`, and the script of this name in
+**Test.** `TestRegions//a_shared_blob_is_saved_again_in_a_second_region`, and the script of this name in
 `test/reproductions`.

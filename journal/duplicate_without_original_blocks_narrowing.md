@@ -14,5 +14,5 @@ copy. The first guess, a compaction that converts between record formats, was no
 **Cost.** Such a file is read twice, first for its block tree, with one authorized read for each block. A temporary file
 would be faster, but could fill the agent's disk. A released version still exits 6 until it has expired.
 
-**Tests.** `TestRegions/a_shared_blob_is_saved_again_in_a_second_region`, which had expected the refusal, and
+**Tests.** `TestRegions//a_shared_blob_is_saved_again_in_a_second_region`, which had expected the refusal, and
 `test/reproductions/other/duplicate_without_original_blocks_narrowing.py`.

@@ -14,5 +14,5 @@ link and changes nothing.
 
 **Cost.** To move the old copies to such a region, the owner must remove the link.
 
-**Tests.** `TestRegions/a_narrowing_beneath_a_link_leaves_no_rule`,
+**Tests.** `TestRegions//a_narrowing_beneath_a_link_leaves_no_rule`,
 `test/reproductions/hang/failed_narrowing_of_saved_path_blocks_protect.py`.

@@ -15,5 +15,5 @@ within 5 s the rule begins regardless, as it did before, since moving saved data
 **Not chosen.** Cancelling the rule after the scan would also cancel that of an interrupted narrowing whose directory has since
 become a link.
 
-**Tests.** `TestRegions/a_narrowing_beneath_a_link_leaves_no_rule`,
+**Tests.** `TestRegions//a_narrowing_beneath_a_link_leaves_no_rule`,
 `test/reproductions/hang/failed_narrowing_through_link_blocks_protect.py`.

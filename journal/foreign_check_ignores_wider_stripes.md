@@ -13,5 +13,5 @@ That failure names the selected path or collection, not a file, because the sear
 
 **Cost.** One search of the collection's wider stripes for each page. Not timed. A core of an earlier release omits the check.
 
-**Tests.** `TestRegions/another_owner's_file_still_has_wider_data`,
+**Tests.** `TestRegions//another_owner's_file_still_has_wider_data`,
 `test/reproductions/placement/foreign_check_ignores_wider_stripes.py`.

@@ -9,5 +9,5 @@
 
 **Fix.** It ignores a link that a file or directory has replaced in the stat cache. Saved targets of such a link still get the rule.
 
-**Tests.** `TestRegions/the_absent_target_of_a_named,_pinned_or_chained_link_gets_its_rule`, and
+**Tests.** `TestRegions//the_absent_target_of_a_named,_pinned_or_chained_link_gets_its_rule`, and
 `test/reproductions/placement/former_link_restricts_unrelated_absent_path.py`.

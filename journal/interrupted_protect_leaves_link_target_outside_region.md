@@ -21,6 +21,6 @@ repetition moves it. After a confirmed narrowing, released copies had moved too.
 **Cost.** One more read for each 512 targets of restricted links. A protect of a new link exits 4 while a version of its
 target is offline.
 
-**Tests.** `TestRegions/a_repeated_protect_finishes_the_move_of_a_link's_target`,
+**Tests.** `TestRegions//a_repeated_protect_finishes_the_move_of_a_link's_target`,
 `TestFailedMoveOfALinkTargetFailsAProtectThatConfirmsNoRule`,
 `test/reproductions/placement/interrupted_protect_leaves_link_target_outside_region.py`.

@@ -17,5 +17,5 @@ each directory above a rule. Not timed.
 
 **Not changed.** A directory that is moved without a link takes no rule with it.
 
-**Tests.** `TestRegions/a_rule_follows_a_link_that_has_replaced_its_parent`,
+**Tests.** `TestRegions//a_rule_follows_a_link_that_has_replaced_its_parent`,
 `test/reproductions/placement/link_at_parent_bypasses_region.py`.

@@ -21,5 +21,5 @@ region pays nothing. With 10,000 restricted links and 20,000 rules, the protect 
 reading the code, does any while the agent's core is of an earlier release, which cannot list rules. The next protect of the link moves the
 target.
 
-**Tests.** `TestRegions/a_target_that_is_saved_alone_follows_the_rule_of_its_link`,
+**Tests.** `TestRegions//a_target_that_is_saved_alone_follows_the_rule_of_its_link`,
 `test/reproductions/placement/link_target_saved_alone_leaves_region.py`.

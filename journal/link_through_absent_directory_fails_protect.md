@@ -12,4 +12,4 @@ if the directory existed at the addition and was deleted later, the protect exit
 **Fix.** A pinned link is now [resolved in its project](links-in-saving.md). Both histories leave the same items, and in a fetched
 copy of either the link dangles. So it needs no file, whatever the origin once had.
 
-**Test.** `TestRegions/federation2/another_owner's_link_through_an_absent_directory_needs_no_file`.
+**Test.** `TestRegions//another_owner's_link_through_an_absent_directory_needs_no_file`.

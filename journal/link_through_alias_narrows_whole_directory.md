@@ -21,5 +21,5 @@ links within the requested path or a bound target.
 
 **Sibling.** [The rules that cbb6760 gave to traversed links](upgrade_stops_saving_directory_behind_alias.md).
 
-**Tests.** `TestRegions/a_traversed_link_passes_on_no_region`,
+**Tests.** `TestRegions//a_traversed_link_passes_on_no_region`,
 `test/reproductions/placement/link_through_alias_narrows_whole_directory.py`.

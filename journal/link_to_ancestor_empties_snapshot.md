@@ -21,5 +21,5 @@ link was rejected: if the link's region is merely too small, the target would be
 
 **Cost.** New files beneath a refused target are not saved until the link or the conflict is removed.
 
-**Tests.** `TestRegions/a_link_to_a_directory_drops_no_saved_file`,
+**Tests.** `TestRegions//a_link_to_a_directory_drops_no_saved_file`,
 `test/reproductions/loss/link_to_ancestor_empties_snapshot.py`.

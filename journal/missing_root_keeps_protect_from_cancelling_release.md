@@ -23,5 +23,5 @@ reason, the protect still saves the files that have a copy, and then returns the
 **Not fixed** (from reading the code). If the project also has a file without a copy, a hung mount blocks the protect
 before it cancels releases. After a failed binding, a path without a copy is not linked to another path's blob.
 
-**Tests.** `TestRegions/a_project_cancels_releases_without_the_originals`,
+**Tests.** `TestRegions//a_project_cancels_releases_without_the_originals`,
 `test/reproductions/loss/missing_root_keeps_protect_from_cancelling_release.py`.

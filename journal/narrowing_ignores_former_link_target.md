@@ -20,6 +20,6 @@ versions each, a narrowing took 40 s instead of 13 s (one run each, on a loaded 
 **Later.** A version whose copy is lost now has [its target in the index](links-in-saving.md), and a former link to its own
 ancestor narrows that ancestor, as a present one does. An expired version is no longer saved, so it binds nothing.
 
-**Tests.** `TestRegions/a_narrowing_moves_the_former_targets_of_links`, `a_narrowing_resolves_over_all_saved_versions`,
+**Tests.** `TestRegions//a_narrowing_moves_the_former_targets_of_links`, `a_narrowing_resolves_over_all_saved_versions`,
 `a_narrowing_follows_a_former_link_to_its_ancestor`,
 `test/reproductions/placement/narrowing_ignores_former_link_target.py`.

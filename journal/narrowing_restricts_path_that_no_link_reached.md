@@ -12,5 +12,5 @@ link for a former directory.
 
 **Cost.** A narrowing with links keeps the paths of the saved directories in memory.
 
-**Tests.** `TestRegions/a_narrowing_takes_no_link_for_a_directory`,
+**Tests.** `TestRegions//a_narrowing_takes_no_link_for_a_directory`,
 `test/reproductions/placement/narrowing_restricts_path_that_no_link_reached.py`.

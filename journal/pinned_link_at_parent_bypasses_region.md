@@ -9,5 +9,5 @@ redirected, the project's protect saved `run1/patients/new` in the wide region.
 
 **Fix.** A project's protect follows them a second time, with their pinned texts.
 
-**Tests.** `TestRegions/a_rule_follows_a_pinned_link_at_its_parent`,
+**Tests.** `TestRegions//a_rule_follows_a_pinned_link_at_its_parent`,
 `test/reproductions/placement/pinned_link_at_parent_bypasses_region.py`.

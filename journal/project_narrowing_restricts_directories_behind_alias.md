@@ -17,5 +17,5 @@ agent alone cannot tell them from links that were also added by name.
 A chain link that was pinned from a snapshot, or before version 3, has no such
 rule and counts as added by name.
 
-**Tests.** `TestRegions/a_project's_traversed_link_gets_no_rule`,
+**Tests.** `TestRegions//a_project's_traversed_link_gets_no_rule`,
 `test/reproductions/placement/project_narrowing_restricts_directories_behind_alias.py`.

@@ -13,6 +13,6 @@ versions of the links outside its path.
 **Cost.** A narrowing of a project without links lists the copies beneath the common ancestor of its files. In a
 collection with rules, a protect of a project's path with unsaved files lists the project's whole collection.
 
-**Tests.** `TestRegions/a_project's_narrowing_moves_the_target_of_a_replaced_link`,
-`TestRegions/a_pinned_link_binds_a_target_that_is_saved_without_it`,
+**Tests.** `TestRegions//a_project's_narrowing_moves_the_target_of_a_replaced_link`,
+`TestRegions//a_pinned_link_binds_a_target_that_is_saved_without_it`,
 `test/reproductions/placement/project_narrowing_skips_target_of_replaced_link.py`.

@@ -11,5 +11,5 @@
 
 **Cost.** One more listing of those collections.
 
-**Tests.** `TestRegions/another_owner_releases_a_copy_during_the_upload`,
+**Tests.** `TestRegions//another_owner_releases_a_copy_during_the_upload`,
 `test/reproductions/loss/project_protect_accepts_foreign_copy_released_meanwhile.py`.

@@ -18,5 +18,5 @@ changed.
 
 **Cost.** Such a protect exits with code 5, and unrestricted files without a copy wait for `project update`.
 
-**Tests.** `TestRegions/the_target_behind_a_changed_saved_link_stays_in_its_region`,
+**Tests.** `TestRegions//the_target_behind_a_changed_saved_link_stays_in_its_region`,
 `test/reproductions/placement/project_protect_ignores_changed_saved_link.py`.

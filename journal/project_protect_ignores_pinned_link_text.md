@@ -23,6 +23,6 @@ target was stored outside the region.
 
 **Cost.** The stat cache keeps each distinct pinned text.
 
-**Tests.** `TestRegions/a_changed_pinned_link_fails_alone`,
-`TestRegions/the_target_of_a_changed_pinned_link_stays_in_its_region`,
+**Tests.** `TestRegions//a_changed_pinned_link_fails_alone`,
+`TestRegions//the_target_of_a_changed_pinned_link_stays_in_its_region`,
 `test/reproductions/placement/project_protect_ignores_pinned_link_text.py`.

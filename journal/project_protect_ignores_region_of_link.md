@@ -20,5 +20,5 @@ waits for a running scan.
 
 **Sibling.** [A pinned link that has changed on disk](project_protect_ignores_pinned_link_text.md).
 
-**Tests.** `TestRegions/a_project's_link_targets_follow_the_rules_of_their_links`,
+**Tests.** `TestRegions//a_project's_link_targets_follow_the_rules_of_their_links`,
 `test/reproductions/placement/project_protect_ignores_region_of_link.py`.

@@ -11,4 +11,4 @@ collection.
 **Fix.** A failed cancellation makes the command unavailable, so the client repeats it or exits 4. The collection is
 checked first.
 
-**Test.** `TestRefusalIsFinalOnlyOnceItsRuleIsCancelled` and `TestRegions/an_unpublished_collection_is_not_narrowed`.
+**Test.** `TestRefusalIsFinalOnlyOnceItsRuleIsCancelled` and `TestRegions//an_unpublished_collection_is_not_narrowed`.

@@ -20,5 +20,5 @@ protect of only the object directory scans no link; the next protect of the link
 
 **Cost.** In a collection with rules, each link costs a lookup of its region, and a restricted one is resolved twice.
 
-**Test.** `TestRegions/link_targets_follow_the_rules_of_their_links`, and the script of this name in
+**Test.** `TestRegions//link_targets_follow_the_rules_of_their_links`, and the script of this name in
 `test/reproductions`.

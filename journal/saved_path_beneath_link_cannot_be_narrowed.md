@@ -9,5 +9,5 @@ path exited 0, and an earlier version stayed in the wide region.
 
 **Fix.** A path with a copy is narrowed like a deleted one: its copies move, its rule stays pending, and the command exits 3.
 
-**Tests.** `TestRegions/a_narrowing_beneath_a_link_leaves_no_rule`,
+**Tests.** `TestRegions//a_narrowing_beneath_a_link_leaves_no_rule`,
 `test/reproductions/placement/saved_path_beneath_link_cannot_be_narrowed.py`.

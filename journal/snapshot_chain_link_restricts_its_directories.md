@@ -12,5 +12,5 @@ by name, and passes on the region to each directory to which it has led.
 **Fix.** A `FIXED` link counts as a chain link if the project's
 [record of link targets](removed_link_keeps_serving_its_content.md) has it only as a target. This needs version 3.
 
-**Tests.** `TestRegions/a_project's_traversed_link_gets_no_rule`,
+**Tests.** `TestRegions//a_project's_traversed_link_gets_no_rule`,
 `test/reproductions/placement/snapshot_chain_link_restricts_its_directories.py`.

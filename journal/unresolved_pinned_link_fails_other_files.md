@@ -23,6 +23,6 @@ two such links in unrelated regions leave no legal placement. Nothing is lost or
 held with `../first`, and stayed broken with `./../first` and with a link out of the collection. It was dropped, since it takes time
 for each pair of a link and an item, and the refusal has to stay for every text that it misses.
 
-**Tests.** `TestRegions/a_changed_link_that_was_pinned_unchecked_fails_alone` and
-`test/reproductions/other/unresolved_pinned_link_fails_other_files.py`. `TestRegions/federation3/the_target_of_a_changed_pinned_link_stays_in_its_region`
+**Tests.** `TestRegions//a_changed_link_that_was_pinned_unchecked_fails_alone` and
+`test/reproductions/other/unresolved_pinned_link_fails_other_files.py`. `TestRegions//the_target_of_a_changed_pinned_link_stays_in_its_region`
 deletes the cache, and `TestLinkTextLostBeforeTheUpgradeLetsNoTargetLeaveItsRegion` has the refusal.

@@ -16,5 +16,5 @@ narrowing restricts the link and each file, but not the directory, so its rule w
 stored the same rules as for that other link alone.
 One run of that case kept the region; the reason was not examined.
 
-**Tests.** `TestRegions/an_earlier_release's_rule_on_a_project's_link_passes_on_its_region`,
+**Tests.** `TestRegions//an_earlier_release's_rule_on_a_project's_link_passes_on_its_region`,
 `test/reproductions/placement/upgrade_drops_region_of_project_link.py`.

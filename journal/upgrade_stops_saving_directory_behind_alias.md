@@ -17,7 +17,7 @@ target, here all of v2/. Without the rule for east, all of v2/ would move into n
 **Failed attempt.** A link passed a region on to a directory only if it had that region from its parent or from the
 request. The script then held. But after `protect survey:current --region north`, with `current` then pointed at
 another directory, a protect stored that directory outside north. A rule does not record whether the owner requested
-it. `TestRegions/a_requested_region_follows_a_link_to_another_directory` fails with that attempt.
+it. `TestRegions//a_requested_region_follows_a_link_to_another_directory` fails with that attempt.
 
 **Fix.** The neighbouring rules tell the two apart. A request also restricted the directory to which the link led, whereas
 a traversal restricted only a path beneath it. So a link's own confirmed rule is not passed on if none of its saved or
@@ -29,5 +29,5 @@ agent has no record of a request. A mark in new rules was rejected: it cannot te
 **Upgrade step** (from reading the code). If the link was pointed elsewhere under cbb6760 and its earlier versions have
 expired, only its present directory decides. `protect COLLECTION:LINK --region R` states a request again.
 
-**Tests.** `TestRegions/an_earlier_release's_rule_on_a_traversed_link_passes_on_no_region`,
+**Tests.** `TestRegions//an_earlier_release's_rule_on_a_traversed_link_passes_on_no_region`,
 `test/reproductions/hang/upgrade_stops_saving_directory_behind_alias.py`.
