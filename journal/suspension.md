@@ -39,6 +39,8 @@ confirmation under that index, so the next restore voids all confirmations and a
 
 - The first design began the agent's recorded narrowings again, but repair obeyed only rules that were also confirmed. So a
   confirmation let repair leave the region. `TestRepairKeepsToARegionThatIsRepeatedAfterARestore` failed until pending rules bound too.
+- A gateway first refused new S3 keys by its cached directory. In one run it had not yet learned of the restore, and issued
+  keys that the cores would refuse. It now names the user to a core, which applies the same check as to every call.
 - Five rules were removed together from one build, and each failed its own test in `test/suspension`: the check of lookup
   connections, the skipped sweeps, the refusal of a new gateway, the login's generation, and the repeated narrowings.
 

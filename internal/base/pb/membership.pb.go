@@ -1571,7 +1571,9 @@ type GetUserRequest struct {
 	// A user of the caller's site.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// In place of name, from federation version 3: an agent of the caller's site, whose owner is returned.
-	AgentName     string `protobuf:"bytes,2,opt,name=agent_name,json=agentName,proto3" json:"agent_name,omitempty"`
+	AgentName string `protobuf:"bytes,2,opt,name=agent_name,json=agentName,proto3" json:"agent_name,omitempty"`
+	// If set, the call fails if a restore has suspended or ended these credentials.
+	Subject       *Subject `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1618,6 +1620,13 @@ func (x *GetUserRequest) GetAgentName() string {
 		return x.AgentName
 	}
 	return ""
+}
+
+func (x *GetUserRequest) GetSubject() *Subject {
+	if x != nil {
+		return x.Subject
+	}
+	return nil
 }
 
 type RedeemTokenRequest struct {
@@ -2051,11 +2060,12 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x18RevokeCredentialsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\tnode_role\x18\x02 \x01(\tB\x04\x88\xb5\x18\x02R\bnodeRole\x122\n" +
-	"\x12allow_unknown_node\x18\x03 \x01(\bB\x04\x88\xb5\x18\x02R\x10allowUnknownNode\"C\n" +
+	"\x12allow_unknown_node\x18\x03 \x01(\bB\x04\x88\xb5\x18\x02R\x10allowUnknownNode\"s\n" +
 	"\x0eGetUserRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"agent_name\x18\x02 \x01(\tR\tagentName\"p\n" +
+	"agent_name\x18\x02 \x01(\tR\tagentName\x12.\n" +
+	"\asubject\x18\x03 \x01(\v2\x14.fedstore.v1.SubjectR\asubject\"p\n" +
 	"\x12RedeemTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2192,55 +2202,56 @@ var file_fedstore_v1_membership_proto_depIdxs = []int32{
 	6,  // 27: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
 	24, // 28: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
 	6,  // 29: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
-	31, // 30: fedstore.v1.SiteRelease.warnings:type_name -> fedstore.v1.Warning
-	32, // 31: fedstore.v1.SiteRelease.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	7,  // 32: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
-	33, // 33: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
-	9,  // 34: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
-	33, // 35: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
-	33, // 36: fedstore.v1.Membership.GetSiteRelease:input_type -> fedstore.v1.Empty
-	8,  // 37: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
-	11, // 38: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
-	33, // 39: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
-	13, // 40: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
-	14, // 41: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
-	15, // 42: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
-	13, // 43: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
-	13, // 44: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
-	16, // 45: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
-	17, // 46: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
-	18, // 47: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
-	33, // 48: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
-	19, // 49: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
-	20, // 50: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
-	21, // 51: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
-	22, // 52: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
-	24, // 53: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
-	34, // 54: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
-	10, // 55: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
-	24, // 56: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
-	23, // 57: fedstore.v1.Membership.GetSiteRelease:output_type -> fedstore.v1.SiteRelease
-	6,  // 58: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
-	6,  // 59: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
-	12, // 60: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
-	24, // 61: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
-	24, // 62: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
-	24, // 63: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
-	24, // 64: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
-	24, // 65: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
-	35, // 66: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
-	35, // 67: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
-	24, // 68: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
-	35, // 69: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
-	35, // 70: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
-	35, // 71: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
-	35, // 72: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
-	34, // 73: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
-	53, // [53:74] is the sub-list for method output_type
-	32, // [32:53] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	28, // 30: fedstore.v1.GetUserRequest.subject:type_name -> fedstore.v1.Subject
+	31, // 31: fedstore.v1.SiteRelease.warnings:type_name -> fedstore.v1.Warning
+	32, // 32: fedstore.v1.SiteRelease.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	7,  // 33: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
+	33, // 34: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
+	9,  // 35: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
+	33, // 36: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
+	33, // 37: fedstore.v1.Membership.GetSiteRelease:input_type -> fedstore.v1.Empty
+	8,  // 38: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
+	11, // 39: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
+	33, // 40: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
+	13, // 41: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
+	14, // 42: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
+	15, // 43: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
+	13, // 44: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
+	13, // 45: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
+	16, // 46: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
+	17, // 47: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
+	18, // 48: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
+	33, // 49: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
+	19, // 50: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
+	20, // 51: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
+	21, // 52: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
+	22, // 53: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
+	24, // 54: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
+	34, // 55: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
+	10, // 56: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
+	24, // 57: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
+	23, // 58: fedstore.v1.Membership.GetSiteRelease:output_type -> fedstore.v1.SiteRelease
+	6,  // 59: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
+	6,  // 60: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
+	12, // 61: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
+	24, // 62: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
+	24, // 63: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
+	24, // 64: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
+	24, // 65: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
+	24, // 66: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
+	35, // 67: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
+	35, // 68: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
+	24, // 69: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
+	35, // 70: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
+	35, // 71: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
+	35, // 72: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
+	35, // 73: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
+	34, // 74: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
+	54, // [54:75] is the sub-list for method output_type
+	33, // [33:54] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_membership_proto_init() }

@@ -31,7 +31,6 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	}
 	pb.RegisterEnrollmentServer(runtime.Server, service)
 	runtime.Server.SetPublic(pb.Enrollment_EnrollUser_FullMethodName, pb.Enrollment_SignIn_FullMethodName, pb.Enrollment_RenewCertificate_FullMethodName)
-	runtime.Server.SetCallerCheck(newWebAccessCheck(runtime))
 	runtime.ServeReports(nil)
 	hub := relay.NewHub(runtime.Principal.Site)
 	runtime.Server.SetRelay(hub)

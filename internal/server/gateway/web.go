@@ -22,6 +22,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/gateway/s3"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 const (
@@ -124,10 +125,21 @@ func (a *webAccess) requireOwnPrincipal(ctx context.Context, roles ...principal.
 	if err == nil && peer.Site != a.site {
 		err = errcode.New(errcode.Denied, "the gateway of site %s does not act for %s", a.site, peer)
 	}
-	if err == nil && peer.Role == principal.RoleUser && a.findUser(ctx, peer.Name).GetDisabled() {
-		err = errcode.New(errcode.Denied, "user %s is disabled", peer.GetAddress())
+	if err == nil && peer.Role == principal.RoleUser {
+		err = a.verifyUser(ctx, peer)
 	}
 	return peer, err
+}
+
+// verifyUser refuses a disabled or suspended user. Like findUser, it needs no majority.
+func (a *webAccess) verifyUser(ctx context.Context, peer principal.Principal) error {
+	ctx, cancel := context.WithTimeout(ctx, userCheckTimeout)
+	defer cancel()
+	user, err := a.core.GetUser(ctx, &pb.GetUserRequest{Name: peer.Name, Subject: transport.ToSubject(peer)})
+	if errcode.Get(err) == errcode.Denied {
+		return err
+	}
+	return membership.VerifyEnabled(user)
 }
 
 // findUser returns nil if no majority answers. The core authorizes each use of a key or session anyway.

@@ -58,6 +58,7 @@ var exemptionsByMethod = map[string]exemptions{
 	pb.StorageMaintenance_CheckManifests_FullMethodName:      ignoresAll,
 	pb.StorageMaintenance_DeclareStoreLost_FullMethodName:    ignoresAll,
 	pb.StorageMaintenance_GetStorageSites_FullMethodName:     ignoresAll,
+	pb.StorageMaintenance_ListStoreOutages_FullMethodName:    ignoresAll,
 
 	// With these, owners correct what they are to confirm. A transferred name stays suspended.
 	pb.Catalog_CreateProject_FullMethodName:         ignoresNames,
@@ -91,6 +92,10 @@ func getExemptions(fullMethodName string, request proto.Message) exemptions {
 	case *pb.SetUserDisabledRequest:
 		if request.Disabled {
 			return ignoresAll
+		}
+	case *pb.GetUserRequest:
+		if request.Subject != nil {
+			return ignoresNames
 		}
 	case *pb.UpdateCopiesRequest:
 		if request.Action == pb.CopyAction_COPY_ACTION_RESTORE {
