@@ -48,6 +48,9 @@ func (w *world) newDiskAddition(site string) *operation {
 
 // buildDiskRemoval first adds a disk, so that the store keeps a spare one.
 func buildDiskRemoval(w *world) *operation {
+	if w.hasLostStripes() {
+		return nil
+	}
 	site := w.chooseSite()
 	disk := w.chooseDisk(site)
 	w.releasePreservedFragments()

@@ -3,8 +3,12 @@ package system
 import (
 	"cmp"
 	"fmt"
+	"os"
+	"path"
 	"slices"
 	"strings"
+
+	"github.com/stretchr/testify/require"
 )
 
 func init() {
@@ -25,15 +29,44 @@ func init() {
 		project := w.chooseProject()
 		return w.newProjectProtect(w.chooseActor(project), project, chooseOne(w, nil, nil, nil, nil, []string{"--region", narrowRegion})...)
 	})
-	registerAction("compact", 2, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
-		o := w.newUserOperation(w.chooseActor(collection), []string{collection}, "compact", collection)
-		o.apply = func(s state) verdict { return max(mayFail, s.requireOwner(o.user, collection)) }
-		return o
-	}, "compact")
+	registerAction("protect project without originals", 2, buildProtectWithoutOriginals)
+	registerAction("compact", 2, func(w *world) *operation { return w.newCompaction(chooseOne(w, collections...)) }, "compact")
 }
 
+func (w *world) newCompaction(collection string) *operation {
+	o := w.newUserOperation(w.chooseActor(collection), []string{collection}, "compact", collection)
+	o.apply = func(s state) verdict { return max(mayFail, s.requireOwner(o.user, collection)) }
+	return o
+}
+
+// buildProtectWithoutOriginals releases a collection, and protects a project while the collection's root is absent.
+func buildProtectWithoutOriginals(w *world) *operation {
+	project := w.chooseProject()
+	user := w.getOwner(project)
+	collection, hiddenRoot := w.chooseCollectionOf(user), w.allocatePath("root")
+	w.runOperation(w.newProjectProtect(user, project, chooseOne(w, nil, []string{"--region", narrowRegion})...), "")
+	w.runOperation(w.newUnprotect(user, collection, ""), "")
+	w.recordEvent("  the root of %s is absent", collection)
+	require.NoError(w.t, os.Rename(w.getRoot(collection), hiddenRoot))
+	o := w.newProjectProtect(user, project)
+	o.finish = func() { require.NoError(w.t, os.Rename(hiddenRoot, w.getRoot(collection))) }
+	return o
+}
+
+// restrictLeaves also restricts the copies of each file that a saved version of a link among leaves names.
 func (s state) restrictLeaves(collection string, leaves []string) {
+	referenced := s.listReferencedVersions()
+	for _, link := range referenced {
+		text, isLink := strings.CutPrefix(link.content, linkPrefix)
+		if !isLink || link.collection != collection || !slices.Contains(leaves, link.path) {
+			continue
+		}
+		for _, target := range referenced {
+			if target.collection == collection && target.path == path.Join(path.Dir(link.path), text) && slices.Contains(filePaths, target.path) {
+				s[target.getFact(kindRestricted)] = isSet
+			}
+		}
+	}
 	for _, leaf := range leaves {
 		s[newPathFact(kindRestricted, collection, leaf)] = isSet
 	}
@@ -61,7 +94,7 @@ func (w *world) newProtect(user, collection, subtree string, flags ...string) *o
 				s[newPathFact(kindLatest, collection, leaf)] = unknown
 			}
 		}
-		if slices.Contains(flags, "--region") {
+		if slices.Contains(flags, narrowRegion) {
 			s.restrictLeaves(collection, named)
 		}
 		s.restrictLinkTargets(collection, files, saved)
@@ -123,9 +156,19 @@ func (w *world) retainSnapshot(s state, collection, id string, saved []string) {
 func (w *world) newProjectProtect(user, project string, flags ...string) *operation {
 	o := w.newUserOperation(user, append([]string{project}, collections...), append([]string{"protect", project + ":"}, flags...)...)
 	o.apply = func(s state) verdict {
+		result := max(s.requireRole(user, project, "reader", "manager"), mayFailIf(len(flags) > 0 || w.mayHaveLostStripes))
+		hasItem := false
 		for _, item := range s.listFacts(kindItem) {
 			version := s.getItemVersion(item)
-			if item.name != project || s.requireOwner(user, version.collection) == mustFail {
+			if item.name != project {
+				continue
+			}
+			// A version that has a copy, even a released one, needs no original.
+			listed, hasCopy := w.copies[version]
+			mayExpire := listed.DeleteAfter != "" && (s[version.getFact(kindReleased)] == "" || s.mayBeDeleted(version, o.endTime))
+			isOwner := s.requireOwner(user, version.collection) != mustFail
+			hasItem, result = true, max(result, mayFailIf(!isOwner || !hasCopy || mayExpire || !s.isScanned(version.collection)))
+			if !isOwner {
 				continue
 			}
 			if version.content == unknown {
@@ -137,7 +180,7 @@ func (w *world) newProjectProtect(user, project string, flags ...string) *operat
 				s.restrictLeaves(version.collection, []string{version.path})
 			}
 		}
-		return max(mayFail, s.requireRole(user, project, "reader", "manager"))
+		return max(result, mayFailIf(!hasItem))
 	}
 	o.buildOpposite = func() *operation {
 		collection := w.chooseCollectionOf(user)

@@ -24,7 +24,7 @@ func init() {
 	registerAction("publish again", 15, func(w *world) *operation {
 		for _, collection := range collections {
 			if owner := w.getOwner(collection); w.state[newFact(kindPublisher, collection)] != owner {
-				return chooseOne(w, w.newTransfer(owner, collection), w.newPublish(owner, collection, "--move"))
+				return chooseOne(w, w.newTransfer(owner, collection), w.newPublish(owner, collection, "--move", "--confirm-deletions"))
 			} else if w.state[newFact(kindExcluded, collection)] == unknown {
 				return w.newPublish(owner, collection, "--exclude", excludedPath)
 			} else if !w.state.isScanned(collection) {
@@ -96,7 +96,7 @@ func (w *world) newPublish(user, collection string, flags ...string) *operation 
 func (w *world) newUnpublish(user, collection string) *operation {
 	o := w.newUserOperation(user, []string{collection}, "unpublish", collection)
 	o.apply = func(s state) verdict {
-		s[newFact(kindUnpublished, collection)] = isSet
+		s[newFact(kindUnpublished, collection)], s[newPathFact(kindFormer, collection, kindUnpublished)] = isSet, isSet
 		return s.requireOwner(user, collection)
 	}
 	o.buildOpposite = func() *operation { return w.newPublish(user, collection) }

@@ -10,6 +10,9 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
+// kindFormer has, for a name and kindDisabled or kindUnpublished as the path, whether that fact was ever set.
+const kindFormer = "former"
+
 // savedBackup is a backup file with the model of its time.
 type savedBackup struct {
 	path  string
@@ -43,6 +46,11 @@ func (w *world) takeBackup(site string) {
 	w.backups = append(w.backups, backup)
 }
 
+// hasLostStripes reports stripes that were deleted after a restored backup. No drain can move their groups.
+func (w *world) hasLostStripes() bool {
+	return w.mayHaveLostStripes && w.getStatus().Stripes.Unreadable > 0
+}
+
 func (w *world) releasePreservedFragments() {
 	if restore := w.getStatus().Restore; restore != nil {
 		for _, site := range approvingSites {
@@ -61,6 +69,12 @@ func buildRestore(w *world) *operation {
 		w.activateVersion4() // The backup stays one of version 3.
 	}
 	index := w.random.IntN(len(w.backups))
+	if w.drawChance(40) {
+		// A narrowing or a compaction replaces stripes that the backup names.
+		collection := chooseOne(w, collections...)
+		w.runOperation(w.newProtect(w.getOwner(collection), collection, chooseOne(w, filePaths...), "--region", narrowRegion), "")
+		w.runOperation(w.newCompaction(collection), "")
+	}
 	backup := w.backups[index]
 	arguments := []string{"core", "restore", backup.path, "--config", w.getConfigPath(restoringSite, "core")}
 	if backup.isOfAncestor || w.drawChance(60) {
@@ -124,6 +138,13 @@ func (w *world) revertState(backup savedBackup) state {
 			}
 		case kindPledge, kindPublisher, kindUnpublished, kindTransferred, kindManifest:
 			reverted[key] = merged
+		}
+	}
+	// A survivor may know of a restriction, and not of its end.
+	for _, key := range current.listFacts(kindFormer) {
+		restriction := newFact(key.path, key.name)
+		if reverted[key] = isSet; reverted[restriction] == "" {
+			reverted[restriction] = unknown
 		}
 	}
 	for _, key := range reverted.listFacts(kindOwner) {

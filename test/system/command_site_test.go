@@ -117,8 +117,11 @@ func (w *world) approveRequest(requestID string) {
 
 func buildSiteLeave(w *world) *operation {
 	const site = "site06"
+	if w.hasLostStripes() {
+		return nil
+	}
 	w.releasePreservedFragments()
-	return w.newProcedure(site, []string{"site", "leave", site, "--timeout", "2m"}, func(sim.CommandResult) {
+	return w.newProcedure(site, []string{"site", "leave", site}, func(sim.CommandResult) {
 		w.requireSiteState(site, "lost")
 		w.requireNoFragment("site", site)
 		w.approveRequest(site + "-return")
@@ -137,7 +140,7 @@ func (w *world) requireNoFragment(field, value string) {
 // buildExpulsion first admits another site, so that seven remain.
 func buildExpulsion(w *world) *operation {
 	site := getSite(users[3])
-	if w.state[newFact(kindExpelled, site)] != "" {
+	if w.state[newFact(kindExpelled, site)] != "" || w.hasLostStripes() {
 		return nil
 	}
 	buildSiteJoin(w)

@@ -1,6 +1,9 @@
 package system
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 var tags = []string{"v1", "v2", "v3", "v4"}
 
@@ -72,8 +75,11 @@ const kindManifest = "manifest"
 func (s state) describeManifest(project string) string {
 	description := "files:"
 	for _, collection := range collections {
-		for _, leaf := range filePaths {
+		for _, leaf := range leafPaths {
 			content := itemSet{s, project, collection}.getValue(kindItem, leaf)
+			if strings.HasPrefix(content, linkPrefix) {
+				content = ""
+			}
 			if description += content + ","; content == unknown {
 				return unknown
 			}

@@ -33,7 +33,7 @@ func (w *world) newUserChange(user, command string, flags ...string) *operation 
 func (w *world) newUserDisable(user string) *operation {
 	o := w.newUserChange(user, "disable")
 	o.apply = func(s state) verdict {
-		s[newFact(kindDisabled, user)] = isSet
+		s[newFact(kindDisabled, user)], s[newPathFact(kindFormer, user, kindDisabled)] = isSet, isSet
 		return mustSucceed
 	}
 	o.buildOpposite = func() *operation { return w.newUserEnable(user) }

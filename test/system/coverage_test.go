@@ -21,9 +21,9 @@ var readOnlyCommands = []string{
 	"project list", "project manifest", "project show", "restore status", "site export", "site list", "site requests", "snapshot diff", "snapshot list",
 	"stat", "status", "stripe list", "user list", "version", "whoami",
 	// These derive a secret from the profile.
-	"console", "s3 credentials",
-	// These run nodes or simulated federations.
-	"bench", "demo", "serve", "sim",
+	"console", "s3 credentials", "s3 profile",
+	// These create a federation or run its nodes.
+	"bench", "demo", "init", "serve", "sim",
 }
 
 var subcommandPattern = regexp.MustCompile(`(?m)^  ([a-z][a-z0-9-]*) `)

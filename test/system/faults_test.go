@@ -33,6 +33,7 @@ var faults = map[string]fault{
 	"late request":  {4, executeWithLateRequest},
 	"overtaken":     {3, executeOvertaken},
 	"stalled node":  {4, executeWithStalledNode},
+	"late proposal": {4, executeWithLateProposal},
 	"stale replica": {3, executeWithStaleReplica},
 	"restart":       {3, executeWithRestart},
 	"lost site":     {1, executeWithLostSite},
@@ -197,6 +198,33 @@ func executeWithStalledNode(w *world, first *operation) execution {
 	<-done
 	w.executeOperation(w.t.Context(), second, func(int, *memnet.Connection) {})
 	return execution{listLateOrders(first, second, isOpposite), resume}
+}
+
+// executeWithLateProposal holds what the first command's core sends to the others, from a random point on. The command
+// is interrupted, and the core may crash.
+func executeWithLateProposal(w *world, first *operation) execution {
+	second, isOpposite := w.buildInterference(first)
+	ctx, interrupt := context.WithCancel(w.t.Context())
+	core, network := first.site+"-core", virtual.GetNetwork(w.Federation)
+	done := w.startUntilRandomTime(ctx, first)
+	network.SetStalls(func(connection *memnet.Connection) bool {
+		client, _ := connection.GetClient()
+		return client.Name == core && connection.GetServer().Site != first.site
+	})
+	w.recordEvent("  the requests of %s are held", core)
+	time.Sleep(replicationDelay)
+	interrupt()
+	<-done
+	if w.drawChance(50) {
+		w.recordEvent("  %s stops", core)
+		w.killTarget(core)
+	}
+	w.executeOperation(w.t.Context(), second, func(int, *memnet.Connection) {})
+	return execution{listLateOrders(first, second, isOpposite), func() {
+		network.SetStalls(nil)
+		time.Sleep(replicationDelay)
+		w.startTarget(core)
+	}}
 }
 
 // executeWithStaleReplica stalls all or half of the connections between one core and the others. Groups use

@@ -38,7 +38,8 @@ func (w *world) checkFinalState() {
 	w.waitUntilHealthy()
 	w.adoptState([]state{w.state})
 	w.checkInvariants(nil)
-	if w.getStatus().Stripes.Unreadable == 0 {
+	if !w.hasLostStripes() {
+		w.runOperation(buildDiskReplacement(w), "") // Repair must work for whatever the run has left.
 		w.repeatUntilSuccess(w.GetAdminProfile("site01"), "fsck")
 	}
 	w.killTarget("site04")

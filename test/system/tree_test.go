@@ -21,20 +21,23 @@ type tree map[string]string
 
 const linkPrefix = "->"
 
+// otherRegionDirectory may be restricted to otherRegion. It shares no content with other paths, and no link names it.
+const otherRegionDirectory = "e"
+
 // fileVersion identifies a durable copy.
 type fileVersion struct{ collection, path, content string }
 
 var (
 	collections = []string{"survey", "images"}
 	// Every tree has these directories, and some of these files and links.
-	directories = []string{"a", "b", "c"}
-	filePaths   = []string{"a/f1", "a/f2", "b/f1", "b/f2", "c/f1", "c/f2"}
+	directories = []string{"a", "b", "c", otherRegionDirectory}
+	filePaths   = []string{"a/f1", "a/f2", "b/f1", "b/f2", "c/f1", "c/f2", otherRegionDirectory + "/f1"}
 	linkPaths   = []string{"a/l1", "a/l2", "b/l1", "current"}
 	leafPaths   = slices.Concat(filePaths, linkPaths)
-	// linkTexts has chains, directories, a path through a link, a cycle, and dangling and external targets.
+	// linkTexts has chains, directories, a path through a link, a cycle, an ancestor, and dangling and external targets.
 	linkTexts = map[string][]string{
 		"a/l1":    {"../b/f1", "../b/l1", "../c/f1", "../current/f1", "f1"},
-		"a/l2":    {"../b/f1", "../b/l1", "../c", "../current/f2", "../absent", "/external"},
+		"a/l2":    {"../b/f1", "../b/l1", "../c", "../current/f2", "..", "../absent", "/external"},
 		"b/l1":    {"../c/f1", "../c/f2", "f2", "../a/l1"},
 		"current": {"b", "c"},
 	}
@@ -146,10 +149,10 @@ func (w *world) editTree(collection string) {
 	switch {
 	case w.drawChance(15) && len(w.trees[collection]) > len(leafPaths)*3/4:
 		content = ""
-	case linkTexts[leaf] != nil:
+	case linkTexts[leaf] != nil && (leaf == "current" || w.drawChance(85)):
 		content = linkPrefix + chooseOne(w, linkTexts[leaf]...)
-	case w.drawChance(15):
-		content = cmp.Or(w.trees[collection][chooseOne(w, filePaths...)], content)
+	case w.drawChance(15) && !isWithin(leaf, otherRegionDirectory):
+		content = cmp.Or(w.trees[collection][chooseOne(w, filePaths[:len(filePaths)-1]...)], content)
 	}
 	w.writeLeaf(collection, leaf, content)
 }
@@ -178,7 +181,7 @@ func (t tree) resolveLink(link string) (chain, targets []string) {
 		if chain = append(chain, next); path.IsAbs(text) {
 			break
 		}
-		current = path.Join(path.Dir(next), text, rest)
+		current = strings.TrimPrefix(path.Join(path.Dir(next), text, rest), ".")
 	}
 	return chain, nil
 }
@@ -198,10 +201,10 @@ func (t tree) findClosure(roots []string) (closure []string) {
 	return slices.Compact(closure)
 }
 
-// listResolvedLinks returns the links among roots that neither dangle nor leave the tree.
+// listResolvedLinks returns the links among roots that do not dangle, leave the tree or lead to its root.
 func (t tree) listResolvedLinks(roots []string) []string {
 	return slices.DeleteFunc(slices.Clone(roots), func(root string) bool {
 		chain, targets := t.resolveLink(root)
-		return len(chain) == 0 || !slices.ContainsFunc(targets, func(leaf string) bool { return t[leaf] != "" && t[leaf] != unknown })
+		return len(chain) == 0 || len(targets) == len(leafPaths) || !slices.ContainsFunc(targets, func(leaf string) bool { return t[leaf] != "" && t[leaf] != unknown })
 	})
 }

@@ -20,9 +20,10 @@ import (
 const (
 	// siteCount is the least with which durable writes continue while a site is down.
 	siteCount = 7
-	// The first narrowSiteCount sites are in narrowRegion.
+	// The first narrowSiteCount sites are in narrowRegion, and all but the first in otherRegion.
 	narrowSiteCount          = 5
 	wideRegion, narrowRegion = "valley", "north"
+	otherRegion              = "east"
 	retentionPeriod          = 30 * time.Second
 	// commandTimeout is the --timeout of each command, and commandDeadline bounds its duration.
 	commandTimeout  = "20s"
@@ -71,6 +72,9 @@ func newTopology() sim.Topology {
 		if site.DiskCount, site.Regions = new(3), []string{wideRegion}; index < narrowSiteCount {
 			site.Regions = append(site.Regions, narrowRegion)
 		}
+		if index > 0 {
+			site.Regions = append(site.Regions, otherRegion)
+		}
 	}
 	return topology
 }
@@ -110,6 +114,7 @@ func (w *world) createInitialData() {
 		w.runOperation(w.newGrant(owner, project, users[2+index], "reader"), "")
 	}
 	w.runOperation(w.newGrant(owners[0], projects[0], owners[1], "manager"), "")
+	w.runOperation(w.newProtect(owners[0], collections[0], otherRegionDirectory, "--region", otherRegion), "")
 	w.takeBackup(approvingSites[0])
 }
 
