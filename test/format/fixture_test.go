@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -271,7 +272,19 @@ func (f *fixture) checkS3(t *testing.T) {
 // With two other groups of the stripe down, a read needs the rebuilt one.
 func (f *fixture) checkRepairedStripe(t *testing.T) {
 	require.GreaterOrEqual(t, waitForStatus(t, f.Federation, status.isHealthy).KeyEpoch, f.expected.KeyEpoch)
-	require.Equal(t, f.expected.Stripes, listStripes(t, f.Federation))
+	// Version 4 pads each of these small files to whole sectors, and adds one of parity.
+	const sectorSize = 4096
+	for _, expected := range f.expected.Stripes {
+		for i, fragment := range expected.Fragments {
+			expected.Fragments[i].Size = ((fragment.Size+sectorSize-1)/sectorSize + 1) * sectorSize
+		}
+	}
+	simtest.WaitUntil(t, func() error {
+		if actual := listStripes(t, f.Federation); !reflect.DeepEqual(f.expected.Stripes, actual) {
+			return fmt.Errorf("the stripes are %+v, expected %+v", actual, f.expected.Stripes)
+		}
+		return nil
+	})
 	f.RunAsAdmin(t, readerSite, "fsck")
 	index := slices.IndexFunc(f.expected.Stripes, func(s stripe) bool { return s.ID == f.expected.RepairedStripeID })
 	require.Subset(t, f.expected.Stripes[index].getSites(), []string{addedSite, revokedSite, expiredSite})

@@ -34,7 +34,7 @@ const (
 //
 // StorageMaintenance is served by every core.
 type StorageMaintenanceClient interface {
-	// For every role, from the local replica.
+	// For users and administrators, from the local replica.
 	ListStoreOutages(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreOutages, error)
 	// For administrators; both are linearizable.
 	GetStorageSites(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StorageSites, error)
@@ -151,7 +151,7 @@ type StorageMaintenance_UpdateCopiesClient = grpc.ServerStreamingClient[UpdateCo
 //
 // StorageMaintenance is served by every core.
 type StorageMaintenanceServer interface {
-	// For every role, from the local replica.
+	// For users and administrators, from the local replica.
 	ListStoreOutages(context.Context, *Empty) (*StoreOutages, error)
 	// For administrators; both are linearizable.
 	GetStorageSites(context.Context, *Empty) (*StorageSites, error)

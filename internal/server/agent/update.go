@@ -16,7 +16,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/publisher"
@@ -170,7 +169,7 @@ func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.
 	if err != nil {
 		return job, nil, err
 	}
-	job.IndexesParents = version.Decode(a.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.V2
+	job.IndexesParents = true
 	job.Cache, job.WorkCount = database.GetCollection(update.collection.Id), &u.workCount
 	if err = u.reconcileCache(ctx, update, job.Cache); err == nil {
 		job.FileCalls = &u.fileCalls

@@ -152,6 +152,7 @@ func TestEveryCallRefusesOtherRoles(t *testing.T) {
 		"ListStripes": "admin", "GetFederationStatus": "admin", "ListRepairs": "store", "FinishRepairs": "store", "ReportDamage": "store", "AdoptGroup": "store",
 		"ListStoreGroups": "store", "AcquireBandwidth": "store agent", "GetStorageSites": "admin", "CheckManifests": "admin",
 		"ChangeDisk": "admin", "ApproveRelease": "admin", "DeclareStoreLost": "admin", "UpdateCopies": "user admin",
+		"ListStoreOutages": "user admin",
 	}
 	for _, role := range []principal.Role{principal.RoleUser, principal.RoleAdmin, principal.RoleAgent, principal.RoleCore, principal.RoleGateway, principal.RoleStore} {
 		core := f.federation.NewProfile(principal.Principal{Site: "site01", Role: role, Name: "alice-agent"}).Core

@@ -5,11 +5,16 @@ import (
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 // ListStoreOutages implements pb.StorageMaintenanceServer.
-func (s *service) ListStoreOutages(context.Context, *pb.Empty) (*pb.StoreOutages, error) {
+func (s *service) ListStoreOutages(ctx context.Context, _ *pb.Empty) (*pb.StoreOutages, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAdmin); err != nil {
+		return nil, err
+	}
 	table, err := s.loadSiteTable()
 	if err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ func (h *sizeHolder) GetLogSizes(context.Context, *pb.Empty) (*pb.LogSizes, erro
 	return &pb.LogSizes{Sizes: h.TakeSizes()}, nil
 }
 
-// startWitnesses runs log at one site and holders at two others. A nil holder stands for an earlier release.
+// startWitnesses runs log at one site and holders at two others.
 func startWitnesses(t *testing.T, log Log, voterCount int, holders [2]*sizeHolder) *Witnesses {
 	sites := []string{"site01", "site02", "site03"}
 	federation := transporttest.NewFederation(t, sites...)
@@ -59,9 +59,7 @@ func startWitnesses(t *testing.T, log Log, voterCount int, holders [2]*sizeHolde
 	}
 	for index, holder := range holders {
 		server := newCore(sites[index+1])
-		if holder != nil {
-			pb.RegisterLogSizeWitnessServer(server.Server, holder)
-		}
+		pb.RegisterLogSizeWitnessServer(server.Server, holder)
 		server.Start()
 	}
 	server := newCore(sites[0])
@@ -94,18 +92,21 @@ func TestSoleVoterNeedsNoWitness(t *testing.T) {
 
 func TestSizesAreNotLoadedWithoutTheSiteThatMayHaveThem(t *testing.T) {
 	t.Parallel()
+	downHolder := &sizeHolder{}
+	downHolder.isDown.Store(true)
 	for name, test := range map[string]struct {
-		otherHolder *sizeHolder
-		loadSizes   func(*Witnesses) error
+		otherHolder  *sizeHolder
+		loadSizes    func(*Witnesses) error
+		expectedText string
 	}{
-		"the other site has an earlier release": {nil, (*Witnesses).LoadSizes},
-		"the other site has missed the report":  {&sizeHolder{}, (*Witnesses).LoadAllSizes},
+		"the other site is down too":           {downHolder, (*Witnesses).LoadSizes, "has not told"},
+		"the other site has missed the report": {&sizeHolder{}, (*Witnesses).LoadAllSizes, "site02"},
 	} {
 		log, holder := &sizeHolder{}, &sizeHolder{}
 		holder.size.Store(7)
 		holder.isDown.Store(true)
 		witnesses := startWitnesses(t, log, 3, [2]*sizeHolder{holder, test.otherHolder})
-		require.ErrorContains(t, test.loadSizes(witnesses), "site02", name)
+		require.ErrorContains(t, test.loadSizes(witnesses), test.expectedText, name)
 		holder.isDown.Store(false)
 		require.NoError(t, test.loadSizes(witnesses), name)
 		require.EqualValues(t, 7, log.size.Load(), name)
