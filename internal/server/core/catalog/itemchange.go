@@ -62,6 +62,7 @@ type itemSource struct {
 	// directories holds the items above selectors that the change has already made directories.
 	directories map[string]bool
 
+	links *linkSource
 	// linkGraph includes linkEvents, which are those of the change.
 	linkGraph  *sharing.LinkGraph
 	linkEvents []*pb.LinkEvent
@@ -103,7 +104,7 @@ func (r *request) runItemChange(
 			}
 			defer func() { err = errors.Join(err, c.closeSources()) }()
 			c.stage.discardsCommands = discardsCommands
-			if err = stageItems(c); err == nil && discardsCommands && c.needsLinkCheck() {
+			if err = stageItems(c); err == nil && discardsCommands && (c.needsLinkCheck() || c.hasLinkTargets()) {
 				discardsCommands = false
 				return nil, nil
 			}
@@ -156,8 +157,10 @@ func (c *itemChange) openSource(ctx context.Context, collection *pb.Collection) 
 		view.Close()
 		return nil, err
 	}
+	links := c.newLinkSource(collection)
+	links.failureReason = "nothing was changed, because " + links.failureReason + " (--links keep pins links unchecked)"
 	c.sources[collection.Name] = &itemSource{
-		itemChange: c, collection: collection, view: view, entries: entries,
+		itemChange: c, collection: collection, view: view, entries: entries, links: links,
 		pathRules:   c.rules.GetPathRules(collection.Id),
 		directories: map[string]bool{},
 		linkGraph:   c.rules.GetLinkGraph(collection.Id),

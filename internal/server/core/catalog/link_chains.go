@@ -3,18 +3,82 @@ package catalog
 import (
 	"bytes"
 	"context"
-	"maps"
+	"errors"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
+
+// recordChains resolves every link of the staged project within that project, and records the chains that differ from
+// the recorded ones. Readers derive from them what a removal takes along, without any shard.
+func (s *itemSource) recordChains(ctx context.Context) (err error) {
+	if err := s.waitForStage(ctx); err != nil {
+		return err
+	}
+	items, err := s.openItems(nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, items.Close()) }()
+	// An absent target is recorded too, so that a mirrored directory keeps its rule while it has no entries.
+	findVersion := presumeDirectories(newVersionFinder(items))
+	usesAgent := s.isScanned() || len(s.links.targetByHash) > 0
+	return scanLinkBatches(items, s.progress, func(links []*pb.FileVersion) error {
+		chains, err := s.links.resolveLinks(ctx, links, findVersion, usesAgent)
+		for _, chain := range chains {
+			s.recordChain(chain)
+		}
+		s.mirrorNestedTargets(chains)
+		return err
+	})
+}
+
+// scanLinkBatches visits the symbolic links among items. visit may move the cursor.
+func scanLinkBatches(items *index.ItemCursor, progress *progressReporter, visit func([]*pb.FileVersion) error) error {
+	for start := []byte(nil); ; {
+		var links []*pb.FileVersion
+		for range names.WalkSubtree(items, nil, start) {
+			progress.addWork()
+			item, err := items.GetFile()
+			if err != nil {
+				return err
+			}
+			if item.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
+				links = append(links, item)
+			}
+			if len(links) == maxLinkBatchCount {
+				break
+			}
+		}
+		if err := visit(links); err != nil || len(links) < maxLinkBatchCount {
+			return err
+		}
+		start = names.AppendSuccessor(nil, links[len(links)-1].Path)
+	}
+}
+
+func (s *itemSource) recordChain(chain *linkChain) {
+	message, previous := chain.toMessage(), s.linkGraph.GetTargets(chain.link.Path)
+	paths := message.Targets
+	if chain.unknownLink != nil && len(paths) <= len(previous) && slices.EqualFunc(paths, previous[:len(paths)], bytes.Equal) {
+		return // The chain was recorded while its texts were known.
+	}
+	if len(message.AbsentTarget) > 0 {
+		paths = append(paths, message.AbsentTarget)
+		if file := []byte(chain.StopPath); s.mayBeImplicit(message.AbsentTarget) && len(s.linkGraph.ListFiles(file)) == 0 {
+			s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_FILE, file, nil)
+		}
+	}
+	s.setLinkTargets(chain.link.Path, paths)
+}
 
 // mayBeImplicit reports whether the project has path only for links, or may get it for a later link.
 func (s *itemSource) mayBeImplicit(path []byte) bool {
-	_, _, hasRule := s.pathRules.GetRule(path)
-	return s.linkGraph.IsImplicit(path) || !hasRule && !s.linkGraph.IsNamed(path)
+	kind, _, hasRule := s.pathRules.GetRule(path)
+	return len(path) <= names.MaxPathSize && kind != pb.PathRuleKind_PATH_RULE_KIND_REMOVED &&
+		(s.linkGraph.IsImplicit(path) || !hasRule && !s.linkGraph.IsNamed(path))
 }
 
 // setLinkTargets replaces the recorded chain of the link at path.
@@ -35,122 +99,17 @@ func (s *itemSource) forgetLink(old *pb.FileVersion) {
 	s.setLinkTargets(old.Path, nil)
 	for _, link := range s.linkGraph.ListLinksThrough(old.Path) {
 		chain := s.linkGraph.GetTargets(link)
-		index := slices.IndexFunc(chain, func(path []byte) bool { return bytes.Equal(path, old.Path) })
-		s.setLinkTargets(link, chain[:index+1])
+		position := slices.IndexFunc(chain, func(path []byte) bool { return bytes.Equal(path, old.Path) })
+		s.setLinkTargets(link, chain[:position+1])
 	}
 }
 
-// endChainsAt ends the recorded chains that lead beneath file, which is a link that the change pins.
-func (s *itemSource) endChainsAt(file *pb.FileVersion) {
-	for _, link := range s.linkGraph.ListLinksBeneath(file.Path) {
-		chain := s.linkGraph.GetTargets(link)
-		index := slices.IndexFunc(chain, func(path []byte) bool { return names.IsWithin(path, file.Path) })
-		if index >= 0 {
-			s.setLinkTargets(link, append(slices.Clip(chain[:index]), bytes.Clone(file.Path)))
-		}
+// recordType keeps a named path from holding file, which the change pins, as its parent directory.
+func (s *itemSource) recordType(file *pb.FileVersion) {
+	for _, path := range s.linkGraph.ListFiles(file.Path) {
+		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_DIRECTORY, path, nil)
 	}
-}
-
-// endsChain reports whether path is the last element of a recorded chain.
-func (s *itemSource) endsChain(path []byte) bool {
-	return slices.ContainsFunc(s.linkGraph.ListLinksThrough(path), func(link []byte) bool {
-		chain := s.linkGraph.GetTargets(link)
-		return bytes.Equal(chain[len(chain)-1], path)
-	})
-}
-
-// overlapsUnlistedChain reports whether a link outside l.listedLinks has a recorded chain at, above or beneath path.
-func (l *linkChecker) overlapsUnlistedChain(path []byte) bool {
-	links := l.linkGraph.ListLinksBeneath(path)
-	for ancestor := range names.WalkAncestors(path) {
-		links = append(links, l.linkGraph.ListLinksThrough(ancestor)...)
+	if !file.Type.IsDirectory() && s.linkGraph.IsAboveNamed(file.Path) {
+		s.addLinkEvent(pb.LinkEventKind_LINK_EVENT_KIND_FILE, file.Path, nil)
 	}
-	return slices.ContainsFunc(links, func(link []byte) bool { return !l.listedLinks[string(link)] })
-}
-
-// recordLinks follows pinTargets. A directory target within a wider one gets its own rule, since it can outlive that.
-func (l *linkChecker) recordLinks(ctx context.Context, links []*pb.FileVersion, results []*pb.ScanProgress) error {
-	nestedDirectories := subtrees{}
-	for i, result := range results {
-		link, resolved := links[i], result.Link
-		if !bytes.Equal(resolved.GetHash(), link.Hash) {
-			continue
-		}
-		if err := l.dropReplacedLink(ctx, resolved); err != nil {
-			return err
-		}
-		chain, previous := resolved.Targets, l.linkGraph.GetTargets(link.Path)
-		if resolved.UnresolvedReason != "" && len(resolved.AbsentTarget) > 0 && len(resolved.AbsentTarget) <= names.MaxPathSize &&
-			sharing.CountCommonElements(chain, previous) == len(previous) {
-			chain = append(slices.Clip(chain), resolved.AbsentTarget)
-		}
-		if err := l.recordChain(ctx, link.Path, chain, l.acceptedLinks[link]); err != nil {
-			return err
-		}
-		chain = l.linkGraph.GetTargets(link.Path)
-		if sharing.CountCommonElements(chain, previous) < len(chain) {
-			if err := l.recordFileAbove(ctx, chain[len(chain)-1]); err != nil {
-				return err
-			}
-			chain = l.linkGraph.GetTargets(link.Path)
-		}
-		if len(chain) == 0 {
-			continue
-		}
-		target := chain[len(chain)-1]
-		kind, root, _ := l.pathRules.GetRule(target)
-		if kind == pb.PathRuleKind_PATH_RULE_KIND_MIRRORED && len(root) < len(target) && l.linkGraph.IsImplicit(target) {
-			// Close reports a failed read.
-			if entry, _ := findEntry(l.entries, target); entry.GetType().IsDirectory() {
-				nestedDirectories[string(target)] = true
-			}
-		}
-	}
-	l.renewFixedRules(nestedDirectories)
-	for _, path := range slices.Sorted(maps.Keys(nestedDirectories)) {
-		l.addRule([]byte(path), pb.PathRuleKind_PATH_RULE_KIND_MIRRORED, 0)
-	}
-	return nil
-}
-
-// recordChain takes the chain of the link at path in the file system. Unless the request has pinned all of it, the
-// project may have other texts of its links, so it only extends the recorded chain.
-func (l *linkChecker) recordChain(ctx context.Context, path []byte, chain [][]byte, isAccepted bool) error {
-	previous := l.linkGraph.GetTargets(path)
-	commonCount := sharing.CountCommonElements(chain, previous)
-	if commonCount == len(chain) {
-		return nil // The project keeps a target that the file system has lost.
-	}
-	isFixed := func(path []byte) bool {
-		kind, _, _ := l.pathRules.GetRule(path)
-		return kind == pb.PathRuleKind_PATH_RULE_KIND_FIXED
-	}
-	links := chain[:len(chain)-1]
-	if l.message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && !l.checksDependents && !isAccepted &&
-		!l.isChainLink(path) && (selectsDurableVersions(l.message) || !slices.ContainsFunc(links, isFixed)) {
-		l.setLinkTargets(path, chain)
-		return nil
-	}
-	if commonCount < len(previous) || !slices.ContainsFunc(chain[commonCount:], l.mayBeImplicit) {
-		return nil
-	}
-	for index, link := range links {
-		isIndexed, err := l.hasIndexedVersion(ctx, link)
-		if err != nil {
-			return err
-		}
-		if !isIndexed {
-			chain = chain[:max(index+1, commonCount)]
-			break
-		}
-	}
-	l.setLinkTargets(path, chain)
-	return nil
-}
-
-// hasIndexedVersion reports whether the staged project has the content that the index has at path.
-func (s *itemSource) hasIndexedVersion(ctx context.Context, path []byte) (bool, error) {
-	item, err := s.findStagedItem(ctx, path)
-	indexedHash, _ := s.entries.FindHash(path) // Close reports a failed read.
-	return item != nil && bytes.Equal(item.Hash, indexedHash), err
 }

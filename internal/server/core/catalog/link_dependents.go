@@ -24,10 +24,9 @@ func (l *linkChecker) isRetargeted(link *pb.FileVersion) (_ bool, err error) {
 }
 
 // reportDependentLinks names the links that have lost their targets to retargetedLinks. It pins nothing, because the
-// request does not name those links, and they may have been pinned without their targets on purpose. It records
-// their chains again.
+// request does not name those links, and they may have been pinned without their targets on purpose.
 func (l *linkChecker) reportDependentLinks(ctx context.Context) error {
-	if len(l.retargetedLinks) == 0 && !l.extendsChains || len(l.refusals) > 0 {
+	if len(l.retargetedLinks) == 0 || len(l.refusals) > 0 {
 		return nil
 	}
 	l.checksDependents = true

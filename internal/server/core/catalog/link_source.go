@@ -16,9 +16,6 @@ import (
 // maxTargetBatchCount keeps a request to an agent, and a command with its results, within a few MiB.
 const maxTargetBatchCount = 256
 
-// versionFinder returns the version that a tree has at path, or nil. A path with entries beneath it is a directory.
-type versionFinder func(path []byte) (*pb.FileVersion, error)
-
 // linkSource has the link targets of one collection: those of the index, and those that its agent has supplied. The
 // index has none before federation version 4.
 type linkSource struct {
@@ -52,7 +49,14 @@ type linkChain struct {
 	unknownLink *pb.FileVersion
 }
 
-func (c *linkChain) toMessage() *pb.ResolvedLink { return c.ToMessage(string(c.link.Path), c.target) }
+// toMessage omits the hash if the text of any link of the chain is unknown.
+func (c *linkChain) toMessage() *pb.ResolvedLink {
+	message := c.ToMessage(string(c.link.Path), c.target)
+	if c.unknownLink != nil {
+		message.Hash = nil
+	}
+	return message
+}
 
 // resolveLink follows link in the tree of findVersion. It does not call the agent.
 func (s *linkSource) resolveLink(link *pb.FileVersion, findVersion versionFinder) (_ *linkChain, readErr error) {
@@ -78,8 +82,10 @@ func (s *linkSource) resolveLink(link *pb.FileVersion, findVersion versionFinder
 	return chain, readErr
 }
 
-// resolveLinks is resolveLink for each of links, and asks the agent once for each target that the index lacks.
-func (s *linkSource) resolveLinks(ctx context.Context, links []*pb.FileVersion, findVersion versionFinder) (_ []*linkChain, err error) {
+// resolveLinks is resolveLink for each of links. With usesAgent, it asks the agent once for each target that the index lacks.
+func (s *linkSource) resolveLinks(
+	ctx context.Context, links []*pb.FileVersion, findVersion versionFinder, usesAgent bool,
+) (_ []*linkChain, err error) {
 	chains := make([]*linkChain, len(links))
 	for {
 		var unknown []*pb.FileVersion
@@ -91,12 +97,12 @@ func (s *linkSource) resolveLinks(ctx context.Context, links []*pb.FileVersion, 
 				return nil, err
 			}
 			link = chains[i].unknownLink
-			if _, isRequested := s.targetByHash[string(link.GetHash())]; link != nil && !isRequested {
+			if _, isRequested := s.targetByHash[string(link.GetHash())]; usesAgent && link != nil && !isRequested {
 				s.targetByHash[string(link.Hash)], unknown = nil, append(unknown, link)
 			}
 		}
 		if len(unknown) == 0 {
-			return chains, nil
+			return chains, ctx.Err()
 		}
 		if err := s.loadTargets(ctx, unknown); err != nil {
 			return nil, err

@@ -159,3 +159,33 @@ func (s *itemSource) renewFixedRules(targets subtrees) {
 		s.addRule(rule.Path, rule.Kind, 0)
 	}
 }
+
+// mirrorNestedTargets gives a directory target within a wider one its own rule, since it can outlive that.
+func (s *itemSource) mirrorNestedTargets(chains []*linkChain) {
+	directories := subtrees{}
+	for _, chain := range chains {
+		target := []byte(chain.End)
+		kind, root, _ := s.pathRules.GetRule(target)
+		if kind == pb.PathRuleKind_PATH_RULE_KIND_MIRRORED && len(root) < len(target) && s.linkGraph.IsImplicit(target) {
+			// Close reports a failed read.
+			if entry, _ := findEntry(s.entries, target); entry.GetType().IsDirectory() {
+				directories[chain.End] = true
+			}
+		}
+	}
+	s.renewFixedRules(directories)
+	for _, path := range slices.Sorted(maps.Keys(directories)) {
+		s.addRule([]byte(path), pb.PathRuleKind_PATH_RULE_KIND_MIRRORED, 0)
+	}
+}
+
+// hasIndexedVersion reports whether the staged project has the content that the index has at path.
+func (s *itemSource) hasIndexedVersion(path []byte) (bool, error) {
+	items, err := s.openItems(path)
+	if err != nil {
+		return false, err
+	}
+	item, err := findItem(items, path)
+	indexedHash, _ := s.entries.FindHash(path) // Close reports a failed read.
+	return item != nil && bytes.Equal(item.Hash, indexedHash), errors.Join(err, items.Close())
+}

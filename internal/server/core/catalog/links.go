@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxLinkBatchCount is the number of links that an agent resolves in one call.
+	// maxLinkBatchCount is the number of links that are resolved together.
 	maxLinkBatchCount = 4096
 	// stagedVersion is the version of the items of a stage that is being checked.
 	stagedVersion = math.MaxUint64
@@ -41,6 +41,12 @@ func (c *itemChange) needsLinkCheck() bool {
 		func(selected *selector) bool { return selected.hasLinks })
 }
 
+func (c *itemChange) hasLinkTargets() bool {
+	return slices.ContainsFunc(c.selectors, func(selected *selector) bool {
+		return c.sources[selected.collectionName].linkGraph.OverlapsTarget(nil)
+	})
+}
+
 // checkLinks applies the request's policy to the links whose targets the staged project lacks, and drops the
 // targets that no link needs any more.
 func (c *itemChange) checkLinks(ctx context.Context) error {
@@ -58,7 +64,16 @@ func (c *itemChange) checkLinks(ctx context.Context) error {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.sources)) {
-		if err := c.sources[name].dropOrphans(ctx); err != nil {
+		source := c.sources[name]
+		mayChangeChains := func(selected *selector) bool {
+			return selected.collectionName == name && (selected.hasLinks || source.linkGraph.OverlapsTarget(nil))
+		}
+		if len(c.refusals) == 0 && slices.ContainsFunc(c.selectors, mayChangeChains) {
+			if err := source.recordChains(ctx); err != nil {
+				return err
+			}
+		}
+		if err := source.dropOrphans(ctx); err != nil {
 			return err
 		}
 	}
@@ -93,9 +108,6 @@ type linkChecker struct {
 	chainLinks map[string]bool
 	// retargetedLinks are the links of chains whose pinned text the request replaces.
 	retargetedLinks map[string]bool
-	// extendsChains is set if the request pins a link at which the recorded chain of another ends, or changes a target
-	// that overlaps the chain of a link that it does not check.
-	extendsChains bool
 	// checksTargets is set once the request's own paths have been checked.
 	checksTargets bool
 	// checksDependents is set during reportDependentLinks.
@@ -163,9 +175,7 @@ func (l *linkChecker) listLinks(ctx context.Context, root []byte) (err error) {
 			items.GetVersion() != stagedVersion && !l.checksDependents && !l.rechecksLink(item) {
 			continue
 		}
-		if items.GetVersion() == stagedVersion {
-			l.extendsChains = l.extendsChains || l.endsChain(path)
-		} else if l.acceptsUnchangedLinks() || l.checksTargets && !l.linkGraph.IsImplicit(path) {
+		if items.GetVersion() != stagedVersion && (l.acceptsUnchangedLinks() || l.checksTargets && !l.linkGraph.IsImplicit(path)) {
 			l.acceptedLinks[item] = true
 		}
 		if l.message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && !l.isChainLink(path) {
@@ -201,25 +211,6 @@ func (l *linkChecker) rechecksLink(link *pb.FileVersion) bool {
 	return isSelected && bytes.Equal(currentHash, link.Hash)
 }
 
-// resolveLinks returns one result for each of links, or none if the policy allows that.
-func (l *linkChecker) resolveLinks(ctx context.Context, links []*pb.FileVersion) ([]*pb.ScanProgress, error) {
-	message := &pb.ScanRequest{
-		CollectionId: l.collection.Id, UsesIndexedLinks: l.message.Mirroring.GetSkipsScan(),
-	}
-	for _, link := range links {
-		message.Paths = append(message.Paths, link.Path)
-	}
-	results, err := l.callAgent(ctx, l.collection, pb.ScanningClient.ResolveLinks, message,
-		"resolve its symbolic links (--links keep pins links unchecked)")
-	switch {
-	case err != nil:
-		return nil, err
-	case len(results) != len(links):
-		return nil, errcode.New(errcode.Other, "the agent resolved %d links, expected %d", len(results), len(links))
-	}
-	return results, nil
-}
-
 func (l *linkChecker) checkBatch(ctx context.Context) (err error) {
 	links := l.batch
 	if len(links) == 0 {
@@ -227,7 +218,7 @@ func (l *linkChecker) checkBatch(ctx context.Context) (err error) {
 	}
 	l.batch, l.batchBytes = nil, 0
 	defer clear(l.acceptedLinks)
-	results, err := l.resolveLinks(ctx, links)
+	results, err := l.resolveInSource(ctx, links)
 	if err != nil {
 		return err
 	}
@@ -237,14 +228,11 @@ func (l *linkChecker) checkBatch(ctx context.Context) (err error) {
 	// linksByTarget holds the targets to pin, each with a link that needs it.
 	linksByTarget := map[string][]byte{}
 	for i, result := range results {
-		if err := l.checkLink(ctx, links[i], result.Link, linksByTarget); err != nil {
+		if err := l.checkLink(ctx, links[i], result, linksByTarget); err != nil {
 			return err
 		}
 	}
 	if err := l.pinTargets(ctx, linksByTarget); err != nil {
-		return err
-	}
-	if err := l.recordLinks(ctx, links, results); err != nil {
 		return err
 	}
 	return l.pinTraversedDirectories(ctx)
@@ -267,31 +255,31 @@ func (l *linkChecker) checkLink(
 	ctx context.Context, link *pb.FileVersion, resolved *pb.ResolvedLink, linksByTarget map[string][]byte,
 ) error {
 	policy := l.message.Mirroring.GetLinkPolicy()
-	isCurrent := bytes.Equal(resolved.GetHash(), link.Hash)
+	isKnown := bytes.Equal(resolved.GetHash(), link.Hash)
 	if l.checksDependents {
-		if !isCurrent {
+		if !isKnown {
 			return nil
 		}
 		return l.checkDependentLink(ctx, resolved)
 	}
-	if isCurrent {
+	if isKnown {
 		if err := l.resolveInSnapshot(ctx, resolved); err != nil {
 			return err
 		}
 	}
-	if isCurrent && resolved.UnresolvedReason != "" {
+	if isKnown && resolved.UnresolvedReason != "" {
 		l.reportUnresolved(link.Path, resolved.UnresolvedReason)
-	} else if isCurrent && resolved.IsExternal {
+	} else if isKnown && resolved.IsExternal {
 		l.progress.addWarning(l.getProjectPath(link.Path), "this symbolic link is absolute or leads above the "+
 			"collection's root, so a fetched copy may not lead to its target")
 	}
 	if policy == pb.LinkPolicy_LINK_POLICY_PIN_LINK {
 		return nil
 	}
-	if !isCurrent {
+	if !isKnown {
 		return l.refuseLink(link,
-			"this version of the symbolic link is "+
-				"no longer at its origin, so its target is unknown: --links keep pins links unchecked")
+			"this version of the symbolic link, or of one that it passes through, is neither "+
+				"saved nor at its origin, so its target is unknown: --links keep pins links unchecked")
 	}
 	// The link that leads here has among its own targets all that it needs from this one.
 	if l.isChainLink(link.Path) {
@@ -331,7 +319,7 @@ func (l *linkChecker) checkLink(
 		followsChain := true
 		if err == nil && state == targetComplete && kind == pb.PathRuleKind_PATH_RULE_KIND_FIXED &&
 			i < len(resolved.Targets)-1 && policy == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT && !selectsDurableVersions(l.message) {
-			followsChain, err = l.hasIndexedVersion(ctx, target)
+			followsChain, err = l.hasIndexedVersion(target)
 		}
 		switch {
 		case err != nil:
@@ -442,9 +430,6 @@ func (l *linkChecker) pinTargets(ctx context.Context, linksByTarget map[string][
 		if !selected.isMatched {
 			l.reportUnresolved(linksByTarget[target], "its target is not published")
 			continue
-		}
-		if selected.hasChanges && !l.extendsChains {
-			l.extendsChains = l.overlapsUnlistedChain(selected.path)
 		}
 		if selected.hasLinks && !selected.isDirectory {
 			l.recordChainLink(selected.path, l.mirroring.Counts.AddedCount > addedCount)

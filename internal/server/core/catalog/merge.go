@@ -257,9 +257,6 @@ func (m *itemMerge) pinVersion(ctx context.Context, file *pb.FileVersion, old le
 	if old.file != nil && (old.file.Type != file.Type || !bytes.Equal(old.file.Hash, file.Hash)) {
 		m.forgetLink(old.file)
 	}
-	if isNew && file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
-		m.endChainsAt(file)
-	}
 	return isNew, nil
 }
 

@@ -1,7 +1,6 @@
 package sharing
 
 import (
-	"bytes"
 	"cmp"
 	"iter"
 
@@ -133,14 +132,6 @@ func (g *LinkGraph) OverlapsTarget(path []byte) bool { return g.targetRoots.hasO
 
 // GetTargets returns the recorded chain of the link at path. The caller must not modify them.
 func (g *LinkGraph) GetTargets(path []byte) [][]byte { return g.targetsByLink[string(path)] }
-
-// CountCommonElements returns the length of the common prefix of two chains.
-func CountCommonElements(a, b [][]byte) (count int) {
-	for count < min(len(a), len(b)) && bytes.Equal(a[count], b[count]) {
-		count++
-	}
-	return count
-}
 
 // ListLinksThrough returns the links whose recorded chains have path.
 func (g *LinkGraph) ListLinksThrough(path []byte) (links [][]byte) {
