@@ -22,6 +22,10 @@ type Project struct {
 	// Grants and Collections are set only by GetProject.
 	Grants      []Grant
 	Collections []string
+	// Withheld has the first of the WithheldCount items that nobody can read until their owner adds them by name,
+	// because they may have been shared only as the targets of symbolic links. Only GetProject sets them.
+	Withheld      []string
+	WithheldCount uint64
 }
 
 func toProject(project *pb.Project) Project {
@@ -34,7 +38,12 @@ func toProject(project *pb.Project) Project {
 
 // GetProject returns a project with its grants.
 func (c *Client) GetProject(ctx context.Context, name string) (Project, error) {
-	info, err := c.getName(ctx, name)
+	if err := names.ValidateName(name); err != nil {
+		return Project{}, err
+	}
+	info, err := lookUp(ctx, c, func(ctx context.Context, consistency *pb.Consistency) (*pb.NameInfo, error) {
+		return c.catalog.GetName(ctx, &pb.GetNameRequest{Name: name, Consistency: consistency, ListsWithheld: true})
+	})
 	if err != nil {
 		return Project{}, err
 	}
@@ -42,6 +51,10 @@ func (c *Client) GetProject(ctx context.Context, name string) (Project, error) {
 		return Project{}, errcode.New(errcode.NotFound, "%q is a collection, not a project", name)
 	}
 	project := toProject(info.GetProject())
+	project.WithheldCount = info.GetWithheldCount()
+	for _, path := range info.GetWithheldPaths() {
+		project.Withheld = append(project.Withheld, string(path))
+	}
 	for _, collection := range info.GetCollections() {
 		project.Collections = append(project.Collections, collection.GetName())
 	}

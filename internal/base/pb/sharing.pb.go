@@ -1206,7 +1206,9 @@ type ProjectItemChange struct {
 	Scopes [][]byte    `protobuf:"bytes,80,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	Rules  []*PathRule `protobuf:"bytes,81,rep,name=rules,proto3" json:"rules,omitempty"`
 	// As in StageMirroring.
-	LinkEvents    []byte `protobuf:"bytes,82,opt,name=link_events,json=linkEvents,proto3" json:"link_events,omitempty"`
+	LinkEvents []byte `protobuf:"bytes,82,opt,name=link_events,json=linkEvents,proto3" json:"link_events,omitempty"`
+	// Set for each stage from federation version 4 on, whose link targets are all in link_events.
+	RecordsLinks  bool `protobuf:"varint,200,opt,name=records_links,json=recordsLinks,proto3" json:"records_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1274,6 +1276,13 @@ func (x *ProjectItemChange) GetLinkEvents() []byte {
 		return x.LinkEvents
 	}
 	return nil
+}
+
+func (x *ProjectItemChange) GetRecordsLinks() bool {
+	if x != nil {
+		return x.RecordsLinks
+	}
+	return false
 }
 
 type Collection struct {
@@ -1783,14 +1792,15 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x03tag\x18\x02 \x01(\v2\x10.fedstore.v1.TagR\x03tag\"n\n" +
 	"\x11ProjectWithdrawal\x12\x15\n" +
 	"\x06tag_id\x18\x01 \x01(\x04R\x05tagId\x12B\n" +
-	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\"\xa2\x02\n" +
+	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\"\xce\x02\n" +
 	"\x11ProjectItemChange\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12B\n" +
 	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\x12\x16\n" +
 	"\x06scopes\x18P \x03(\fR\x06scopes\x12+\n" +
 	"\x05rules\x18Q \x03(\v2\x15.fedstore.v1.PathRuleR\x05rules\x12%\n" +
 	"\vlink_events\x18R \x01(\fB\x04\x88\xb5\x18\x03R\n" +
-	"linkEvents\x1aB\n" +
+	"linkEvents\x12*\n" +
+	"\rrecords_links\x18\xc8\x01 \x01(\bB\x04\x88\xb5\x18\x04R\frecordsLinks\x1aB\n" +
 	"\aRemoval\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\"\xee\x02\n" +

@@ -33,12 +33,22 @@ func (c commands) printProject(project client.Project) error {
 		grants = append(grants, grantJSON{User: grant.User, Role: grant.Role, Expires: command.FormatTime(grant.Expiry)})
 		lines = append(lines, "grant:       "+describeGrant(grant))
 	}
+	for _, path := range project.Withheld {
+		lines = append(lines, "withheld:    "+path)
+	}
+	if project.WithheldCount > 0 {
+		lines = append(lines, formatCount(project.WithheldCount, "item")+" cannot be read: an earlier release may have shared "+
+			"each only for a symbolic link, and no link is known to lead to it now.",
+			"The owner of its collection shares it with 'fedstore project add "+project.Name+" COLLECTION:PATH', "+
+				"or drops it with 'fedstore project remove'.")
+	}
 	for i, line := range lines {
 		lines[i] = names.EscapeText(line)
 	}
 	return c.PrintResult(map[string]any{
 		"name": project.Name, "owner": project.Owner, "version": project.Version, "frozen": project.Frozen,
 		"grants": grants, "collections": append([]string{}, project.Collections...),
+		"withheld": append([]string{}, project.Withheld...), "withheld_count": project.WithheldCount,
 	}, strings.Join(lines, "\n"))
 }
 

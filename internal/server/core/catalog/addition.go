@@ -79,7 +79,7 @@ func (c *itemChange) stageAdditions(ctx context.Context, collections map[string]
 	if len(c.selectors) == 0 {
 		return errcode.FromFailure(c.failures[0].Failure)
 	}
-	return nil
+	return c.confirmOmittedPaths()
 }
 
 // checkNotRepublished refuses to pin the entries of a publish that began after the scan, and may be incomplete.

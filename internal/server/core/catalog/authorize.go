@@ -69,6 +69,9 @@ func (r *request) authorizeRead(ctx context.Context, message *pb.AuthorizeReques
 	if r.caller.Role == principal.RoleAgent && !slices.ContainsFunc(resolved.collections, r.isServedByCaller) {
 		return nil, sharing.NewHiddenNameError(resolved.User, message.Name)
 	}
+	if resolved, err = r.withholdItems(ctx, resolved); err != nil {
+		return nil, err
+	}
 	// Entitlement depends only on access and on the items that it names. A refusal that rests on the
 	// current entries or on the manifests is confirmed, because this replica may lack recent ones.
 	result, err := r.evaluateRead(ctx, resolved, message)
@@ -308,7 +311,7 @@ func (e *evaluation) checkPackSeed(ctx context.Context, stripeID uint64) error {
 		return err
 	}
 	collection := e.findCollection(stripe.CollectionId)
-	if collection == nil {
+	if collection == nil || len(e.resolved.withholding.paths[collection.Id]) > 0 {
 		return nil
 	}
 	if e.resolved.Project != nil {

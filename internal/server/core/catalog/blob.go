@@ -124,6 +124,9 @@ func (r *request) locateRanges(ctx context.Context, message *pb.LocateRangesRequ
 		return nil, err
 	}
 	resolved, err := r.resolutions.resolveName(r.caller, message.Name)
+	if err == nil {
+		resolved, err = r.withholdItems(ctx, resolved)
+	}
 	if err != nil {
 		return nil, err
 	}

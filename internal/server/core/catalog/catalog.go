@@ -28,15 +28,16 @@ type server struct {
 	pb.UnimplementedPublishingServer
 	pb.UnimplementedTagsServer
 
-	runtime     *node.Runtime
-	replica     *consensus.Node
-	keyMonitor  *keyservice.Monitor
-	auditLog    *audit.Log
-	resolutions *resolutionCache
-	coverages   coverageCache
-	windows     publisherWindows
-	lagStates   []lagState // by group
-	impairment  atomic.Pointer[impairment]
+	runtime      *node.Runtime
+	replica      *consensus.Node
+	keyMonitor   *keyservice.Monitor
+	auditLog     *audit.Log
+	resolutions  *resolutionCache
+	withholdings withholdingCache
+	coverages    coverageCache
+	windows      publisherWindows
+	lagStates    []lagState // by group
+	impairment   atomic.Pointer[impairment]
 }
 
 // New registers the services on runtime.Server. The returned service expires grants and prunes

@@ -257,6 +257,9 @@ func (r *request) prepareRead(ctx context.Context, name string, path []byte, con
 		return nil, nil, err
 	}
 	r.readGroups = groups
+	if resolved, err = r.withholdItems(ctx, resolved); err != nil {
+		return nil, nil, err
+	}
 	return resolved, groups, r.waitForItems(ctx, resolved.Project, groups)
 }
 

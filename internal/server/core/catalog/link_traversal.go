@@ -78,19 +78,20 @@ func (l *linkChecker) isChainLink(path []byte) bool {
 }
 
 // newChainLinkMarker returns a function that sets IsChainLink in the pages of one project version.
-func (r *request) newChainLinkMarker() func(*pb.Project, []*pb.Entry) error {
+func (r *request) newChainLinkMarker() func(*resolution, []*pb.Entry) error {
 	var rules *sharing.ProjectRules
-	return func(project *pb.Project, entries []*pb.Entry) (err error) {
+	return func(resolved *resolution, entries []*pb.Entry) (err error) {
 		for _, entry := range entries {
 			if entry.File.GetType() != pb.EntryType_ENTRY_TYPE_SYMLINK {
 				continue
 			}
 			if rules == nil {
-				if rules, err = sharing.LoadProjectRules(r.replica.GetReader(raftgroup.Access), project); err != nil {
+				if rules, err = sharing.LoadProjectRules(r.replica.GetReader(raftgroup.Access), resolved.Project); err != nil {
 					return err
 				}
 			}
-			entry.IsChainLink = rules.IsChainLink(entry.File.CollectionId, entry.File.Path)
+			entry.IsChainLink = rules.IsChainLink(entry.File.CollectionId, entry.File.Path) ||
+				resolved.withholding.chainLinks[entry.File.CollectionId][string(entry.File.Path)]
 		}
 		return nil
 	}

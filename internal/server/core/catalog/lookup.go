@@ -40,6 +40,9 @@ func (r *request) getName(ctx context.Context, message *pb.GetNameRequest) (*pb.
 		info.Project = proto.CloneOf(resolved.Project)
 		info.Project.Grants, err = sharing.ListGrants(r.replica.GetReader(raftgroup.Access), resolved.Project.Id)
 	}
+	if err == nil && message.ListsWithheld {
+		err = r.listWithheld(ctx, resolved, info)
+	}
 	return info, err
 }
 
@@ -177,7 +180,7 @@ func (r *request) listEntries(ctx context.Context, message *pb.ListRequest, send
 	markChainLinks := r.newChainLinkMarker()
 	return r.scanPages(ctx, message.Name, message.Consistency, listing, func(resolved *resolution, groups []raftgroup.ID, result *page) error {
 		if message.MarksChainLinks && resolved.Project != nil {
-			if err := markChainLinks(resolved.Project, result.entries); err != nil {
+			if err := markChainLinks(resolved, result.entries); err != nil {
 				return err
 			}
 		}

@@ -37,6 +37,8 @@ type resolution struct {
 	// visibility is nil for a collection. It hides withdrawn items.
 	visibility *sharing.Visibility
 	view       sharing.View
+	// withholding is empty unless withholdItems has returned the resolution.
+	withholding withholding
 	// tag is set if the name selects one. Project.ItemVersion is then the tag's.
 	tag *pb.Tag
 }

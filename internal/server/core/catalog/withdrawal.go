@@ -23,6 +23,10 @@ func (r *resolution) markIfWithdrawn(entry *pb.Entry) {
 	if r.Project != nil && r.visibility.IsWithdrawn(entry.File.CollectionId, entry.File.Path) && !isParent(entry.File) {
 		*entry = pb.Entry{Path: entry.Path, File: entry.File, Superseded: entry.Superseded, IsWithdrawn: true}
 		entry.Failure = newRefusal(errcode.Denied, "it has been withdrawn from this version of the project")
+		if entry.IsWithheld = r.visibility.IsWithheld(entry.File.CollectionId, entry.File.Path); entry.IsWithheld {
+			entry.Failure = newRefusal(errcode.Denied, "it is withheld, because it may have been shared only for a symbolic "+
+				"link: the owner of its collection can add it by name, or remove it")
+		}
 	}
 }
 

@@ -97,7 +97,9 @@ func (m *mutation) publishStage(stage *pb.ProjectStage) (*pb.SharingResult, erro
 	for _, position := range stage.Positions {
 		project.Positions = MergePosition(project.Positions, position)
 	}
-	if err := m.appendItemChange(project, newStageChange(stage)); err != nil {
+	change := newStageChange(stage)
+	change.RecordsLinks = m.entry.Version >= version.V4
+	if err := m.appendItemChange(project, change); err != nil {
 		return nil, err
 	}
 	result, err := m.saveProject(project, m.newAdditionRecord(stage))

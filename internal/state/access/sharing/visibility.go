@@ -22,6 +22,8 @@ type Visibility struct {
 	HasOrphans bool
 	// withdrawals is empty unless the version is frozen or tagged, and has withdrawn items.
 	withdrawals map[withdrawnPath][]partialRemoval
+	// withheldPaths is the argument of WithholdItems.
+	withheldPaths map[uint64]map[string]bool
 }
 
 // partialRemoval covers a subtree, except for what overlaps keptPaths.

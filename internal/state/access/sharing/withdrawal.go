@@ -73,10 +73,10 @@ func (v View) scanWithdrawals(reader kv.Reader, visit func(version uint64, withd
 	})
 }
 
-// IsWithdrawn reports whether a withdrawal covers path.
+// IsWithdrawn reports whether a withdrawal covers path, or it is withheld.
 func (v *Visibility) IsWithdrawn(collectionID uint64, path []byte) bool {
-	if len(v.withdrawals) == 0 {
-		return false
+	if isWithheld := v.IsWithheld(collectionID, path); isWithheld || len(v.withdrawals) == 0 {
+		return isWithheld
 	}
 	for ancestor := range names.WalkAncestors(path) {
 		for _, withdrawal := range v.withdrawals[withdrawnPath{collectionID, string(ancestor)}] {
@@ -91,6 +91,6 @@ func (v *Visibility) IsWithdrawn(collectionID uint64, path []byte) bool {
 // IncludeWithdrawn returns the visibility of the version's manifest, which no withdrawal changes.
 func (v *Visibility) IncludeWithdrawn() *Visibility {
 	manifest := *v
-	manifest.withdrawals = nil
+	manifest.withdrawals, manifest.withheldPaths = nil, nil
 	return &manifest
 }
