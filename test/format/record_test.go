@@ -66,6 +66,7 @@ func TestRecordLog(t *testing.T) {
 	logs = append(logs, createAdoptionLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createSnapshotLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createProjectMarkLogs(t, finalStates[raftgroup.Access], finalStates[raftgroup.Durability])...)
+	logs = append(logs, createLinkTargetLog(t, finalStates[raftgroup.GetIndexID(0)]))
 	logs = append(logs, createReleaseLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createNarrowingLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createCompactionLog(t, finalStates[raftgroup.Durability]))

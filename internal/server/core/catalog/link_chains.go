@@ -23,7 +23,7 @@ func (s *itemSource) recordChains(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, items.Close()) }()
 	// An absent target is recorded too, so that a mirrored directory keeps its rule while it has no entries.
-	findVersion := presumeDirectories(newVersionFinder(items))
+	findVersion := presumeDirectories(items)
 	usesAgent := s.isScanned() || len(s.links.targetByHash) > 0
 	return scanLinkBatches(items, s.progress, func(links []*pb.FileVersion) error {
 		chains, err := s.links.resolveLinks(ctx, links, findVersion, usesAgent)

@@ -56,7 +56,7 @@ func (r *request) resolveLinkChain(ctx context.Context, message *pb.ResolveLinkC
 	}
 	findVersion := newVersionFinder(items)
 	if len(message.Links[0].Text) > 0 {
-		findVersion = presumeDirectories(findVersion) // A client of federation version 3 expects that.
+		findVersion = presumeDirectories(items) // A client of federation version 3 expects that.
 	}
 	ctx, cancel := reserveReplyTime(ctx)
 	defer cancel()

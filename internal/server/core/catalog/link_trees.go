@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/symlink"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // versionFinder returns the version that a tree has at path, or nil. A path with entries beneath it is a directory.
@@ -27,10 +28,10 @@ func newVersionFinder(cursor versionCursor) versionFinder {
 	}
 }
 
-// presumeDirectories returns a tree that has a directory wherever that of findVersion has no entry.
-func presumeDirectories(findVersion versionFinder) versionFinder {
+// presumeDirectories returns the tree of items, with a directory wherever that has no item.
+func presumeDirectories(items *index.ItemCursor) versionFinder {
 	return func(path []byte) (*pb.FileVersion, error) {
-		if file, err := findVersion(path); file != nil || err != nil {
+		if file, err := findItem(items, path); file != nil || err != nil {
 			return file, err
 		}
 		return &pb.FileVersion{Type: pb.EntryType_ENTRY_TYPE_DIRECTORY}, nil

@@ -176,7 +176,7 @@ func (s *reachSearch) followNamedLinks(items *index.ItemCursor) error {
 	}
 	for s.ends, s.chainPaths = (subtrees{}), map[string]bool{}; len(pending) > 0; {
 		for _, link := range pending {
-			chain, err := s.resolveLink(link, presumeDirectories(newVersionFinder(items)))
+			chain, err := s.resolveLink(link, presumeDirectories(items))
 			if err != nil {
 				return err
 			}
