@@ -10,7 +10,8 @@
 **Fix.** A link that is pinned only for a chain adds no target. From federation version 3 on it gets the rule
 `CHAIN_LINK`, so that updates treat it alike. Adding it by name or with its directory replaces that rule.
 
-**Not fixed.** Directories that were shared this way stay shared until `project remove`. Before version 3 is active,
-`project update --links content` still adds the directory.
+**Earlier additions.** From version 4 on, what version 2 shared this way is [withheld](links_from_version_2_count_as_named.md), since no named
+link ends there.
 
-**Tests.** `TestSnapshots/alias`, `test/reproductions/access/link_through_alias_shares_whole_directory.py`.
+**Tests.** `TestSnapshots/alias`, `TestTargetFromVersion2IsSharedOnlyWhileANamedLinkReachesIt`,
+`test/reproductions/access/link_through_alias_shares_whole_directory.py`.

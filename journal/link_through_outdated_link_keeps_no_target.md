@@ -10,8 +10,10 @@ removal of `all` takes that file along. No copy is deleted.
 **Cause.** The agent resolves a link in the file system or its index. From reading the code, the opposite can happen too: a link whose
 pinned text the origin has lost keeps [what replaces a link of its chain](chain_keeps_replacement_of_its_link.md).
 
-**Status: open.** No fix was built. It needs the agent to resolve each chain through the project's links, including those whose texts
-it no longer has. The three fixes beside this one reduced the failing sequences from 31 to 12 of 400. None of the 12 left an item shared;
-they are this case, or a link whose directory was never pinned for it.
+**Earlier attempt.** Three fixes of single cases reduced the failing sequences from 31 to 12 of 400.
 
-**Test.** `test/reproductions/other/link_through_outdated_link_keeps_no_target.py`, an expected failure.
+**Fix.** The index has [each link's target](link-targets.md), and each change resolves all links within the project.
+
+**Limit.** The addition still warns that the link dangles, as it does at the origin.
+
+**Test.** `TestChainsResolveInTheirOwnVersion/outdated`.

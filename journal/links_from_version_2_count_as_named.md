@@ -18,10 +18,14 @@ after any removal. Three variations on data of cbb6760 failed, each with exit co
 | The link is withdrawn from a tag | The tag still served the target, since it predates the adoption |
 | The agent is offline | A member still read the target |
 
-**Status: open.** The first result is worse than the bug. An item has only the hash of a link, and cbb6760 kept no text, so no node knows
-where an unsaved link led once the origin has lost it. Adopting only while every link resolves would avoid that loss, but not the two leaks,
-and would make a revocation wait for an agent. The history also has only 256 paths of an addition, beyond which a named file and a
-target look alike.
+**Fix.** From version 4 on, readers derive those targets, and nothing is written. A stage without link events whose history omits paths may have pinned targets.
+Each item outside the named paths is shared only if a named link reaches it through
+[indexed targets](link-targets.md). The others are withheld: listed like withdrawn items, but with their holds. That needs no agent, covers each tag
+by its own version, and deletes nothing, so all three variations hold.
 
-**Tests.** `test/reproductions/access/link_from_version_2_keeps_serving_its_content.py` and
-`test/reproductions/placement/chain_link_from_version_2_restricts_its_directories.py`, both expected failures.
+**Costs.** Until the backfill has a link's text, its target is withheld, unless the project has not changed since it was pinned. The history has only 256 paths of an addition, beyond which a named file and a
+target look alike; so do versions 2 and 3, until a project's first link event. Those files are withheld too after a later change, if the project has a link of their collection, or may have
+lost one. A frozen project takes no addition, so its owner shares such a file through a new project.
+
+**Tests.** `TestTargetFromVersion2IsSharedOnlyWhileANamedLinkReachesIt` and
+`test/reproductions/placement/chain_link_from_version_2_restricts_its_directories.py`.

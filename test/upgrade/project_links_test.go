@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,7 +51,12 @@ func (c *linkedCollection) createProject(name string, targets ...string) {
 
 func (c *linkedCollection) requireRead(expectedCode int, project, path string) {
 	c.t.Helper()
-	result := c.RequireExit(c.t, expectedCode, c.GetUserProfile(linkReaderSite), "cat", project+":survey/"+path)
+	project, tag, _ := strings.Cut(project, "@")
+	arguments := []string{"cat", project + ":survey/" + path}
+	if tag != "" {
+		arguments = append(arguments, "--tag", tag)
+	}
+	result := c.RequireExit(c.t, expectedCode, c.GetUserProfile(linkReaderSite), arguments...)
 	require.Equal(c.t, expectedCode == 0, string(result.Stdout) == path)
 }
 
@@ -77,11 +83,14 @@ func TestTargetFromVersion2IsSharedOnlyWhileANamedLinkReachesIt(t *testing.T) {
 	}
 	c := publishLinkedCollection(t, releases[1], paths, map[string]string{
 		"data/present": "../objects/present", "data/cited": "../objects/cited", "saved": "objects/saved", "lost": "objects/lost",
+		"latest": "many", "figure": "latest/000",
 	})
 	c.createProject("study", "survey:data", "survey:saved")
 	c.RunAsUser(t, originSite, "protect", "study:")
 	c.changeProject("tag", "study", "first")
 	c.changeProject("add", "study", "survey:lost", "--links", "content")
+	c.createProject("alias", "survey:figure")
+	c.requireRead(0, "alias", "many/001")
 	c.createProject("plain", manyTargets...)
 	c.changeProject("add", "plain", "survey:data/notes")
 	c.createProject("mixed", append(manyTargets, "survey:data/present")...)
@@ -97,6 +106,8 @@ func TestTargetFromVersion2IsSharedOnlyWhileANamedLinkReachesIt(t *testing.T) {
 	c.changeProject("add", "study", "survey:objects/lost")
 	c.requireRead(0, "study", "objects/lost")
 	c.requireRead(0, "plain", "many/299")
+	c.requireRead(0, "alias", "many/000")
+	c.requireRead(exitDenied, "alias", "many/001")
 
 	// Beyond the 256 paths of the history, a named file and a target look alike.
 	c.requireRead(0, "mixed", "many/299")

@@ -120,8 +120,8 @@ func (a *agent) isLinkVersion(ctx context.Context, collection *pb.Collection, li
 	if a.readOriginalLink(ctx, link) != nil {
 		return true
 	}
-	for entry := range a.listEntries(ctx, &pb.ListRequest{Name: collection.Name, Path: link.Path, IncludeVersions: true}) {
-		if file := entry.GetFile(); file.GetType() == pb.EntryType_ENTRY_TYPE_SYMLINK && bytes.Equal(file.Hash, link.Hash) {
+	for entry, err := range a.listEntries(ctx, &pb.ListRequest{Name: collection.Name, Path: link.Path, IncludeVersions: true}) {
+		if file := entry.GetFile(); err == nil && file.GetType() == pb.EntryType_ENTRY_TYPE_SYMLINK && bytes.Equal(file.Hash, link.Hash) {
 			return true
 		}
 	}

@@ -137,7 +137,8 @@ func (s *reachSearch) findWithheldPaths(resolved *resolution) (err error) {
 		case isTarget || items.IsParent() || s.unrecorded.IsExplained(path, items.GetVersion()):
 		case s.chainPaths[string(path)]:
 			s.chainLinks[string(path)] = true
-		case s.unrecorded.HasChanged:
+		// Version 2 also pinned the whole directory of a link that a chain only passes through.
+		case s.unrecorded.HasChanged || s.unrecorded.IsCertain && !s.unrecorded.MayOmitNamedPaths && !s.isProvisional:
 			s.withheldPaths[string(path)] = true
 		}
 	}

@@ -12,8 +12,8 @@ import (
 // may have left since. That version recorded no link, and counted targets among the omitted paths of its history.
 type UnrecordedTargets struct {
 	Collection *pb.Collection
-	// IsCertain is false if all omitted paths may be named ones beyond MaxHistoryPathCount.
-	IsCertain bool
+	// MayOmitNamedPaths is set if such a stage has MaxHistoryPathCount paths, and IsCertain if one has fewer.
+	MayOmitNamedPaths, IsCertain bool
 	// MayHaveLostLinks is set if a removal has followed such a stage, or another stage while a directory was mirrored.
 	MayHaveLostLinks bool
 	// HasChanged is false while every target still has the link for which it was pinned.
@@ -144,7 +144,7 @@ func (s *unrecordedSearch) addStage(record *pb.AuditRecord, change *pb.ProjectIt
 		switch isComplete := len(record.Paths) < MaxHistoryPathCount; {
 		case record.OmittedPathCount == 0:
 		case s.isUnrecorded[version]:
-			u.hasStage, u.IsCertain = true, u.IsCertain || isComplete
+			u.hasStage, u.IsCertain, u.MayOmitNamedPaths = true, u.IsCertain || isComplete, u.MayOmitNamedPaths || !isComplete
 		case isAddition && !isComplete:
 			u.namingVersions[version] = true
 		}
