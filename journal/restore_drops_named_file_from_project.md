@@ -12,7 +12,8 @@ item if the replica with the newest `access` group lagged in the index shard.
 **Fix.** It takes the later version of a replaced item. It reads a lagging shard from another replica, and lists the
 project as incomplete if none has it.
 
-**Limit.** A changed symbolic link is still removed, because the backup lacks its new target. The restore names it.
+**Later.** That fix still removed a changed symbolic link. A restore now selects whole groups and merges no items, so that rule is gone
+(by reading; no test changes a link).
 
 **Tests.** `TestResetReplicaIsAWitnessAndASource`, `TestLaterItemsComeFromAnotherReplicaIfTheNewestLagsInTheShard`,
 `test/reproductions/wrong/restore_drops_named_file_from_project.py`.
