@@ -135,11 +135,13 @@ func (r *restoration) adaptGroups() error {
 		r.sources[group].Reader, states[group] = view, view.State
 	}
 	for group := range raftgroup.ID(len(r.sources)) {
-		err := r.store.UpdateState(group, func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
-			return r.adaptGroup(group, spaces, states[group])
+		var adaptError error
+		err := r.store.UpdateState(group, func(spaces protocol.Spaces) (state *pb.RaftAppliedState, _ error) {
+			state, adaptError = r.adaptGroup(group, spaces, states[group])
+			return state, adaptError
 		})
 		if err != nil {
-			return err
+			return cmp.Or(adaptError, err) // A refusal concerns the whole restore.
 		}
 	}
 	return nil

@@ -98,7 +98,11 @@ func TestRestoreAdoptsFragmentsAtOtherSites(t *testing.T) {
 	fragments := f.listPositions()
 	require.NotEmpty(t, fragments)
 
-	f.restoreBackup("site02", backup, restoretest.CauseSilentStores)
+	f.restoreHistory(restoretest.Request{
+		Site: "site02", BackupPath: backup, IsSourceOnly: true, DataLossCauses: []string{restoretest.CauseSilentStores},
+	})
+	restoretest.ConfirmSites(t, f.Federation)
+	f.RunAsUser(t, owner, "restore", "confirm", "--without-agent")
 	f.forEachSite(func(site string) error { return f.StartTarget(t.Context(), site+"-store") })
 	f.waitUntilHealthy(2, fragments)
 	f.waitUntilReadable("first", "second")

@@ -38,11 +38,14 @@ func TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica(t *testing.T) {
 	f.forEachSite(func(site string) error { return f.StartTarget(ctx, site) })
 
 	f.requireUserDenied(owner)
-	f.RunAsAdmin(t, owner, "restore", "confirm", "--config", f.getConfigPath(owner, "gateway"))
-	for _, command := range []string{"grant", "transfer"} {
-		refusal := f.RequireExit(t, 3, f.GetUserProfile(owner), command, "study", sim.GetUser("site02"))
-		require.Contains(t, string(refusal.Stderr), "restore confirm")
-	}
+	restoretest.ConfirmSites(t, f.Federation)
+	refusal := f.RequireExit(t, 3, f.GetUserProfile(owner), "grant", "study", sim.GetUser("site02"))
+	require.Contains(t, string(refusal.Stderr), "restore confirm")
+	// A transfer shares no file either, until the collection's owner has confirmed it.
+	f.RunAsUser(t, owner, "transfer", "study", sim.GetUser("site02"))
+	f.RunAsUser(t, "site02", "restore", "confirm")
+	f.RequireExit(t, 3, f.GetUserProfile("site02"), "cat", "study:data/file")
+	f.RunAsUser(t, "site02", "transfer", "study", sim.GetUser(owner))
 	restoretest.ConfirmEverything(t, f.Federation)
 	f.requireUserDenied("site03")
 	f.requireUserDenied("site04")

@@ -6,8 +6,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -18,7 +16,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
-	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 	"github.com/fedstore/fedstore/internal/network/config"
@@ -96,10 +93,16 @@ func TestRestoreTakesLimitsAndDiskRemovalsFromTheBackupOfAnotherCore(t *testing.
 	older := f.takeBackup()
 	f.saveCollection("later")
 	f.RunAsAdmin(t, survivor, "site", "set", survivor, "--pledge", "123456789")
-	status, err := f.GetStatus()
-	require.NoError(t, err)
-	disks := slices.DeleteFunc(status.Sites[2].Disks, func(disk sim.Disk) bool { return disk.Holds != sim.HoldsFragments })
-	f.RunAsAdmin(t, survivor, "disk", "remove", disks[0].Path)
+	listDisksInUse := func() (ids []string) {
+		for _, disk := range simtest.DecodeLines[struct{ ID, State string }](t, f.RunAsAdmin(t, survivor, "disk", "list", "--json")) {
+			if disk.State != "evacuating" && disk.State != "removed" {
+				ids = append(ids, disk.ID)
+			}
+		}
+		return ids
+	}
+	diskIDs := listDisksInUse()
+	f.RunAsAdmin(t, survivor, "disk", "remove", diskIDs[0])
 	configuration, err := config.LoadNode(f.getConfigPath(survivor, "core"))
 	require.NoError(t, err)
 	archived := filepath.Join(configuration.StateDirectories[0], "backups", "99-20270101T000000Z.backup")
@@ -115,11 +118,7 @@ func TestRestoreTakesLimitsAndDiskRemovalsFromTheBackupOfAnotherCore(t *testing.
 	restoretest.ConfirmEverything(t, f.Federation)
 	f.waitUntilReadable("later")
 	require.Contains(t, string(f.RunAsAdmin(t, owner, "status", "--json").Stdout), ":123456789")
-	listed := string(f.RunAsAdmin(t, survivor, "disk", "list", "--json").Stdout)
-	require.Contains(t, listed, disks[1].Path)
-	for line := range strings.Lines(listed) {
-		require.True(t, !strings.Contains(line, disks[0].Path) || strings.Contains(line, "removed"), line)
-	}
+	require.Equal(t, diskIDs[1:], listDisksInUse())
 }
 
 func TestUncommittedEntriesOfADeposedLeaderAreNotRestored(t *testing.T) {

@@ -34,7 +34,7 @@ def run_scenario() -> None:
         federation.run_command("core", "backup", first_path, site=owner_site, role="admin")
         for site in old_sites:
             federation.inject_fault("pause", f"{site}-core")
-        flags = ("--allow-data-loss")
+        flags = ("--allow-data-loss",)
         federation.run_command("core", "restore", first_path, "--config", reset_cores(restored_sites), *flags)
         start_cores(restored_sites)
         federation.run_command("core", "backup", second_path, site=owner_site, role="admin")

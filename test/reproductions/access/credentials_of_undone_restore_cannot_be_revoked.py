@@ -55,7 +55,7 @@ def run_scenario() -> None:
         else:
             federation.run_command("user", "add", "alice", **administrator)  # The undone history took the user with it.
         federation.run_command("grant", "study", f"alice@{SITE}", site="site01")
-        federation.run_command("--profile", work / "laptop", "cat", "study:data/a")
+        federation.run_command("--profile", work / "laptop", "cat", "study:data/a", check=IS_CONTROL)
 
         federation.run_command("user", "revoke-credentials", "alice", **administrator)
         federation.run_command("--profile", work / "new-admin", "site", "create-admin", "--config", config_directory / "gateway.toml", "--revoke-others")

@@ -41,7 +41,7 @@ def run_scenario() -> None:
             if site == "site04":
                 result = federation.run_command("core", "restore", backup_path, "--config", config_path, "--without-site", "site01,site02", check=False)
                 print(f"core restore exited with code {result.returncode}: {result.stdout!r} {result.stderr!r}")
-                if b"--allow-data-loss" in result.stderr:
+                if b"was not restored" in result.stderr:
                     return
                 result.check_returncode()
             federation.inject_fault("start", f"{site}-core")

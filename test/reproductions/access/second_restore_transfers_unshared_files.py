@@ -5,7 +5,7 @@ both, is restored. The owner deletes the file, and creates the projects again wi
 Every replica survives. Trigger: the owner transferred the second projects. With --control, the recipient is only granted access.
 """
 from harness import IS_CONTROL, check_promise, run_reproduction, start_federation
-from restore_runbook import export_backup, restore_with_replicas
+from restore_runbook import export_backup, restore_backup
 
 PROJECTS = ("tagged", "frozen")
 
@@ -36,12 +36,12 @@ def run_scenario() -> None:
         run_as_owner("project", "update", "tagged")
         newer_path = export_backup(federation, "newer")
 
-        restore_with_replicas(federation, older_path)
+        restore_backup(federation, older_path, "--source-only")
         create_projects()
         for project in PROJECTS:
             run_as_owner("grant" if IS_CONTROL else "transfer", project, "researcher@site04")
         assert not list_readable_names()
-        restore_with_replicas(federation, newer_path)
+        restore_backup(federation, newer_path, "--source-only")
 
         readable_names = list_readable_names()
         check_promise(not readable_names, f"researcher@site04 reads a file that was never shared with them from {readable_names}")

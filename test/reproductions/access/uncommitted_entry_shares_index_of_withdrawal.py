@@ -37,7 +37,7 @@ def run_scenario() -> None:
         for config_path in config_paths.values():
             federation.run_command("core", "reset", "--config", config_path)
         time.sleep(7)
-        flags = ("--allow-data-loss")
+        flags = ("--allow-data-loss",)
         print(federation.run_command("core", "restore", backup_path, "--config", config_paths[leader], *flags).stdout.decode())
         for site in [leader, *sorted(set(federation.sites) - {leader})]:
             federation.inject_fault("start", f"{site}-core")

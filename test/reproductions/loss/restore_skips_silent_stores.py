@@ -25,7 +25,7 @@ def run_scenario() -> None:
                 federation.inject_fault("kill", f"{site}-store")
         config_path = federation.get_site_directory("site02") / "config/core.toml"
         federation.run_command("core", "reset", "--config", config_path)
-        result = federation.run_command("core", "restore", backup_path, "--config", config_path, check=False)
+        result = federation.run_command("core", "restore", backup_path, "--config", config_path, "--source-only", check=False)
         check_promise(result.returncode != 0, "core restore accepted a backup whose stripe is deleted")
         if b"store@" not in result.stderr:
             raise RuntimeError(f"the refusal names no store: {result.stderr!r}")

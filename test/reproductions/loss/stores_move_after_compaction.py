@@ -48,8 +48,7 @@ def run_scenario() -> None:
         for pattern in ("raft.reset-*", "backups"):
             for path in list(federation.sim_directory.glob(f"sites/*/*/core/{pattern}")):
                 shutil.rmtree(path)
-        arguments = ("core", "restore", backup_path, "--config", config_paths["site02"], "--source-only", "--allow-data-loss",
-                     "--without-site", "site04,site05")
+        arguments = ("core", "restore", backup_path, "--config", config_paths["site02"], "--without-site", "site04,site05")
         result = federation.run_command(*arguments, check=False)
         print(f"core restore: exit code {result.returncode}: {result.stderr.decode()}")
         if result.returncode:
