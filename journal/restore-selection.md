@@ -51,3 +51,6 @@ as its generation, which made the separate rules for undone histories unnecessar
 Pledges, rates, absences, declared losses and contributors' withdrawals are no longer taken from cached directories, and nothing else is
 taken from a replica of another history. Grants are suspended instead of revoked. Revoking them whenever the state is not provably current
 was considered: the loss of a majority is never provable, and the readers of a lost site's projects would have nobody to grant again.
+
+**A wrong guess.** Recording each collection's own region seemed to serve only the merged region rules. The rules that an agent repeats need it
+too: without it, a site that joined only the inner region made every later `protect` exit 6.

@@ -135,7 +135,7 @@ func restoreBackup(t *testing.T, f *simtest.Federation, path string) {
 func repeatGrant(t *testing.T, f *simtest.Federation) {
 	simtest.WaitUntil(t, func() error {
 		result, err := f.RunCommand(t.Context(), f.GetUserProfile(ownerSite),
-			"grant", "study", sim.GetUser(readerSite), "--role", "manager", "--confirm-restored-files")
+			"grant", "study", sim.GetUser(readerSite), "--role", "manager")
 		if result.ExitCode == 3 {
 			return nil
 		}

@@ -126,7 +126,8 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry, groups restor
 }
 
 func (r *restoration) adaptDurability(tx kv.Writer, entry kv.LogEntry, groups restoredGroups) error {
-	if err := groups.pinUnneededHolds(tx, entry); err != nil {
+	collections, err := sharing.ListCollections(groups[raftgroup.Access].Reader)
+	if err := errors.Join(err, durability.RecordCollectionRegions(tx, collections), groups.pinUnneededHolds(tx, entry)); err != nil {
 		return err
 	}
 	// The backup predates the record of its own export.

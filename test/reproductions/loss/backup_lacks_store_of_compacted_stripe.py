@@ -29,7 +29,7 @@ def run_scenario() -> None:
             raise RuntimeError("the new stripe has no group at site06")
         shutil.rmtree(root)
         federation.inject_fault("kill", "site06-core")
-        restore_backup(federation, backup_path, deletes_replicas=True)
+        restore_backup(federation, backup_path, "--source-only", deletes_replicas=True)
         result = federation.run_command("cat", "survey:kept", "--snapshot", 1, "--timeout", "20s", site="site01", check=False)
         check_promise(result.stdout == content, f"cat exited with code {result.returncode}: {result.stderr[-300:]!r}")
 

@@ -28,7 +28,7 @@ def run_scenario() -> None:
                 federation.run_command(
                     "disk", "replace", disk["id"], disk["path"] + "-new", "--config", config_path, site=site, role="admin")
         copy_count = len(list(federation.sim_directory.glob("sites/*/*/manifests/*")))
-        restore_backup(federation, backup_path, deletes_replicas=True)
+        restore_backup(federation, backup_path, "--source-only", deletes_replicas=True)
         result = federation.run_command("cat", "survey:kept", "--snapshot", 1, "--timeout", "30s", site="site01", check=False)
         check_promise(
             result.stdout == content,

@@ -30,7 +30,7 @@ def run_scenario() -> None:
         federation.run_command("compact", "survey", site="site01")
         shutil.rmtree(root)
         federation.inject_fault("kill", "site06-core")
-        restore_backup(federation, backup_path, deletes_replicas=True)
+        restore_backup(federation, backup_path, "--source-only", deletes_replicas=True)
         federation.inject_fault("kill", "site06")
         federation.run_command("core", "reset", "--config", directory / "config" / "core.toml")
 

@@ -27,7 +27,7 @@ def run_scenario() -> None:
         if IS_CONTROL:
             backup_path = export_backup(federation, "after")
         (stripe_id,) = set(list_fragments())
-        restore_backup(federation, backup_path, deletes_replicas=True)
+        restore_backup(federation, backup_path, "--source-only", deletes_replicas=True)
         print("after the restore:", federation.run_json("status", site="site01", role="admin")["stripes"])
 
         federation.run_command("unprotect", "survey:released", site="site01")
