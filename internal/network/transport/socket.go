@@ -147,8 +147,6 @@ type secureConnection struct {
 	isOutbound bool
 	// leaveRoute is set for a connection to a core.
 	leaveRoute func() bool
-	// afterReply is set by AfterReply. Only the goroutine that serves a web connection uses it.
-	afterReply func(isReused bool)
 }
 
 func (c *secureConnection) Write(p []byte) (int, error) {

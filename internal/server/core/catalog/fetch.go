@@ -30,7 +30,7 @@ func (r *request) resolveFetch(ctx context.Context, message *pb.ResolveFetchRequ
 		if message.RequiresRegularFile && len(result.entries) > 0 && !isRegularFileAt(result.entries[0], message.Path) {
 			first := &pb.Entry{Path: result.entries[0].Path, File: result.entries[0].File, Failure: result.entries[0].Failure}
 			return cmp.Or(send(&pb.FetchPage{Version: listing.version, Entries: []*pb.Entry{first}}),
-				error(errcode.New(errcode.Invalid, "%q in %q is not a regular file", message.Path, message.Name)))
+				errcode.New(errcode.Invalid, "%q in %q is not a regular file", message.Path, message.Name))
 		}
 		if !isAudited {
 			if err := r.recordRead(resolved, &pb.AuditRecord{Action: "fetch", Paths: getFetchedPaths(resolved, message)}); err != nil {
