@@ -168,3 +168,45 @@ func TestNothingIsDeletedBeforeTheConfirmation(t *testing.T) {
 	f.runAs(ownerSite, "restore", "confirm")
 	waitForLineCount(1, listVersions...)
 }
+
+func TestLostDeletionOfATagIsRepeatedBeforeTheConfirmation(t *testing.T) {
+	t.Parallel()
+	f := startFederation(t)
+	f.restoreBackup(f.takeBackup())
+	deletion := []string{"project", "tag", "study", "v1", "--delete"}
+	f.requireRefusal(remedy, f.GetUserProfile(leadSite), deletion...)
+	f.confirmSites(allSites...)
+	f.requireRefusal(remedy, f.GetUserProfile(ownerSite), deletion...)
+	f.runAs(leadSite, deletion...)
+
+	f.runAs(leadSite, "restore", "confirm")
+	f.runAs(ownerSite, "restore", "confirm")
+	f.runAs(readerSite, "cat", "study:data/file")
+	f.RequireExit(t, exitDenied, f.GetUserProfile(readerSite), "cat", "study:data/file", "--tag", "v1")
+}
+
+func TestOwnerConfirmsUnpublishedAndReceivedCollections(t *testing.T) {
+	t.Parallel()
+	f := startFederation(t)
+	for _, name := range []string{"earlier", "later", "given"} {
+		f.runAs(ownerSite, "publish", f.WriteFiles(t, name, map[string][]byte{"file": []byte(name)}), "--name", name)
+		f.runAs(ownerSite, "protect", name+":")
+	}
+	f.runAs(ownerSite, "unpublish", "earlier")
+	backup := f.takeBackup()
+	f.runAs(ownerSite, "unpublish", "later")
+	f.runAs(ownerSite, "transfer", "given", sim.GetUser("site04"))
+	require.NoError(t, f.KillTarget(t.Context(), ownerSite+"-agent"))
+	f.restoreBackup(backup)
+	f.confirmSites(allSites...)
+	for name, site := range map[string]string{"earlier": ownerSite, "later": ownerSite, "given": "site04"} {
+		require.Equal(t, name, string(f.runAs(site, "cat", name+":file", "--snapshot", "1").Stdout))
+	}
+
+	require.NoError(t, f.StartTarget(t.Context(), ownerSite+"-agent"))
+	require.Len(t, f.runRestoreCommand(ownerSite, "confirm"), 3)
+	f.runAs(ownerSite, "protect", "data:")
+	f.RequireExit(t, exitDenied, f.GetUserProfile(ownerSite), "cat", "given:file")
+	require.Len(t, f.runRestoreCommand("site04", "confirm"), 1)
+	f.runAs("site04", "cat", "given:file", "--source", "origin")
+}

@@ -66,6 +66,7 @@ var exemptionsByMethod = map[string]exemptions{
 	pb.Catalog_UnpublishCollection_FullMethodName:   ignoresNames,
 	pb.Publishing_RegisterCollection_FullMethodName: ignoresNames,
 	pb.Regions_NarrowRegion_FullMethodName:          servesOwner,
+	pb.Tags_DeleteTag_FullMethodName:                servesOwner | ignoresItems,
 
 	// These only read.
 	pb.Catalog_Authorize_FullMethodName:             servesOwner,
