@@ -473,7 +473,7 @@ type Directory struct {
 	TopologyVersion uint64 `protobuf:"varint,71,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// The log indexes that restores have skipped. Only a restore writes them, and Apply never reads them.
 	SkippedIndexes []*SkippedIndexes `protobuf:"bytes,72,rep,name=skipped_indexes,json=skippedIndexes,proto3" json:"skipped_indexes,omitempty"`
-	// The latest transfers and unpublications, newest first, so that every node can tell a restore.
+	// The latest transfers, unpublications and moves, newest first, so that every node can tell a restore.
 	NameChanges []*NameChange `protobuf:"bytes,73,rep,name=name_changes,json=nameChanges,proto3" json:"name_changes,omitempty"`
 	// The latest withdrawals from other users' projects, newest first. Only federation version 3 writes them.
 	SealedWithdrawals []*SealedWithdrawal `protobuf:"bytes,74,rep,name=sealed_withdrawals,json=sealedWithdrawals,proto3" json:"sealed_withdrawals,omitempty"`
@@ -821,7 +821,7 @@ func (x *SealedWithdrawal) GetCiphertext() []byte {
 	return nil
 }
 
-// NameChange is the transfer of a collection or project, or the unpublication of a collection.
+// NameChange is the transfer of a collection or project, or the unpublication or move of a collection.
 type NameChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NameId uint64                 `protobuf:"varint,1,opt,name=name_id,json=nameId,proto3" json:"name_id,omitempty"`
@@ -834,8 +834,10 @@ type NameChange struct {
 	// Of a transfer of a collection that was registered after a restore: a hash of its agent, root and name, which
 	// identifies it in a history that has it under another ID.
 	RegistrationDigest []byte `protobuf:"bytes,5,opt,name=registration_digest,json=registrationDigest,proto3" json:"registration_digest,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Of a move to another agent: the collection's new move count.
+	MoveCount     uint64 `protobuf:"varint,6,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NameChange) Reset() {
@@ -901,6 +903,13 @@ func (x *NameChange) GetRegistrationDigest() []byte {
 		return x.RegistrationDigest
 	}
 	return nil
+}
+
+func (x *NameChange) GetMoveCount() uint64 {
+	if x != nil {
+		return x.MoveCount
+	}
+	return 0
 }
 
 // SkippedIndexes lie between two histories. Only a restore that was undone can have used them.
@@ -1210,14 +1219,16 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1e\n" +
 	"\n" +
 	"ciphertext\x18\x03 \x01(\fR\n" +
-	"ciphertext\"\xb8\x01\n" +
+	"ciphertext\"\xdd\x01\n" +
 	"\n" +
 	"NameChange\x12\x17\n" +
 	"\aname_id\x18\x01 \x01(\x04R\x06nameId\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\tnew_owner\x18\x03 \x01(\tR\bnewOwner\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x125\n" +
-	"\x13registration_digest\x18\x05 \x01(\fB\x04\x88\xb5\x18\x04R\x12registrationDigest\"V\n" +
+	"\x13registration_digest\x18\x05 \x01(\fB\x04\x88\xb5\x18\x04R\x12registrationDigest\x12#\n" +
+	"\n" +
+	"move_count\x18\x06 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"V\n" +
 	"\x0eSkippedIndexes\x12\x1f\n" +
 	"\vknown_index\x18\x01 \x01(\x04R\n" +
 	"knownIndex\x12#\n" +

@@ -2,11 +2,14 @@ package agent
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
 )
 
@@ -26,10 +29,23 @@ func (u *updater) moveCollection(ctx context.Context, request *pb.PublishRequest
 		return err
 	}
 	defer unlock()
+	lost, err := a.readLostOptions(ctx, u.name)
+	if err != nil {
+		return err
+	}
+	excludes := slices.Concat(lost.GetExcludes(), listAddedExclusions(request, &pb.Collection{}))
+	if lostRoot := string(lost.GetRoot()); lostRoot != root {
+		excludes = append(excludes, names.ListRelativeExclusions(lostRoot, lost.GetExcludes())...)
+	}
 	response, err := a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{
-		Name: u.name, Root: []byte(root), Excludes: listAddedExclusions(request, &pb.Collection{}),
-		Moves: true, ChangesOptions: true,
+		Name: u.name, Root: []byte(root), Excludes: excludes, Moves: true, ChangesOptions: true,
 	})
+	if err == nil && lost != nil && a.isRegionNarrower(lost.Region, response.Collection.Region) {
+		var narrowed *pb.RegisterCollectionResponse
+		narrowed, err = a.publishing.RegisterCollection(ctx,
+			&pb.RegisterCollectionRequest{Name: u.name, Root: []byte(root), Region: lost.Region})
+		response.Collection, response.Position = narrowed.GetCollection(), narrowed.GetPosition()
+	}
 	if u.isRegistrationUnconfirmed = err != nil; err != nil {
 		// The move may have committed, and readers then need this agent even if the command is not repeated.
 		a.mutex.Lock()
@@ -37,10 +53,36 @@ func (u *updater) moveCollection(ctx context.Context, request *pb.PublishRequest
 		a.startBackground(func(ctx context.Context) { _ = u.runExclusive(ctx, func(*epoch) error { return nil }) })
 		return err
 	}
+	u.lostCollection.Store(nil)
+	u.registrationError.Store(nil)
 	a.recordRegistrations(response.Position.GetIndex(), response.Collection)
 	a.setCollection(response.Collection, a.runtime.Config.GetRescanInterval())
 	reporter.addPosition(response.Position, response.Created)
 	return nil
+}
+
+// readLostOptions returns the recorded collection with name if it precedes a restore, and has not moved to another agent
+// since. Otherwise it returns nil.
+func (a *agent) readLostOptions(ctx context.Context, name string) (*pb.Collection, error) {
+	record := &pb.AgentRegistrations{}
+	if err := a.readRecord(registrationsFileName, record); err != nil || record.Registrations[name] == nil {
+		return nil, err
+	}
+	if err := a.runtime.Core.RefreshDirectory(ctx); err != nil {
+		return nil, errcode.FromRPC(err)
+	}
+	known, directory := record.Registrations[name], a.runtime.Trust.GetDirectory()
+	if raftgroup.IsSameHistory(known.LogIndex, directory.GetVersion()) || hasMovedAway(directory, known.Collection) {
+		return nil, nil
+	}
+	return known.Collection, nil
+}
+
+// hasMovedAway reports whether directory lists a later move of recorded.
+func hasMovedAway(directory *pb.Directory, recorded *pb.Collection) bool {
+	return slices.ContainsFunc(directory.GetNameChanges(), func(change *pb.NameChange) bool {
+		return change.NameId == recorded.GetId() && change.MoveCount > recorded.GetMoveCount()
+	})
 }
 
 // markMovedCollections stops the work on those of known that the core no longer lists for this agent. known was read

@@ -198,8 +198,8 @@ func (a *agent) findLostCollection(name string) *pb.Collection {
 	return lost
 }
 
-// applyNameChanges records in known the transfer and the unpublication that the directory lists for its ID. The restore
-// that began the history of logIndex could not repeat them, because its backup lacked that ID.
+// applyNameChanges records in known the changes that the directory lists for its ID, which the history of logIndex
+// does not have at this agent. A moved collection has no owner, as in markMovedCollections.
 func (a *agent) applyNameChanges(ctx context.Context, known *pb.AgentRegistrations_Registration, logIndex uint64) error {
 	if raftgroup.IsLaterHistory(logIndex, a.runtime.Trust.GetDirectory().GetVersion()) {
 		if err := a.runtime.Core.RefreshDirectory(ctx); err != nil {
@@ -215,6 +215,9 @@ func (a *agent) applyNameChanges(ctx context.Context, known *pb.AgentRegistratio
 		case change.Incarnation > collection.Incarnation:
 			collection.Unpublished, collection.Incarnation = true, change.Incarnation
 		}
+	}
+	if hasMovedAway(a.runtime.Trust.GetDirectory(), collection) {
+		collection.Owner, collection.Unpublished = "", true
 	}
 	a.recordRegistrations(known.LogIndex, collection)
 	return nil

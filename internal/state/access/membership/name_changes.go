@@ -37,17 +37,17 @@ func AddRestoredNameChanges(tx kv.Writer, changes []*pb.NameChange) error {
 	return kv.SetMessage(tx, []byte(directoryKey), directory)
 }
 
-// addNameChanges keeps the last transfer and the last unpublication of each name.
+// addNameChanges keeps the last transfer, unpublication and move of each name.
 func addNameChanges(directory *pb.Directory, added ...*pb.NameChange) {
 	type changeKey struct {
-		nameID     uint64
-		isTransfer bool
+		nameID             uint64
+		isTransfer, isMove bool
 	}
 	changes, isSeen := slices.Concat(directory.NameChanges, added), map[changeKey]bool{}
 	slices.SortStableFunc(changes, func(a, b *pb.NameChange) int { return cmp.Compare(b.LogIndex, a.LogIndex) })
 	directory.NameChanges = nil
 	for _, change := range changes {
-		key := changeKey{change.NameId, change.NewOwner != ""}
+		key := changeKey{change.NameId, change.NewOwner != "", change.MoveCount != 0}
 		if !isSeen[key] && len(directory.NameChanges) < maxNameChangeCount {
 			isSeen[key], directory.NameChanges = true, append(directory.NameChanges, change)
 		}

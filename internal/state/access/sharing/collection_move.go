@@ -35,6 +35,12 @@ func (m *mutation) moveCollection(publisher *pb.Publisher, options *pb.Collectio
 	if previous.PublisherId != publisher.Id || !hasSameRoot {
 		collection.MoveCount++
 	}
+	if previous.PublisherId != publisher.Id {
+		change := &pb.NameChange{NameId: collection.Id, MoveCount: collection.MoveCount}
+		if err := m.recordNameChange(collection.Owner, change); err != nil {
+			return nil, err
+		}
+	}
 	if err := m.tx.Delete(makeKey(tablePublisher, previous.PublisherId, collection.Id)); err != nil {
 		return nil, err
 	}

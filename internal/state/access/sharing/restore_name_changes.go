@@ -20,7 +20,7 @@ import (
 
 const registrationDigestSize = 16
 
-// recordNameChange lets every node tell a restore of a transfer from owner, or of an unpublication by owner.
+// recordNameChange lets every node tell a restore of a transfer from owner, or of an unpublication or move by owner.
 func (m *mutation) recordNameChange(owner string, change *pb.NameChange) error {
 	if m.entry.Version >= version.V4 && change.NewOwner != "" && raftgroup.IsLaterHistory(change.NameId, 0) {
 		collection := &pb.Collection{}
@@ -40,8 +40,8 @@ func hashRegistration(c *pb.Collection) []byte {
 	return digest[:registrationDigestSize]
 }
 
-// NameMerger repeats in a restored state the transfers that survivors know. The directory lists unpublications with
-// them, and no confirmation could know of those, so it repeats them too.
+// NameMerger repeats in a restored state the transfers that survivors know. The directory lists unpublications and
+// moves with them, and no confirmation could know of those, so it unpublishes their collections.
 type NameMerger struct {
 	Tx    kv.Writer
 	Entry kv.LogEntry
@@ -205,15 +205,23 @@ func (n *NameMerger) repeatCollectionChange(change *pb.NameChange) (err error) {
 	if found, err := kv.GetMessage(n.Tx, makeKey(tableCollection, change.NameId), collection); !found {
 		return err
 	}
-	if change.NewOwner != "" {
+	switch {
+	case change.NewOwner != "":
 		err = n.moveName(collection.Name, &collection.Owner, change.NewOwner)
-	} else {
+	case change.MoveCount != 0 && change.MoveCount <= collection.MoveCount:
+		return nil
+	default:
 		// If the owner has published again, the agent repeats that.
 		if !collection.Unpublished {
 			collection.Unpublished, collection.Incarnation = true, collection.Incarnation+1
 		}
 		record.Action, collection.Incarnation = "unpublish", max(collection.Incarnation, change.Incarnation)
-		n.descriptions = append(n.descriptions, fmt.Sprintf("collection %s is unpublished", collection.Name))
+		description := fmt.Sprintf("collection %s is unpublished", collection.Name)
+		// The former agent has a stale root, and no record of the later exclusions and regions.
+		if change.MoveCount != 0 {
+			description += " until its owner repeats 'fedstore publish --move'"
+		}
+		n.descriptions = append(n.descriptions, description)
 	}
 	_, saveError := n.newMutation(change).saveCollection(collection, record)
 	return errors.Join(err, saveError)
