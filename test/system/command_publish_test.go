@@ -20,8 +20,7 @@ func init() {
 		return w.newPublish(w.chooseActor(collection), collection, strings.Fields(chooseOne(w, "", "--rehash", "--region "+narrowRegion,
 			"--exclude "+excludedPath, "--exclude "+excludedPath, "--remove-exclude "+excludedPath))...)
 	}, "publish")
-	// Most commands do little with a collection that is not scanned, so that state is kept short.
-	registerAction("publish again", 15, func(w *world) *operation {
+	registerAction("publish again", 0, func(w *world) *operation {
 		for _, collection := range collections {
 			if owner := w.getOwner(collection); w.state[newFact(kindPublisher, collection)] != owner {
 				return chooseOne(w, w.newTransfer(owner, collection), w.newPublish(owner, collection, "--move", "--confirm-deletions"))

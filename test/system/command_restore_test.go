@@ -81,6 +81,8 @@ func buildRestore(w *world) *operation {
 		arguments = append(arguments, "--source-only", "--allow-data-loss")
 		w.state, w.mayHaveLostStripes = w.revertState(backup), true
 		w.backups = w.backups[:index+1]
+	} else if w.hasLostStripes() {
+		arguments = append(arguments, "--allow-data-loss")
 	}
 	for index := range w.backups {
 		w.backups[index].isOfAncestor = true

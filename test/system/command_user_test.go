@@ -19,7 +19,7 @@ const agentStartDelay = 3 * time.Second
 
 func init() {
 	registerAction("user disable", 1, func(w *world) *operation { return w.newUserDisable(chooseOne(w, users[:3]...)) }, "user disable", "user enable")
-	registerAction("user enable", 15, buildUserEnable)
+	registerAction("user enable", 0, buildUserEnable)
 	registerAction("user revoke-credentials", 1, func(w *world) *operation {
 		return w.newCredentialRevocation(chooseOne(w, users[:3]...))
 	}, "user revoke-credentials", "user add", "login", "agent enroll", "agent use")

@@ -90,7 +90,7 @@ func (w *world) startOperation(ctx context.Context, o *operation, observeRequest
 // startUntilRequest starts o, and returns when one of its last requests is held on connection. That is nil if o has
 // ended with fewer requests.
 func (w *world) startUntilRequest(ctx context.Context, o *operation) (connection *memnet.Connection, done <-chan struct{}) {
-	heldNumber := cmp.Or(w.costs[o.getCostKey()].requestCount, 5) - chooseOne(w, 0, 0, 0, 1, 1, 2)
+	heldNumber := cmp.Or(w.costs[o.getCostKey()].requestCount, 4) - chooseOne(w, 0, 0, 0, 1, 1, 2)
 	held := make(chan *memnet.Connection, 1)
 	done = w.startOperation(ctx, o, func(number int, connection *memnet.Connection) {
 		if number == heldNumber {
@@ -146,7 +146,7 @@ func executeWithLateRequest(w *world, first *operation) execution {
 	connection, done := w.startUntilRequest(ctx, first)
 	var endFault func()
 	if connection != nil {
-		if endFault = connection.ReleaseRequests; w.drawChance(50) {
+		if endFault = connection.ReleaseRequests; w.drawChance(30) {
 			defer time.AfterFunc(time.Microsecond, interrupt).Stop()
 		}
 		connection.SeverClient()
@@ -201,10 +201,11 @@ func executeWithStalledNode(w *world, first *operation) execution {
 }
 
 // executeWithLateProposal holds what the first command's core sends to the others, from a random point on. The command
-// is interrupted, and the core may crash.
+// is interrupted, or the core crashes, or both.
 func executeWithLateProposal(w *world, first *operation) execution {
 	second, isOpposite := w.buildInterference(first)
 	ctx, interrupt := context.WithCancel(w.t.Context())
+	defer interrupt()
 	core, network := first.site+"-core", virtual.GetNetwork(w.Federation)
 	done := w.startUntilRandomTime(ctx, first)
 	network.SetStalls(func(connection *memnet.Connection) bool {
@@ -213,12 +214,15 @@ func executeWithLateProposal(w *world, first *operation) execution {
 	})
 	w.recordEvent("  the requests of %s are held", core)
 	time.Sleep(replicationDelay)
-	interrupt()
-	<-done
-	if w.drawChance(50) {
+	isInterrupted := w.drawChance(50)
+	if isInterrupted {
+		interrupt()
+	}
+	if !isInterrupted || w.drawChance(50) {
 		w.recordEvent("  %s stops", core)
 		w.killTarget(core)
 	}
+	<-done
 	w.executeOperation(w.t.Context(), second, func(int, *memnet.Connection) {})
 	return execution{listLateOrders(first, second, isOpposite), func() {
 		network.SetStalls(nil)

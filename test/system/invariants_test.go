@@ -157,6 +157,9 @@ func (w *world) checkFragments() {
 // fetchDurable returns the output directory, which the caller removes, and the error of the fetch.
 func (w *world) fetchDurable(user string, target ...string) (string, error) {
 	outputDirectory := w.allocatePath("output")
+	if w.mayHaveLostStripes {
+		target = append(target, "--timeout", "4s") // A fetch retries an unreadable stripe until then.
+	}
 	_, err := w.runQuery(w.getProfile(user), append([]string{"fetch", target[0], outputDirectory, "--source", "durable"}, target[1:]...)...)
 	return outputDirectory, err
 }

@@ -2,6 +2,7 @@ package system
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,9 @@ const isExempt = "exempt"
 
 func init() {
 	registerAction("expire releases", 3, func(w *world) *operation {
+		if !slices.ContainsFunc(slices.Collect(maps.Values(w.copies)), func(listed listedEntry) bool { return listed.DeleteAfter != "" }) {
+			return nil
+		}
 		time.Sleep(retentionPeriod + lateEffectDelay)
 		w.adoptState([]state{w.state})
 		w.checkInvariants(nil)

@@ -48,27 +48,31 @@ func drawUniform(t *rapid.T, bitCount int) (value int) {
 	return value
 }
 
-// drawWeighted returns a key of table.
-func drawWeighted[V any](t *rapid.T, table map[string]V, getWeight func(V) int) string {
+// newWeightedDraw returns a function that draws keys of table. It favours a random quarter of them, so that each plan
+// combines a few features many times (swarm testing).
+func newWeightedDraw[V any](t *rapid.T, table map[string]V, getWeight func(V) int) func() string {
+	const favouredFactor = 8
 	var names []string
 	for _, name := range slices.Sorted(maps.Keys(table)) {
-		names = append(names, slices.Repeat([]string{name}, getWeight(table[name]))...)
+		weight := getWeight(table[name])
+		if drawUniform(t, 2) == 3 {
+			weight *= favouredFactor
+		}
+		names = append(names, slices.Repeat([]string{name}, weight)...)
 	}
-	return names[drawUniform(t, 16)%len(names)]
+	return func() string { return names[drawUniform(t, 16)%len(names)] }
 }
 
 // newPlanGenerator returns plans of about stepCount steps.
 func newPlanGenerator(stepCount int) *rapid.Generator[plan] {
 	return rapid.Custom(func(t *rapid.T) plan {
 		drawn := plan{StartsAtVersion3: drawUniform(t, 2) == 3}
+		drawAction := newWeightedDraw(t, actions, func(a action) int { return a.weight })
+		drawFault := newWeightedDraw(t, faults, func(f fault) int { return f.weight })
 		for range 2 * stepCount {
 			// Shrinking clears these bits, which drops a step or its fault.
 			isIncluded, hasFault := rapid.Bool().Draw(t, "isIncluded"), rapid.Bool().Draw(t, "hasFault")
-			next := step{
-				Action: drawWeighted(t, actions, func(a action) int { return a.weight }),
-				Fault:  drawWeighted(t, faults, func(f fault) int { return f.weight }),
-				Seed:   drawUniform(t, 20),
-			}
+			next := step{Action: drawAction(), Fault: drawFault(), Seed: drawUniform(t, 20)}
 			if !hasFault {
 				next.Fault = ""
 			}

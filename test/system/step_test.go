@@ -2,6 +2,7 @@ package system
 
 import (
 	"context"
+	"fmt"
 	"hash/crc32"
 	"maps"
 	"math/rand/v2"
@@ -73,20 +74,22 @@ func (w *world) newProcedure(site string, arguments []string, finish func(sim.Co
 	return o
 }
 
-// getCostKey returns the words of the command line that precede its operands.
+// getCostKey is equal for the command lines that send similar requests.
 func (o *operation) getCostKey() string {
 	if len(o.names) > 0 && o.arguments[0] != "project" {
-		return o.arguments[0]
+		isProject := slices.Contains(projects, o.names[0])
+		return fmt.Sprint(o.arguments[0], isProject, slices.Contains(o.arguments, "--undo"), slices.Contains(o.arguments, "--region"))
 	}
 	return strings.Join(o.arguments[:2], " ")
 }
 
 // executeOperation runs o. It calls observeRequest, unless that is nil, before each request, numbered from 1.
 func (w *world) executeOperation(ctx context.Context, o *operation, observeRequest func(int, *memnet.Connection)) {
-	var requestCount atomic.Int64
+	var requestCount, lastRequestNanos atomic.Int64
 	ctx = virtual.WithHostSetup(ctx, func(host *memnet.Host) {
 		host.ObserveWrite = func(connection *memnet.Connection, size int) {
-			if size >= minRequestSize {
+			// The writes of one instant are one request.
+			if now := time.Now().UnixNano(); size >= minRequestSize && lastRequestNanos.Swap(now) != now {
 				if number := requestCount.Add(1); observeRequest != nil {
 					observeRequest(int(number), connection)
 				}
@@ -96,12 +99,21 @@ func (w *world) executeOperation(ctx context.Context, o *operation, observeReque
 	o.startTime, o.isFaulted = time.Now(), observeRequest != nil
 	o.result = w.runRecorded(ctx, o.profile, o.arguments...)
 	if o.endTime = time.Now(); observeRequest == nil && o.result.ExitCode == 0 {
+		if lastRequestNanos.Load() == o.endTime.UnixNano() {
+			requestCount.Add(-1) // That write has closed a connection.
+		}
 		w.costs[o.getCostKey()] = cost{int(requestCount.Load()), min(o.endTime.Sub(o.startTime), 2*time.Second)}
 	}
 }
 
 func (w *world) runStep(next step) {
 	w.random = rand.New(rand.NewPCG(uint64(next.Seed), uint64(crc32.ChecksumIEEE([]byte(next.Action)))))
+	// Most commands do little for a disabled user or a collection that is not scanned, so those states are kept short.
+	for _, name := range []string{"user enable", "publish again"} {
+		if recovery := actions[name].build(w); recovery != nil && w.drawChance(40) {
+			w.runOperation(recovery, chooseOne(w, "", next.Fault))
+		}
+	}
 	if first := actions[next.Action].build(w); first != nil {
 		w.runOperation(first, next.Fault)
 	}

@@ -36,7 +36,7 @@ var (
 	leafPaths   = slices.Concat(filePaths, linkPaths)
 	// linkTexts has chains, directories, a path through a link, a cycle, an ancestor, and dangling and external targets.
 	linkTexts = map[string][]string{
-		"a/l1":    {"../b/f1", "../b/l1", "../c/f1", "../current/f1", "f1"},
+		"a/l1":    {"../b/f1", "../b/l1", "../b/f2", "../c/f1", "../current/f1", "f1"},
 		"a/l2":    {"../b/f1", "../b/l1", "../c", "../current/f2", "..", "../absent", "/external"},
 		"b/l1":    {"../c/f1", "../c/f2", "f2", "../a/l1"},
 		"current": {"b", "c"},
@@ -147,7 +147,8 @@ func (w *world) createTree(collection string) {
 func (w *world) editTree(collection string) {
 	leaf, content := chooseOne(w, leafPaths...), fmt.Sprint("file", w.allocateID())
 	switch {
-	case w.drawChance(15) && len(w.trees[collection]) > len(leafPaths)*3/4:
+	case w.drawChance(15) && len(w.trees[collection]) > len(leafPaths)*3/4 && !strings.HasSuffix(leaf, "/f1"):
+		// The agent takes an empty directory for a missing mount.
 		content = ""
 	case linkTexts[leaf] != nil && (leaf == "current" || w.drawChance(85)):
 		content = linkPrefix + chooseOne(w, linkTexts[leaf]...)
