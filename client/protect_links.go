@@ -136,11 +136,12 @@ func (t pinnedTree) resolveChain(linkPath string) (symlink.Chain, error) {
 		}
 		return node, err
 	}}.ResolveLink(linkPath, target)
-	if !errors.Is(chain.Err, symlink.ErrExternal) {
+	isIndexed := len(target.GetHash()) > 0
+	if !errors.Is(chain.Err, symlink.ErrExternal) || isIndexed && target.Kind == pb.LinkTargetKind_LINK_TARGET_KIND_EXTERNAL {
 		return chain, err
 	}
 	resolved, err := t.resolveAtCore([]*pb.PinnedLink{{Path: []byte(linkPath)}})
-	if errcode.Get(err) == errcode.Conflict && len(target.Hash) == 0 {
+	if errcode.Get(err) == errcode.Conflict && !isIndexed {
 		return t.resolveWithTexts(linkPath)
 	}
 	return toChain(resolved), err

@@ -10,4 +10,5 @@ agent's scanner stream their progress, which names the agent.
 
 **Fix.** The core stops waiting a quarter of the remaining time, at most 1 s, before that deadline.
 
-**Tests.** `TestLinkResolutionNamesASilentAgentBeforeTheDeadline`, `test/reproductions/wrong/paused_gateway_is_reported_as_silent_cores.py`.
+**Tests.** `TestLinkResolutionNamesASilentAgentBeforeTheDeadline`. With [an indexed target](links-in-saving.md) the check needs no
+agent: `TestRegions//another_owner's_link_through_an_absent_directory_needs_no_file` pauses the gateway.

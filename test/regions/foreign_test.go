@@ -41,12 +41,20 @@ func testForeignLinkThroughAbsentDirectory(f fixture) {
 	f.setLink(directory, "dangling/absolute", directory+"/absent/../table")
 	f.setLink(directory, "dangling/relative", "../absent/../table")
 	f.setLink(directory, "resolving/link", directory+"/dangling/../table")
+	f.setLink(directory, "dangling/external", "/scratch/table")
+	f.setLink(directory, "dangling/above", "../../table")
+	f.setLink(directory, "reentering", "../gapped/table")
 	f.requireExit(0, "protect", "gapped:")
 	f.publishFiles("gapped", "table")
 	f.requireExit(0, "project", "create", "gaps")
 	f.requireExit(0, "project", "add", "gaps", "gapped:")
 	f.requireExit(0, "grant", "gaps", sim.GetUser(partnerSite), "--role", "manager")
 	manager := f.federation.GetUserProfile(partnerSite)
+	// The index has the targets, so the check needs no agent.
+	require.NoError(f, f.federation.PauseTarget(f.Context(), ownerSite+"-gateway"))
+	defer func() { require.NoError(f, f.federation.ResumeTarget(f.Context(), ownerSite+"-gateway")) }()
 	f.federation.RequireExit(f.T, 0, manager, "protect", "gaps:gapped/dangling")
-	require.Contains(f, string(f.federation.RequireExit(f.T, 3, manager, "protect", "gaps:gapped/resolving").Stderr), "gapped/table")
+	for _, target := range []string{"gaps:gapped/resolving", "gaps:gapped/reentering"} {
+		require.Contains(f, string(f.federation.RequireExit(f.T, 3, manager, "protect", target).Stderr), "gapped/table")
+	}
 }
