@@ -28,4 +28,4 @@ target look alike; so do versions 2 and 3, until a project's first link event. T
 lost one. A frozen project takes no addition, so its owner shares such a file through a new project.
 
 **Tests.** `TestTargetFromVersion2IsSharedOnlyWhileANamedLinkReachesIt` and
-`test/reproductions/placement/chain_link_from_version_2_restricts_its_directories.py`.
+`TestChainLinkOfVersion2PassesOnNoRegion`. Since a rule is permanent, a project's narrowing first has the missing targets indexed.

@@ -13,9 +13,8 @@ agent alone cannot tell them from links that were also added by name.
 
 **Cost.** Two fields in the listing protocol.
 
-**[Not fixed](snapshot_chain_link_restricts_its_directories.md).**
-A chain link that was pinned from a snapshot, or before version 3, has no such
-rule and counts as added by name.
+**Later.** The listing also marks a chain link that was pinned [from a snapshot](snapshot_chain_link_restricts_its_directories.md) or
+[before version 3](links_from_version_2_count_as_named.md), which has no such rule.
 
 **Tests.** `TestRegions//a_project's_traversed_link_gets_no_rule`,
 `test/reproductions/placement/project_narrowing_restricts_directories_behind_alias.py`.

@@ -77,8 +77,8 @@ func (l *linkChecker) isChainLink(path []byte) bool {
 	return !isFollowed && (l.chainLinks[string(path)] || l.rules.IsChainLink(l.collection.Id, path))
 }
 
-// newChainLinkMarker returns a function that sets IsChainLink in the pages of one project version.
-func (r *request) newChainLinkMarker() func(*resolution, []*pb.Entry) error {
+// newChainLinkMarker returns a function that sets IsChainLink in the pages of path in one project version.
+func (r *request) newChainLinkMarker(ctx context.Context, path []byte) func(*resolution, []*pb.Entry) error {
 	var rules *sharing.ProjectRules
 	return func(resolved *resolution, entries []*pb.Entry) (err error) {
 		for _, entry := range entries {
@@ -86,6 +86,9 @@ func (r *request) newChainLinkMarker() func(*resolution, []*pb.Entry) error {
 				continue
 			}
 			if rules == nil {
+				if err := r.requireBackfill(ctx, resolved, path); err != nil {
+					return err
+				}
 				if rules, err = sharing.LoadProjectRules(r.replica.GetReader(raftgroup.Access), resolved.Project); err != nil {
 					return err
 				}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/fedstore/fedstore/internal/base/cache"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -33,6 +34,8 @@ const (
 type withholding struct {
 	// paths and chainLinks are by collection ID. chainLinks are the links that only the chain of another needs.
 	paths, chainLinks map[uint64]map[string]bool
+	// unknownLinks, by collection ID, have ended a chain because the index lacks their targets.
+	unknownLinks map[uint64][]*pb.FileVersion
 	// expiryTime is set if the backfill of link targets may change the result.
 	expiryTime time.Time
 }
@@ -83,6 +86,7 @@ func (r *request) getWithholding(ctx context.Context, resolved *resolution) (*wi
 	}
 	loaded, err, _ := c.loads.Do(fmt.Sprint(key), func() (any, error) {
 		result := &withholding{paths: map[uint64]map[string]bool{}, chainLinks: map[uint64]map[string]bool{}}
+		result.unknownLinks = map[uint64][]*pb.FileVersion{}
 		startTime, weight := time.Now(), 1
 		for _, unrecorded := range collections {
 			search := reachSearch{linkSource: r.newLinkSource(unrecorded.Collection), unrecorded: unrecorded}
@@ -90,7 +94,8 @@ func (r *request) getWithholding(ctx context.Context, resolved *resolution) (*wi
 				return nil, err
 			}
 			result.paths[search.collection.Id], result.chainLinks[search.collection.Id] = search.withheldPaths, search.chainLinks
-			if weight += len(search.withheldPaths) + len(search.chainLinks); search.isProvisional {
+			result.unknownLinks[search.collection.Id] = search.unknownLinks
+			if weight += len(search.unknownLinks) + len(search.withheldPaths) + len(search.chainLinks); search.isProvisional {
 				result.expiryTime = time.Now().Add(provisionalDurationFactor * time.Since(startTime))
 			}
 		}
@@ -115,6 +120,7 @@ type reachSearch struct {
 	chainPaths map[string]bool
 
 	withheldPaths, chainLinks map[string]bool
+	unknownLinks              []*pb.FileVersion
 	isProvisional             bool
 }
 
@@ -184,7 +190,9 @@ func (s *reachSearch) followNamedLinks(items *index.ItemCursor) error {
 			for _, path := range slices.Concat(chain.Links, chain.TraversedDirectories) {
 				s.chainPaths[path] = true
 			}
-			if s.isProvisional = s.isProvisional || chain.unknownLink != nil; chain.Err == nil {
+			if chain.unknownLink != nil {
+				s.unknownLinks, s.isProvisional = append(s.unknownLinks, chain.unknownLink), true
+			} else if chain.Err == nil {
 				s.ends[chain.End] = true
 			}
 		}
@@ -196,6 +204,21 @@ func (s *reachSearch) followNamedLinks(items *index.ItemCursor) error {
 			}
 			return isReached
 		})
+	}
+	return nil
+}
+
+// requireBackfill returns errcode.Unavailable while the agents of the collections within path can still supply a target
+// that resolved.withholding lacks. A narrowing would otherwise give a chain link a permanent rule.
+func (r *request) requireBackfill(ctx context.Context, resolved *resolution, path []byte) error {
+	for _, collection := range resolved.selectCollections(path) {
+		source := r.newLinkSource(collection)
+		if err := source.loadTargets(ctx, resolved.withholding.unknownLinks[collection.Id]); err != nil {
+			return err
+		}
+		if len(source.targetByHash) > 0 {
+			return errcode.New(errcode.Unavailable, "the link targets of collection %q are being indexed", collection.Name)
+		}
 	}
 	return nil
 }

@@ -177,7 +177,7 @@ func (r *request) listEntries(ctx context.Context, message *pb.ListRequest, send
 	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: message.Recursive, includeVersions: message.IncludeVersions, isForProtect: message.IsForProtect}
 	listing.includeParents = message.IncludeParentDirectories && message.Recursive
 	listing.version, listing.atNanos, listing.snapshotID = message.Version, message.AtNs, message.SnapshotId
-	markChainLinks := r.newChainLinkMarker()
+	markChainLinks := r.newChainLinkMarker(ctx, message.Path)
 	return r.scanPages(ctx, message.Name, message.Consistency, listing, func(resolved *resolution, groups []raftgroup.ID, result *page) error {
 		if message.MarksChainLinks && resolved.Project != nil {
 			if err := markChainLinks(resolved, result.entries); err != nil {
