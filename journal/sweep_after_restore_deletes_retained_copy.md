@@ -15,5 +15,4 @@ collections. They stay until `unprotect` of their paths.
 period. So did a `durability` group that was ahead of `access`. The restore now compares each hold with the items of its project's tags, and
 pins the copies of the others. Comparing `hold_version` would be cheaper, but misses a lost tag of a project that has another one.
 
-**Test.** `TestRestoreKeepsACopyThatAwaitsItsSweep`, `TestRestoreChecksEachGroupAgainstAccess`, and
-`test/reproductions/loss/sweep_after_restore_deletes_retained_copy.py`.
+**Tests.** `TestRestoreKeepsACopyThatAwaitsItsSweep`, `TestRestoreChecksEachGroupAgainstAccess`.

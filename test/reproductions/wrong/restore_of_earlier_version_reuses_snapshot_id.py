@@ -14,7 +14,7 @@ from restore_runbook import export_backup
 def run_scenario() -> None:
     with start_federation(site_count=7, binary=os.environ["FEDSTORE_V2_BINARY"]) as federation:
         def wait_for_activation() -> None:
-            assert wait_until(lambda: federation.run_json("status", site="site01", role="admin")["federation_version"] == 3, 60)
+            assert wait_until(lambda: federation.run_json("status", site="site01", role="admin")["federation_version"] == 4, 60)
 
         federation.run_command("publish", federation.write_files("survey", {"a": b"first"}), "--name", "survey", site="site01")
         federation.run_command("protect", "survey:", site="site01")

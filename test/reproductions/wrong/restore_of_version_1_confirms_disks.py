@@ -22,7 +22,7 @@ def run_scenario() -> None:
         for site in federation.sites:
             federation.inject_fault("kill", site)
             federation.inject_fault("start", site)
-        assert wait_until(lambda: federation.run_json("status", site="site01", role="admin")["federation_version"] == 3, 60)
+        assert wait_until(lambda: federation.run_json("status", site="site01", role="admin")["federation_version"] == 4, 60)
         time.sleep(8)
         if IS_CONTROL:
             backup_path = export_backup(federation, "after-upgrade")
