@@ -40,7 +40,9 @@ def run_scenario() -> None:
             federation.inject_fault("start", f"{site}-core")
         wait_for_activation()
         protect = protect or federation.start_command("protect", "survey:", "--json", site="site01")
-        later_snapshot_id = json.loads(protect.communicate()[0])["snapshot_id"]
+        # A protect that precedes the confirmation is refused.
+        output = protect.communicate()[0] or federation.run_command("protect", "survey:", "--json", site="site01").stdout
+        later_snapshot_id = json.loads(output)["snapshot_id"]
 
         result = federation.run_command("cat", "survey:a", "--snapshot", snapshot_id, site="site01", check=False)
         check_promise(
