@@ -14,4 +14,4 @@ needs all of six voters, but only six of seven.
 further failure delays saves until that voter is replaced. That now needs a cut which no [relay](core-relay.md) replaces.
 
 **Tests.** `TestFormerVoterStaysForAnUnreachableSuccessorOnlyIfItIsNeeded`, whose earlier cases now mark the former voter as leaving,
-and `test/reproductions/hang/dropped_substitute_delays_saves.py`.
+`TestShardsKeepSevenVotersAfterADepartureDuringACut`, and `test/reproductions/hang/dropped_substitute_delays_saves.py`.

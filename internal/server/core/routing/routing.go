@@ -74,7 +74,8 @@ func (r *Router) maintainRoute(ctx context.Context, site string) {
 			return
 		case peer.RelaySite != "" && r.isReachable(ctx, site, ""):
 			r.setRelay(site, "")
-		case r.isSilent(site):
+		// A relay that is lost or revoked keeps its tunnels, and so the heartbeats, but opens no further one.
+		case r.isSilent(site) || peer.RelaySite != "" && !r.isReachable(ctx, site, peer.RelaySite):
 			attemptIndex++
 			r.tryRelay(ctx, site, peer.RelaySite, attemptIndex)
 		}
@@ -94,7 +95,8 @@ func (r *Router) tryRelay(ctx context.Context, site, currentRelay string, attemp
 	}
 	slices.Sort(candidates)
 	candidate := candidates[attemptIndex%len(candidates)]
-	if r.isReachable(ctx, site, candidate) && !r.isReachable(ctx, site, currentRelay) && r.isSilent(site) && ctx.Err() == nil {
+	if r.isReachable(ctx, site, candidate) && !r.isReachable(ctx, site, currentRelay) &&
+		(currentRelay != "" || r.isSilent(site)) && ctx.Err() == nil {
 		r.setRelay(site, candidate)
 	}
 }
