@@ -31,6 +31,13 @@ The gateway's own clock is no use, because it can be ahead of the client's, and 
 on the client's clock, and tokens and markers carry it on. The time at which a version became visible would avoid the repeated
 downloads, but the index does not store it.
 
+A signature has whole seconds, so a sync in the second of the previous download kept a stale file. Rounding up alone would put
+every object in the future. The first page therefore waits one second, after which that time has passed on the client's clock too.
+
+`s5cmd sync` stops only at `AccessDenied` and `NoSuchBucket`. After a project's update between two pages it exited 0, and `--delete`
+removed every local file past the first page; with a wrong secret it deleted files too. Its failed listings now have that first code.
+That corrects only the exit code. Its cancellation races with its deletions, and one run with `--delete` still removed all 1,010 files.
+
 ## Paused downloads and sign-ins
 
 The timeout of 2 minutes for a reader that pauses protected the gateway's buffers. It now applies only when another download waits for

@@ -55,7 +55,6 @@ func TestRepeatedSyncsLeaveTheCurrentContent(t *testing.T) {
 				mtime := time.Now().Truncate(time.Second).Add(mtimeOffset - time.Second/2)
 				require.NoError(t, os.Chtimes(filepath.Join(root, "dose"), mtime, mtime))
 				federation.RunAsUser(t, ownerSite, "project", "update", "study")
-				time.Sleep(time.Second) // A signature has whole seconds.
 				runSync()
 			}
 			if name == "aws" {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
 // Some clients rely on properties of Amazon S3 that these buckets lack. This file keeps their results right.
@@ -28,16 +29,35 @@ func (c *call) setContentAttribute(entry *client.Entry) {
 	}
 }
 
-// getListingTime returns the LastModified for all objects of a listing that this request begins, or the zero time for
+// waitForListingTime returns the LastModified for all objects of a listing that this request begins, or the zero time for
 // their mtimes. s5cmd takes that field for the time of an upload: it omits an object if that follows its first page,
-// and keeps a local file of equal size if that precedes its download. The signed time, which is on the client's
-// clock, does neither. s5cmd sends the User-Agent of its SDK.
-func (c *call) getListingTime() time.Time {
-	if !strings.HasPrefix(c.request.UserAgent(), "aws-sdk-go/") {
+// and keeps a local file of equal size unless that follows its download. The end of the signed second, which is on
+// the client's clock, does neither, provided that the reply waits for it.
+func (c *call) waitForListingTime() time.Time {
+	signedTime, err := time.Parse(timestampLayout, c.request.Header.Get("X-Amz-Date"))
+	if err != nil || !mayBeS5cmd(c.request) {
 		return time.Time{}
 	}
-	signedTime, _ := time.Parse(timestampLayout, c.request.Header.Get("X-Amz-Date"))
-	return signedTime
+	_ = timing.Sleep(c.request.Context(), time.Second) // The listing reports a cancellation.
+	return signedTime.Add(time.Second)
+}
+
+// mayBeS5cmd is true for every user of its SDK, whose User-Agent s5cmd sends.
+func mayBeS5cmd(request *http.Request) bool {
+	return strings.HasPrefix(request.UserAgent(), "aws-sdk-go/")
+}
+
+// adaptListingError returns the reply for failure. `s5cmd sync` takes every code but AccessDenied and NoSuchBucket
+// for the end of the listing: it exits with code 0, and --delete removes the remaining local files. Its SDK retries
+// by the status, which therefore stays.
+func adaptListingError(request *http.Request, failure *apiError) *apiError {
+	const stoppingCode = "AccessDenied"
+	target := parseTarget(request)
+	if !mayBeS5cmd(request) || request.Method != http.MethodGet || target.Name == "" || target.Path != "" ||
+		failure.Code == stoppingCode || failure.status == http.StatusNotImplemented {
+		return failure
+	}
+	return &apiError{status: failure.status, Code: stoppingCode, Message: failure.Error()}
 }
 
 // listingTimeSeparator is in no key, common prefix or token.

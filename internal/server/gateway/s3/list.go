@@ -27,7 +27,7 @@ type listQuery struct {
 	maxKeyCount              int
 	// version is that of the earlier pages, which only a continuation token carries.
 	version client.ProjectVersion
-	// listingTime is the result of getListingTime for the first page.
+	// listingTime is the result of waitForListingTime for the first page.
 	listingTime time.Time
 }
 
@@ -172,7 +172,9 @@ func (c *call) parseListQuery(isVersion2 bool) (listQuery, error) {
 		}
 		query.after, query.version = cmp.Or(lastItem, c.query.Get("start-after")), version
 	}
-	query.listingTime = cmp.Or(query.listingTime, c.getListingTime())
+	if query.listingTime.IsZero() {
+		query.listingTime = c.waitForListingTime()
+	}
 	return query, nil
 }
 

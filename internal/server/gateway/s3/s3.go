@@ -74,7 +74,12 @@ func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		status := web.GetStatusCode(err)
 		failure = &apiError{status: status, Code: cmp.Or(errorCodes[status], "InternalError"), Message: err.Error()}
 	}
-	writeXML(response, failure.status, "Error", failure)
+	writeXML(response, failure.status, "Error", adaptListingError(request, failure))
+}
+
+func parseTarget(request *http.Request) (target client.Target) {
+	target.Name, target.Path, _ = strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
+	return target
 }
 
 func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Request) error {
@@ -105,7 +110,7 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 	if err := c.user.VerifyGateway(request.Context()); err != nil {
 		return err
 	}
-	c.target.Name, c.target.Path, _ = strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
+	c.target = parseTarget(request)
 	switch {
 	case c.target == client.Target{}:
 		return c.listBuckets()
