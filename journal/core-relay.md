@@ -20,7 +20,7 @@ stayed open: [a learner got no vote](cut_link_keeps_four_voters.md), and [an act
   would take its unreachable gateway for a dead one beside a live core. So `PeerStatus.LastAnswered` stops at the last direct answer.
   I first applied that to the choice of voters too, which left the very bug open; its new test showed it.
 - Heartbeats prove only the oldest tunnel. A relay that had left the federation but still ran kept Raft's connection alive, so the
-  route stayed, although no core connects to a lost site. Each pass now opens a connection through the current relay.
+  route stayed. Each pass now opens a connection through the current relay. That alone did not suffice, so the relay must also be a peer.
 - The inner TLS connection runs inside the outer one. That encrypts metadata twice during a cut, but needs no handover of a buffered socket.
 
 **Tests of cut links.** The relay hides the cuts on which earlier tests relied. The simulator recognizes a tunnel by the protocol name in

@@ -74,7 +74,7 @@ func (r *Router) maintainRoute(ctx context.Context, site string) {
 			return
 		case peer.RelaySite != "" && r.isReachable(ctx, site, ""):
 			r.setRelay(site, "")
-		// A relay that is lost or revoked keeps its tunnels, and so the heartbeats, but opens no further one.
+		// Heartbeats continue through the open tunnel of a relay that is no longer usable.
 		case r.isSilent(site) || peer.RelaySite != "" && !r.isReachable(ctx, site, peer.RelaySite):
 			attemptIndex++
 			r.tryRelay(ctx, site, peer.RelaySite, attemptIndex)
@@ -106,6 +106,9 @@ func (r *Router) isSilent(site string) bool {
 }
 
 func (r *Router) isReachable(ctx context.Context, site, relaySite string) bool {
+	if _, isPeer := r.GetPeers()[relaySite]; relaySite != "" && !isPeer {
+		return false // The core of a lost site may still run.
+	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	return r.Dialer.CheckRoute(ctx, site, relaySite) == nil
