@@ -43,9 +43,15 @@ confirmation under that index, so the next restore voids all confirmations and a
   keys that the cores would refuse. It now names the user to a core, which applies the same check as to every call.
 - Five rules were removed together from one build, and each failed its own test in `test/suspension`: the check of lookup
   connections, the skipped sweeps, the refusal of a new gateway, the login's generation, and the repeated narrowings.
+- A restore from before a `publish --move` returned the collection to its former agent, which saved a stale root without the later
+  exclusions. The new agent cannot repeat the move by itself: after A, B and A again, B would take the collection, and a restore often
+  revokes it. So the directory lists moves, and a restore that lacks one unpublishes the collection. A repeated move also overwrote the
+  agent's record, and a move back applied an outdated one.
+- `project tag --delete` waited for the confirmation, so a deleted tag had to be served before it could be deleted again.
 
 ## Limits
 
 - An agent of 6960906 does not know of the suspension. It scans, the core refuses each batch, and that ends its epoch.
 - A confirmation by sites asks no agent, so a lost narrowing binds only that agent's later saves and regenerations.
-- If the restore undoes a `publish --move`, only the former agent is asked for its record.
+- The new owner of a transferred collection confirms it without the former owner's agent.
+- Nobody can confirm a collection that only the restored `durability` group has, so its stripes stay suspended.

@@ -86,7 +86,11 @@ func (r *RestoredRegions) loadRules(collectionID uint64) (*restoredRules, error)
 		if err := proto.Unmarshal(value, rule); err != nil || rule.PendingRegion == "" {
 			return err
 		}
-		rules.regionByPath[string(key[len(prefix):])] = cmp.Or(rule.Region, rule.PendingRegion)
+		region := rule.PendingRegion
+		if rule.Region != "" && r.table.IsInside(collectionID, rule.Region, region) {
+			region = rule.Region
+		}
+		rules.regionByPath[string(key[len(prefix):])] = region
 		return nil
 	})
 	if err == nil {

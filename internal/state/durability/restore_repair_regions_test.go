@@ -57,3 +57,23 @@ func TestRestoredRuleOutlastsACancelledNarrowing(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedNarrowingBindsRepairBesideAWiderRuleOfTheBackup(t *testing.T) {
+	f := blobFixture{newRegionFixture(t, version.V4)}
+	applyStep := func(step pb.NarrowingStep, region string) {
+		f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_NarrowRegion{NarrowRegion: &pb.NarrowRegionCommand{
+			CollectionId: collectionID, Step: step, Paths: [][]byte{[]byte("patients")}, Region: region, LastStripeId: f.entry.Index,
+		}}})
+	}
+	stripeID := f.saveBlobs(wideRegion, newFile("patients/a", 10))
+	applyStep(pb.NarrowingStep_NARROWING_STEP_BEGIN, wideRegion)
+	applyStep(confirmStep, wideRegion)
+	f.restoreState()
+	applyStep(pb.NarrowingStep_NARROWING_STEP_BEGIN, narrowRegion)
+
+	header, err := durability.GetHeader(f.state)
+	require.NoError(t, err)
+	actual, err := durability.NewRestoredRegions(f.state, f.loadTable(), header).ListRegions(f.getStripe(stripeID))
+	require.NoError(t, err)
+	require.Equal(t, []string{narrowRegion}, actual)
+}
