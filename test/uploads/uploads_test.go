@@ -60,7 +60,10 @@ func (c *collection) requireRestored(files map[string][]byte, arguments ...strin
 func (c *collection) requireStoredAtMost(maxPayloadBytes int, files map[string][]byte) {
 	c.t.Helper()
 	stepCount := int(math.Ceil(maxOverhead * float64(maxPayloadBytes) / allocationStep))
-	require.LessOrEqual(c.t, c.saveFiles(files), (stepCount+1)*allocationStep) // One step is for the trailers.
+	if stepCount > 0 {
+		stepCount++ // for the trailers
+	}
+	require.LessOrEqual(c.t, c.saveFiles(files), stepCount*allocationStep)
 }
 
 func TestOnlyNewContentIsStored(t *testing.T) {

@@ -117,7 +117,7 @@ func (c *campaign) runOrderRound(ctx context.Context, roundIndex int) error {
 	}{
 		{"stall-link", sim.Partition{Sites: stalledSites, Others: []string{leader}, CutsRelays: true}},
 		{"stall-requests", sim.Partition{Sites: stalledSites, Others: []string{leader}, CutsRelays: true, OneWay: true}},
-		{"stall-replies", sim.Partition{Sites: []string{leader}, Others: stalledSites, OneWay: true}},
+		{"stall-replies", sim.Partition{Sites: []string{leader}, Others: stalledSites, CutsRelays: true, OneWay: true}},
 	}[roundIndex%3]
 	event := history.Event{Kind: history.Fault, Detail: fault.name, Sites: slices.Concat(stalledSites, []string{leader})}
 	if err := c.recordOperation(event, func(*history.Event) error {
