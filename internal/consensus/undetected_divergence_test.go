@@ -42,8 +42,7 @@ func TestReadsContinueIfNoSideIsAMajority(t *testing.T) {
 	require.ErrorContains(t, c.sites[1].node.WaitLinearizable(makeContext(t), raftgroup.Durability), "differs")
 }
 
-// An expected failure: see journal/diverged_replica_answers_before_comparison.md.
-func TestDivergedReplicaAnswersNoLookup(t *testing.T) {
+func TestLimitDivergedReplicaAnswersLookupsUntilTheComparison(t *testing.T) {
 	t.Parallel()
 	// A periodic comparison can precede the lookup of one attempt.
 	const attemptCount = 10
@@ -51,9 +50,13 @@ func TestDivergedReplicaAnswersNoLookup(t *testing.T) {
 		c := startCluster(t, 4, 3)
 		index := c.divergeReplica(3)
 		require.NoError(t, c.sites[3].node.WaitApplied(makeContext(t), raftgroup.Durability, index))
-		if c.sites[3].node.GetStaleness(raftgroup.Durability) < time.Hour {
-			t.Skipf("expected failure: a replica that diverged at index %d counts as current for lookups", index)
+		answersLookups := func() bool { return c.sites[3].node.GetStaleness(raftgroup.Durability) < time.Hour }
+		wasUndetected := answersLookups()
+		require.Eventually(t, func() bool { return !answersLookups() }, 30*time.Second, 10*time.Millisecond)
+		c.waitForSides(3)
+		if wasUndetected {
+			return
 		}
 	}
-	t.Fatalf("the expected failure is absent in %d attempts; update the known issues", attemptCount)
+	t.Fatalf("each of %d divergences was detected before the first lookup; update the trust model", attemptCount)
 }

@@ -184,13 +184,22 @@ func TestSecretNameIsSealedOnlyWithTwoSpares(t *testing.T) {
 	require.Equal(t, secret, actual)
 }
 
-func TestKnownIssueOneOfThreeDisksYieldsTheSecretName(t *testing.T) {
+func TestLimitOneDiskYieldsTheSecretNameUntilAFourthIsAdded(t *testing.T) {
 	store, directories := createSealedDisks(t, 3)
 	store.SecretName = "authority"
 	requireShareCount(t, store, 0)
-	_, err := readFromCopies(t, "authority", directories[0])
-	require.NoError(t, err, "the expected failure is absent; update the known issues")
-	t.Skip("expected failure: without two spares, one disk yields the credentials of a core or store")
+	for _, directory := range directories {
+		actual, err := readFromCopies(t, "authority", directory)
+		require.NoError(t, err)
+		require.Equal(t, secret, actual)
+	}
+
+	disk := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(disk, "label"), nil, 0o600))
+	directories = append(directories, filepath.Join(disk, "gateway"))
+	store.SetSpares(directories[2:])
+	requireShareCount(t, store, 4)
+	requireAnyTwoYield(t, directories, "authority", secret)
 }
 
 func TestNewerRecordWithOneShareReplacesNoOther(t *testing.T) {

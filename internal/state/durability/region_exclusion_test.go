@@ -131,14 +131,29 @@ func TestJoinPreservesTheContainmentOfARuleWithoutStripes(t *testing.T) {
 	require.Equal(t, outerRegion, resolved)
 }
 
-// An expected failure: see journal/site_join_blocks_rule_without_stripes.md.
-func TestActivationRestoresTheContainmentOfARuleWithoutStripes(t *testing.T) {
+// The narrowing is an upgrade step of CHANGELOG.md.
+func TestLimitJoinBeforeVersion3NeedsANarrowingToTheRegionOfTheStripes(t *testing.T) {
 	f := joinRegionWithoutStripes(t, version.V2)
 	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.V3, IsActivation: true})
 	require.NoError(t, err)
 	_, err = f.loadRules().ResolveRegion(wideRegion, []byte("b"), nil)
-	require.ErrorContains(t, err, "neither inside", "the expected failure is absent; update the known issues")
-	t.Skip("expected failure: the join preceded federation version 3")
+	require.ErrorContains(t, err, "neither inside")
+
+	request := &pb.NarrowRegionRequest{Step: confirmStep, Paths: [][]byte{nil}, Region: narrowRegion, IsForPublish: true}
+	for range 2 {
+		commands, waiting, err := f.loadRules().PlanNarrowing(request, wideRegion, func(string) bool { return false })
+		require.NoError(t, err)
+		require.Nil(t, waiting)
+		require.NotEmpty(t, commands)
+		for _, command := range commands {
+			f.requireApplied(command)
+		}
+	}
+	resolved, err := f.loadRules().ResolveRegion(narrowRegion, []byte("b"), nil)
+	require.NoError(t, err)
+	require.Equal(t, narrowRegion, resolved)
+	require.NoError(t, f.saveInRegion(resolved, newFile("b", 1)))
+	require.Empty(t, f.listViolations())
 }
 
 func TestRestoreRecoversATargetInAnInnerRegionAtAnUnknownSite(t *testing.T) {

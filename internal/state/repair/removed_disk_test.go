@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -71,11 +72,23 @@ func TestFailingExchangeDelaysARepairOnlyBriefly(t *testing.T) {
 	require.Equal(t, site, f.getGroup(1).Site)
 }
 
-// An expected failure: see journal/detached_disk_keeps_second_group.md.
-func TestKnownIssueOnlyTargetHasAnotherGroupOnARemovedDisk(t *testing.T) {
-	f, site := newRemovedDiskFixture(t, 1)
-	f.removeDetachedDisk(f.getGroup(0))
-	f.setHolderState(f.getGroup(1), lost)
-	f.runRepairs(1)
-	require.Equal(t, site, f.getGroup(1).Site)
+func TestLimitOnlyTargetGetsASecondGroupUnlessARemovedDiskIsErased(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		f, site := newRemovedDiskFixture(t, 1)
+		// A second removed disk with a fragment of group 0 prevents the exchange.
+		holder := f.getGroup(0)
+		f.removeDetachedDisk(holder)
+		if isErased {
+			command, err := durability.PlanErasureConfirmation(f.Reader, f.loadTable().GetSite(holder.Site), holder.Fragments[0].DiskId)
+			require.NoError(t, err)
+			_, err = f.Execute(command)
+			require.NoError(t, err)
+		}
+		f.setHolderState(f.getGroup(1), lost)
+		f.runRepairs(1)
+		require.Equal(t, !isErased, f.getGroup(1).Site == site)
+		f.requireRepaired()
+		require.Equal(t, !isErased, f.getGroup(1).Site == site)
+		require.Equal(t, isErased, f.getGroup(0).Site == site)
+	}
 }
