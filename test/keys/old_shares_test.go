@@ -7,12 +7,13 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/format/threshold"
 	"github.com/fedstore/fedstore/internal/format/threshold/thresholdtest"
 )
 
-// An expected failure: see journal/old_shares_open_existing_copies.md.
-func TestSupersededSharesOpenNoCopy(t *testing.T) {
+func TestLimitSupersededSharesOpenOnlyTheCopiesOfTheirKey(t *testing.T) {
 	t.Parallel()
 	f := startFederation(t, sim.NewTopology(6))
 	superseded := &thresholdtest.Federation{Epoch: f.waitForEpoch(nil, getSites(1, 2, 3, 4, 5, 6)...)}
@@ -24,13 +25,18 @@ func TestSupersededSharesOpenNoCopy(t *testing.T) {
 	require.NoError(t, f.AddSite(t.Context(), sim.SiteTopology{Name: "site07"}))
 	require.EqualValues(t, 3, f.waitForEpoch(superseded.Epoch, getSites(1, 2, 3, 4, 5, 6, 7)...).GetThreshold())
 
-	pages, err := pb.NewCatalogClient(f.owner.Core).ResolveFetch(t.Context(), &pb.ResolveFetchRequest{Name: "data"})
-	require.NoError(t, err)
-	page, err := pages.Recv()
-	require.NoError(t, err)
-	require.NotEmpty(t, page.Stripes)
-	stripe := page.Stripes[0]
-	seed := superseded.Open(t, stripe.PackCapsule, pack.AppendPackLabel(nil, stripe.Id))
-	require.NotNil(t, seed, "the expected failure is absent; update the known issues")
-	t.Skip("expected failure: two superseded shares open a stripe after its key was reshared with a threshold of 3")
+	f.RunAsUser(t, origin, "publish", f.WriteFiles(t, "later", f.files), "--name", "later")
+	f.RunAsUser(t, origin, "protect", "later:", "--timeout", simtest.Timeout.String())
+
+	openSeed := func(collection string) *threshold.Secret {
+		pages, err := pb.NewCatalogClient(f.owner.Core).ResolveFetch(t.Context(), &pb.ResolveFetchRequest{Name: collection})
+		require.NoError(t, err)
+		page, err := pages.Recv()
+		require.NoError(t, err)
+		require.NotEmpty(t, page.Stripes)
+		stripe := page.Stripes[0]
+		return superseded.Open(t, stripe.PackCapsule, pack.AppendPackLabel(nil, stripe.Id))
+	}
+	require.NotNil(t, openSeed("data"), "a resharing keeps the private key")
+	require.Nil(t, openSeed("later"), "a higher threshold gives new stripes a new key")
 }
