@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -22,7 +23,11 @@ func TestSettingsOfTheManualPresignAndCopyEveryName(t *testing.T) {
 	manual, err := os.ReadFile("../../docs/s3.md")
 	require.NoError(t, err)
 	settings := `fedstore() { "$PROGRAM" --profile "$PROFILE" "$@"; }` + "\n"
+	var syncRecipe string
 	for line := range strings.Lines(string(manual)) {
+		if strings.HasPrefix(line, "aws ") && strings.Contains(line, "s3 sync") && syncRecipe == "" {
+			syncRecipe = strings.ReplaceAll(line, "survey", "study")
+		}
 		if strings.HasPrefix(line, "eval ") || strings.HasPrefix(line, "export ") {
 			settings += line
 		}
@@ -48,4 +53,14 @@ func TestSettingsOfTheManualPresignAndCopyEveryName(t *testing.T) {
 	entries, err := os.ReadDir(filepath.Join(directory, "data"))
 	require.NoError(t, err)
 	require.Len(t, entries, 2)
+
+	// The change keeps the size, and the object becomes newer than the local file.
+	for i, expected := range []string{"dose=10", "dose=25"} {
+		root := federation.WriteFiles(t, "data", map[string][]byte{"file": []byte(expected)})
+		mtime := time.Now().Add(time.Duration(i-2) * time.Minute)
+		require.NoError(t, os.Chtimes(filepath.Join(root, "file"), mtime, mtime))
+		federation.RunAsUser(t, ownerSite, "project", "update", "study")
+		runLine(syncRecipe)
+		require.Equal(t, expected, runLine("cat study/data/file"))
+	}
 }
