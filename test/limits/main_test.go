@@ -1,4 +1,4 @@
-// Package limits tests both sides of the limits in the trust model of docs/promises.md, in virtual time.
+// Package limits tests both sides of the limits in the trust model of docs/promises.md.
 package limits
 
 import (
@@ -13,6 +13,8 @@ import (
 )
 
 const exitDenied, exitUnavailable = 3, 4
+
+func TestMain(m *testing.M) { simtest.RunTests(m) }
 
 type federation struct {
 	*simtest.Federation

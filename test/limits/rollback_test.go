@@ -55,43 +55,44 @@ func TestLimitRevocationNeedsOneReachableHolder(t *testing.T) {
 
 func TestLimitFounderOnItsFirstImageNeedsAWitness(t *testing.T) {
 	const founder = "site01"
-	runFederation(t, newTopology(1), func(t *testing.T, f *federation) {
-		waitForFiveVoters := func() {
-			simtest.WaitUntil(t, func() error {
-				f.startTargets(founder) // Its core exits when it detects the rollback.
-				health, err := f.GetHealth(t.Context(), founder)
-				if err == nil && len(health.Voters) != 5 {
-					return fmt.Errorf("the voters are %q, expected 5", health.Voters)
-				}
-				return err
-			})
-		}
-		f.shareFiles(founder, "a", "b")
-		revertToImage := f.saveImage(founder)
-		for number := 2; number <= 5; number++ {
-			require.NoError(t, f.AddSite(t.Context(), sim.SiteTopology{Name: fmt.Sprintf("site%02d", number)}))
-		}
-		waitForFiveVoters()
-		f.RunAsUser(t, founder, "project", "remove", "study", "survey/a")
-		f.killTargets(founder)
-		revertToImage()
-		require.NoError(t, f.AddPartition(sim.Partition{Sites: []string{founder}}))
-		f.startTargets(founder)
+	t.Parallel()
+	// A core that exits by itself cannot lock its metadata again in the same process, so this needs real processes.
+	f := &federation{simtest.Start(t, newTopology(1)), t}
+	waitForFiveVoters := func() {
+		simtest.WaitUntil(t, func() error {
+			f.startTargets(founder) // Its core exits when it detects the rollback.
+			health, err := f.GetHealth(t.Context(), founder)
+			if err == nil && len(health.Voters) != 5 {
+				return fmt.Errorf("the voters are %q, expected 5", health.Voters)
+			}
+			return err
+		})
+	}
+	f.shareFiles(founder, "a", "b")
+	revertToImage := f.saveImage(founder)
+	for number := 2; number <= 5; number++ {
+		require.NoError(t, f.AddSite(t.Context(), sim.SiteTopology{Name: fmt.Sprintf("site%02d", number)}))
+	}
+	waitForFiveVoters()
+	f.RunAsUser(t, founder, "project", "remove", "study", "survey/a")
+	f.killTargets(founder)
+	revertToImage()
+	require.NoError(t, f.AddPartition(sim.Partition{Sites: []string{founder}}))
+	f.startTargets(founder)
 
-		// The profile has the log position of the removal.
-		f.requireRefusal(exitUnavailable, founder, "cat", sharedFile)
-		f.requireRefusal(exitUnavailable, founder, "project", "remove", "study", "survey/b")
+	// The profile has the log position of the removal.
+	f.requireRefusal(exitUnavailable, founder, "cat", sharedFile)
+	f.requireRefusal(exitUnavailable, founder, "project", "remove", "study", "survey/b")
 
-		require.NoError(t, os.RemoveAll(filepath.Join(f.GetUserProfile(founder), "positions-v1")))
-		require.Equal(t, "a", string(f.RunAsUser(t, founder, "cat", sharedFile).Stdout))
-		f.RunAsUser(t, founder, "project", "remove", "study", "survey/b")
+	require.NoError(t, os.RemoveAll(filepath.Join(f.GetUserProfile(founder), "positions-v1")))
+	require.Equal(t, "a", string(f.RunAsUser(t, founder, "cat", sharedFile).Stdout))
+	f.RunAsUser(t, founder, "project", "remove", "study", "survey/b")
 
-		// The history of the majority replaces that of the founder.
-		require.NoError(t, f.HealPartitions())
-		waitForFiveVoters()
-		require.Equal(t, "b", string(f.waitUntilAvailable(founder, "cat", "study:survey/b").Stdout))
-		f.requireRefusal(exitDenied, founder, "cat", sharedFile)
-	})
+	// The history of the majority replaces that of the founder.
+	require.NoError(t, f.HealPartitions())
+	waitForFiveVoters()
+	require.Equal(t, "b", string(f.waitUntilAvailable(founder, "cat", "study:survey/b").Stdout))
+	f.requireRefusal(exitDenied, founder, "cat", sharedFile)
 }
 
 func TestLimitAuditDetectsAnOldImageOnlyWithAnotherSite(t *testing.T) {
@@ -111,7 +112,6 @@ func TestLimitAuditDetectsAnOldImageOnlyWithAnotherSite(t *testing.T) {
 				f.RunAsUser(t, site, "cat", "survey:after-rollback")
 
 				audit, _ := f.RunCommand(t.Context(), f.GetUserProfile(site), "audit", "survey", "--json")
-				t.Log(audit.ExitCode, string(audit.Stderr))
 				require.Contains(t, string(audit.Stdout), "before-image")
 				require.Contains(t, string(audit.Stdout), "after-rollback")
 				require.NotContains(t, string(audit.Stdout), "after-image")

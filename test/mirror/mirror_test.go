@@ -212,11 +212,12 @@ func testLinks(t *testing.T, federation *simtest.Federation) {
 	result = s.requireCounts(itemCounts{RemovedCount: 1, UnresolvedLinkCount: 2}, "update")
 	require.Contains(t, string(result.Stderr), "sub/inside")
 
-	// The absent target of an unchanged link is created outside the project.
+	// The absent target of an unchanged link is created outside the project. The link no longer dangles, so the
+	// update names it without counting it.
 	s.createLink("sub/input", "../raw/input")
 	s.requireCounts(itemCounts{AddedCount: 1, UnresolvedLinkCount: 3}, "update")
 	s.writeFiles(map[string]string{"raw/input": "f"})
-	require.Contains(t, string(s.requireCounts(itemCounts{UnresolvedLinkCount: 3}, "update").Stderr), "annex-data/sub/input")
+	require.Contains(t, string(s.requireCounts(itemCounts{UnresolvedLinkCount: 2}, "update").Stderr), "annex-data/sub/input")
 
 	s.runCommand(0, "remove", s.collection+"/"+first)
 	require.Contains(t, string(s.runCommand(1, "update", "--links", "content").Stderr), "was removed")
