@@ -44,4 +44,5 @@ for good if it is on tape then.
 **Tests.** `TestArchivedCredentialIsFound`, `TestUnpackingIsBounded`, `TestCredentialIsFoundAnywhereInAnArchive`,
 `TestArchiveWithALateCredentialLosesItsRecordAndItsTree`, and in `test/reproductions/access`:
 `archived_credential_is_served.py`, `credential_late_in_archive_is_served.py` and
-`pinned_archive_serves_late_credential.py`. `credential_in_xz_archive_is_served.py` is an expected failure.
+`pinned_archive_serves_late_credential.py`. `TestLimitCredentialInAnUnknownFormatIsServedUntilExcluded`
+tests this limit of the [trust model](../docs/promises.md#encoded-credentials).

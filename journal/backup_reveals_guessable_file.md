@@ -7,7 +7,8 @@
 
 **Cause.** Every replica has the unkeyed BLAKE3 hash of every file.
 
-**Status: open.** Manifests for `b3sum` and the verification of reads need those hashes. Keyed hashes would
+**Status: a limit of the trust model.** Manifests for `b3sum` and the verification of reads need those hashes. Keyed hashes would
 change the index, the grants and every stored label, and were not tried.
 
-**Test.** `test/reproductions/access/backup_reveals_guessable_file.py`, an expected failure.
+**Test.** `TestLimitBackupConfirmsAGuessOfAWholeFile`
+tests this limit of the [trust model](../docs/promises.md#guessable-files).

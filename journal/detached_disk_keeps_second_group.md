@@ -24,5 +24,5 @@ was still not rebuilt after 50 grace periods, and a failing exchange stopped a r
 (`TestFailingExchangeDelaysARepairOnlyBriefly`). Those disks are usually dead, so that trades a saved file's margin for nothing.
 
 **Test.** `TestSiteWithARemovedDiskGetsNoOtherGroup`, `TestFailingExchangeDelaysARepairOnlyBriefly` and
-`test/reproductions/placement/detached_disk_keeps_second_group.py`. `TestKnownIssueOnlyTargetHasAnotherGroupOnARemovedDisk`
-is an expected failure.
+`test/reproductions/placement/detached_disk_keeps_second_group.py`. `TestLimitOnlyTargetGetsASecondGroupUnlessARemovedDiskIsErased`
+tests this limit of the [trust model](../docs/promises.md#removed-disks).

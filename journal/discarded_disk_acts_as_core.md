@@ -27,5 +27,5 @@ returns from an older image has the revoked key, and must rejoin without an oper
 have whole copies too.
 
 **Tests.** `TestSecretsOfOneSite/credentials_are_split`, `TestSecretNameIsSealedOnlyWithTwoSpares`, and
-`test/reproductions/access/discarded_disk_acts_as_core.py`. `TestKnownIssueOneOfThreeDisksYieldsTheSecretName` is an
-expected failure.
+`test/reproductions/access/discarded_disk_acts_as_core.py`. `TestLimitOneDiskYieldsTheSecretNameUntilAFourthIsAdded`
+tests this limit of the [trust model](../docs/promises.md#discarded-disks).

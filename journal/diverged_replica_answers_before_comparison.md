@@ -25,4 +25,5 @@ lookups answer during a partition. A snapshot of the last agreed state would avo
 covers a fault in the lookup itself, and a site that is cut off has no other replica to compare an answer with.
 
 **Tests.** `TestDivergedReplicaAnswersNoRead`, which was an expected failure before the fix, and
-`TestReadsContinueIfNoSideIsAMajority`. `TestDivergedReplicaAnswersNoLookup` is an expected failure.
+`TestReadsContinueIfNoSideIsAMajority`. `TestLimitDivergedReplicaAnswersLookupsUntilTheComparison`
+tests this limit of the [trust model](../docs/promises.md#faulty-machines).

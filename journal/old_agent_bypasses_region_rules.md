@@ -15,4 +15,4 @@ and must accept a narrower region from an agent that registers again after a res
 
 **Cost.** One more call to the agent for each command with `--region`. With such an agent, these exit 4 until it is upgraded.
 
-**Tests.** `TestRegionsHoldBeforeAndAfterTheActivation`, `test/reproductions/placement/old_agent_bypasses_region_rules.py`.
+**Tests.** The Go test and the script were deleted, because they need an agent of a release that is now refused.

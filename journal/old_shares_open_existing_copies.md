@@ -7,7 +7,8 @@ still opened a stripe.
 
 **Cause.** A resharing keeps the private key, so that it rewrites no data. Only new stripes get a new key.
 
-**Status: open.** Whoever kept the old capsules can open them whatever the federation does. Protecting the present
+**Status: a limit of the trust model.** Whoever kept the old capsules can open them whatever the federation does. Protecting the present
 fragments means encrypting every copy again, which was not tried.
 
-**Test.** `TestSupersededSharesOpenNoCopy`, an expected failure.
+**Test.** `TestLimitSupersededSharesOpenOnlyTheCopiesOfTheirKey`
+tests this limit of the [trust model](../docs/promises.md#old-key-shares).

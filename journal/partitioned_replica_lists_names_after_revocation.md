@@ -7,7 +7,7 @@ project's files.
 
 **Cause.** Lookups use the local replica for up to an hour without a majority. Reads of content need one.
 
-**Status: open, and every fix breaks another promise.** Take two histories in which a site is cut off at the same moment.
+**Status: a limit of the trust model, and every fix breaks another promise.** Take two histories in which a site is cut off at the same moment.
 In one, the owner then revokes the grant; in the other, nothing happens. The site receives the same messages in both, so
 its `ls` gives the same answer in both.
 
@@ -18,4 +18,5 @@ its `ls` gives the same answer in both.
 
 The names and hashes are those that the member could list before the revocation: the replica receives no later ones.
 
-**Test.** `test/reproductions/access/partitioned_replica_lists_names_after_revocation.py`, an expected failure.
+**Test.** `TestLimitPartitionedReplicaListsEarlierNamesForAnHour`
+tests this limit of the [trust model](../docs/promises.md#partitioned-replicas).

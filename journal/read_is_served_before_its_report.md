@@ -24,4 +24,5 @@ sizes every second, and a gateway does not wait for sites that are down, so the 
 the same time also hides it.
 
 **Tests.** `TestNoRecordTakesEffectBeforeAnotherSiteKnowsOfIt`, `TestSizesAreNotLoadedWithoutTheSiteThatMayHaveThem`.
-`test/reproductions/wrong/image_without_witness_hides_reads.py` is an expected failure.
+`TestLimitAuditDetectsAnOldImageOnlyWithAnotherSite`
+tests this limit of the [trust model](../docs/promises.md#rollbacks).

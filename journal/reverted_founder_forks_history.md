@@ -30,4 +30,8 @@ passes their index or their `positions-v1` is deleted.
 
 **Test.** `TestWitnessesStopASoleVoterOnOldDisks`, and `test/reproductions/wrong/reverted_founder_forks_history.py`.
 
-`test/reproductions/wrong/reverted_founder_without_witness.py` shows history A, as an expected failure.
+`TestLimitFounderOnItsFirstImageNeedsAWitness`
+tests this limit of the [trust model](../docs/promises.md#rollbacks).
+
+That test runs real processes. In virtual time the core exited at the rejoin, as designed, and then could not lock its metadata
+again, probably because the lock outlives an exit inside the test process.

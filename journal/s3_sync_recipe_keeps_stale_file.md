@@ -18,4 +18,4 @@ file. The gateway sends no wrong byte. Inferred.
 **Fix.** The client decides what to skip, so the recipe has `--exact-timestamps`, and the page says which edits only
 `fetch --overwrite` notices.
 
-**Test.** `test/reproductions/wrong/s3_sync_recipe_keeps_stale_file.py`, which reads the recipe from the manual.
+**Test.** `TestSettingsOfTheManualPresignAndCopyEveryName`, which reads the recipe from the manual.

@@ -11,9 +11,10 @@ exit code 0. Together they gave an administrator's profile.
 which takes no write, if another such disk has a share of the same key. They take it out of use, and exit 1 until `--erased` attests
 its destruction. They cannot see a disk that is unreadable or already detached.
 
-**Status: open for those; no node can fix it.** In one history, all but two disks are destroyed, and those two must yield the
+**Status: a limit of the trust model for those; no node can fix it.** In one history, all but two disks are destroyed, and those two must yield the
 secrets. In another, the same two stop taking writes at that moment, and are discarded. Their bytes are equal in both. A higher
 threshold would only move the case to three disks. Only destroying one, or replacing the secrets themselves, helps.
 
 **Tests.** `TestDiskWithAMatchingUnerasableShareMustBeDestroyed`, and in `test/reproductions/access`,
-`removal_releases_disks_with_matching_shares.py`. `simultaneously_read_only_disks_combine.py` is an expected failure.
+`removal_releases_disks_with_matching_shares.py`. `TestLimitDisksThatBecomeReadOnlyTogetherCombineOnlyWithEachOther`
+tests this limit of the [trust model](../docs/promises.md#discarded-disks).

@@ -15,4 +15,4 @@ the containment holds was built, and passed this case at the activation. It was 
 stay in a region inside the excluded one, which breaks that containment instead.
 
 **Tests.** `TestJoinPreservesTheContainmentOfARuleWithoutStripes`, the script of this name in `test/reproductions/hang`,
-and `TestActivationRestoresTheContainmentOfARuleWithoutStripes`, an expected failure.
+and `TestLimitJoinBeforeVersion3NeedsANarrowingToTheRegionOfTheStripes`.

@@ -26,5 +26,5 @@ their successors from impostors. No offer is made if a present predecessor is on
 step, a copy of `admitted-sites/`, remains for these cases.
 
 **Tests.** `TestOnlyAChainFromATrustedCoreEndorsesACore`, `TestAbsentSiteGetsTheDirectoryFromASiteThatItDoesNotKnow`,
-`test/reproductions/hang/site_never_rejoins_after_turnover.py`, and `site_never_rejoins_after_turnover_before_upgrade.py`, an
-expected failure.
+`test/reproductions/hang/site_never_rejoins_after_turnover.py`. `TestLimitSiteRejoinsOnlySuccessorsThatItCanAuthenticate`
+tests this limit of the [trust model](../docs/promises.md#unknown-successors).

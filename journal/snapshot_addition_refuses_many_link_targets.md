@@ -14,4 +14,5 @@ items.
 **Cost.** A limit remains that the previous release lacked: by calculation about 700,000 targets with paths of 14 bytes,
 or 80,000 with paths of 200 bytes. Removing it needs rules that are staged in batches, which was not attempted.
 
-**Test.** `test/reproductions/other/snapshot_addition_refuses_many_link_targets.py`.
+**Test.** `TestSnapshotAdditionPinsManyLinkTargets`.
+It runs real processes, because a wait for the mutex of the agent's `batcher` stops virtual time.

@@ -34,4 +34,5 @@ waits for a holder of the entry, or for `core recover`.
 **Test.** `TestTwoRevertedVotersWaitForWhatAWitnessHasSeen`, `TestWitnessesStopASoleVoterOnOldDisks`, and
 `test/reproductions/access/two_reverted_voters_undo_revocation.py`.
 
-`test/reproductions/access/two_reverted_voters_without_witness.py` shows history A, as an expected failure.
+`TestLimitRevocationNeedsOneReachableHolder`
+tests this limit of the [trust model](../docs/promises.md#rollbacks).
