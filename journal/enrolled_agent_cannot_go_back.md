@@ -18,5 +18,4 @@ cli/setup/installation.go:193 saves the enrolment's directory with version 3, an
 
 **Fix.** The enrolment and the abandonment of a history adapt the cached directory too.
 
-**Test.** `TestEnrolledAgentCachesADirectoryForThePreviousRelease`, which fails without the fix. The script was deleted,
-because it needs a release that is now refused.
+**Tests.** The Go test and the script were deleted, because they concern a release that is now refused.
