@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"maps"
 	"math"
@@ -41,6 +42,8 @@ type probeOrigin struct {
 	kind string
 }
 
+var probePercent = flag.Int("probe-percent", 100, "share of the mutations that -record-log tries")
+
 // addProbes applies mutations of each log's commands at random positions, and keeps those with a new
 // signature or, under -coverpkg, a new statement. They are stored, because the mutations depend on the
 // schema, which later versions extend.
@@ -67,7 +70,7 @@ func addProbes(t *testing.T, logs []*recordedLog) {
 		if log.Source == "simulation" {
 			attemptCount = attemptsPerSimulatedEntry * len(commands)
 		}
-		for range attemptCount {
+		for range attemptCount * *probePercent / 100 {
 			// Most attempts mutate the command that was logged in that state.
 			commandIndex := random.IntN(len(commands))
 			origin := origins[commandIndex]
