@@ -190,6 +190,10 @@ func (w *world) waitUntil(check func() error) {
 func (w *world) requireThat(condition bool, format string, arguments ...any) {
 	if !condition {
 		w.recordEvent("VIOLATION: "+format, arguments...)
+		for _, command := range [][]string{{"status"}, {"stripe", "list"}} {
+			result, _ := w.RunCommand(w.t.Context(), w.GetAdminProfile("site01"), append(command, "--timeout", "3s")...)
+			w.recordEvent("%s:\n%s", strings.Join(command, " "), result.Stdout)
+		}
 		w.t.FailNow()
 	}
 }
