@@ -34,14 +34,14 @@ random.Random(43).shuffle(candidates)
 ```
 
 The budget was seeds 1 to 24, of 60 steps each. To save CPU time, one binary had all bugs, each behind a switch. The first
-ran alone and the others together. A failing seed was run again with one bug, or with none.
+ran alone and the others together; for the improved model, 1 and 4 ran together. Each listed seed passes without a bug.
 
 | Draw | Bug | First model | Improved model | It needs |
 |--:|---|---|---|---|
-| 1 | `restore_revives_revoked_credentials` | **Seed 1** | Not repeated | |
+| 1 | `restore_revives_revoked_credentials` | **Seed 1** | **Seed 3** and others | |
 | 2 | `stalled_pin_overrides_later_protect` | Missed | Missed | Three overlapping commands, and `--snapshot 0`; the model has neither |
 | 3 | `interrupted_project_protect_overrides_unprotect` | Missed | Missed | A project with an unsaved duplicate, and a stall at that one proposal |
-| 4 | `recovered_stripe_is_never_repaired` | **Seed 5**: `site leave` never ends | Not repeated | |
+| 4 | `recovered_stripe_is_never_repaired` | **Seed 5**: `site leave` never ends | **Seed 7**: `disk replace` never ends | |
 | 5 | `restored_uncommitted_removal_hides_committed_one` | No equivalent: a restore no longer merges removals | | |
 | 6 | `link_to_ancestor_empties_snapshot` | Missed | Missed | Two regions, and a restricted link to the root |
 | 7 | `link_target_on_missing_mount_is_skipped` | Missed | Missed | A mount, which the model lacks |
@@ -69,6 +69,10 @@ prepared states with links, duplicates and regions.
 
 ## Found in the product
 
+- Repair found no target although one was legal. Seed 28 left `site leave` waiting in 4 of 9 runs. After a restore, a pending
+  narrowing excluded the only free partner. The planner listed only that partner, since it prefers any to the owner's site, and the
+  scheduler then dropped it. The planner now gets the exclusion (`TestRepairUsesTheOwnersSiteIfARestoredRuleExcludesEveryFreePartner`).
+  For a site that such a rule excludes, `status` still gives a wrong reason.
 - Shared network calls in the fetch, the agent, the store and the core waited on `sync.Once`, which stops virtual time.
 - A node that never served, such as that of `core restore`, leaked the workers of its gRPC servers.
 - A restore can repeat a restriction that has since ended. The second restore of one backup disables a user who was enabled in

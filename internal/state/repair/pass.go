@@ -365,10 +365,10 @@ func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad 
 	for _, store := range p.table.GetSite(p.planner.OwnerSite).GetStores() {
 		p.candidateCounts[store.Id]++ // legal, but listed only if no partner is
 	}
-	for _, target := range p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
-		if !p.isSitePermitted(job, target) {
-			continue
-		}
+	// The planner lists only its most preferred sites, so it must know those that are not permitted.
+	planner := p.planner
+	planner.IsExcluded = func(site string) bool { return !p.isSitePermitted(job, &pb.Group{Site: site}) }
+	for _, target := range planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
 		store := p.table.GetStore(target.Site, target.Store)
 		p.candidateCounts[store.Id]++
 		// The stripes of source that store cannot take later: it has a group of them, or they were visited.

@@ -65,3 +65,32 @@ func TestGroupOutsideItsRegionMovesOnceATargetHasRoom(t *testing.T) {
 	require.NoError(t, f.SyncSites())
 	require.False(t, f.loadTable().GetSite(holder).HasGroupsOutsideRegion)
 }
+
+// The planner prefers every partner to the owner's site, also one that a pending rule excludes.
+func TestRepairUsesTheOwnersSiteIfARestoredRuleExcludesEveryFreePartner(t *testing.T) {
+	f := newTimedFixture(t, version.V3, slices.Repeat([]int{4}, 9)...)
+	owner, pledgeBytes := f.Directory.Sites[0], f.Directory.Sites[0].PledgeBytes
+	owner.PledgeBytes = 1 // It gets no group of the new stripe.
+	require.NoError(t, f.SyncSites())
+	require.Equal(t, 1, f.saveStripes(durabilitytest.Region, 1))
+	owner.PledgeBytes = pledgeBytes
+	narrowSites := []string{"site01", f.getGroup(1).Site, f.getGroup(2).Site, f.getGroup(3).Site}
+	for _, site := range f.Directory.Sites {
+		if slices.Contains(narrowSites, site.Name) {
+			site.Regions = append(site.Regions, durabilitytest.NarrowRegion)
+		}
+	}
+	require.NoError(t, f.SyncSites())
+	backupIndex := f.entry.Index
+	f.entry.Index += 100
+	entry := kv.LogEntry{Index: f.entry.Index, TimeNanos: int64(f.now), Version: version.V3}
+	require.NoError(t, durability.PrepareRestore(f.state, entry, backupIndex))
+	_, err := f.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_NarrowRegion{NarrowRegion: &pb.NarrowRegionCommand{
+		CollectionId: 1, Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, Paths: [][]byte{nil}, Region: durabilitytest.NarrowRegion,
+		LastStripeId: entry.Index,
+	}}})
+	require.NoError(t, err)
+	f.setHolderState(f.getGroup(0), lost)
+	f.runRepairs(3)
+	require.Equal(t, "site01", f.getGroup(0).Site)
+}
