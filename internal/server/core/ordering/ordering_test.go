@@ -77,6 +77,10 @@ var opposedCalls = [][2]call{
 	{{"BookAbsence", &pb.BookAbsenceRequest{Site: "site02"}}, resume},
 	{{"UpdateSite", &pb.UpdateSiteRequest{}}, {"UpdateSite", &pb.UpdateSiteRequest{}}},
 	{{"InviteSite", &pb.InviteSiteRequest{}}, {"InviteSite", &pb.InviteSiteRequest{}}},
+	{
+		{"ApproveNames", &pb.ApproveNamesRequest{Owners: "site02"}},
+		{"ApproveNames", &pb.ApproveNamesRequest{Owners: "site02", NewOwner: "alice@site01"}},
+	},
 	{{"ApproveSite", &pb.ApproveSiteRequest{}}, {"ApproveSite", &pb.ApproveSiteRequest{}}},
 	{addUser, {"RevokeCredentials", &pb.RevokeCredentialsRequest{Name: "bob"}}},
 	{{"SetUserDisabled", &pb.SetUserDisabledRequest{Disabled: true}}, {"SetUserDisabled", &pb.SetUserDisabledRequest{}}},
