@@ -59,6 +59,8 @@ type RestoreOptions struct {
 	MaxFileCount uint64
 	// WithoutAgent asks no agent for its record.
 	WithoutAgent bool
+	// KeepSharing confirms projects, and collections with files in a project, as they were restored.
+	KeepSharing bool
 }
 
 // receiveAll passes each message of a server stream to visit. The timeout applies to each message.
@@ -110,6 +112,7 @@ func (c *Client) ListSuspendedNames(ctx context.Context, selected []string, opti
 
 // ConfirmRestore ends the suspension of the selected collections and projects of the user, or of all if selected is
 // empty. It returns those that it has confirmed, also with an error. A collection with an AgentError stays suspended.
+// Without options.KeepSharing, so does each name whose confirmation could undo a revocation or a removal.
 func (c *Client) ConfirmRestore(
 	ctx context.Context, selected []string, options RestoreOptions,
 ) (confirmed []SuspendedName, _ error) {
@@ -119,9 +122,14 @@ func (c *Client) ConfirmRestore(
 		return nil, err
 	}
 	var failures []error
+	var sharingNames []string
 	for _, name := range list {
 		if name.AgentError != nil {
 			failures = append(failures, fmt.Errorf("collection %q stays suspended: %w", name.Name, name.AgentError))
+			continue
+		}
+		if !options.KeepSharing && (name.IsProject || len(name.Shares) > 0) {
+			sharingNames = append(sharingNames, name.Name)
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, c.options.Timeout)
@@ -132,6 +140,10 @@ func (c *Client) ConfirmRestore(
 		}
 		confirmed = append(confirmed, name)
 		_, _ = r.applyAgentRecord(ctx, name.Name, false) // This only starts the scan, which the agent repeats by itself.
+	}
+	if len(sharingNames) > 0 {
+		failures = append(failures, errcode.New(errcode.Denied, "%q stay suspended, because the restore may have undone a "+
+			"revocation or a removal; check 'fedstore restore status', repeat any that is missing, and pass --keep-sharing", sharingNames))
 	}
 	return confirmed, errors.Join(failures...)
 }

@@ -55,3 +55,10 @@ confirmation under that index, so the next restore voids all confirmations and a
 - A confirmation by sites asks no agent, so a lost narrowing binds only that agent's later saves and regenerations.
 - The new owner of a transferred collection confirms it without the former owner's agent.
 - Nobody can confirm a collection that only the restored `durability` group has, so its stripes stay suspended.
+
+## The default confirmation
+
+At first a plain `restore confirm` confirmed every name. It thus revived each revocation and removal that the restore had lost, where the
+earlier design had revoked all grants; three tests had to repeat the revocation first, which showed it. Revoking the grants by default
+would not cover removed files, and cannot be undone. So projects and shared collections now need `--keep-sharing`. The client makes that
+check, which is safe because nothing can be granted or added while a name is suspended.

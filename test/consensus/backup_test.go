@@ -92,6 +92,8 @@ func TestRestoreSuspendsGrantsAndKeepsLaterFragments(t *testing.T) {
 	federation.RequireExit(t, 3, federation.GetUserProfile(reader), "fetch", "study:", t.TempDir())
 	restoretest.ConfirmSites(t, federation, unresetSite)
 	federation.RequireExit(t, 3, federation.GetUserProfile(reader), "fetch", "study:", t.TempDir())
+	restoretest.ConfirmDefaults(t, federation, origin)
+	federation.RequireExit(t, 3, federation.GetUserProfile(reader), "fetch", "study:", t.TempDir())
 	refusal := federation.RequireExit(t, 3, federation.GetUserProfile(origin), "grant", "study", sim.GetUser(reader))
 	require.Contains(t, string(refusal.Stderr), "restore confirm")
 	federation.RunAsUser(t, origin, "revoke", "study", sim.GetUser(reader))

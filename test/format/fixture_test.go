@@ -379,6 +379,7 @@ func (f *fixture) checkBackup(t *testing.T) {
 	// Only a replica had the revocation, so the owner repeats it.
 	f.RequireExit(t, 3, f.GetUserProfile(readerSite), "cat", "study:data/notes/small")
 	restoretest.ConfirmSites(t, f.Federation)
+	restoretest.ConfirmDefaults(t, f.Federation, ownerSite)
 	f.RequireExit(t, 3, f.GetUserProfile(readerSite), "cat", "study:data/notes/small")
 	f.RunAsUser(t, ownerSite, "revoke", "study", sim.GetUser(readerSite))
 	restoretest.ConfirmEverything(t, f.Federation)

@@ -102,7 +102,7 @@ func TestRestoreAdoptsFragmentsAtOtherSites(t *testing.T) {
 		Site: "site02", BackupPath: backup, IsSourceOnly: true, DataLossCauses: []string{restoretest.CauseSilentStores},
 	})
 	restoretest.ConfirmSites(t, f.Federation)
-	f.RunAsUser(t, owner, "restore", "confirm", "--without-agent")
+	f.RunAsUser(t, owner, "restore", "confirm", "--keep-sharing", "--without-agent")
 	f.forEachSite(func(site string) error { return f.StartTarget(t.Context(), site+"-store") })
 	f.waitUntilHealthy(2, fragments)
 	f.waitUntilReadable("first", "second")

@@ -43,7 +43,7 @@ func TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica(t *testing.T) {
 	require.Contains(t, string(refusal.Stderr), "restore confirm")
 	// A transfer shares no file either, until the collection's owner has confirmed it.
 	f.RunAsUser(t, owner, "transfer", "study", sim.GetUser("site02"))
-	f.RunAsUser(t, "site02", "restore", "confirm")
+	f.RunAsUser(t, "site02", "restore", "confirm", "--keep-sharing")
 	f.RequireExit(t, 3, f.GetUserProfile("site02"), "cat", "study:data/file")
 	f.RunAsUser(t, "site02", "transfer", "study", sim.GetUser(owner))
 	restoretest.ConfirmEverything(t, f.Federation)

@@ -132,6 +132,8 @@ func TestProjectOwnerReadsNoFileOfALargeWithdrawalThatARestoreMayHaveLost(t *tes
 		f.requireReaders(nil, "study:survey/secret")
 		restoretest.ConfirmSites(t, f.Federation)
 		f.requireReaders(nil, "study:survey/secret")
+		restoretest.ConfirmDefaults(t, f.Federation, owner)
+		f.requireReaders(nil, "study:survey/secret")
 		if !hasReplica {
 			require.Contains(t, string(f.RunAsUser(t, owner, "restore", "status", "--all-files").Stdout), "secret")
 			f.RunAsUser(t, owner, removal...)

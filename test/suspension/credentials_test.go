@@ -59,7 +59,7 @@ func TestOnlyTheAuthorityKeyConfirmsASite(t *testing.T) {
 	f.restoreBackup(f.takeBackup())
 	admin := f.GetAdminProfile(readerSite)
 	for _, command := range []string{
-		"restore confirm", "restore confirm --for site04", "user add mallory", "user add --existing " + userName, "site invite site07",
+		"restore confirm", "restore confirm --for site04 --keep-sharing", "user add mallory", "user add --existing " + userName, "site invite site07",
 		"site expel site04", "transfer data " + sim.GetUser(readerSite),
 		// A gateway receives the authority's key.
 		"site add-node gateway --name gateway2 --host 127.0.0.1 --port 7501 --allow-shared-device --config " +
@@ -97,8 +97,8 @@ func TestCredentialsEndWithTheirPartOfTheHistory(t *testing.T) {
 	restoreAndConfirm := func(backup string) {
 		f.restoreBackup(backup)
 		f.confirmSites(allSites...)
-		f.runAs(ownerSite, "restore", "confirm")
-		f.runAs(leadSite, "restore", "confirm")
+		f.runAs(ownerSite, "restore", "confirm", "--keep-sharing")
+		f.runAs(leadSite, "restore", "confirm", "--keep-sharing")
 	}
 	// logIn returns the interfaces of another profile of the reader.
 	logIn := func() map[string]probe {

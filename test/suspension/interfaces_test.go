@@ -195,8 +195,8 @@ func (f *federation) checkEveryInterface(commands *sim.Federation) {
 		confirm func()
 	}{
 		{"an administrator of site " + readerSite, func() { f.confirmSites(readerSite) }},
-		{"its owner " + sim.GetUser(leadSite), func() { f.runAs(leadSite, "restore", "confirm") }},
-		{"its owner " + sim.GetUser(ownerSite), func() { f.runAs(ownerSite, "restore", "confirm") }},
+		{"its owner " + sim.GetUser(leadSite), func() { f.runAs(leadSite, "restore", "confirm", "--keep-sharing") }},
+		{"its owner " + sim.GetUser(ownerSite), func() { f.runAs(ownerSite, "restore", "confirm", "--keep-sharing") }},
 	}
 	for lastIndex, last := range confirmations {
 		f.restoreBackup(f.takeBackup())

@@ -28,13 +28,14 @@ func TestSitesActForAbsentOwners(t *testing.T) {
 			ApprovalCount int `json:"approval_count"`
 			RequiredCount int `json:"required_count"`
 		}
-		require.NoError(t, f.RunJSON(t.Context(), f.GetAdminProfile(site), &result, append([]string{"restore", "confirm"}, flags...)...))
+		require.NoError(t, f.RunJSON(t.Context(), f.GetAdminProfile(site), &result, append([]string{"restore", "confirm", "--keep-sharing"}, flags...)...))
 		require.Equal(t, []struct{ Name string }{{expectedName}}, result.Names)
 		require.Equal(t, []int{expectedCount, 2}, []int{result.ApprovalCount, result.RequiredCount})
 	}
 
 	f.RequireExit(t, exitDenied, reader, "restore", "confirm", "--for", leadSite)
 	f.RequireExit(t, exitInvalid, f.GetAdminProfile(readerSite), "restore", "confirm", "--for", "")
+	f.RequireExit(t, exitInvalid, f.GetAdminProfile(readerSite), "restore", "confirm", "--for", leadSite)
 	requireApproval(1, readerSite, "study", "--for", leadSite)
 	requireApproval(1, readerSite, "study", "--for", leadSite)
 	f.requireRefusal(`project "study" is suspended`, reader, "cat", "study:data/file")
@@ -43,6 +44,6 @@ func TestSitesActForAbsentOwners(t *testing.T) {
 	requireApproval(1, readerSite, "data", "--absent-owners", "--transfer-to", sim.GetUser("site04"))
 	requireApproval(2, "site04", "data", "--absent-owners", "--transfer-to", sim.GetUser("site04"))
 	f.requireRefusal("its owner "+sim.GetUser("site04"), reader, "cat", "study:data/file")
-	f.runAs("site04", "restore", "confirm")
+	f.runAs("site04", "restore", "confirm", "--keep-sharing")
 	require.Equal(t, "shared", string(f.runAs(readerSite, "cat", "study:data/file").Stdout))
 }

@@ -48,7 +48,7 @@ func TestRestoreReturnsNoMovedCollectionToItsFormerAgent(t *testing.T) {
 
 	f.restoreBackup(backup)
 	f.confirmSites(allSites...)
-	f.runAs(ownerSite, "restore", "confirm")
+	f.runAs(ownerSite, "restore", "confirm", "--keep-sharing")
 	_, err := f.RunCommand(t.Context(), profile, "protect", "data:")
 	require.Error(t, err, "the former agent saved the former root")
 	f.runAs(ownerSite, "cat", "data:file", "--snapshot", "1")
@@ -59,7 +59,7 @@ func TestRestoreReturnsNoMovedCollectionToItsFormerAgent(t *testing.T) {
 	// This backup has the move.
 	f.restoreBackup(f.takeBackup())
 	f.confirmSites(allSites...)
-	f.runAs(ownerSite, "restore", "confirm")
+	f.runAs(ownerSite, "restore", "confirm", "--keep-sharing")
 	f.RequireExit(t, 0, profile, "protect", "data:")
 }
 
@@ -76,7 +76,7 @@ func TestFormerAgentDoesNotRegisterALostCollection(t *testing.T) {
 	f.restoreBackup(backup)
 	f.confirmSites(allSites...)
 	require.NoError(t, f.StartTarget(t.Context(), ownerSite+"-agent"))
-	f.runAs(ownerSite, "restore", "confirm")
+	f.runAs(ownerSite, "restore", "confirm", "--keep-sharing")
 	f.RequireExit(t, exitDenied, f.GetUserProfile(ownerSite), "protect", "later:")
 }
 
@@ -89,7 +89,7 @@ func TestRepeatedMoveWithinOneAgentKeepsTheRecordedOptions(t *testing.T) {
 	f.restoreBackup(backup)
 	f.confirmSites(allSites...)
 	profile := f.GetUserProfile(ownerSite)
-	require.Contains(t, string(f.RequireExit(t, 1, profile, "restore", "confirm").Stderr), "--move")
+	require.Contains(t, string(f.RequireExit(t, 1, profile, "restore", "confirm", "--keep-sharing").Stderr), "--move")
 	f.requireRefusal(remedy, profile, "publish", root, "--name", "data", "--move")
 	require.Equal(t, []string{"secret"}, f.runRestoreCommand(ownerSite, "confirm")[0].Excludes)
 	f.requireMovedOptions(profile, root)
@@ -105,7 +105,7 @@ func TestMoveBackAfterARestoreRevivesNoFormerOption(t *testing.T) {
 
 	f.restoreBackup(f.takeBackup())
 	f.confirmSites(allSites...)
-	f.runAs(ownerSite, "restore", "confirm")
+	f.runAs(ownerSite, "restore", "confirm", "--keep-sharing")
 	f.runAs(ownerSite, "publish", f.WriteFiles(t, "second", map[string][]byte{"file": nil}), "--name", "second")
 	f.runAs(ownerSite, "publish", f.root, "--name", "data", "--move")
 	f.requireMovedOptions(f.GetUserProfile(ownerSite), f.root)

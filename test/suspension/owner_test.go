@@ -34,7 +34,7 @@ func (f *federation) checkOwnerOnlyReads(commands *sim.Federation) {
 	f.checkProbes(changes, "an administrator of site "+ownerSite)
 
 	f.confirmSites(allSites...)
-	f.runAs(leadSite, "restore", "confirm")
+	f.runAs(leadSite, "restore", "confirm", "--keep-sharing")
 	f.checkProbes(reads, "")
 	f.checkProbes(changes, "its owner "+sim.GetUser(ownerSite))
 	f.checkProbes(newProbes("unprotect data:"), "its owner "+sim.GetUser(ownerSite))
@@ -103,7 +103,7 @@ func TestAccessEndsDuringTheSuspension(t *testing.T) {
 	f.runAs(leadSite, "project", "remove", "study", "data:file")
 	f.runAs("site04", "fetch", "study:", t.TempDir())
 
-	f.runAs(ownerSite, "restore", "confirm")
+	f.runAs(ownerSite, "restore", "confirm", "--keep-sharing")
 	f.RequireExit(t, exitDenied, f.GetUserProfile("site04"), "cat", "study:data/other", "--tag", "v1")
 	f.RequireExit(t, exitDenied, f.GetUserProfile(readerSite), "cat", "study:notes/file")
 	f.requireRefusal("disabled", f.GetUserProfile("site05"), "project", "create", "other")
@@ -124,7 +124,7 @@ func TestConfirmationAppliesTheRecordOfTheAgent(t *testing.T) {
 	restored := f.runRestoreCommand(ownerSite, "status", "--without-agent")[0]
 	require.Empty(t, restored.Excludes)
 	require.Empty(t, restored.PathRegions)
-	result := f.RequireExit(t, exitUnavailable, f.GetUserProfile(ownerSite), "restore", "confirm", "--timeout", "5s")
+	result := f.RequireExit(t, exitUnavailable, f.GetUserProfile(ownerSite), "restore", "confirm", "--keep-sharing", "--timeout", "5s")
 	require.Contains(t, string(result.Stderr), "--without-agent")
 
 	require.NoError(t, f.StartTarget(t.Context(), ownerSite+"-agent"))
@@ -165,7 +165,7 @@ func TestNothingIsDeletedBeforeTheConfirmation(t *testing.T) {
 	time.Sleep(15 * time.Second) // Several retention periods and sweep intervals.
 	listVersions := []string{"ls", "data:file", "--versions", "--json"}
 	require.Equal(t, 2, strings.Count(string(f.runAs(ownerSite, listVersions...).Stdout), "\n"))
-	f.runAs(ownerSite, "restore", "confirm")
+	f.runAs(ownerSite, "restore", "confirm", "--keep-sharing")
 	waitForLineCount(1, listVersions...)
 }
 
@@ -179,8 +179,8 @@ func TestLostDeletionOfATagIsRepeatedBeforeTheConfirmation(t *testing.T) {
 	f.requireRefusal(remedy, f.GetUserProfile(ownerSite), deletion...)
 	f.runAs(leadSite, deletion...)
 
-	f.runAs(leadSite, "restore", "confirm")
-	f.runAs(ownerSite, "restore", "confirm")
+	f.runAs(leadSite, "restore", "confirm", "--keep-sharing")
+	f.runAs(ownerSite, "restore", "confirm", "--keep-sharing")
 	f.runAs(readerSite, "cat", "study:data/file")
 	f.RequireExit(t, exitDenied, f.GetUserProfile(readerSite), "cat", "study:data/file", "--tag", "v1")
 }

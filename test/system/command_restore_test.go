@@ -199,8 +199,8 @@ func (w *world) confirmRestore(sites []string) *operation {
 	}
 	w.updateObligations()
 	lastOwner := chooseOne(w, owners...)
-	w.repeatUntilSuccess(w.getProfile(getOtherOwner(lastOwner)), "restore", "confirm")
-	confirmation := w.newProcedure(getSite(lastOwner), []string{"restore", "confirm"}, func(sim.CommandResult) {})
+	w.repeatUntilSuccess(w.getProfile(getOtherOwner(lastOwner)), "restore", "confirm", "--keep-sharing")
+	confirmation := w.newProcedure(getSite(lastOwner), []string{"restore", "confirm", "--keep-sharing"}, func(sim.CommandResult) {})
 	confirmation.profile = w.getProfile(lastOwner)
 	return confirmation
 }

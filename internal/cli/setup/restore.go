@@ -21,6 +21,8 @@ type restoreCommand struct {
 	selectsAbsentOwners          bool
 	// For users.
 	listsAllFiles, withoutAgent bool
+	// For both.
+	keepsSharing bool
 }
 
 const restoreHelp = `After 'fedstore core restore', everything that gives access is suspended, since a later restriction may be
@@ -28,6 +30,7 @@ lost. 'restore status' shows what 'restore confirm' would confirm with the same 
 
 1. Each site's administrator confirms its users and agents, with --config on the gateway's machine.
 2. Each user confirms the options, regions, shared files and grants of their collections and projects.
+   Shared files and grants need --keep-sharing.
 
 For owners who are disabled, at a lost site, or silent for 30 days, the administrators of a key threshold
 of sites run the same command with --for or --absent-owners.`
@@ -55,6 +58,7 @@ func newRestoreCommand(r *restoreCommand, name, summary string) *cobra.Command {
 	flags := subcommand.Flags()
 	flags.BoolVar(&r.listsAllFiles, "all-files", false, "list every shared file, instead of the first of each project and tag")
 	flags.BoolVar(&r.withoutAgent, "without-agent", false, "do not ask the agents for their records of exclusions and regions")
+	flags.BoolVar(&r.keepsSharing, "keep-sharing", false, "also confirm the restored grants and shared files, which you have checked")
 	flags.StringVar(&r.configPath, "config", "", "act as the site's administrator, with the gateway's configuration file")
 	flags.StringVar(&r.owners, "for", "", "act for the absent owner NAME@SITE, or for those of SITE")
 	flags.BoolVar(&r.selectsAbsentOwners, "absent-owners", false, "act for every absent owner")
@@ -101,6 +105,9 @@ func (r *restoreCommand) runCommand(ctx context.Context, selected []string) erro
 	case len(selected) > 0 || r.listsAllFiles || r.withoutAgent:
 		return errcode.New(errcode.Invalid, "NAME, --all-files and --without-agent are for an owner's profile; "+
 			"an administrator selects owners with --for or --absent-owners")
+	case isForOwners && r.confirms && r.newOwner == "" && !r.keepsSharing:
+		return errcode.New(errcode.Invalid, "the restore may have undone those owners' revocations and removals; "+
+			"pass --transfer-to, so that someone checks them, or --keep-sharing")
 	case isForOwners:
 		return r.runForAbsentOwners(ctx, caller)
 	default:

@@ -66,7 +66,7 @@ func newPathRecord(path string) pathRecord {
 
 func (r *restoreCommand) runForUser(ctx context.Context, caller *profile.Profile, selected []string) error {
 	user := client.NewFromProfile(caller, client.Options{Timeout: r.Timeout, ConfirmRefusals: true})
-	options, listNames := client.RestoreOptions{WithoutAgent: r.withoutAgent}, user.ListSuspendedNames
+	options, listNames := client.RestoreOptions{WithoutAgent: r.withoutAgent, KeepSharing: r.keepsSharing}, user.ListSuspendedNames
 	if !r.listsAllFiles {
 		options.MaxFileCount = defaultSharedFileCount
 	}

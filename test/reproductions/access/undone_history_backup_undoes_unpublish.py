@@ -73,7 +73,7 @@ def run_scenario() -> None:
         time.sleep(20)
         # `restore confirm` asks for a publish, which exits 3 while the collection is suspended.
         federation.run_command("publish", federation.data_directory / "survey", "--name", "survey", site=owner_site, check=False)
-        federation.run_command("restore", "confirm", site=owner_site)
+        federation.run_command("restore", "confirm", "--keep-sharing", site=owner_site)
         result = federation.run_command("protect", "survey:", site=owner_site, check=False)
         print("protect:", result.returncode, result.stdout, result.stderr)
         undone_changes = list_undone_changes()

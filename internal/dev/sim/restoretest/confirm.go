@@ -11,12 +11,25 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
-// ConfirmEverything runs ConfirmSites, and then `restore confirm` with its defaults as the user of each of those sites.
+// ConfirmEverything runs ConfirmSites, and then `restore confirm --keep-sharing` as the user of each of those sites.
 func ConfirmEverything(t testing.TB, federation *simtest.Federation, absentSites ...string) {
 	t.Helper()
 	for _, site := range ConfirmSites(t, federation, absentSites...) {
-		runConfirmation(t, federation, federation.GetUserProfile(site))
+		runConfirmation(t, federation, federation.GetUserProfile(site), "--keep-sharing")
 	}
+}
+
+// ConfirmDefaults runs `restore confirm` without options as the user of site, and requires that it keeps some sharing suspended.
+func ConfirmDefaults(t testing.TB, federation *simtest.Federation, site string) {
+	t.Helper()
+	simtest.WaitUntil(t, func() error {
+		result, err := federation.RunCommand(t.Context(), federation.GetUserProfile(site), "restore", "confirm")
+		require.Error(t, err, "%s", result.Stdout)
+		if result.ExitCode == 3 && strings.Contains(string(result.Stderr), "--keep-sharing") {
+			return nil
+		}
+		return err
+	})
 }
 
 // ConfirmSites confirms the users and agents of each site that is neither destroyed nor in absentSites, and returns
