@@ -25,7 +25,11 @@ A lookup finds the pins itself when a copy has only pruned snapshots. Marks made
 `project add --snapshot` and `project remove`, and `delete_after` with them.
 
 **Under version 3** a leader of this release leaves pinned paths out of its sweeps, without the fence. A leader of 6960906 still deletes them.
-A copy that version 3 has swept, and not yet deleted at the activation, looks like one that `unprotect` released, and is deleted.
+A copy that version 3 has swept looks like one that `unprotect` released, and was at first deleted. The collection's last 1,024 unprotects
+are recorded, so it now counts as swept if none of those may cover it. If one may, it is deleted: no pin overrides an owner's erasure.
+
+**An omission.** A kept copy was in no tree, so its owner could list it but read it only through the project, and not at all after a
+mistaken `project remove`. The tree of `--snapshot 0` now has each copy that was ever marked. `--at` does not, since it would show part of a pruned snapshot.
 
 **The report** counts by path. A renamed file counts as deleted although its blob stays: an exact count needs the expiring copies of
 each hash in memory.

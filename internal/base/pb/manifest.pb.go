@@ -1328,9 +1328,13 @@ type DurableCopy struct {
 	// It has outlived its snapshots while a project had an item of its version, so no sweep releases it.
 	HasProjectItem bool `protobuf:"varint,240,opt,name=has_project_item,json=hasProjectItem,proto3" json:"has_project_item,omitempty"`
 	// While it is released because a sweep found that its references have ended: SnapshotState.last_sweep_index.
-	SweepIndex    uint64 `protobuf:"varint,241,opt,name=sweep_index,json=sweepIndex,proto3" json:"sweep_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SweepIndex uint64 `protobuf:"varint,241,opt,name=sweep_index,json=sweepIndex,proto3" json:"sweep_index,omitempty"`
+	// has_project_item has been set, so the copy may exist without any snapshot through which its owner could read it.
+	HadProjectItem bool `protobuf:"varint,242,opt,name=had_project_item,json=hadProjectItem,proto3" json:"had_project_item,omitempty"`
+	// An unprotect of federation version 4 or later has released it, so no release of it is from an earlier version's sweep.
+	WasUnprotected bool `protobuf:"varint,243,opt,name=was_unprotected,json=wasUnprotected,proto3" json:"was_unprotected,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DurableCopy) Reset() {
@@ -1508,6 +1512,20 @@ func (x *DurableCopy) GetSweepIndex() uint64 {
 		return x.SweepIndex
 	}
 	return 0
+}
+
+func (x *DurableCopy) GetHadProjectItem() bool {
+	if x != nil {
+		return x.HadProjectItem
+	}
+	return false
+}
+
+func (x *DurableCopy) GetWasUnprotected() bool {
+	if x != nil {
+		return x.WasUnprotected
+	}
+	return false
 }
 
 // GroupAcknowledgement is a store's statement that a group's fragments are synced.
@@ -1765,7 +1783,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x06ranges\x18\x05 \x03(\v2\x16.fedstore.v1.BlobRangeR\x06ranges\x12&\n" +
 	"\x0fhas_more_ranges\x18\x06 \x01(\bR\rhasMoreRanges\x12\x1d\n" +
 	"\n" +
-	"label_salt\x18\a \x01(\fR\tlabelSalt\"\xb9\x06\n" +
+	"label_salt\x18\a \x01(\fR\tlabelSalt\"\x8e\a\n" +
 	"\vDurableCopy\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12-\n" +
 	"\aextents\x18\x02 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +
@@ -1789,7 +1807,9 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\ais_blob\x18\x82\x01 \x01(\bR\x06isBlob\x12)\n" +
 	"\x10has_project_item\x18\xf0\x01 \x01(\bR\x0ehasProjectItem\x12 \n" +
 	"\vsweep_index\x18\xf1\x01 \x01(\x04R\n" +
-	"sweepIndex\"\xc7\x01\n" +
+	"sweepIndex\x12)\n" +
+	"\x10had_project_item\x18\xf2\x01 \x01(\bR\x0ehadProjectItem\x12(\n" +
+	"\x0fwas_unprotected\x18\xf3\x01 \x01(\bR\x0ewasUnprotected\"\xc7\x01\n" +
 	"\x14GroupAcknowledgement\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +

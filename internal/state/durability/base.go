@@ -176,11 +176,16 @@ func getPinnedFile(durableCopy *pb.DurableCopy, pin *pb.CopyPin) *pb.FileVersion
 	return file
 }
 
+// includesCopy admits a copy that a project's item has kept only without a time, which selects a tree of that time.
+func (o baseOrder) includesCopy(durableCopy *pb.DurableCopy) bool {
+	return isInBase(durableCopy) || o.includesPinned && durableCopy.IsPinned || o == currentOrder && durableCopy.HadProjectItem
+}
+
 // selectLatest returns the copy that was saved last by atNanos, and that time, or nil and math.MinInt64.
 func (o baseOrder) selectLatest(copies []*pb.DurableCopy) (latest *pb.DurableCopy, latestNanos int64) {
 	latestNanos = math.MinInt64
 	for _, durableCopy := range copies {
-		if !isInBase(durableCopy) && (!o.includesPinned || !durableCopy.IsPinned) {
+		if !o.includesCopy(durableCopy) {
 			continue
 		}
 		savedNanos := GetProtectTime(durableCopy, o.atNanos)

@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 )
@@ -54,14 +56,43 @@ func (u *collectionUpdate) releaseSweptCopy(durableCopy *pb.DurableCopy) error {
 	return u.releaseCopy(durableCopy, 0)
 }
 
+// LoadSweptCheck returns a function that reports whether a sweep, and not an unprotect, has released a copy that a
+// snapshot of the collection had. A sweep before version.V4 stored no sweep_index, so it is recognized only if no
+// unprotect may have covered the path since a stage last claimed the copy. reader is a point-in-time view.
+func LoadSweptCheck(reader kv.Reader, collectionID uint64) (isSwept func(*pb.DurableCopy) bool, _ error) {
+	state, err := GetSnapshotState(reader, collectionID)
+	if err != nil {
+		return nil, err
+	}
+	releases := []pathRelease{{logIndex: state.DroppedReleaseIndex}}
+	lower, upper := encodeKey(prefixPathRelease, collectionID), encodeKey(prefixPathRelease, collectionID+1)
+	err = scanMessages(reader, lower, upper, func(key []byte, release *pb.PathRelease) error {
+		releases = append(releases, pathRelease{decodeNumber(key, 1), release.Path})
+		return nil
+	})
+	return func(durableCopy *pb.DurableCopy) bool {
+		return durableCopy.GetSweepIndex() != 0 ||
+			durableCopy.GetDeleteAfterNs() != 0 && !durableCopy.WasUnprotected &&
+				!IsOutsideSnapshots(durableCopy) && IsReferenced(state, durableCopy) &&
+				!slices.ContainsFunc(releases, func(release pathRelease) bool {
+					return release.logIndex > durableCopy.StageId && names.IsWithin(durableCopy.File.Path, release.path)
+				})
+	}, err
+}
+
 func (u *collectionUpdate) markProjectItems(command *pb.MarkProjectItemsCommand) error {
 	if len(command.Files) > MaxCopyBatchSize {
 		return errcode.New(errcode.Invalid, "a command marks %d copies; the maximum is %d", len(command.Files), MaxCopyBatchSize)
+	}
+	isSwept, err := LoadSweptCheck(u.tx, u.collectionID)
+	if err != nil {
+		return err
 	}
 	for _, file := range command.Files {
 		durableCopy, err := GetCopy(u.tx, u.collectionID, file.Path, file.Hash)
 		switch {
 		case durableCopy == nil || durableCopy.HasProjectItem == command.HasProjectItem:
+		case command.HasProjectItem && durableCopy.DeleteAfterNs != 0 && !isSwept(durableCopy): // An unprotect stands.
 		case command.HasProjectItem:
 			err = u.setProjectMark(durableCopy)
 		default:
@@ -74,12 +105,8 @@ func (u *collectionUpdate) markProjectItems(command *pb.MarkProjectItemsCommand)
 	return nil
 }
 
-// setProjectMark does not cancel the release of an unprotect.
 func (u *collectionUpdate) setProjectMark(durableCopy *pb.DurableCopy) error {
-	if durableCopy.DeleteAfterNs != 0 && durableCopy.SweepIndex == 0 {
-		return nil
-	}
-	durableCopy.HasProjectItem, u.state.LastProjectMarkIndex = true, u.entry.Index
+	durableCopy.HasProjectItem, durableCopy.HadProjectItem, u.state.LastProjectMarkIndex = true, true, u.entry.Index
 	key := encodeProjectMarkKey(u.collectionID, durableCopy.File)
 	return errors.Join(u.setValue(key, appendNumbers(nil, u.entry.Index)), u.cancelRelease(durableCopy), u.saveCopy(durableCopy))
 }

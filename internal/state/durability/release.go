@@ -164,6 +164,7 @@ func (t *transaction) deleteCopy(durableCopy *pb.DurableCopy) error {
 
 // unprotectCopy is releaseCopy for the owner, whose release no project's item cancels.
 func (t *transaction) unprotectCopy(durableCopy *pb.DurableCopy, retentionPeriodNanos int64) error {
+	durableCopy.WasUnprotected = t.entry.Version >= version.V4
 	if durableCopy.SweepIndex != 0 {
 		if err := t.cancelRelease(durableCopy); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/server/core/projectpins"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
@@ -123,19 +124,37 @@ func (s *service) markProjectItems(ctx context.Context, files []*pb.FileVersion,
 	return nil
 }
 
+// listSweptCopies returns those of files, which belong to one collection, that a sweep has released, and their fence.
+func (s *service) listSweptCopies(files []*pb.FileVersion) (swept []*pb.FileVersion, _ *pb.SweepFence, _ error) {
+	view := s.replica.OpenView(raftgroup.Durability)
+	defer view.Close()
+	fence := &pb.SweepFence{CollectionId: files[0].CollectionId}
+	isSwept, err := durability.LoadSweptCheck(view, fence.CollectionId)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, file := range files {
+		durableCopy, err := durability.GetCopy(view, file.CollectionId, file.Path, file.Hash)
+		if err != nil {
+			return nil, nil, err
+		}
+		if isSwept(durableCopy) {
+			swept, fence.SweepIndex = append(swept, file), max(fence.SweepIndex, durableCopy.SweepIndex)
+		}
+	}
+	// A sweep of version 3 has index 0, and so has each stage that began before it.
+	if len(swept) > 0 && s.replica.GetVersion(raftgroup.Access) >= version.V4 {
+		fence.SweepIndex = max(fence.SweepIndex, 1)
+	}
+	return swept, fence, nil
+}
+
 // checkSweptCopies lets deletion include the copies that a sweep has released, unless a project pins some of them. It
 // then cancels their releases, and reports that.
 func (s *service) checkSweptCopies(ctx context.Context, deletion *pb.UpdateCopiesCommand) (hasPinned bool, _ error) {
-	var swept []*pb.FileVersion
-	fence := &pb.SweepFence{CollectionId: deletion.Files[0].CollectionId}
-	for _, file := range deletion.Files {
-		durableCopy, err := durability.GetCopy(s.replica.GetReader(raftgroup.Durability), file.CollectionId, file.Path, file.Hash)
-		if err != nil {
-			return false, err
-		}
-		if durableCopy.GetSweepIndex() != 0 {
-			swept, fence.SweepIndex = append(swept, file), max(fence.SweepIndex, durableCopy.SweepIndex)
-		}
+	swept, fence, err := s.listSweptCopies(deletion.Files)
+	if err != nil {
+		return false, err
 	}
 	fencedIndex, err := sharing.GetSweepFence(s.replica.GetReader(raftgroup.Access), fence.CollectionId)
 	if err == nil && fencedIndex < fence.SweepIndex {
@@ -153,8 +172,18 @@ func (s *service) checkSweptCopies(ctx context.Context, deletion *pb.UpdateCopie
 	}
 	if len(pinned) == 0 {
 		deletion.FencedSweepIndex = fence.SweepIndex
+		return false, nil
 	}
-	return len(pinned) > 0, s.markProjectItems(ctx, pinned, true)
+	if s.replica.GetVersion(raftgroup.Durability) >= version.V4 {
+		return true, s.markProjectItems(ctx, pinned, true)
+	}
+	// Version 3 has no marks. This command schedules a sweep, which defers the paths.
+	_, logIndex, err := s.proposeCommand(ctx,
+		newUpdateCopiesCommand(&pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_RESTORE, Files: pinned}))
+	if err != nil {
+		return false, err
+	}
+	return true, s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
 }
 
 // markComparison identifies the marks and the projects of one collection that have been compared.

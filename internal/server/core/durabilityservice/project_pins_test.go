@@ -114,3 +114,24 @@ func TestAdditionDuringADeletionIsOutdated(t *testing.T) {
 	f.stage.DurabilityIndex = f.replica.GetAppliedIndex(raftgroup.Durability)
 	require.False(t, f.publishStage(), "the fence refuses a stage that has seen the sweep")
 }
+
+// A sweep of version 3 stores what an unprotect does, but no pb.PathRelease.
+func TestPinCancelsASweepOfVersion3ButNoUnprotect(t *testing.T) {
+	for _, begunRelease := range []*pb.PathRelease{nil, {}, {Path: []byte("file")}, {Path: []byte("other")}} {
+		f := newSweepFixture(t)
+		require.False(t, f.publishStage())
+		_, logIndex, err := f.proposeCommand(f.getContext(), newUpdateCopiesCommand(&pb.UpdateCopiesCommand{
+			Action: pb.CopyAction_COPY_ACTION_RELEASE, Files: []*pb.FileVersion{f.file}, RetentionPeriodNs: 1, BegunRelease: begunRelease,
+		}))
+		require.NoError(t, err)
+		require.NoError(t, f.replica.WaitApplied(f.getContext(), raftgroup.Durability, logIndex))
+		require.True(t, f.runSweep())
+		f.runDeletion()
+		if isUnprotected := begunRelease != nil && string(begunRelease.Path) != "other"; isUnprotected {
+			require.Nil(t, f.getCopy())
+		} else {
+			require.NotNil(t, f.getCopy())
+			require.False(t, f.runSweep())
+		}
+	}
+}
