@@ -21,6 +21,14 @@ Fetches, protects, compaction and regeneration already found the agent through t
 
 An exclusion that is an absolute path beneath the former root gets a relative form in the same entry.
 
+**What an independent test found.**
+
+- After a restore, a former agent took its old record for a lost registration. A move back then replaced the exclusions and widened the
+  region, with exit code 0. The moves that the directory lists now tell an outdated record.
+- A move to an empty or mistaken directory failed, but had already ended all reads from the origin. The agent now looks up the first
+  entries before it proposes. One matching name would be too weak, since many directories have a README.
+- A directory that was empty in the new root was indexed as empty, above the entries whose deletion was withheld.
+
 **Not covered.** As after a transfer, the former agent can still commit a stripe that it has reserved.
 
 **Tests.** `test/scanning/move_test.go`, `TestMoveKeepsTheEntriesAndFencesLateCommands`,

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,4 +58,23 @@ func TestUnlinkedFileThatAnEarlierAgentIndexedIsNotServed(t *testing.T) {
 	f.RequireExit(t, 5, f.GetUserProfile(originSite), "cat", "study:survey/"+name)
 	f.RunAsUser(t, originSite, "project", "update", "study")
 	require.NotContains(t, string(f.RunAsUser(t, originSite, "find", "study:").Stdout), name)
+}
+
+func TestEarlierAgentKeepsItsOtherCollectionsAfterAMove(t *testing.T) {
+	const nextSite = "site02"
+	s := startOwnedSurvey(t, releases[2], "1h", "file")
+	s.getOutput(0, "publish", s.WriteFiles(t, "other", map[string][]byte{"file": nil}), "--name", "other")
+	s.upgradeStopped(t)
+	s.restartNodes(t, releases[2].getExecutable(t), originSite, "agent")
+	s.getOutput(0, "protect", "survey:")
+	s.getOutput(0, "transfer", "survey", "researcher@"+nextSite)
+	s.RunAsUser(t, nextSite, "publish", s.WriteFiles(t, "next", map[string][]byte{"file": []byte("next")}), "--name", "survey", "--move")
+	for round := range byte(4) {
+		s.WriteFiles(t, "survey", map[string][]byte{"file": {round}})
+		time.Sleep(time.Second) // The agent sends the change in the background.
+		s.WriteFiles(t, "other", map[string][]byte{"file": {round}})
+		s.getOutput(0, "protect", "other:")
+		require.Equal(t, []byte{round}, s.RunAsUser(t, originSite, "cat", "other:file", "--source", "durable").Stdout)
+		require.Equal(t, "next", string(s.RunAsUser(t, nextSite, "cat", "survey:file").Stdout))
+	}
 }

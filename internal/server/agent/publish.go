@@ -87,9 +87,9 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 		monitor.interruptRound()
 	}
 	// The recorded mounts say nothing about another root. The registration accepts one only after an unpublication,
-	// which previous may predate.
+	// which previous may predate. It may also predate a move whose reply was lost, and that confirms nothing.
 	previous := a.findCollection(request.Name)
-	confirmsDeletions := request.ConfirmDeletions || previous != nil && string(previous.Root) != root
+	hasOtherRoot := previous != nil && string(previous.Root) != root
 	err = updater.runExclusive(ctx, func(current *epoch) error {
 		// A core before federation version 3 would apply a queued batch to the index of the next incarnation.
 		if _, err := current.session.Flush(ctx); err != nil {
@@ -106,6 +106,7 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 		for i := range reporter.counts.OmissionCounts {
 			reporter.counts.OmissionCounts[i].Store(0)
 		}
+		confirmsDeletions := request.ConfirmDeletions || hasOtherRoot && collection.MoveCount == previous.MoveCount
 		job := scan.Job{ConfirmDeletions: confirmsDeletions, Counts: &reporter.counts, ReportFailure: reporter.addFailure}
 		job.Rehashes = request.Rehash
 		job.ReportUnstable = func(path string) {

@@ -81,3 +81,9 @@ func (f *Filter) IsSubtreeExcluded(directory string) bool {
 	}
 	return false
 }
+
+// CoversEntry reports whether the entry at path or one of its ancestors is excluded.
+func (f *Filter) CoversEntry(path string, isDirectory bool) bool {
+	parent, _ := SplitPath(path)
+	return f.IsExcluded(path, isDirectory) || f.IsSubtreeExcluded(parent)
+}

@@ -45,7 +45,7 @@ func (e *examiner) examineDirectory(path string, stat dataset.Stat, old *statcac
 func (e *examiner) addDirectory(
 	path string, directory *dataset.Directory, stat dataset.Stat, isEmpty bool, old *statcache.Record,
 ) {
-	if !isEmpty || path == "" {
+	if !isEmpty || path == "" || e.hasWithheldDescendant(path) {
 		stat.Type = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
 		if !e.IndexesParents {
 			e.addResult(path, old, nil)

@@ -27,6 +27,20 @@ func (s *scanner) withholdDeletion(path string, old *statcache.Record) bool {
 	return true
 }
 
+// hasWithheldDescendant reports whether withholdDeletion keeps a record beneath the empty directory at path, which the
+// index must then not call empty.
+func (s *scanner) hasWithheldDescendant(path string) bool {
+	if !s.isMovePending || s.ConfirmDeletions {
+		return false
+	}
+	for cached, err := range s.snapshot.ListRecords(dataset.JoinPath(path, "")) {
+		if err != nil || !cached.IsExamined() && !s.Filter.CoversEntry(cached.Path, cached.Type.IsDirectory()) {
+			return true
+		}
+	}
+	return false
+}
+
 // finishMove follows a command's scan of the whole tree that had no failure.
 func finishMove(ctx context.Context, job Job) error {
 	if isPending, err := job.Cache.IsMovePending(); !isPending {
