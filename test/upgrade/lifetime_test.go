@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -141,4 +142,39 @@ func TestCompactionSaltsTheLabelsOfVersion1(t *testing.T) {
 	// That client presents the label without a salt, as the reader of a neighbour would have to.
 	require.Contains(t, readAsGrantee(released, 2), "upgrade fedstore")
 	s.waitUntilClean(t, originSite)
+}
+
+func TestSaltedStripeIsRegeneratedAndCompactedAgain(t *testing.T) {
+	const readerSite = "site02"
+	s := startOwnedSurvey(t, releases[0], "1s", "shared", "neighbour", "released")
+	s.getOutput(0, "grant", "study", "researcher@"+readerSite)
+	s.upgradeStopped(t)
+	s.waitForStatus(t, originSite, status.isHealthy)
+	require.Contains(t, s.getOutput(0, "compact", "survey", "--json"), `"replaced_stripe_count":1`)
+
+	// The remaining group is too little to decode, so only the originals can yield the others.
+	paths, err := filepath.Glob(filepath.Join(s.Directory, "sites", "*", "*", "fragments", "*", "*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		if !strings.Contains(path, readerSite) {
+			require.NoError(t, os.RemoveAll(path))
+		}
+	}
+	simtest.WaitUntil(t, func() error { return s.RunJSON(t.Context(), s.GetAdminProfile(originSite), &struct{}{}, "fsck") })
+	s.waitUntilClean(t, originSite)
+
+	s.getOutput(0, "unprotect", "survey:released")
+	require.NoError(t, os.Remove(filepath.Join(s.root, "released")))
+	s.getOutput(0, "publish", s.root, "--name", "survey")
+	simtest.WaitUntil(t, func() error {
+		if listing := s.getOutput(0, "ls", "survey:", "--versions"); strings.Contains(listing, "released") {
+			return errors.New("the versions are " + listing)
+		}
+		return nil
+	})
+	require.NoError(t, os.RemoveAll(s.root))
+	require.Contains(t, s.getOutput(0, "compact", "survey", "--json"), `"replaced_stripe_count":1`)
+	require.Equal(t, "first neighbour", s.getOutput(0, "cat", "survey:neighbour", "--source", "durable"))
+	require.Equal(t, "first shared", string(s.RunAsUser(t, readerSite, "cat", "study:survey/shared", "--source", "durable").Stdout))
 }
