@@ -117,17 +117,21 @@ func TestAdditionDuringADeletionIsOutdated(t *testing.T) {
 
 // A sweep of version 3 stores what an unprotect does, but no pb.PathRelease.
 func TestPinCancelsASweepOfVersion3ButNoUnprotect(t *testing.T) {
-	for _, begunRelease := range []*pb.PathRelease{nil, {}, {Path: []byte("file")}, {Path: []byte("other")}} {
+	for _, unprotect := range []*pb.PathRelease{nil, {}, {Path: []byte("file")}} {
 		f := newSweepFixture(t)
-		require.False(t, f.publishStage())
-		_, logIndex, err := f.proposeCommand(f.getContext(), newUpdateCopiesCommand(&pb.UpdateCopiesCommand{
-			Action: pb.CopyAction_COPY_ACTION_RELEASE, Files: []*pb.FileVersion{f.file}, RetentionPeriodNs: 1, BegunRelease: begunRelease,
-		}))
-		require.NoError(t, err)
-		require.NoError(t, f.replica.WaitApplied(f.getContext(), raftgroup.Durability, logIndex))
+		f.appliesVersion3.Store(true)
+		if unprotect != nil {
+			_, _, err := f.proposeCommand(f.getContext(), newUpdateCopiesCommand(&pb.UpdateCopiesCommand{
+				Action: pb.CopyAction_COPY_ACTION_RELEASE, Files: []*pb.FileVersion{f.file}, RetentionPeriodNs: 1, BegunRelease: unprotect,
+			}))
+			require.NoError(t, err)
+		}
 		require.True(t, f.runSweep())
+		require.Zero(t, f.getCopy().SweepIndex)
+		f.appliesVersion3.Store(false)
+		require.False(t, f.publishStage())
 		f.runDeletion()
-		if isUnprotected := begunRelease != nil && string(begunRelease.Path) != "other"; isUnprotected {
+		if unprotect != nil {
 			require.Nil(t, f.getCopy())
 		} else {
 			require.NotNil(t, f.getCopy())

@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
@@ -50,11 +51,24 @@ type fixture struct {
 	accessPause sync.Mutex
 	// observeDurability, if set, is called before each entry of the durability group is applied.
 	observeDurability atomic.Pointer[func()]
+	// appliesVersion3 selects the rules of version.V3 for the entries of the durability group.
+	appliesVersion3 atomic.Bool
 }
 
 func (f *fixture) applyDurability(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 	if observe := f.observeDurability.Load(); observe != nil {
 		(*observe)()
+	}
+	if f.appliesVersion3.Load() {
+		command := &pb.DurabilityCommand{}
+		err := proto.Unmarshal(entry.Command, command)
+		if err == nil {
+			entry.Version, command.FormatVersion = version.V3, durability.GetFormatVersion(version.V3)
+			entry.Command, err = proto.Marshal(command)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	return durability.Apply(tx, entry)
 }
