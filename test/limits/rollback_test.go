@@ -91,7 +91,15 @@ func TestLimitFounderOnItsFirstImageNeedsAWitness(t *testing.T) {
 	// The history of the majority replaces that of the founder.
 	require.NoError(t, f.HealPartitions())
 	waitForFiveVoters()
-	require.Equal(t, "b", string(f.waitUntilAvailable(founder, "cat", "study:survey/b").Stdout))
+	simtest.WaitUntil(t, func() error {
+		f.startTargets(founder) // Another site may have reported the voters before that exit.
+		result, err := f.RunCommand(t.Context(), f.GetUserProfile(founder), "cat", "study:survey/b", "--timeout", "10s")
+		if result.ExitCode == exitUnavailable {
+			return err
+		}
+		require.Equal(t, "b", string(result.Stdout), err)
+		return nil
+	})
 	f.requireRefusal(exitDenied, founder, "cat", sharedFile)
 }
 

@@ -57,7 +57,9 @@ func TestRestoreAdoptsFragmentsOnReplacedDisks(t *testing.T) {
 		fragments := f.listPositions()
 		require.NotEmpty(t, fragments)
 
-		f.restoreBackup("site02", backup)
+		f.restoreHistory(restoretest.Request{Site: "site02", BackupPath: backup, IsSourceOnly: true})
+		restoretest.ConfirmSites(t, f.Federation)
+		f.RunAsUser(t, owner, "restore", "confirm", "--without-agent")
 		f.waitUntilHealthy(len(names), fragments)
 		f.waitUntilReadable(names...)
 		f.releaseRestore() // No disk is removed before that.

@@ -237,7 +237,9 @@ func TestCollectionAuditIsCompleteOrFails(t *testing.T) {
 		require.NoError(t, s.WipeDisk(owner, disk.ID))
 		simtest.WaitUntil(t, func() error {
 			segments, _ := filepath.Glob(filepath.Join(path, "core", "audit", "*.audit"))
-			if labels, _ := filepath.Glob(filepath.Join(path, "core", "raft", "log", "*")); len(segments) == 0 || len(labels) == 0 {
+			logFiles, _ := filepath.Glob(filepath.Join(path, "core", "raft", "log", "*"))
+			// The label follows the copy. Wiping the other disk before that would destroy the only complete one.
+			if _, err := os.Stat(filepath.Join(path, "core", "raft", "MIRROR")); err != nil || len(segments) == 0 || len(logFiles) == 0 {
 				return fmt.Errorf("%s has no copy of the audit log and the replica", path)
 			}
 			return nil

@@ -33,7 +33,7 @@ func TestSitesActForAbsentOwners(t *testing.T) {
 		require.Equal(t, []int{expectedCount, 2}, []int{result.ApprovalCount, result.RequiredCount})
 	}
 
-	f.RequireExit(t, exitDenied, reader, "restore", "confirm", "--for", leadSite)
+	f.RequireExit(t, exitDenied, reader, "restore", "confirm", "--for", leadSite, "--keep-sharing")
 	f.RequireExit(t, exitInvalid, f.GetAdminProfile(readerSite), "restore", "confirm", "--for", "")
 	f.RequireExit(t, exitInvalid, f.GetAdminProfile(readerSite), "restore", "confirm", "--for", leadSite)
 	requireApproval(1, readerSite, "study", "--for", leadSite)

@@ -142,5 +142,5 @@ type nameRecord struct {
 
 func (f *federation) runRestoreCommand(site string, arguments ...string) []nameRecord {
 	f.t.Helper()
-	return simtest.DecodeLines[nameRecord](f.t, f.runAs(site, slices.Concat([]string{"restore", "--json"}, arguments)...))
+	return simtest.DecodeLines[nameRecord](f.t, f.runAs(site, slices.Concat([]string{"restore", "--json"}, arguments, []string{"--keep-sharing"})...))
 }
