@@ -12,7 +12,7 @@ import (
 )
 
 // With SourceDurable, content that is already in the output directory proves nothing about its copy. It is read
-// again, unless an interrupted fetch of the same query wrote it from that copy. See journal/durable-fetch-check.md.
+// again, unless an interrupted fetch of the same query wrote it from that copy. See journal/decisions/durable-fetch-check.md.
 
 // discardSink is the sink of a file that is present, and whose durable copy is only verified.
 type discardSink struct{}

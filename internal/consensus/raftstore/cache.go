@@ -27,7 +27,7 @@ const (
 //
 // Readers bypass the cache during a write, so a cached result always equals a read of Pebble.
 //
-// It uses plain maps, because a hit in package cache takes about 100 ns longer (journal/plumbing.md).
+// It uses plain maps, because a hit in package cache takes about 100 ns longer (journal/decisions/plumbing.md).
 type readCache struct {
 	mutex sync.RWMutex
 	// generation is odd during a write.

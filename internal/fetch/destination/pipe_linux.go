@@ -19,7 +19,7 @@ const (
 )
 
 // pipeWriter passes pages to a pipe with vmsplice. With write, the kernel copies into and out of a pipe
-// under one mutex, so the writer and the reader alternate (journal/ordered-reads.md).
+// under one mutex, so the writer and the reader alternate (journal/decisions/ordered-reads.md).
 //
 // The reader may splice the pages elsewhere and hold them for any time. A spliced byte is therefore
 // never overwritten: when the region is full, its pages are replaced.

@@ -65,7 +65,7 @@ type syncItem struct {
 	finish func(error)
 }
 
-// syncer syncs files in batches while the transfer continues. See journal/output-directory.md.
+// syncer syncs files in batches while the transfer continues. See journal/decisions/output-directory.md.
 type syncer struct {
 	top      *openDirectory
 	progress *watchdog.Clock

@@ -2,7 +2,7 @@
 //
 // A caller decides what counts as slow or failed and for how long, because that depends on its
 // protocol. An observation only changes which peer is tried first, never a result. Everything is safe
-// for concurrent use, and zero values are ready to use. journal/peer-health.md compares the callers.
+// for concurrent use, and zero values are ready to use. journal/decisions/peer-health.md compares the callers.
 package peerhealth
 
 import (

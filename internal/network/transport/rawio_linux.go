@@ -16,7 +16,7 @@ var rawWriteCount atomic.Uint64
 // rawConnection reads and writes without telling the Go scheduler of the system calls, which is
 // safe because the socket never blocks. In a mostly idle process an ordinary call wakes the
 // runtime's monitor thread, and that costs more than a small message does. See
-// journal/tuning-transport.md for the gain.
+// journal/decisions/tuning-transport.md for the gain.
 type rawConnection struct {
 	net.Conn
 	raw         syscall.RawConn

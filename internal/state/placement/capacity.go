@@ -9,7 +9,7 @@ import (
 )
 
 // A group needs room on distinct disks of one store, so free bytes on too few disks are no capacity. The state machine
-// uses these functions, so a change needs a federation version. See journal/repair-room.md.
+// uses these functions, so a change needs a federation version. See journal/decisions/repair-room.md.
 
 // maxCountedDiskBytes lets the free bytes of 1,000 disks add up without overflow.
 const maxCountedDiskBytes = 1 << 54

@@ -18,7 +18,7 @@ const (
 
 // CheckRepairRoom follows ReserveStripe. It returns an errcode.Placement error unless all stripes of the region
 // would fit without its two largest sites, with at most one group of each at a site. Repair reaches such a
-// placement by evictions. A region with only one spare site keeps room for one loss. See journal/repair-room.md.
+// placement by evictions. A region with only one spare site keeps room for one loss. See journal/decisions/repair-room.md.
 func CheckRepairRoom(table *Table, stripe *pb.Stripe) error {
 	if table.MayUseRepairRoom {
 		return nil

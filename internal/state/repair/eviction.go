@@ -10,7 +10,7 @@ import (
 )
 
 // An eviction copies a group of a healthy stripe from a full site to one with room, so that the full site
-// can take a lost or leaving group for which every site with room is illegal. See journal/repair-room.md.
+// can take a lost or leaving group for which every site with room is illegal. See journal/decisions/repair-room.md.
 
 // maxEvictionDepth is the number of evictions that may precede one, each making room for the next.
 const maxEvictionDepth = 2

@@ -1,0 +1,121 @@
+# Journal
+
+Why fedstore is built as it is, with the attempts that failed. An entry describes the code of its time;
+[the manual](../README.md) describes the present.
+
+## Bugs
+
+Each file has the trigger, the cause and the fix of one bug, and is named after its symptom.
+
+| Area | Subject |
+|---|---|
+| [audit](bugs/audit) | Reads and changes that the audit log omitted or exposed |
+| [command-order](bugs/command-order) | Delayed or repeated commands that overrode later ones |
+| [copy-lifetime](bugs/copy-lifetime) | Pins, holds, releases, prunes and compaction |
+| [fetch](bugs/fetch) | Output directories, filters and resumption |
+| [links](bugs/links) | Symbolic links in projects, snapshots and regions |
+| [metadata-disks](bugs/metadata-disks) | Mirrored logs, key shares and secrets on disks |
+| [projects-and-snapshots](bugs/projects-and-snapshots) | What a protect saves and checks |
+| [regions](bugs/regions) | Region rules and narrowing |
+| [restore](bugs/restore) | Metadata backups, `core restore` and suspension |
+| [s3-and-console](bugs/s3-and-console) | Object versions, listings and pages |
+| [scanning](bugs/scanning) | Mounts, exclusions, credentials in files, and changing files |
+| [sites-and-identity](bugs/sites-and-identity) | Joins, leaves, credentials, instances and proxies |
+| [stale-replicas](bugs/stale-replicas) | Lagging replicas, old images and partial partitions |
+| [stores-and-repair](bugs/stores-and-repair) | Disks, fragments, room and repair |
+| [upgrades](bugs/upgrades) | Mixed releases |
+
+Cases without a fix are in [one list](open-cases-of-version-4.md).
+
+## Decisions
+
+- [A model test of the whole system](decisions/whole-system-model.md)
+- [A prune keeps the versions that projects pin](decisions/prune-keeps-pinned-versions.md)
+- [A relay between cores](decisions/core-relay.md)
+- [A restore consults the surviving nodes](decisions/restore-witnesses.md)
+- [A restore selects whole groups](decisions/restore-selection.md)
+- [A restore suspends access until it is confirmed](decisions/suspension.md)
+- [A salt in the label of a blob](decisions/label-salt.md)
+- [An audit log that knows what it has lost](decisions/audit-losses.md)
+- [Background CPU time, and the round trips of a small job](decisions/background-cpu.md)
+- [Baseline](decisions/baseline.md)
+- [Checking whole trees](decisions/tree-checks.md)
+- [Compaction](decisions/compaction.md)
+- [Compressing reads from the origin](decisions/origin-compression.md)
+- [Confirming disks](decisions/disk-confirmation.md)
+- [Consensus: decisions and failures](decisions/consensus.md)
+- [Damaged and hung metadata disks](decisions/metadata-disks.md)
+- [Decoding a lost group: gather or chain](decisions/repair-decoding.md)
+- [Disk identity and health](decisions/disk-identity.md)
+- [Does the consensus simulation catch broken rules?](decisions/consensus-mutations.md)
+- [Evidence of key shares, and more than one key](decisions/key-evidence.md)
+- [Expelling a site, and protecting a site's secrets](decisions/expulsion-and-site-secrets.md)
+- [Federation version and divergence detection](decisions/federation-version.md)
+- [Federations of versions 1 and 2 stop to upgrade](decisions/stopped-upgrades.md)
+- [Four optimizations, each measured alone](decisions/tuning-runtime.md)
+- [Full disks, few descriptors and refused modes](decisions/output-directory-limits.md)
+- [Grants, audits of a path, and what people type](decisions/grants-and-audit.md)
+- [Identity and membership](decisions/identity-and-membership.md)
+- [In which tree saving and regions resolve a link](decisions/links-in-saving.md)
+- [Independent check of repair and membership](decisions/acceptance-repair.md)
+- [Instance epochs](decisions/instance-epochs.md)
+- [Keeping repair within the links' budgets](decisions/repair-budget.md)
+- [Keys: capsule cost, wrong partials and resharing](decisions/keys.md)
+- [Layouts of small stripes](decisions/small-layouts.md)
+- [Limits for each kind of caller](decisions/caller-limits.md)
+- [Link targets are metadata, with one resolver](decisions/link-targets.md)
+- [Many small objects through S3](decisions/small-objects.md)
+- [Mirroring a project's directories](decisions/project-mirroring.md)
+- [One S3 key sees one version](decisions/s3-one-version-per-key.md)
+- [One backoff, one periodic loop, one bounded cache](decisions/plumbing.md)
+- [One package for mirrored logs](decisions/mirrored-logs.md)
+- [One record of peer health](decisions/peer-health.md)
+- [Ordered reads: `cat`, `WriteRange` and S3 GET](decisions/ordered-reads.md)
+- [Parity inside each fragment file](decisions/fragment-trailer.md)
+- [Placement](decisions/placement.md)
+- [Provider accounts and user names](decisions/provider-accounts.md)
+- [Reading blobs](decisions/blob-reads.md)
+- [Reconciliation by headers, disk errors and the scrub](decisions/reconciliation.md)
+- [References to blobs](decisions/blob-references.md)
+- [Regeneration by ranges](decisions/regeneration-by-ranges.md)
+- [Region rules](decisions/region-rules.md)
+- [Renames, and a ctime that changes alone](decisions/renames-and-ctime.md)
+- [Repeated and late commands](decisions/command-order.md)
+- [Repeating an interrupted `init` or `site join`](decisions/interrupted-setup.md)
+- [Replication under load: CPU time, joins and thin links](decisions/consensus-load.md)
+- [Restoring a backup without losing fragments](decisions/restore.md)
+- [Review of design and layout](decisions/review.md)
+- [Revoking credentials](decisions/credential-revocation.md)
+- [Room to repair at legal sites](decisions/repair-room.md)
+- [S3 and the console on the gateway](decisions/s3-and-console.md)
+- [Scanning in bounded memory, with a disposable cache](decisions/agent-scan.md)
+- [Scenarios for late commands and departures](decisions/campaign-scenarios.md)
+- [Scheduling repairs](decisions/repair-scheduling.md)
+- [Self-verifying blocks, and a relay that does not terminate TLS](decisions/block-proofs-and-relay.md)
+- [Snapshots over loose copies](decisions/snapshots.md)
+- [Staged project items, and lookups that never wait for a shard](decisions/projects-and-lookups.md)
+- [Tags, withdrawals and holds](decisions/tags-and-holds.md)
+- [Testing a release against its predecessor's state and log](decisions/format-tests.md)
+- [Tests of upgrades and divergence](decisions/upgrade-tests.md)
+- [The CPU time of `protect`](decisions/protect-cpu.md)
+- [The CPU time of lookups, and a restart at 50 million entries](decisions/index-cpu.md)
+- [The campaign without an operator](decisions/campaign-without-operator.md)
+- [The code and the fragment files](decisions/erasure-code-and-fragments.md)
+- [The cost of small incompressible files](decisions/small-files.md)
+- [The fetch pipeline](decisions/fetch-pipeline.md)
+- [The output directory](decisions/output-directory.md)
+- [The promise check](decisions/promise-check.md)
+- [The protect pipeline, and what it costs](decisions/protect-pipeline.md)
+- [Transport](decisions/transport.md)
+- [Trying the guides as a new user](decisions/guide-trial.md)
+- [Violations found in identity and transport](decisions/violations-platform.md)
+- [Violations found in the consensus layer](decisions/violations-consensus.md)
+- [Violations found in the durable tier's control plane](decisions/violations-durability.md)
+- [What a scan may trust](decisions/scan-trust.md)
+- [What counts as reachable](decisions/reachability.md)
+- [What separate machines showed](decisions/separate-machines.md)
+- [Which tuning of the transport users can notice](decisions/tuning-transport.md)
+- [Writing blobs](decisions/blob-writer.md)
+- [Wrong clocks and several old disks](decisions/clocks-and-old-disks.md)
+- [`fetch --source durable` reads the copies of files that are present](decisions/durable-fetch-check.md)
+- [fsck compares the stores with the manifests](decisions/fsck.md)

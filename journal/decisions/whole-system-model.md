@@ -1,0 +1,79 @@
+# A model test of the whole system
+
+**Problem.** Only 2 of 610 recorded bugs were found by the campaign or a simulation. Neither runs `core restore`, links
+or `transfer`, and real processes spend most of a fault test waiting for timeouts.
+
+**Result.** [The test](../../docs/model-test.md) finds **2 of 10** undone fixes, before and after its improvement. The target was 7.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How do nodes get the in-memory network? | `host.Host`, passed from `cli.RunOnHost`. Each process has its own, so a fault knows both ends of a connection | A global dialer, as in the first experiment |
+| How do tests move to virtual time? | `sim.Backend` beneath the existing `Federation` | A second simulator |
+| Several federations at once? | One child process each | Bubbles in one process, not tried: the shared zstd coders hold channels of the first bubble, and a core can call `os.Exit` |
+| What does a failed command leave? | Each fact may have its value in any permitted order, and the next step starts from what was observed | Sets of whole states, which partial effects multiply |
+| What does rapid generate? | A plan of actions, faults and seeds, valid in every state | `t.Repeat`, whose draws would depend on a state that scheduling changes |
+
+Virtual time is not free: seven sites cost about 0.15 s of CPU per virtual second of a run, and a plan of 60 steps takes 35 to
+145 s. The profile is flat; TLS handshakes are 15% of it, and reading state files 10%.
+
+`test/model` stays. It kills real processes, has concurrent readers, and checks modes and files of several blocks.
+
+## Undone fixes
+
+The model was finished before the draw. This gives the 250 candidates, in the order of the draw:
+
+```python
+import random, re, subprocess
+files = subprocess.getoutput("git ls-tree --name-only 6960906:journal").split()
+area = (r"(^|_)(restore|undone|uncommitted|recovered)|(?<!broken_)(?<!slow_)(?<!cut_)(?<!leader_)(?<!learner_)links?(_(?!cut)|\.)|chain|directory_target"
+        r"|release(?!d_agent)|unprotect|prune|undo_|(^|_)holds?[_.]|_held|_pin|claims|timed_out|retried_|delayed_|fence(?!d)|supersedes|overrides")
+candidates = sorted(name[:-3] for name in files if "_" in name and re.search(area, name))
+random.Random(43).shuffle(candidates)
+```
+
+The budget was seeds 1 to 24, of 60 steps each. To save CPU time, one binary had all bugs, each behind a switch. The first
+ran alone and the others together; for the improved model, 1 and 4 ran together. Each listed seed passes without a bug.
+
+| Draw | Bug | First model | Improved model | It needs |
+|--:|---|---|---|---|
+| 1 | `restore_revives_revoked_credentials` | **Seed 1** | **Seed 3** and others | |
+| 2 | `stalled_pin_overrides_later_protect` | Missed | Missed | Three overlapping commands, and `--snapshot 0`; the model has neither |
+| 3 | `interrupted_project_protect_overrides_unprotect` | Missed | Missed | A project with an unsaved duplicate, and a stall at that one proposal |
+| 4 | `recovered_stripe_is_never_repaired` | **Seed 5**: `site leave` never ends | **Seed 7**: `disk replace` never ends | |
+| 5 | `restored_uncommitted_removal_hides_committed_one` | No equivalent: a restore no longer merges removals | | |
+| 6 | `link_to_ancestor_empties_snapshot` | Missed | Missed | Two regions, and a restricted link to the root |
+| 7 | `link_target_on_missing_mount_is_skipped` | Missed | Missed | A mount, which the model lacks |
+| 8 | `project_narrowing_skips_target_of_replaced_link` | Missed | Missed | A saved link that became a file, in a narrowed project without other links |
+| 9 | `absent_link_keeps_protect_from_cancelling_release` | Missed | Missed | A released, restricted link beside an unrestricted file, and no originals |
+| 10 | `two_reverted_voters_undo_revocation` | Missed | Missed | Two voters on old images, which the model lacks. The pattern took it for a bug of `--undo`; it still counts |
+| 11 | `link_target_protect_splits_unprotect` | Missed | Missed | A check across facts: each copy alone has a value that one order permits |
+
+The first model also raised a false alarm in seed 15, at step 48. That seed and seed 5 ended early, so the other bugs had
+slightly less than the budget.
+
+## What the improvement gained
+
+It added a second region, links to the root, links that become files, absent originals, late proposals, and plans that favour a
+random quarter of the actions. I expected those inputs to find bugs 3, 6, 8 and 9. They found none: each needs four or five
+independent choices to coincide, and 1,440 steps are too few. I did not run the bugs' own tests against the switches, so a
+switch may also be weaker than its bug was.
+
+A coarser experiment was more useful. With `commandorder` switched off altogether, only 3 of 12 seeds failed. The histories
+showed that the "late request" was often the frame that closes the connection. Counting the writes of one instant as one
+request, omitting the last, and letting more clients retry raised that to 5 of 12.
+
+The next step is to enumerate instead of drawing: each pair of opposite commands at each of their messages, from a few
+prepared states with links, duplicates and regions.
+
+## Found in the product
+
+- Repair found no target although one was legal. Seed 28 left `site leave` waiting in 4 of 9 runs. After a restore, a pending
+  narrowing excluded the only free partner. The planner listed only that partner, since it prefers any to the owner's site, and the
+  scheduler then dropped it. The planner now gets the exclusion (`TestRepairUsesTheOwnersSiteIfARestoredRuleExcludesEveryFreePartner`).
+  For a site that such a rule excludes, `status` still gives a wrong reason.
+- Shared network calls in the fetch, the agent, the store and the core waited on `sync.Once`, which stops virtual time.
+- A node that never served, such as that of `core restore`, leaked the workers of its gRPC servers.
+- A restore can repeat a restriction that has since ended. The second restore of one backup disables a user who was enabled in
+  between, and a restore unpublishes a collection that was published again and transferred. Both fail safe, and the model allows them.
