@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime"
 )
 
 // Where modes cannot be set, as on exFAT or in another user's directory, an entry is still written if the mode that
@@ -31,6 +32,23 @@ func wrapAttributeError(modeErr, timeErr error) error {
 
 func isRefusal(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported)
+}
+
+// verifyMode returns chmodErr, or a refusal if the file system has ignored the change of open to mode, as SMB and FAT
+// mounts can. Windows has no such modes.
+func verifyMode(chmodErr error, open *os.File, mode fs.FileMode) error {
+	if chmodErr != nil || runtime.GOOS == "windows" {
+		return chmodErr
+	}
+	info, err := open.Stat()
+	if err == nil && info.Mode().Perm() != mode.Perm() {
+		return fmt.Errorf("the file system ignored chmod %04o: %w", mode.Perm(), errors.ErrUnsupported)
+	}
+	return err
+}
+
+func setFileMode(open *os.File, mode fs.FileMode) error {
+	return verifyMode(open.Chmod(mode), open, mode)
 }
 
 // isPrivate reports whether other users cannot enter the output directory, which no fetch makes more accessible.
@@ -68,7 +86,7 @@ func (f *File) restrictPartial(partial *os.File) error {
 	if info, err := partial.Stat(); err != nil || info.Mode()&forbiddenBits == 0 {
 		return err
 	}
-	return f.tree.acceptRefusal(partial.Chmod(0o600), f.path, partial, forbiddenBits)
+	return f.tree.acceptRefusal(setFileMode(partial, 0o600), f.path, partial, forbiddenBits)
 }
 
 // finishAttributes is finishPartial with the tolerance of acceptRefusal.

@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -11,15 +12,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// refuseAttributes makes fchmod and utimensat fail with EPERM in the test's goroutine. Its thread ends with it.
-func refuseAttributes(t *testing.T) {
+// refuseAttributes makes fchmod and utimensat do nothing, and return result, in the test's goroutine. Its thread ends
+// with it.
+func refuseAttributes(t *testing.T, result unix.Errno) {
 	runtime.LockOSThread()
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_FCHMOD, Jt: 2},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_UTIMENSAT, Jt: 1},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
-		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(result)},
 	}
 	program := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	require.NoError(t, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
@@ -29,6 +31,11 @@ func refuseAttributes(t *testing.T) {
 }
 
 func TestRefusedModesFailOnlyEntriesThatTheyWouldExpose(t *testing.T) {
+	t.Run("with an error", func(t *testing.T) { testRefusedModes(t, unix.EPERM, unix.EPERM) })
+	t.Run("silently", func(t *testing.T) { testRefusedModes(t, 0, errors.ErrUnsupported) })
+}
+
+func testRefusedModes(t *testing.T, result unix.Errno, expectedError error) {
 	directory := t.TempDir()
 	for _, name := range []string{"", "public", "secret"} {
 		require.NoError(t, os.MkdirAll(filepath.Join(directory, name), 0o700))
@@ -43,7 +50,7 @@ func TestRefusedModesFailOnlyEntriesThatTheyWouldExpose(t *testing.T) {
 		require.NoError(t, os.Chmod(partialPath, 0o777))
 	}
 	t.Run("refused", func(t *testing.T) {
-		refuseAttributes(t)
+		refuseAttributes(t, result)
 		tree, warningCount := openTree(t, directory, Options{}), 0
 		tree.treeOptions.ReportWarning = func([]byte, error) { warningCount++ }
 		for _, entry := range []testEntry{newDirectoryEntry("public", 0o755), newFileEntry("public/f", "1"), public} {
@@ -51,7 +58,7 @@ func TestRefusedModesFailOnlyEntriesThatTheyWouldExpose(t *testing.T) {
 			require.NoError(t, err)
 		}
 		_, err := private.writeEntry(t, tree)
-		require.ErrorIs(t, err, unix.EPERM)
+		require.ErrorIs(t, err, expectedError)
 		require.ErrorContains(t, err, "mode 0777 would let more users read it")
 		_, err = tree.writeEntries(t, newDirectoryEntry("secret", 0o750), newFileEntry("secret/f", "2"))
 		require.ErrorContains(t, err, `"secret" to mode 0750: mode 0777 would let more users read it`)

@@ -61,16 +61,16 @@ func (f *File) linkUnnamed(parent *openDirectory, file *os.File) error {
 }
 
 // correctMode restores the bits of mode that the creation of a file in d has cleared.
-func (d *openDirectory) correctMode(descriptor int, mode uint32) error {
+func (d *openDirectory) correctMode(open *os.File, mode uint32) error {
 	if mode&^d.keptModeBits.Load() == 0 {
 		return nil
 	}
 	var status unix.Stat_t
-	if err := unix.Fstat(descriptor, &status); err == nil && status.Mode&0o777 == mode {
+	if err := unix.Fstat(int(open.Fd()), &status); err == nil && status.Mode&0o777 == mode {
 		d.keptModeBits.Or(mode)
 		return nil
 	}
-	return os.NewSyscallError("chmod", unix.Fchmod(descriptor, mode))
+	return setFileMode(open, fs.FileMode(mode))
 }
 
 func toTimespecs(modificationTime time.Time) []unix.Timespec {
@@ -89,13 +89,13 @@ func setDescriptorTime(descriptor int, modificationTime time.Time) error {
 // setAttributes sets the mtime and mode of open.
 func (f *File) setAttributes(open *os.File, _ *openDirectory, _ string) error {
 	timeErr := setDescriptorTime(int(open.Fd()), f.getModificationTime())
-	return wrapAttributeError(open.Chmod(f.getMode()), timeErr)
+	return wrapAttributeError(setFileMode(open, f.getMode()), timeErr)
 }
 
 // finishPartial reports delayed write errors and sets the attributes. It keeps the lock.
 func (f *File) finishPartial(parent *openDirectory) error {
 	if descriptor := int(f.partial.Fd()); f.partialName == "" {
-		err := wrapAttributeError(parent.correctMode(descriptor, uint32(f.getMode())),
+		err := wrapAttributeError(parent.correctMode(f.partial, uint32(f.getMode())),
 			setDescriptorTime(descriptor, f.getModificationTime()))
 		// A FUSE server that sets attributes by path finds none. The next attempt uses a named partial file.
 		if errors.Is(err, unix.ENOENT) {
@@ -114,7 +114,7 @@ func (f *File) finishPartial(parent *openDirectory) error {
 	return f.setAttributes(f.partial, parent, f.partialName)
 }
 
-func (d *openDirectory) setMode(mode fs.FileMode) error { return d.handle.Chmod(mode) }
+func (d *openDirectory) setMode(mode fs.FileMode) error { return setFileMode(d.handle, mode) }
 
 func (d *openDirectory) setTime(modificationTime time.Time) error {
 	return setDescriptorTime(int(d.handle.Fd()), modificationTime)

@@ -15,9 +15,9 @@ func (*File) createUnnamed(*openDirectory) (*os.File, error) { return nil, error
 func (*File) linkUnnamed(*openDirectory, *os.File) error     { return errors.ErrUnsupported }
 
 // setAttributes sets the mtime and mode of the entry name of parent.
-func (f *File) setAttributes(_ *os.File, parent *openDirectory, name string) error {
+func (f *File) setAttributes(open *os.File, parent *openDirectory, name string) error {
 	timeErr := parent.root.Chtimes(name, time.Time{}, f.getModificationTime())
-	return wrapAttributeError(parent.root.Chmod(name, f.getMode()), timeErr)
+	return wrapAttributeError(verifyMode(parent.root.Chmod(name, f.getMode()), open, f.getMode()), timeErr)
 }
 
 // finishPartial syncs first, because a delayed write would change the mtime.
@@ -28,7 +28,9 @@ func (f *File) finishPartial(parent *openDirectory) error {
 	return f.setAttributes(f.partial, parent, f.partialName)
 }
 
-func (d *openDirectory) setMode(mode fs.FileMode) error { return d.root.Chmod(".", mode) }
+func (d *openDirectory) setMode(mode fs.FileMode) error {
+	return verifyMode(d.root.Chmod(".", mode), d.handle, mode)
+}
 
 func (d *openDirectory) setTime(modificationTime time.Time) error {
 	return d.root.Chtimes(".", time.Time{}, modificationTime)
