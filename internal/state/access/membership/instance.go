@@ -45,7 +45,9 @@ func IsFenced(record *pb.NodeRecord, role principal.Role, claim *pb.ClaimEpochRe
 		hasEarlierKey := role.IsSiteNode() && len(record.PublicKey) > 0 && !bytes.Equal(record.PublicKey, claimant.PublicKey)
 		return hasEarlierKey && (claim.IsFenced || 0 < claim.PreviousEpoch && claim.PreviousEpoch < record.Epoch)
 	case claim.IsFenced:
-		return true
+		// One history gives an epoch to one instance. So a claimant that holds the holder's epoch took it in a
+		// discarded history, and was not superseded.
+		return claim.IsWaiting || claim.PreviousEpoch != record.Epoch
 	case role.IsSiteNode() && claim.PreviousEpoch == 0 && !bytes.Equal(holder.PublicKey, claimant.PublicKey):
 		return false // The site's administrator has installed the node again.
 	default:
@@ -93,7 +95,7 @@ func (t *transaction) selectInstance(request *pb.SelectInstanceRequest) (*pb.Nod
 		return nil, errcode.New(errcode.NotFound, "no instance of %s holds an epoch", node)
 	}
 	record.SelectedCopyId = request.CopyId
-	if record.Holder != nil && request.CopyId == principal.GetCopyID(record.Holder) {
+	if t.entry.Version < version.V4 && record.Holder != nil && request.CopyId == principal.GetCopyID(record.Holder) {
 		record.SelectedCopyId = ""
 	}
 	return record, kv.SetMessage(t, getNodeKey(node), record)

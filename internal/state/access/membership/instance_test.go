@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -47,6 +48,12 @@ func TestOneOfTwoConcurrentClaimsTakesTheEpoch(t *testing.T) {
 	require.Equal(t, "first", m.getNodeRecord(store).SelectedCopyId)
 	require.Equal(t, errcode.OK, claimEpoch("first", 8, 1))
 	require.Empty(t, m.getNodeRecord(store).SelectedCopyId, "a selection applies once")
+
+	m.entry.Version = version.V4
+	holderCopyID := principal.GetCopyID(m.getNodeRecord(store).Holder)
+	selection.GetSelectInstance().CopyId, selection.DeclaredVersion = holderCopyID, version.V4
+	require.Equal(t, errcode.OK, m.runCommand(store.Site, selection))
+	require.Equal(t, holderCopyID, m.getNodeRecord(store).SelectedCopyId, "a refused copy can have the holder's ID")
 }
 
 func TestIsFenced(t *testing.T) {
@@ -66,7 +73,13 @@ func TestIsFenced(t *testing.T) {
 		"new installation":  {principal.RoleStore, &pb.ClaimEpochRequest{Instance: enrolled}, false},
 		"second agent":      {principal.RoleAgent, &pb.ClaimEpochRequest{Instance: enrolled}, true},
 		"refused identical clone": {
-			principal.RoleStore, &pb.ClaimEpochRequest{Instance: holder, PreviousEpoch: 5, IsFenced: true}, true,
+			principal.RoleStore, &pb.ClaimEpochRequest{Instance: holder, PreviousEpoch: 5, IsFenced: true, IsWaiting: true}, true,
+		},
+		"superseded holder": {
+			principal.RoleStore, &pb.ClaimEpochRequest{Instance: clone, PreviousEpoch: 4, IsFenced: true}, true,
+		},
+		"holder of the same epoch in a discarded history": {
+			principal.RoleStore, &pb.ClaimEpochRequest{Instance: holder, PreviousEpoch: 5, IsFenced: true}, false,
 		},
 		"holder after a restore": {
 			principal.RoleStore, &pb.ClaimEpochRequest{Instance: clone, PreviousEpoch: 6, IsFenced: true}, false,
