@@ -1,6 +1,8 @@
 package chaos
 
 import (
+	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
@@ -9,24 +11,31 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
 )
 
-// The fragment file format of docs/fragments.md, parsed here independently of the store.
+// The fragment file format of docs/format.md, parsed here independently of the store.
 const (
-	fragmentMagic        = "FEDSFRAG"
-	fragmentPrefixSize   = 80
-	groupOffset          = 14
-	indexOffset          = 15
-	stripeOffset         = 16
-	generationOffset     = 24
-	payloadSizeOffset    = 32
-	hashOffset           = 40
-	headerSizeOffset     = 72
-	prefixChecksumOffset = 76
+	fragmentMagic           = "FEDSFRAG"
+	fragmentPrefixSize      = 80
+	formatOffset            = 8
+	dataGroupCountOffset    = 12
+	dataFragmentCountOffset = 13
+	groupOffset             = 14
+	indexOffset             = 15
+	stripeOffset            = 16
+	generationOffset        = 24
+	payloadSizeOffset       = 32
+	hashOffset              = 40
+	headerSizeOffset        = 72
+	prefixChecksumOffset    = 76
+	formatWithTrailer       = 2
+	sectorSize              = 4096
+	sectorsPerParitySector  = 256
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -38,6 +47,9 @@ type fragmentFile struct {
 	payloadSize uint64
 	path        string
 	headerSize  int
+	// dataCellCount is the number of payload cells in a row.
+	dataCellCount int
+	hasTrailer    bool
 }
 
 // isComplete reports whether the last cell has been written, until which the hash is zero.
@@ -110,16 +122,28 @@ func readFragmentHeader(path string) (fragmentFile, bool) {
 			Generation: binary.LittleEndian.Uint64(prefix[generationOffset:]), Hash: hex.EncodeToString(prefix[hashOffset:headerSizeOffset]),
 		},
 		stripeID: binary.LittleEndian.Uint64(prefix[stripeOffset:]), path: path,
-		payloadSize: binary.LittleEndian.Uint64(prefix[payloadSizeOffset:]),
-		headerSize:  int(binary.LittleEndian.Uint32(prefix[headerSizeOffset:])),
+		payloadSize:   binary.LittleEndian.Uint64(prefix[payloadSizeOffset:]),
+		headerSize:    int(binary.LittleEndian.Uint32(prefix[headerSizeOffset:])),
+		dataCellCount: int(prefix[dataGroupCountOffset]) * int(prefix[dataFragmentCountOffset]),
+		hasTrailer:    binary.LittleEndian.Uint32(prefix[formatOffset:]) == formatWithTrailer,
 	}, true
 }
 
-// computeCellHash returns the hash of the bytes after the header, or "" if they cannot be read.
+// computeCellHash returns the hash of the cells, or "" if the file cannot be read, or has a wrong size or trailer.
 func (f fragmentFile) computeCellHash() string {
 	data := readAvailableFile(f.path)
-	if len(data) < f.headerSize {
+	bodySize := f.headerSize + (int(f.payloadSize)+f.dataCellCount-1)/f.dataCellCount
+	if f.hasTrailer && !hasIntactTrailer(data, bodySize) || !f.hasTrailer && len(data) != bodySize {
 		return ""
 	}
-	return computeHash(data[f.headerSize:])
+	return computeHash(data[f.headerSize:bodySize])
+}
+
+func hasIntactTrailer(data []byte, bodySize int) bool {
+	bodySectorCount := (bodySize + sectorSize - 1) / sectorSize
+	parity := make([]byte, max(1, bodySectorCount/sectorsPerParitySector)*sectorSize)
+	for chunk := range slices.Chunk(data, len(parity)) {
+		subtle.XORBytes(parity, parity, chunk)
+	}
+	return len(data) == bodySectorCount*sectorSize+len(parity) && bytes.Count(parity, []byte{0}) == len(parity)
 }
