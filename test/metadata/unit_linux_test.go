@@ -17,7 +17,7 @@ import (
 
 const panicVariable = "FEDSTORE_TEST_PANIC"
 
-// The child process of TestUnitsRestartAfterAPanicOnly ends here.
+// The child process of TestUnitsRestartUnlessMisconfigured ends here.
 func init() {
 	if os.Getenv(panicVariable) != "" {
 		panic("planted")
@@ -49,7 +49,7 @@ func runUnderUnit(t *testing.T, settings map[string][]string, environment []stri
 	return !slices.Contains(settings["RestartPreventExitStatus"], exitCode), string(output)
 }
 
-func TestUnitsRestartAfterAPanicOnly(t *testing.T) {
+func TestUnitsRestartUnlessMisconfigured(t *testing.T) {
 	t.Parallel()
 	testBinary, err := os.Executable()
 	require.NoError(t, err)
@@ -67,5 +67,9 @@ func TestUnitsRestartAfterAPanicOnly(t *testing.T) {
 		isRestarted, output = runUnderUnit(t, settings, nil, simtest.GetExecutable(), "serve", role, "--config", configPath)
 		require.Contains(t, output, "unknown_key")
 		require.False(t, isRestarted, name)
+
+		isRestarted, output = runUnderUnit(t, settings, nil, simtest.GetExecutable(), "serve", role, "--config", configPath+".unmounted")
+		require.Contains(t, output, "read configuration")
+		require.True(t, isRestarted, name)
 	}
 }

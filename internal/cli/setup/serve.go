@@ -3,6 +3,7 @@ package setup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"time"
 
@@ -41,7 +42,10 @@ func newServeCommand(environment *command.Environment) *cobra.Command {
 				return errcode.New(errcode.Invalid, "role %q is not one of %q", role, config.NodeRoles)
 			}
 			configuration, err := environment.LoadNode(configPath)
-			if err != nil {
+			if errors.As(err, new(*fs.PathError)) {
+				// Its file system may be mounted later, and a service manager does not restart after errcode.Invalid.
+				return errcode.New(errcode.Other, "%w", err)
+			} else if err != nil {
 				return err
 			}
 			if configuration.Role != role {

@@ -135,6 +135,10 @@ func (m *monitor) runLoops(ctx context.Context, firstScanDelay time.Duration) {
 }
 
 func (m *monitor) handleEvent(event dataset.Event) {
+	if event.ReachedLimit != "" {
+		m.agent.runtime.Logger.Warn("only scheduled scans find changes in some directories", "collection", m.name, "limit", event.ReachedLimit)
+		return
+	}
 	if event.IsRemoval || event.Path == "" && event.IsSubtree { // Lost events may have been removals.
 		m.queue.NoteRemoval()
 	}

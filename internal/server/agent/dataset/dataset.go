@@ -79,6 +79,8 @@ type Event struct {
 	// notifications were lost.
 	IsSubtree bool
 	IsRemoval bool
+	// ReachedLimit, if set, names the limit past which directories are not watched. The event is then no change.
+	ReachedLimit string
 }
 
 // Fd implements pagecache.File.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,10 +34,8 @@ var hasOpenat2 = sync.OnceValue(func() bool {
 // values, so that they reveal no absolute path.
 type Directory struct {
 	descriptor int
-	// hasForeignFiles is set once O_NOATIME has been refused, which happens for other users' files.
-	hasForeignFiles atomic.Bool
-	traitsOnce      sync.Once
-	traits          fileSystemTraits
+	traitsOnce sync.Once
+	traits     fileSystemTraits
 }
 
 func openAbsolute(path string) (*Directory, error) {
@@ -69,23 +66,28 @@ func (d *Directory) OpenDirectory(path string) (*Directory, error) {
 func (d *Directory) OpenFile(path string) (File, error) {
 	// An open that meets another process's lease fails, and makes the kernel break the lease.
 	for deadline := time.Now().Add(leaseBreakTimeout); ; time.Sleep(leasePollInterval) {
-		file, err := d.openWithoutBlocking(path)
+		descriptor, err := d.openForReading(path, 0)
 		if err != unix.EWOULDBLOCK || time.Now().After(deadline) { //nolint:errorlint // A bare Errno.
-			return file, err
+			return File(descriptor), err
 		}
 	}
 }
 
-func (d *Directory) openWithoutBlocking(path string) (File, error) {
-	const flags = unix.O_RDONLY | unix.O_NONBLOCK | unix.O_NOCTTY
-	if !d.hasForeignFiles.Load() {
-		if descriptor, err := openBeneath(d.descriptor, path, flags|unix.O_NOATIME); err != unix.EPERM { //nolint:errorlint // A bare Errno.
-			return File(descriptor), err
-		}
-		d.hasForeignFiles.Store(true)
+// openForReading opens path without blocking. Its reads do block, since those of a file on tape would otherwise fail.
+// They keep the access time, which the kernel permits only for the caller's own files.
+func (d *Directory) openForReading(path string, flags int) (int, error) {
+	descriptor, err := openBeneath(d.descriptor, path, flags|unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOCTTY)
+	if err != nil {
+		return -1, err
 	}
-	descriptor, err := openBeneath(d.descriptor, path, flags)
-	return File(descriptor), err
+	if _, err = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_NOATIME); err == unix.EPERM { //nolint:errorlint // A bare Errno.
+		_, err = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, 0)
+	}
+	if err != nil {
+		_ = unix.Close(descriptor)
+		return -1, err
+	}
+	return descriptor, nil
 }
 
 // ReadLink returns the target of the symbolic link name of d. If name is of another type, the
@@ -121,7 +123,7 @@ func (d *Directory) IsMountPoint() (bool, error) {
 // ListEntries passes the entries of d to visit in unordered chunks, which visit may keep. It stops
 // at the first error, or when visit returns false.
 func (d *Directory) ListEntries(visit func([]Entry) bool) error {
-	descriptor, err := openBeneath(d.descriptor, ".", unix.O_RDONLY|unix.O_DIRECTORY)
+	descriptor, err := d.openForReading(".", unix.O_DIRECTORY)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,8 @@ type fileSystemTraits struct {
 	// isLocal is set if this kernel sees every open file, so that a lease tells whether there is a writer.
 	isLocal   bool
 	isOverlay bool
+	// syncsOnSeek is set if SEEK_DATA in a dirty file waits for the whole file system to be written.
+	syncsOnSeek bool
 }
 
 func getFileSystemTraits(descriptor int) fileSystemTraits {
@@ -32,8 +34,10 @@ func getFileSystemTraits(descriptor int) fileSystemTraits {
 
 func getTypeTraits(magic uint32) fileSystemTraits {
 	switch magic {
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfsMagic:
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC:
 		return fileSystemTraits{ctimeSupport: CtimeReliable, hasPersistentInodes: true, isLocal: true}
+	case zfsMagic:
+		return fileSystemTraits{ctimeSupport: CtimeReliable, hasPersistentInodes: true, isLocal: true, syncsOnSeek: true}
 	case unix.OVERLAYFS_SUPER_MAGIC:
 		return fileSystemTraits{ctimeSupport: CtimeReliable, hasPersistentInodes: true, isLocal: true, isOverlay: true}
 	case unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic, beegfsMagic:
@@ -75,7 +79,7 @@ func (d *Directory) WaitForWrites(f File, ctimeNanos int64) (isTrusted bool) {
 		// A mapping holds the upper file of an overlay, and so does not prevent the lease.
 		return !traits.isOverlay || unix.Fdatasync(int(f)) == nil
 	}
-	if traits.isLocal {
+	if traits.isLocal && !traits.syncsOnSeek {
 		// On ext4 and tmpfs, SEEK_DATA waits for the inode lock of a buffered write, and a read does not.
 		_, _ = unix.Seek(int(f), 0, unix.SEEK_DATA)
 	}

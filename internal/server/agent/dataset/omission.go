@@ -23,6 +23,7 @@ const (
 	// These leave out the whole entry.
 	OmitsCredential
 	OmitsSnapshotDirectory
+	OmitsLostAndFound
 
 	// OmissionCount is the number of reasons.
 	OmissionCount = iota
@@ -54,6 +55,7 @@ var OmissionKinds = [OmissionCount]OmissionKind{
 		Message: "skipped because it holds a fedstore credential, key or metadata backup"},
 	{Name: "snapshot_directory", OmitsContent: true,
 		Message: "skipped because it holds file system snapshots; one of them can be published"},
+	{Name: "lost_and_found", OmitsContent: true, Message: "skipped because only the file system's administrator may read it"},
 }
 
 // ListIndexes iterates over the bit positions of o.

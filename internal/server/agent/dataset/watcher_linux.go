@@ -27,6 +27,8 @@ const (
 // limit. It takes open directories, so it follows no link and tracks a directory that is renamed.
 type Watcher struct {
 	visit func(Event)
+	// hasReportedLimit is guarded by notifier.mutex.
+	hasReportedLimit bool
 	// paths holds the directories by watch descriptor, and is nil after Close. notifier.mutex guards it.
 	paths map[int32]string
 }
@@ -94,6 +96,8 @@ func (w *Watcher) AddDirectory(directory *Directory, path string) {
 	watch := int32(descriptor)
 	_, isKnown := w.paths[watch]
 	switch {
+	case err == unix.ENOSPC: //nolint:errorlint // A bare Errno.
+		w.reportLimit("fs.inotify.max_user_watches")
 	case err != nil:
 	case isKnown:
 		w.paths[watch] = path
@@ -101,6 +105,14 @@ func (w *Watcher) AddDirectory(directory *Directory, path string) {
 		w.paths[watch], notifier.watchers[watch] = path, append(notifier.watchers[watch], w)
 	default:
 		removeUnusedWatch(watch)
+		w.reportLimit(strconv.Itoa(maxWatchCount) + " directories of a collection")
+	}
+}
+
+func (w *Watcher) reportLimit(limit string) {
+	if !w.hasReportedLimit {
+		w.hasReportedLimit = true
+		w.visit(Event{ReachedLimit: limit})
 	}
 }
 

@@ -11,6 +11,8 @@ package scan
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"maps"
 	"runtime"
 	"slices"
@@ -411,6 +413,9 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 	switch {
 	case readErr != nil && path == "":
 		return errcode.New(errcode.Other, "list the published directory: %w", readErr)
+	case old == nil && errors.Is(readErr, fs.ErrPermission) && strings.HasSuffix("/"+path, "/lost+found"):
+		s.Counts.SkippedCount.Add(1)
+		s.countOmissions(path, dataset.OmitsLostAndFound)
 	case readErr != nil && !dataset.IsAbsent(readErr):
 		s.reportDirectory(path, wrapReadError("list directory", readErr))
 	case readErr == nil:

@@ -266,13 +266,36 @@ func TestEmptyDirectoryDeletesNothingAfterLossOfTheCache(t *testing.T) {
 	require.Equal(t, []string{"mount"}, f.failures)
 }
 
+// rerunWithoutRoot reports whether the caller is root, whom permissions do not restrict. It has then run the test as
+// another user.
+func rerunWithoutRoot(t *testing.T) bool {
+	const nobody = 65534
+	if os.Geteuid() != 0 {
+		return false
+	}
+	command := exec.Command("/proc/self/exe", "-test.run=^"+t.Name()+"$")
+	command.Dir, command.Env, command.SysProcAttr = "/", []string{}, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return true
+}
+
+func TestClosedLostAndFoundFailsOnlyIfItWasIndexed(t *testing.T) {
+	if rerunWithoutRoot(t) {
+		return
+	}
+	f := newFixture(t, "old/lost+found/a")
+	expected := f.listExpectedEntries()
+	require.NoError(t, os.Mkdir(f.getPath("lost+found"), 0))
+	require.NoError(t, os.Chmod(f.getPath("old/lost+found"), 0))
+	t.Cleanup(func() { _ = os.Chmod(f.getPath("old/lost+found"), 0o700) })
+	require.NoError(t, f.runScan(Job{}))
+	require.Equal(t, expected, f.index)
+	require.Equal(t, []string{"old/lost+found"}, f.failures)
+}
+
 func TestReadErrorDeletesNothing(t *testing.T) {
-	if os.Geteuid() == 0 {
-		const nobody = 65534 // Permissions do not restrict root.
-		command := exec.Command("/proc/self/exe", "-test.run=^"+t.Name()+"$")
-		command.Dir, command.Env, command.SysProcAttr = "/", []string{}, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s", output)
+	if rerunWithoutRoot(t) {
 		return
 	}
 	f := newFixture(t, "closed/a", "closed/b", "unlistable/a", "unreadable")
