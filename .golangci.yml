@@ -100,6 +100,37 @@ linters:
             - github.com/fedstore/fedstore/internal/server/core
           deny:
             - {pkg: github.com/fedstore/fedstore/internal/server, desc: one role never imports another}
+        durability-local:
+          list-mode: lax
+          files: ["**/durabilityservice/local/**", "**/durabilityservice/backups/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/core/durabilityservice, desc: not a lower package of durabilityservice}
+        durability-health:
+          list-mode: lax
+          files: ["**/durabilityservice/callers/**", "**/durabilityservice/health/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/core/durabilityservice/local
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/core/durabilityservice, desc: not a lower package of durabilityservice}
+        durability-manifests:
+          list-mode: lax
+          files: ["**/durabilityservice/manifests/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/core/durabilityservice/local
+            - github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/core/durabilityservice, desc: not a lower package of durabilityservice}
+        durability-handlers:
+          list-mode: lax
+          files: ["**/durabilityservice/writer/**", "**/durabilityservice/snapshots/**", "**/durabilityservice/retention/**", "**/durabilityservice/repair/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/core/durabilityservice/local
+            - github.com/fedstore/fedstore/internal/server/core/durabilityservice/backups
+            - github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers
+            - github.com/fedstore/fedstore/internal/server/core/durabilityservice/health
+            - github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/core/durabilityservice, desc: not a lower package of durabilityservice}
         gateway:
           list-mode: lax
           files: ["**/internal/server/gateway/**", "!$test"]

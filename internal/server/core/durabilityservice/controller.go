@@ -8,6 +8,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -15,10 +17,6 @@ import (
 
 const (
 	controlInterval = time.Second
-	// passTimeout bounds the proposals of one pass; the next pass repeats what is left.
-	passTimeout = 10 * time.Second
-	// storeTimeout is five heartbeats.
-	storeTimeout = 10 * time.Second
 	// sessionTimeout is six renewals.
 	sessionTimeout = time.Minute
 	// maxObservationGap is the longest pause of this core, or lag of its replica, after which it
@@ -69,7 +67,7 @@ func (c *controller) runLoop(ctx context.Context) {
 }
 
 func (c *controller) runPass(ctx context.Context, now time.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	ctx, cancel := context.WithTimeout(ctx, local.PassTimeout)
 	defer cancel()
 	if now.Sub(c.lastPass) > maxObservationGap || c.replica.GetStaleness(raftgroup.Durability) > maxObservationGap {
 		c.observingSince, c.renewals = now, nil
@@ -78,8 +76,8 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 	if index := membership.GetLastExpulsionIndex(c.trust.GetDirectory()); index != c.expulsionIndex {
 		c.expulsionIndex, c.expulsionSeenAt = index, now
 	}
-	c.chargeConsensusTraffic(now)
-	state, err := c.openSnapshot()
+	c.repair.ChargeConsensusTraffic(now)
+	state, err := c.replica.OpenSnapshot()
 	if err != nil {
 		return err
 	}
@@ -89,9 +87,9 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 		return err
 	}
 	c.observeDirectory(c.trust.GetDirectory(), header.DirectoryVersion, now)
-	err = errors.Join(c.markSilentStores(ctx, state.table, now), c.repairRate.addSample(state, now))
+	err = errors.Join(c.markSilentStores(ctx, state.Table, now), c.repair.AddRateSample(state, now))
 	if c.replica.GetActiveVersion() < version.Minimum {
-		return errors.Join(err, c.syncSites(ctx))
+		return errors.Join(err, c.replica.SyncSites(ctx))
 	}
 	if !c.replica.IsLeader(raftgroup.Durability) {
 		c.renewals = nil
@@ -99,17 +97,17 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 		// A leader without a link to the access leader never sees the directory change.
 		isCurrent := c.replica.GetStaleness(raftgroup.Durability) <= maxObservationGap
 		if isCurrent && now.Sub(c.directorySeenAt) > leaderSyncTimeout {
-			err = errors.Join(err, c.syncSites(ctx), c.completeOverdueDepartures(ctx, state, now))
+			err = errors.Join(err, c.replica.SyncSites(ctx), c.completeOverdueDepartures(ctx, state, now))
 		}
 		return err
 	}
-	return errors.Join(err, c.syncSites(ctx), c.expireSessions(ctx, now), c.removeEmptyDisks(ctx, state),
+	return errors.Join(err, c.replica.SyncSites(ctx), c.expireSessions(ctx, now), c.removeEmptyDisks(ctx, state),
 		c.completeLeaves(ctx, state), c.completeExpulsions(ctx, state), c.chargeTrailers(ctx, header))
 }
 
 // completeOverdueDepartures stands in for a leader whose replica of some group is stale behind a broken link. The
 // log rejects the second of two departures that were checked against one directory.
-func (c *controller) completeOverdueDepartures(ctx context.Context, state snapshot, now time.Time) error {
+func (c *controller) completeOverdueDepartures(ctx context.Context, state local.Snapshot, now time.Time) error {
 	if now.Sub(c.lastDepartureCheck) < leaderSyncTimeout {
 		return nil
 	}
@@ -142,43 +140,29 @@ func getAwaitedVersion(directory *pb.Directory) uint64 {
 	return directory.GetVersion()
 }
 
-// syncSites copies the local directory into the durability group if it is newer, and waits for the
-// local replica to apply it.
-func (s *service) syncSites(ctx context.Context) error {
-	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
-	if err != nil {
-		return err
-	}
-	header, err := durability.GetHeader(s.replica.GetReader(raftgroup.Durability))
-	if err != nil || header.DirectoryVersion >= directory.Version {
-		return err
-	}
-	return s.proposeAndApply(ctx, durability.NewSyncSitesCommand(directory))
-}
-
 // markSilentStores marks the stores of this core's site down when their heartbeats stop. The
 // directory covers the case that the core is down too.
 func (c *controller) markSilentStores(ctx context.Context, table *durability.SiteTable, now time.Time) error {
-	if now.Sub(c.observingSince) < storeTimeout {
+	if now.Sub(c.observingSince) < health.StoreTimeout {
 		return nil
 	}
 	for _, store := range table.GetSite(c.site).GetStores() {
 		// A leader of version 1 would wait for the grace period if a lost store were marked down.
-		if store.Down || placement.IsStoreLost(store) || c.isStoreReporting(ctx, table, store, now) {
+		if store.Down || placement.IsStoreLost(store) || c.health.IsStoreReporting(ctx, table, store, now) {
 			continue
 		}
-		c.logger.Warn("store stopped reporting", "store", store.Name, "timeout", storeTimeout)
+		c.logger.Warn("store stopped reporting", "store", store.Name, "timeout", health.StoreTimeout)
 		// A store that reports to a core of an earlier release marks itself up again; this limits the flapping.
-		c.remoteHeartbeats.recordHeartbeat(store.Id, time.Now())
-		if err := c.updateStore(ctx, c.site, &pb.StorageStore{Name: store.Name, Down: true}); err != nil {
+		c.health.RestartStoreTimeout(store.Id)
+		if err := c.replica.UpdateStore(ctx, c.site, &pb.StorageStore{Name: store.Name, Down: true}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *controller) removeEmptyDisks(ctx context.Context, state snapshot) error {
-	for _, site := range state.table.Sites {
+func (c *controller) removeEmptyDisks(ctx context.Context, state local.Snapshot) error {
+	for _, site := range state.Table.Sites {
 		for _, store := range site.Stores {
 			for _, disk := range store.Disks {
 				if !disk.Evacuating {
@@ -217,7 +201,7 @@ func (c *controller) expireSessions(ctx context.Context, now time.Time) error {
 			continue
 		}
 		c.logger.Info("protect session expired", "session_id", sessionID, "timeout", sessionTimeout)
-		_, _, err := c.proposeCommand(ctx, &pb.DurabilityCommand{
+		_, _, err := c.replica.ProposeCommand(ctx, &pb.DurabilityCommand{
 			SessionId: sessionID, Command: &pb.DurabilityCommand_EndSession{EndSession: &pb.EndSessionCommand{ExpiredRenewalIndex: last.logIndex}},
 		})
 		if err != nil {

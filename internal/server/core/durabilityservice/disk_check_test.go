@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
@@ -40,17 +41,17 @@ func (*diskCheckPeer) GetVoterTime(context.Context, *pb.Empty) (*pb.ClockReading
 func TestSaveWaitsUntilAChangeOfItsDisksIsLogged(t *testing.T) {
 	f, peer := newFixture(t), &diskCheckPeer{}
 	reports := map[string]*pb.ReportStoreRequest{}
-	for site := range f.storeKeys {
-		store := f.federation.NewServer(principal.Principal{Site: site, Role: principal.RoleStore, Name: "store"})
+	for site := range f.StoreKeys {
+		store := f.Federation.NewServer(principal.Principal{Site: site, Role: principal.RoleStore, Name: "store"})
 		pb.RegisterDiskChecksServer(store, peer)
 		store.Start()
-		reports[site] = f.newReport(site)
+		reports[site] = f.NewReport(site)
 		reports[site].Address = store.Target.Address
 		f.sendReport(site, reports[site])
 	}
-	for site := range f.storeKeys {
+	for site := range f.StoreKeys {
 		if site != f.site {
-			core := f.federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"})
+			core := f.Federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"})
 			pb.RegisterClockServer(core, peer)
 			core.Start()
 		}
@@ -60,7 +61,7 @@ func TestSaveWaitsUntilAChangeOfItsDisksIsLogged(t *testing.T) {
 		result, err := f.replica.Propose(t.Context(), consensus.Proposal{Group: raftgroup.Durability, Command: command})
 		return result.Value, errors.Join(err, f.replica.WaitApplied(t.Context(), raftgroup.Durability, result.Index))
 	})
-	file := &pb.FileVersion{CollectionId: f.collectionID, Path: []byte("a"), Hash: make([]byte, content.HashSize), Size: 7}
+	file := &pb.FileVersion{CollectionId: f.CollectionID, Path: []byte("a"), Hash: make([]byte, content.HashSize), Size: 7}
 	item := durabilitytest.NewBlobItem(file, 1000)
 	stripe, err := driver.ReserveRecords(1, pb.SessionPurpose_SESSION_PURPOSE_PROJECT, "valley", item)
 	require.NoError(t, err)
@@ -77,20 +78,20 @@ func TestSaveWaitsUntilAChangeOfItsDisksIsLogged(t *testing.T) {
 				edit(attachmentIDs)
 			}
 		}))
-		return f.waitForHolders(ctx, func(visit func(kv.Reader, *pb.DurableCopy) error) error { return visit(reader, durableCopy) })
+		return f.health.WaitForHolders(ctx, func(visit func(kv.Reader, *pb.DurableCopy) error) error { return visit(reader, durableCopy) })
 	}
-	require.NoError(t, waitAfterEdit(f.getContext(), func(map[uint64]uint64) {}))
+	require.NoError(t, waitAfterEdit(f.GetContext(), func(map[uint64]uint64) {}))
 
 	failDisk := func(attachmentIDs map[uint64]uint64) { delete(attachmentIDs, diskID) }
 	remountDisk := func(attachmentIDs map[uint64]uint64) { attachmentIDs[diskID]++ }
 	for _, edit := range []func(map[uint64]uint64){failDisk, remountDisk} {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*pingInterval)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*health.PingInterval)
 		err := waitAfterEdit(ctx, edit)
 		cancel()
 		require.Equal(t, errcode.Unavailable, errcode.Get(err))
 	}
 
 	reports[group.Site].Disks[diskID-1].Failed = true
-	require.NoError(t, f.updateStore(t.Context(), group.Site, newStoreUpdate("store", nil, reports[group.Site])))
-	require.NoError(t, waitAfterEdit(f.getContext(), failDisk))
+	require.NoError(t, f.replica.UpdateStore(t.Context(), group.Site, newStoreUpdate("store", nil, reports[group.Site])))
+	require.NoError(t, waitAfterEdit(f.GetContext(), failDisk))
 }

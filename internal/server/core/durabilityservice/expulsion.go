@@ -9,17 +9,19 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
 // failureDetectionDelay exceeds the time in which a silent site or store is recorded as such.
-const failureDetectionDelay = storeTimeout + maxObservationGap
+const failureDetectionDelay = health.StoreTimeout + maxObservationGap
 
 // completeExpulsions expels each site whose expulsion is approved, as soon as no stripe, majority or key
 // depends on it. Until then the site drains, and a warning says what it waits for.
-func (c *controller) completeExpulsions(ctx context.Context, state snapshot) error {
+func (c *controller) completeExpulsions(ctx context.Context, state local.Snapshot) error {
 	var warnings []*pb.Warning
 	defer func() { c.expulsionWarnings.Store(&warnings) }()
 	for _, site := range c.trust.GetDirectory().GetSites() {
@@ -40,17 +42,8 @@ func (c *controller) completeExpulsions(ctx context.Context, state snapshot) err
 	return nil
 }
 
-func (s *service) listLeaderWarnings() (warnings []*pb.Warning) {
-	for _, stored := range []*[]*pb.Warning{s.expulsionWarnings.Load(), s.repairWarnings.Load()} {
-		if stored != nil {
-			warnings = append(warnings, *stored...)
-		}
-	}
-	return warnings
-}
-
 // findExpulsionBlocker describes what depends on site, or returns "".
-func (c *controller) findExpulsionBlocker(state snapshot, site *pb.Site) (string, error) {
+func (c *controller) findExpulsionBlocker(state local.Snapshot, site *pb.Site) (string, error) {
 	header, err := durability.GetHeader(state)
 	if err != nil || header.DirectoryVersion < membership.GetTopologyVersion(c.trust.GetDirectory()) {
 		return "the durability group lacks the latest directory", err
@@ -74,7 +67,7 @@ func (c *controller) findExpulsionBlocker(state snapshot, site *pb.Site) (string
 	if blocker != nil {
 		return fmt.Sprint(blocker), nil
 	}
-	for _, group := range c.getGroupStatuses() {
+	for _, group := range c.replica.GetGroupStatuses() {
 		remaining := slices.DeleteFunc(slices.Clone(group.Voters), func(voter string) bool {
 			return voter == site.Name || !c.isVoterHeard(voter)
 		})
@@ -82,10 +75,10 @@ func (c *controller) findExpulsionBlocker(state snapshot, site *pb.Site) (string
 			return fmt.Sprintf("the voters %q are changing, or have no majority without it", group.Voters), nil
 		}
 	}
-	if state.table.GetSite(site.Name).GetUsedBytes() > 0 && time.Since(c.expulsionSeenAt) < failureDetectionDelay {
+	if state.Table.GetSite(site.Name).GetUsedBytes() > 0 && time.Since(c.expulsionSeenAt) < failureDetectionDelay {
 		return "a site or store that failed just before the approval may not be known as failed yet", nil
 	}
-	stripeID, err := durability.FindDependentStripe(state, state.table, c.trust.GetDirectory(), site.Name)
+	stripeID, err := durability.FindDependentStripe(state, state.Table, c.trust.GetDirectory(), site.Name)
 	if stripeID != 0 {
 		return fmt.Sprintf("stripe %d is unreadable without it until repair has finished, "+
 			"or the sites, stores and disks that will not return are declared lost or removed", stripeID), err
@@ -97,4 +90,11 @@ func (c *controller) findExpulsionBlocker(state snapshot, site *pb.Site) (string
 func (c *controller) isVoterHeard(voter string) bool {
 	lastHeard := c.replica.GetPeers()[voter].LastHeard
 	return voter == c.site || lastHeard.After(c.expulsionSeenAt) && time.Since(lastHeard) < maxObservationGap
+}
+
+func (s *service) listExpulsionWarnings() []*pb.Warning {
+	if warnings := s.expulsionWarnings.Load(); warnings != nil {
+		return *warnings
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
@@ -17,11 +18,11 @@ import (
 
 // completeLeaves retires a leaving site that holds no fragment, vote or key share. The table
 // shows it as draining or lost, so no later entry places a group there.
-func (c *controller) completeLeaves(ctx context.Context, state snapshot) error {
+func (c *controller) completeLeaves(ctx context.Context, state local.Snapshot) error {
 	directory := c.trust.GetDirectory()
 	for _, site := range directory.GetSites() {
 		// checkLeave is last because it calls other cores. `status` gives its error to the site's administrator.
-		if site.Leaving && !membership.HasLeft(site) && isDrained(state.table.GetSite(site.Name)) &&
+		if site.Leaving && !membership.HasLeft(site) && isDrained(state.Table.GetSite(site.Name)) &&
 			c.checkKeyHolders(directory, site.Name) == nil && c.checkLeave(ctx, state, site.Name) == nil {
 			return c.completeLeave(ctx, state, site.Name) // state is outdated for any other site.
 		}
@@ -36,7 +37,7 @@ func isDrained(site *pb.StorageSite) bool {
 
 // completeLeave has no effect if the directory has changed since state. It waits for the local replica, so that
 // the next pass sees the site as lost.
-func (c *controller) completeLeave(ctx context.Context, state snapshot, site string) error {
+func (c *controller) completeLeave(ctx context.Context, state local.Snapshot, site string) error {
 	header, err := durability.GetHeader(state)
 	if err != nil {
 		return err
@@ -54,7 +55,7 @@ func (c *controller) completeLeave(ctx context.Context, state snapshot, site str
 }
 
 // checkLeave returns an error while the disks of leavingSite, which is drained, must be kept.
-func (s *service) checkLeave(ctx context.Context, state snapshot, leavingSite string) error {
+func (s *service) checkLeave(ctx context.Context, state local.Snapshot, leavingSite string) error {
 	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
 	if err != nil {
 		return err
@@ -66,18 +67,17 @@ func (s *service) checkLeave(ctx context.Context, state snapshot, leavingSite st
 	}
 	// No narrowing waits for an expelled site, which must not be able to delay its expulsion.
 	if membership.FindSite(directory, leavingSite).GetExpulsionIndex() == 0 {
-		if err := checkDeletionsConfirmed(state, state.table.GetSite(leavingSite)); err != nil {
+		if err := checkDeletionsConfirmed(state, state.Table.GetSite(leavingSite)); err != nil {
 			return err
 		}
 	}
-	emptyDuration := s.prober.getEmptyDuration(leavingSite)
-	err = checkStoresWereRead(state.table, s.collectProbeResults(ctx, state.table), emptyDuration)
+	err = s.health.CheckMovedGroupsWereRead(ctx, state.Table, leavingSite)
 	if hasCheckedDeparture(s.trust.GetDirectory(), leavingSite) {
 		// This core may have no link to a group's leader or to a key holder.
 		return cmp.Or(err, s.checkKeyHolders(directory, leavingSite))
 	}
 	err = cmp.Or(err, s.checkKeyHolders(directory, leavingSite),
-		checkRemainingVoters(directory, s.getGroupStatuses(), leavingSite), s.checkVoteHandedOver(leavingSite))
+		checkRemainingVoters(directory, s.replica.GetGroupStatuses(), leavingSite), s.checkVoteHandedOver(leavingSite))
 	for _, key := range keys {
 		if err == nil && !evidence.PermitsErasure(key, directory) {
 			err = errcode.New(errcode.Unavailable, "only %q of the holders of federation key %d prove their shares",
@@ -107,7 +107,7 @@ func (s *service) checkKeyHolders(directory *pb.Directory, site string) error {
 
 // checkVoteHandedOver fails while site may be a voter of any group. A restarted voter could wait for its answer.
 func (s *service) checkVoteHandedOver(site string) error {
-	for _, group := range s.getGroupStatuses() {
+	for _, group := range s.replica.GetGroupStatuses() {
 		if group.IsChanging || slices.Contains(group.Voters, site) {
 			return errcode.New(errcode.Unavailable, "%s is handing over its vote", site)
 		}
@@ -133,8 +133,8 @@ func checkRemainingVoters(directory *pb.Directory, groups []consensus.GroupStatu
 }
 
 // getLeaveBlocker returns pb.FederationStatus.LeaveBlocker for an administrator of siteName.
-func (s *service) getLeaveBlocker(ctx context.Context, state snapshot, siteName string) string {
-	if !isDrained(state.table.GetSite(siteName)) && s.trust.GetSite(siteName).GetState() != pb.SiteState_SITE_STATE_LOST {
+func (s *service) getLeaveBlocker(ctx context.Context, state local.Snapshot, siteName string) string {
+	if !isDrained(state.Table.GetSite(siteName)) && s.trust.GetSite(siteName).GetState() != pb.SiteState_SITE_STATE_LOST {
 		return ""
 	}
 	if err := s.checkLeave(ctx, state, siteName); err != nil {
@@ -150,7 +150,7 @@ var errQueuedDeletions = errcode.New(errcode.Unavailable, "the site's stores are
 
 // checkDeletionsConfirmed fails while a running store of site has a queued deletion. Nothing could confirm it after
 // the departure, and narrowings would wait for it.
-func checkDeletionsConfirmed(state snapshot, site *pb.StorageSite) error {
+func checkDeletionsConfirmed(state local.Snapshot, site *pb.StorageSite) error {
 	for _, store := range site.GetStores() {
 		if !placement.IsStoreOnline(site, store) {
 			continue

@@ -17,15 +17,15 @@ func TestLeaveWaitsForQueuedDeletions(t *testing.T) {
 		require.NoError(t, err)
 		return result.Value, f.replica.WaitApplied(t.Context(), raftgroup.Durability, result.Index)
 	})
-	stripe, err := driver.ReserveStripe(1, f.collectionID, 100)
+	stripe, err := driver.ReserveStripe(1, f.CollectionID, 100)
 	require.NoError(t, err)
 	require.NoError(t, driver.EndSession(1))
 	site := stripe.Groups[0].Site
 	checkLeave := func() error {
-		state, err := f.openCurrentSnapshot(f.getContext())
+		state, err := f.replica.OpenCurrentSnapshot(f.GetContext())
 		require.NoError(t, err)
 		defer state.Close()
-		return f.checkLeave(f.getContext(), state, site)
+		return f.checkLeave(f.GetContext(), state, site)
 	}
 	require.ErrorIs(t, checkLeave(), errQueuedDeletions)
 	_, err = driver.ConfirmDeletions(site)

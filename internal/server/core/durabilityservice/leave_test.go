@@ -11,16 +11,18 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
 	"github.com/fedstore/fedstore/internal/format/threshold/thresholdtest"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/servicetest"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 func TestExpulsionWaitsForTheVoterChange(t *testing.T) {
 	f := newFixture(t)
-	f.keyEpoch = &pb.KeyEpoch{} // A small federation has no key.
-	_, err := f.replica.Propose(t.Context(), consensus.Proposal{Command: []byte(setKeyEpochCommand)})
+	f.KeyEpoch = &pb.KeyEpoch{} // A small federation has no key.
+	_, err := f.replica.Propose(t.Context(), consensus.Proposal{Command: []byte(servicetest.SetKeyEpochCommand)})
 	require.NoError(t, err)
-	state, err := f.openCurrentSnapshot(f.getContext())
+	state, err := f.replica.OpenCurrentSnapshot(f.GetContext())
 	require.NoError(t, err)
 	defer state.Close()
 	blocker, err := (&controller{service: f.service}).findExpulsionBlocker(state, &pb.Site{Name: "site01"})
@@ -31,10 +33,10 @@ func TestExpulsionWaitsForTheVoterChange(t *testing.T) {
 // The fixture lists site01 as a voter and lacks proofs of key shares, as does a core behind a broken link.
 func TestOnlyACheckedDepartureOverridesLocalVotersAndProofs(t *testing.T) {
 	f := newFixture(t)
-	f.keyEpoch = thresholdtest.Generate(t, 2, "site02", "site03", "site04", "site05", "site06").Epoch
-	_, err := f.replica.Propose(t.Context(), consensus.Proposal{Command: []byte(setKeyEpochCommand)})
+	f.KeyEpoch = thresholdtest.Generate(t, 2, "site02", "site03", "site04", "site05", "site06").Epoch
+	_, err := f.replica.Propose(t.Context(), consensus.Proposal{Command: []byte(servicetest.SetKeyEpochCommand)})
 	require.NoError(t, err)
-	state, err := f.openCurrentSnapshot(f.getContext())
+	state, err := f.replica.OpenCurrentSnapshot(f.GetContext())
 	require.NoError(t, err)
 	defer state.Close()
 	for name, scenario := range map[string]struct {
@@ -52,7 +54,7 @@ func TestOnlyACheckedDepartureOverridesLocalVotersAndProofs(t *testing.T) {
 		site.Leaving, site.Retired, site.IsLeavePending = true, scenario.isRetired, scenario.isLeavePending
 		site.ExpulsionIndex = scenario.expulsionIndex
 		f.trust.Update(directory)
-		require.Equal(t, scenario.isBlocked, f.checkLeave(f.getContext(), state, site.Name) != nil, name)
+		require.Equal(t, scenario.isBlocked, f.checkLeave(f.GetContext(), state, site.Name) != nil, name)
 	}
 }
 
@@ -67,22 +69,22 @@ func TestLeaveWaitsForFiveOtherVoters(t *testing.T) {
 	require.Error(t, checkRemainingVoters(directory, sixVoters, "site01"))
 
 	f := newFixture(t) // Its only voter is site01.
-	f.keyEpoch = thresholdtest.Generate(t, 2, sites[:5]...).Epoch
-	_, err := f.replica.Propose(t.Context(), consensus.Proposal{Command: []byte(setKeyEpochCommand)})
+	f.KeyEpoch = thresholdtest.Generate(t, 2, sites[:5]...).Epoch
+	_, err := f.replica.Propose(t.Context(), consensus.Proposal{Command: []byte(servicetest.SetKeyEpochCommand)})
 	require.NoError(t, err)
-	state, err := f.openCurrentSnapshot(f.getContext())
+	state, err := f.replica.OpenCurrentSnapshot(f.GetContext())
 	require.NoError(t, err)
 	defer state.Close()
-	require.ErrorContains(t, f.checkLeave(f.getContext(), state, "site06"), "needs 5 voters")
+	require.ErrorContains(t, f.checkLeave(f.GetContext(), state, "site06"), "needs 5 voters")
 }
 
 func TestLeaveOfALostSiteWaitsForItsKeyShare(t *testing.T) {
 	f := newFixture(t)
-	state, err := f.openCurrentSnapshot(f.getContext())
+	state, err := f.replica.OpenCurrentSnapshot(f.GetContext())
 	require.NoError(t, err)
 	defer state.Close()
-	f.federation.UpdateSite("site06", func(site *pb.Site) { site.State = pb.SiteState_SITE_STATE_LOST })
-	require.Contains(t, f.getLeaveBlocker(f.getContext(), state, "site06"), "handing over its key share")
+	f.Federation.UpdateSite("site06", func(site *pb.Site) { site.State = pb.SiteState_SITE_STATE_LOST })
+	require.Contains(t, f.getLeaveBlocker(f.GetContext(), state, "site06"), "handing over its key share")
 }
 
 func TestLeaveWaitsForTheReleaseOfARestore(t *testing.T) {
@@ -94,7 +96,7 @@ func TestLeaveWaitsForTheReleaseOfARestore(t *testing.T) {
 	result, err := restored.Propose(t.Context(), consensus.Proposal{Command: []byte("restore")})
 	require.NoError(t, err)
 	require.NoError(t, restored.WaitApplied(t.Context(), 0, result.Index))
-	state := snapshot{View: restored.OpenView(0), table: placement.NewTable(nil)}
+	state := local.Snapshot{View: restored.OpenView(0), Table: placement.NewTable(nil)}
 	defer state.Close()
-	require.ErrorContains(t, f.checkLeave(f.getContext(), state, "site06"), "stripe approve-release 1000")
+	require.ErrorContains(t, f.checkLeave(f.GetContext(), state, "site06"), "stripe approve-release 1000")
 }

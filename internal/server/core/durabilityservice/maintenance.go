@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -30,10 +31,10 @@ func (s *service) GetStorageSites(ctx context.Context, _ *pb.Empty) (*pb.Storage
 	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
 		return nil, err
 	}
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.replica.CatchUp(ctx); err != nil {
 		return nil, err
 	}
-	table, err := s.loadSiteTable()
+	table, err := s.replica.LoadSiteTable()
 	if err != nil {
 		return nil, err
 	}
@@ -58,11 +59,11 @@ func (s *service) ChangeDisk(ctx context.Context, request *pb.ChangeDiskCommand)
 // confirmErasure confirms the queued deletions of a removed disk.
 func (s *service) confirmErasure(ctx context.Context, siteName string, diskID uint64) error {
 	for {
-		state, err := s.openCurrentSnapshot(ctx)
+		state, err := s.replica.OpenCurrentSnapshot(ctx)
 		if err != nil {
 			return err
 		}
-		command, err := durability.PlanErasureConfirmation(state, state.table.GetSite(siteName), diskID)
+		command, err := durability.PlanErasureConfirmation(state, state.Table.GetSite(siteName), diskID)
 		state.Close()
 		if err != nil {
 			return err
@@ -71,14 +72,14 @@ func (s *service) confirmErasure(ctx context.Context, siteName string, diskID ui
 			s.logger.Info("an administrator has attested the erasure of a disk", "site", siteName, "disk_id", diskID)
 			return nil
 		}
-		if err := s.proposeAndApply(ctx, command); err != nil {
+		if err := s.replica.ProposeAndApply(ctx, command); err != nil {
 			return err
 		}
 	}
 }
 
 func (s *service) changeDisk(ctx context.Context, command *pb.ChangeDiskCommand) error {
-	_, _, err := s.proposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{ChangeDisk: command}})
+	_, _, err := s.replica.ProposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{ChangeDisk: command}})
 	return err
 }
 
@@ -91,21 +92,21 @@ func (s *service) DeclareStoreLost(ctx context.Context, request *pb.DeclareStore
 	}
 	start := time.Now()
 	for range timing.Repeat(ctx, controlInterval, timing.Immediately) {
-		state, err := s.openCurrentSnapshot(ctx)
+		state, err := s.replica.OpenCurrentSnapshot(ctx)
 		if err != nil {
 			return nil, err
 		}
 		state.Close()
 		// A store that other sites cannot read is down too, but its next report would undo the declaration.
-		switch store := state.table.GetStore(caller.Site, request.Name); {
+		switch store := state.Table.GetStore(caller.Site, request.Name); {
 		case store == nil:
 			return nil, errcode.New(errcode.NotFound, "site %s has no store %.80q; 'fedstore disk list' shows the names",
 				caller.Site, request.Name)
 		case placement.IsStoreLost(store):
 			return &pb.Empty{}, nil
-		case store.Down && !s.isStoreReporting(ctx, state.table, store, time.Now()):
-			return &pb.Empty{}, s.updateStore(ctx, caller.Site, &pb.StorageStore{Name: store.Name, PublicKey: store.PublicKey})
-		case time.Since(start) > 3*storeTimeout:
+		case store.Down && !s.health.IsStoreReporting(ctx, state.Table, store, time.Now()):
+			return &pb.Empty{}, s.replica.UpdateStore(ctx, caller.Site, &pb.StorageStore{Name: store.Name, PublicKey: store.PublicKey})
+		case time.Since(start) > 3*health.StoreTimeout:
 			return nil, errcode.New(errcode.Conflict,
 				"store %s@%s is not down; only one that has stopped reporting can be declared lost",
 				store.Name, caller.Site)
@@ -119,7 +120,7 @@ func (s *service) CheckManifests(_ *pb.Empty, stream grpc.ServerStreamingServer[
 	if _, err := transport.RequirePeer(stream.Context(), principal.RoleAdmin); err != nil {
 		return err
 	}
-	state, err := s.openCurrentSnapshot(stream.Context())
+	state, err := s.replica.OpenCurrentSnapshot(stream.Context())
 	if err != nil {
 		return err
 	}
@@ -154,7 +155,7 @@ func (s *service) CheckManifests(_ *pb.Empty, stream grpc.ServerStreamingServer[
 	if err := checker.Run(); err != nil {
 		return err
 	}
-	err = s.waitUntilReady(stream.Context(), func() error { return s.checkStoredKeys(state) })
+	err = s.health.WaitUntilReady(stream.Context(), func() error { return s.checkStoredKeys(state) })
 	if err != nil {
 		checker.ReportViolation(err.Error())
 	}

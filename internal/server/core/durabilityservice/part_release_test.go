@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,38 +11,18 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
-	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
-// activateSupportedVersion returns a driver of the durability group once that has version.Supported.
-func (f *fixture) activateSupportedVersion() *durabilitytest.Driver {
-	directory, err := membership.GetDirectory(f.replica.GetReader(raftgroup.Access))
-	require.NoError(f.t, err)
-	activation := &pb.ActivateVersionCommand{ExpectedDirectoryVersion: directory.Version}
-	require.NoError(f.t, f.replica.EndRollback())
-	require.NoError(f.t, f.replica.Activate(f.getContext(),
-		&pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{ActivateVersion: activation}}))
-	require.Eventually(f.t, func() bool { return f.replica.GetVersion(raftgroup.Durability) == version.Supported },
-		time.Minute, time.Millisecond)
-	return durabilitytest.NewDriver(f.replica.GetReader(raftgroup.Durability), func(command []byte) ([]byte, error) {
-		result, err := f.replica.Propose(f.t.Context(), consensus.Proposal{Group: raftgroup.Durability, Command: command})
-		require.NoError(f.t, err)
-		return result.Value, f.replica.WaitApplied(f.t.Context(), raftgroup.Durability, result.Index)
-	})
-}
-
 func TestUnprotectDropsThePartsOfAnInterruptedUpload(t *testing.T) {
 	f := newFixture(t)
-	driver := f.activateSupportedVersion()
+	driver := f.ActivateSupportedVersion()
 	part := &pb.PackItem{
 		File: &pb.FileVersion{
-			CollectionId: f.collectionID, Path: []byte("raw/large"), Hash: make([]byte, content.HashSize), Size: 1 << 31,
+			CollectionId: f.CollectionID, Path: []byte("raw/large"), Hash: make([]byte, content.HashSize), Size: 1 << 31,
 		},
 		Extent: &pb.Extent{BlockCount: blob.PageBlockCount}, Record: &pb.BlobRecord{Size: 1000},
 	}
@@ -52,14 +31,14 @@ func TestUnprotectDropsThePartsOfAnInterruptedUpload(t *testing.T) {
 	_, err = driver.Execute(durabilitytest.NewCommitCommand(stripe, []*pb.PackItem{part}))
 	require.NoError(t, errors.Join(err, driver.EndSession(1)))
 
-	core := f.federation.NewProfile(principal.Principal{Site: "site01", Role: principal.RoleUser, Name: "alice"}).Core
+	core := f.Federation.NewProfile(principal.Principal{Site: "site01", Role: principal.RoleUser, Name: "alice"}).Core
 	releasePath := func(path string) (isStripeKept bool, _ error) {
 		request := &pb.UpdateCopiesRequest{Collection: "data", Path: []byte(path), Action: pb.CopyAction_COPY_ACTION_RELEASE}
-		stream, releaseErr := pb.NewStorageMaintenanceClient(core).UpdateCopies(f.getContext(), request)
+		stream, releaseErr := pb.NewStorageMaintenanceClient(core).UpdateCopies(f.GetContext(), request)
 		for releaseErr == nil {
 			_, releaseErr = stream.Recv()
 		}
-		require.NoError(t, f.replica.WaitLinearizable(f.getContext(), raftgroup.Durability))
+		require.NoError(t, f.replica.WaitLinearizable(f.GetContext(), raftgroup.Durability))
 		kept, err := durability.GetStripe(driver.Reader, stripe.Id)
 		require.NoError(t, err)
 		return kept != nil, releaseErr

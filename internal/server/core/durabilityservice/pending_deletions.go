@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
@@ -16,7 +17,7 @@ import (
 // maxPendingDeletionCount bounds the released copies that a status reads, to about 20 ms.
 const maxPendingDeletionCount = 100_000
 
-func (s *service) getPendingDeletions(state snapshot) (*pb.PendingDeletions, error) {
+func (s *service) getPendingDeletions(state local.Snapshot) (*pb.PendingDeletions, error) {
 	pending, collectionIDs := &pb.PendingDeletions{}, map[uint64]bool{}
 	err := durability.ScanExpiredCopies(state, math.MaxInt64, func(file *pb.FileVersion) error {
 		if pending.FileCount == maxPendingDeletionCount {
@@ -39,7 +40,7 @@ func (s *service) getPendingDeletions(state snapshot) (*pb.PendingDeletions, err
 	return pending, err
 }
 
-func (s *service) getCompactionStatus(state snapshot) (*pb.CompactionStatus, error) {
+func (s *service) getCompactionStatus(state local.Snapshot) (*pb.CompactionStatus, error) {
 	status, overdueIDs, err := durability.GetCompactionStatus(state, s.replica.GetUnixNanos())
 	if err != nil {
 		return nil, err

@@ -16,8 +16,8 @@ import (
 
 func TestNarrowingWaitsForNoDeletionAtARecoveredSite(t *testing.T) {
 	f := newFixture(t)
-	driver := f.activateSupportedVersion()
-	require.NoError(t, f.proposeAndApply(f.getContext(), durability.NewSummarizeCommand()))
+	driver := f.ActivateSupportedVersion()
+	require.NoError(t, f.replica.ProposeAndApply(f.GetContext(), durability.NewSummarizeCommand()))
 	driver.Directory = proto.CloneOf(f.trust.GetDirectory())
 	driver.Directory.Version = math.MaxUint32
 	for _, site := range driver.Directory.Sites[3:] {
@@ -29,12 +29,12 @@ func TestNarrowingWaitsForNoDeletionAtARecoveredSite(t *testing.T) {
 	require.NoError(t, driver.UpdateStore("recovered", &pb.StorageStore{Name: durabilitytest.StoreName, Disks: []*pb.StorageDisk{
 		{Id: 1, CapacityBytes: 1 << 40}, {Id: 2, CapacityBytes: 1 << 40},
 	}}))
-	_, err := driver.ReserveStripe(1, f.collectionID, 100)
+	_, err := driver.ReserveStripe(1, f.CollectionID, 100)
 	require.NoError(t, errors.Join(err, driver.EndSession(1)))
 
-	core := f.federation.NewProfile(principal.Principal{Site: "site01", Role: principal.RoleAgent, Name: "alice-agent"}).Core
-	response, err := pb.NewRegionsClient(core).NarrowRegion(f.getContext(), &pb.NarrowRegionRequest{
-		CollectionId: f.collectionID, Paths: [][]byte{nil}, Region: "north", IsForPublish: true,
+	core := f.Federation.NewProfile(principal.Principal{Site: "site01", Role: principal.RoleAgent, Name: "alice-agent"}).Core
+	response, err := pb.NewRegionsClient(core).NarrowRegion(f.GetContext(), &pb.NarrowRegionRequest{
+		CollectionId: f.CollectionID, Paths: [][]byte{nil}, Region: "north", IsForPublish: true,
 		Step: pb.NarrowingStep_NARROWING_STEP_CONFIRM,
 	})
 	require.NoError(t, err)

@@ -62,7 +62,7 @@ func (s *service) ApproveRelease(ctx context.Context, request *pb.ApproveRelease
 		RestoreLogIndex: request.RestoreId, Site: caller.Site, Rule: newApprovalRule(directory),
 	}
 	command := &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ApproveRelease{ApproveRelease: approval}}
-	if err := s.proposeAndApply(ctx, command); err != nil {
+	if err := s.replica.ProposeAndApply(ctx, command); err != nil {
 		return nil, err
 	}
 	header, err := durability.GetHeader(s.replica.GetReader(raftgroup.Durability))

@@ -19,9 +19,9 @@ import (
 func TestStalledAccessGroupAuthorizesNoWriteAndFailsOver(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	ctx := f.getContext()
-	f.accessPause.Lock()
-	resume := sync.OnceFunc(f.accessPause.Unlock)
+	ctx := f.GetContext()
+	f.AccessPause.Lock()
+	resume := sync.OnceFunc(f.AccessPause.Unlock)
 	t.Cleanup(resume)
 	disable := &pb.MembershipCommand_SetUserDisabled{
 		SetUserDisabled: &pb.SetUserDisabledRequest{Name: "alice", Disabled: true},
@@ -30,14 +30,14 @@ func TestStalledAccessGroupAuthorizesNoWriteAndFailsOver(t *testing.T) {
 	f.replica.ProposeAsync(ctx, consensus.Proposal{Message: command})
 	require.Eventually(t, func() bool { return f.replica.GetLag(raftgroup.Access) > 0 }, time.Minute, 10*time.Millisecond)
 
-	dialer := f.federation.NewDialer(principal.Principal{Site: "site01", Role: principal.RoleAgent, Name: "alice-agent"})
-	connection, err := dialer.GetConnection(transport.GetCoreTarget(f.federation.GetSite("site01")), "")
+	dialer := f.Federation.NewDialer(principal.Principal{Site: "site01", Role: principal.RoleAgent, Name: "alice-agent"})
+	connection, err := dialer.GetConnection(transport.GetCoreTarget(f.Federation.GetSite("site01")), "")
 	require.NoError(t, err)
 	requireCodes := func(expected errcode.Code) {
 		_, err := f.reserveStripe(pb.NewDurabilityClient(connection))
 		require.Equal(t, expected, errcode.Get(err), err)
 		_, err = pb.NewSnapshotsClient(connection).OpenStage(ctx,
-			&pb.OpenStageRequest{CollectionId: f.collectionID, RequestId: []byte("r")})
+			&pb.OpenStageRequest{CollectionId: f.CollectionID, RequestId: []byte("r")})
 		require.Equal(t, expected, errcode.Get(err), err)
 		require.NoError(t, ctx.Err(), "the core answers before the caller's deadline")
 	}

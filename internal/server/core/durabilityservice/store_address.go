@@ -7,6 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
 )
 
 // addressCheckTimeout is below the timeout of a store's report.
@@ -20,7 +21,7 @@ func (s *service) checkStoreAddress(ctx context.Context, store principal.Princip
 	}
 	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
 	defer cancel()
-	if err := s.dialer.CheckAddress(ctx, getStoreTarget(store.Site, store.Name, address)); err != nil {
+	if err := s.dialer.CheckAddress(ctx, health.GetStoreTarget(store.Site, store.Name, address)); err != nil {
 		return errcode.New(errcode.Conflict, "advertise_address %q was not recorded: %s", address, err.Error())
 	}
 	return nil

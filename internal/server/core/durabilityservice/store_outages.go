@@ -15,7 +15,7 @@ func (s *service) ListStoreOutages(ctx context.Context, _ *pb.Empty) (*pb.StoreO
 	if _, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAdmin); err != nil {
 		return nil, err
 	}
-	table, err := s.loadSiteTable()
+	table, err := s.replica.LoadSiteTable()
 	if err != nil {
 		return nil, err
 	}

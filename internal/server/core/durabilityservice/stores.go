@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"net"
 	"slices"
-	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -13,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -35,11 +35,11 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 	if err := validateReport(request); err != nil {
 		return nil, err
 	}
-	state, err := s.openSnapshot()
+	state, err := s.replica.OpenSnapshot()
 	if err != nil {
 		return nil, err
 	}
-	known := state.table.GetStore(caller.Site, caller.Name)
+	known := state.Table.GetStore(caller.Site, caller.Name)
 	response, err := s.newReportResponse(state, caller.Site, known)
 	state.Close()
 	if err != nil {
@@ -48,7 +48,7 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 	if err := s.checkStoreAddress(ctx, caller, known, request.Address); err != nil {
 		return nil, err
 	}
-	s.prober.heartbeats.recordHeartbeat(known.GetId(), time.Now())
+	s.health.RecordStoreReport(known.GetId())
 	update := newStoreUpdate(caller.Name, known, request)
 	if s.replica.GetVersion(raftgroup.Durability) >= version.V2 {
 		update.InstanceEpoch = transport.GetInstanceEpoch(ctx)
@@ -68,20 +68,20 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 		}
 	}
 	if hasNewEpoch || isStoreChanged(known, update) {
-		if state.table.GetSite(caller.Site) == nil {
-			if err := s.catchUp(ctx); err != nil {
+		if state.Table.GetSite(caller.Site) == nil {
+			if err := s.replica.CatchUp(ctx); err != nil {
 				return nil, err
 			}
 		}
-		if err := s.updateStore(ctx, caller.Site, update); err != nil {
+		if err := s.replica.UpdateStore(ctx, caller.Site, update); err != nil {
 			return nil, err
 		}
-		table, err := s.loadSiteTable()
+		table, err := s.replica.LoadSiteTable()
 		if err != nil {
 			return nil, err
 		}
 		known = table.GetStore(caller.Site, caller.Name)
-		s.prober.heartbeats.recordHeartbeat(known.GetId(), time.Now()) // A new store had no ID above.
+		s.health.RecordStoreReport(known.GetId()) // A new store had no ID above.
 	}
 	response.InstanceEpoch, response.UnconfirmedLogIndexes = update.InstanceEpoch, map[uint64]uint64{}
 	for _, disk := range known.GetDisks() {
@@ -98,35 +98,25 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 }
 
 func (s *service) newReportResponse(
-	state snapshot, siteName string, known *pb.StorageStore,
+	state local.Snapshot, siteName string, known *pb.StorageStore,
 ) (*pb.ReportStoreResponse, error) {
 	header, err := durability.GetHeader(state)
 	if err != nil {
 		return nil, err
 	}
-	deletions, err := durability.ListStoreDeletions(state, state.table.GetSite(siteName), known, 1)
+	deletions, err := durability.ListStoreDeletions(state, state.Table.GetSite(siteName), known, 1)
 	response := &pb.ReportStoreResponse{
 		HasDeletions:    len(deletions) > 0 && len(s.replica.GetMismatches()) == 0,
 		RestoreLogIndex: durability.GetRestoreLogIndex(header.Restores),
 
 		IsRestoreReleased: durability.GetLastRestore(header.Restores).GetIsReleased(),
 	}
-	for _, site := range state.table.Sites {
+	for _, site := range state.Table.Sites {
 		for _, store := range site.Stores {
 			response.DamageLogIndex = max(response.DamageLogIndex, store.DamageLogIndex)
 		}
 	}
 	return response, err
-}
-
-func (s *service) updateStore(ctx context.Context, site string, store *pb.StorageStore) error {
-	command := &pb.DurabilityCommand{
-		Command: &pb.DurabilityCommand_UpdateStore{UpdateStore: &pb.UpdateStoreCommand{Site: site, Store: store}},
-	}
-	if s.replica.GetVersion(raftgroup.Durability) >= version.V3 {
-		command.ProposerIndex = s.replica.GetAppliedIndex(raftgroup.Durability)
-	}
-	return s.proposeAndApply(ctx, command)
 }
 
 func validateReport(request *pb.ReportStoreRequest) error {
@@ -202,7 +192,7 @@ func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRe
 	if err != nil {
 		return nil, err
 	}
-	state, err := s.openCurrentSnapshot(ctx)
+	state, err := s.replica.OpenCurrentSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -210,7 +200,7 @@ func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRe
 	if len(s.replica.GetMismatches()) > 0 {
 		return &pb.FragmentDeletions{LogIndex: state.AppliedIndex}, nil
 	}
-	site, store := state.table.GetSite(caller.Site), state.table.GetStore(caller.Site, caller.Name)
+	site, store := state.Table.GetSite(caller.Site), state.Table.GetStore(caller.Site, caller.Name)
 	deletions, err := durability.ListStoreDeletionsAfter(state, site, store, request.AfterStripeIds, durability.MaxDeletionBatchSize)
 	return &pb.FragmentDeletions{Deletions: deletions, LogIndex: state.AppliedIndex}, err
 }
@@ -221,7 +211,7 @@ func (s *service) ConfirmDeletions(ctx context.Context, request *pb.FragmentDele
 	if err != nil || len(request.Deletions) == 0 {
 		return &pb.Empty{}, err
 	}
-	_, _, err = s.proposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ConfirmDeletions{
+	_, _, err = s.replica.ProposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ConfirmDeletions{
 		ConfirmDeletions: &pb.ConfirmDeletionsCommand{Site: caller.Site, Store: caller.Name, Deletions: request.Deletions},
 	}})
 	return &pb.Empty{}, err

@@ -14,5 +14,5 @@ func (c *controller) chargeTrailers(ctx context.Context, header *pb.DurabilityHe
 	if header.AreTrailersCharged || c.replica.GetVersion(raftgroup.Durability) < version.V4 {
 		return nil
 	}
-	return c.proposeAndApply(ctx, durability.NewChargeTrailersCommand())
+	return c.replica.ProposeAndApply(ctx, durability.NewChargeTrailersCommand())
 }

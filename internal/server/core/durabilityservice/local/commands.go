@@ -1,0 +1,31 @@
+package local
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
+)
+
+// NewUpdateCopiesCommand wraps command for the log.
+func NewUpdateCopiesCommand(command *pb.UpdateCopiesCommand) *pb.DurabilityCommand {
+	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: command}}
+}
+
+// ProposeSnapshotCommand returns the result of command and its log index.
+func (r *Replica) ProposeSnapshotCommand(ctx context.Context, command *pb.SnapshotCommand) (*pb.SnapshotResult, uint64, error) {
+	result, logIndex, err := r.ProposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}})
+	return result.GetSnapshot(), logIndex, err
+}
+
+// UpdateStore logs the record of a store, and waits for the local replica.
+func (r *Replica) UpdateStore(ctx context.Context, site string, store *pb.StorageStore) error {
+	command := &pb.DurabilityCommand{
+		Command: &pb.DurabilityCommand_UpdateStore{UpdateStore: &pb.UpdateStoreCommand{Site: site, Store: store}},
+	}
+	if r.GetVersion(raftgroup.Durability) >= version.V3 {
+		command.ProposerIndex = r.GetAppliedIndex(raftgroup.Durability)
+	}
+	return r.ProposeAndApply(ctx, command)
+}

@@ -1,0 +1,24 @@
+package local
+
+import (
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+)
+
+// NewSuspensionCheck returns, for one pass, whether a collection awaits its confirmation after a restore. That includes
+// a collection about which the access replica cannot tell yet.
+func (r *Replica) NewSuspensionCheck() func(collectionID uint64) bool {
+	if !raftgroup.IsLaterHistory(r.GetAppliedIndex(raftgroup.Durability), 0) {
+		return func(uint64) bool { return false }
+	}
+	access, results := r.GetReader(raftgroup.Access), map[uint64]bool{}
+	directory, directoryErr := membership.GetDirectory(access)
+	return func(collectionID uint64) bool {
+		if _, isCached := results[collectionID]; !isCached {
+			isSuspended, err := sharing.IsSuspended(access, directory.GetHistory(), collectionID)
+			results[collectionID] = isSuspended || err != nil || directoryErr != nil
+		}
+		return results[collectionID]
+	}
+}

@@ -1,0 +1,29 @@
+package local
+
+import (
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// ScanTreePage visits one page of the paths from start on, until visit declines one, and returns the
+// start of the next page.
+func ScanTreePage(
+	tree *durability.TreeReader, start []byte, includesCopies bool, visit func(path []byte) (isAccepted bool, _ error),
+) (next []byte, isDone bool, _ error) {
+	var path []byte
+	for range MaxPagePathCount {
+		found, hasPath := tree.SeekPath(start, includesCopies)
+		if !hasPath {
+			return nil, true, nil
+		}
+		path = append(path[:0], found...)
+		if isAccepted, err := visit(path); err != nil || !isAccepted {
+			return path, false, err
+		}
+		start = names.AppendSuccessor(start[:0], path)
+	}
+	return start, false, nil
+}
+
+// MaxPagePathCount bounds the time for which a scan of a tree holds its iterators.
+const MaxPagePathCount = 1 << 16

@@ -1,0 +1,132 @@
+package retention
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// prunedPath has a copy that loses its last snapshot to the prune.
+type prunedPath struct {
+	copies      []durability.PrunedCopy
+	hasKeptCopy bool
+}
+
+// effectCounter computes the pb.PruneEffect of each snapshot of one prune.
+type effectCounter struct {
+	*Service
+	collection *pb.Collection
+	pruned     []*pb.Snapshot
+	// effects is by snapshot ID.
+	effects map[uint64]*pb.PruneEffect
+}
+
+// sendPruneEffects also sends an empty page for each page of paths, which shows progress.
+func (s *Service) sendPruneEffects(
+	ctx context.Context, collection *pb.Collection, pruned []*pb.Snapshot, send func(*pb.SnapshotPage) error,
+) error {
+	if len(pruned) == 0 {
+		return nil
+	}
+	if err := s.replica.WaitLinearizable(ctx, raftgroup.GetIndexID(collection.Shard)); err != nil {
+		return err
+	}
+	c := &effectCounter{Service: s, collection: collection, pruned: pruned, effects: map[uint64]*pb.PruneEffect{}}
+	for _, snapshot := range pruned {
+		c.effects[snapshot.Id] = &pb.PruneEffect{SnapshotId: snapshot.Id, PinnedFileCounts: map[string]uint64{}}
+	}
+	for start, isDone := []byte(nil), false; !isDone; {
+		var paths []prunedPath
+		var err error
+		if paths, start, isDone, err = c.listPrunedPaths(start); err == nil {
+			err = c.countPaths(ctx, paths)
+		}
+		if err == nil {
+			err = send(&pb.SnapshotPage{})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, snapshot := range pruned {
+		if err := send(&pb.SnapshotPage{PruneEffects: []*pb.PruneEffect{c.effects[snapshot.Id]}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listPrunedPaths reads one page of the paths from start on.
+func (c *effectCounter) listPrunedPaths(start []byte) (paths []prunedPath, next []byte, isDone bool, _ error) {
+	view := c.replica.OpenView(raftgroup.Durability)
+	defer view.Close()
+	forecast, err := durability.NewPruneForecast(view, c.collection.Id, c.pruned)
+	if err != nil {
+		return nil, nil, false, err
+	}
+	next, isDone, err = local.ScanTreePage(forecast.TreeReader, start, false, func(path []byte) (bool, error) {
+		copies, hasKeptCopy, err := forecast.ListPrunedCopies(path)
+		if slices.ContainsFunc(copies, func(pruned durability.PrunedCopy) bool { return pruned.SnapshotID != 0 }) {
+			paths = append(paths, prunedPath{copies, hasKeptCopy})
+		}
+		return true, err
+	})
+	return paths, next, isDone, errors.Join(err, forecast.Close())
+}
+
+func (c *effectCounter) countPaths(ctx context.Context, paths []prunedPath) (err error) {
+	var files []*pb.FileVersion
+	for _, path := range paths {
+		for _, pruned := range path.copies {
+			files = append(files, pruned.File)
+		}
+	}
+	projectsByFile, err := c.findPinningProjects(ctx, files)
+	if err != nil {
+		return err
+	}
+	entries, err := index.NewEntryCursor(c.replica.GetReader(raftgroup.GetIndexID(c.collection.Shard)), c.collection.Id)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, entries.Close()) }()
+	for _, path := range paths {
+		if err := c.countPath(path, projectsByFile, entries); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *effectCounter) countPath(path prunedPath, projectsByFile map[*pb.FileVersion][]string, entries *index.EntryCursor) error {
+	currentHash, err := entries.FindHash(path.copies[0].File.Path)
+	if err != nil {
+		return err
+	}
+	isKept, lastSnapshotID := path.hasKeptCopy, uint64(0)
+	for _, pruned := range path.copies {
+		projectNames, err := durability.ListHolders(c.replica.GetReader(raftgroup.Durability), pruned.File)
+		if err != nil {
+			return err
+		}
+		projectNames = slices.Compact(slices.Sorted(slices.Values(append(projectNames, projectsByFile[pruned.File]...))))
+		for _, name := range projectNames {
+			if pruned.SnapshotID != 0 {
+				c.effects[pruned.SnapshotID].PinnedFileCounts[name]++
+			}
+		}
+		hasOriginal := !c.collection.Unpublished && bytes.Equal(currentHash, pruned.File.Hash)
+		isKept, lastSnapshotID = isKept || hasOriginal || len(projectNames) > 0, max(lastSnapshotID, pruned.SnapshotID)
+	}
+	if !isKept {
+		c.effects[lastSnapshotID].LastCopyCount++
+	}
+	return nil
+}

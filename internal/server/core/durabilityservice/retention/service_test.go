@@ -1,0 +1,23 @@
+package retention
+
+import (
+	"testing"
+
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/servicetest"
+)
+
+// fixture is a servicetest.Fixture with registered stores and a Service that runs no loop.
+type fixture struct {
+	*servicetest.Fixture
+	*Service
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := servicetest.NewFixture(t)
+	f.AddStores()
+	runtime := f.Server.Runtime
+	authorizer := callers.NewAuthorizer(runtime.Principal.Site, f.Replica, f.AuditLog)
+	return &fixture{f, NewService(runtime, f.Replica, authorizer, manifests.NewService(runtime, f.Replica, authorizer), nil)}
+}

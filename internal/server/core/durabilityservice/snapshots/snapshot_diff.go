@@ -1,0 +1,484 @@
+package snapshots
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/once"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+const (
+	// maxStagingBatchCount is the number of batches of one call that are replicated at once.
+	maxStagingBatchCount = 4
+)
+
+// scanDiff stages the differences between the index and the tree of a stage.
+type scanDiff struct {
+	*Service
+	request    *pb.StageScanRequest
+	collection *pb.Collection
+	// failedPaths is sorted.
+	failedPaths                 [][]byte
+	isFailedPath, isOmittedPath map[string]bool
+
+	proposals *errgroup.Group
+	// prepareReuse calls WaitForFailureDetector once.
+	prepareReuse func() error
+	// isAborted is set once the stage is known to be closed.
+	isAborted atomic.Bool
+	// mutex guards the stream and the two fields below.
+	mutex                sync.Mutex
+	stream               grpc.ServerStreamingServer[pb.StageScanProgress]
+	pathCount, lastIndex uint64
+}
+
+// StageScan implements pb.SnapshotsServer.
+func (s *Service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStreamingServer[pb.StageScanProgress]) error {
+	ctx := stream.Context()
+	collection, err := s.callers.RequireAgentCollection(ctx, request.CollectionId)
+	for _, path := range slices.Concat(request.Paths, request.FailedPaths, request.OmittedPaths,
+		request.Candidates.GetPaths(), request.TraversedDirectories) {
+		err = cmp.Or(err, names.ValidatePrefix(path))
+	}
+	if err != nil {
+		return err
+	}
+	if shard := raftgroup.GetIndexID(collection.Shard); request.IndexPosition == nil {
+		err = s.replica.WaitLinearizable(ctx, shard)
+	} else {
+		err = s.replica.WaitApplied(ctx, shard, request.IndexPosition.Index)
+	}
+	if err == nil {
+		err = s.replica.WaitApplied(ctx, raftgroup.Durability, request.StageId)
+	}
+	if err != nil {
+		return err
+	}
+	d := &scanDiff{
+		Service: s, request: request, collection: collection, stream: stream,
+		failedPaths:  slices.SortedFunc(slices.Values(request.FailedPaths), bytes.Compare),
+		isFailedPath: newPathSet(request.FailedPaths), isOmittedPath: newPathSet(request.OmittedPaths),
+	}
+	proposals, proposalContext := errgroup.WithContext(ctx)
+	proposals.SetLimit(maxStagingBatchCount)
+	d.proposals = proposals
+	d.prepareReuse = once.NewValue(func() error { return s.health.WaitForFailureDetector(proposalContext) })
+	err = d.stageScopes(proposalContext, listScopes(request.Paths, request.TraversedDirectories))
+	if err == nil {
+		err = d.sendProgress(&pb.StageScanProgress{IsCompared: true}, 0)
+	}
+	if err := cmp.Or(proposals.Wait(), err); err != nil {
+		return err
+	}
+	return s.replica.WaitApplied(ctx, raftgroup.Durability, d.lastIndex)
+}
+
+func newPathSet(paths [][]byte) map[string]bool {
+	set := make(map[string]bool, len(paths))
+	for _, path := range paths {
+		set[string(path)] = true
+	}
+	return set
+}
+
+// isCovered reports whether path is within one of subtrees.
+func isCovered(subtrees map[string]bool, path []byte) bool {
+	if len(subtrees) > 0 {
+		for ancestor := range names.WalkAncestors(path) {
+			if subtrees[string(ancestor)] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// diffScope is a subtree, a traversed directory, or one directory above either.
+type diffScope struct {
+	path                    []byte
+	isAncestor, isTraversed bool
+	// start is the least path that has not been compared.
+	start []byte
+}
+
+// listScopes returns paths and traversedDirectories with their ancestors, in order.
+func listScopes(paths, traversedDirectories [][]byte) (scopes []*diffScope) {
+	isListed := newPathSet(paths)
+	for _, path := range paths {
+		scopes = append(scopes, &diffScope{path: path})
+	}
+	for _, path := range slices.Concat(paths, traversedDirectories) {
+		for ancestor := range names.WalkAncestors(path) {
+			if len(ancestor) < len(path) && !isListed[string(ancestor)] {
+				isListed[string(ancestor)], scopes = true, append(scopes, &diffScope{path: ancestor, isAncestor: true})
+			}
+		}
+	}
+	for _, path := range traversedDirectories {
+		if !isListed[string(path)] {
+			isListed[string(path)], scopes = true, append(scopes, &diffScope{path: path, isTraversed: true})
+		}
+	}
+	slices.SortFunc(scopes, func(a, b *diffScope) int { return bytes.Compare(a.path, b.path) })
+	return scopes
+}
+
+func (d *scanDiff) stageScopes(ctx context.Context, scopes []*diffScope) error {
+	for len(scopes) > 0 && ctx.Err() == nil {
+		page, err := d.openPage()
+		if err != nil {
+			return err
+		}
+		for isDone := true; isDone && err == nil && len(scopes) > 0; {
+			if isDone, err = page.compareScope(scopes[0]); isDone {
+				scopes = scopes[1:]
+			}
+		}
+		page.blobs.Close()
+		if err := errors.Join(err, page.entries.Close(), page.tree.Close()); err != nil {
+			return err
+		}
+		if d.request.IsPreview {
+			err = page.convertToPreview()
+		}
+		if err := cmp.Or(err, d.sendProgress(page.progress, 0)); err != nil {
+			return err
+		}
+		if page.batch.Count > 0 && !d.isAborted.Load() {
+			d.proposals.Go(func() error { return d.proposePage(ctx, page) })
+		}
+	}
+	return ctx.Err()
+}
+
+// sendProgress takes the paths that progress adds as its PathCount.
+func (d *scanDiff) sendProgress(progress *pb.StageScanProgress, logIndex uint64) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.pathCount, d.lastIndex = d.pathCount+progress.PathCount, max(d.lastIndex, logIndex)
+	progress.PathCount = d.pathCount
+	return d.stream.Send(progress)
+}
+
+// proposeEntries adds a batch of packed entries to a stage.
+func (s *Service) proposeEntries(ctx context.Context,
+	collection *pb.Collection, stageID uint64, packed []byte,
+) (*pb.SnapshotResult, uint64, error) {
+	entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: packed, CollectionRegion: collection.Region}
+	return s.replica.ProposeSnapshotCommand(ctx, &pb.SnapshotCommand{
+		CollectionId: collection.Id, Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries},
+	})
+}
+
+// proposePage also asks the agent for the files whose copies have gone since they were read.
+func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
+	if len(page.savedFiles) > 0 {
+		if err := d.prepareReuse(); err != nil {
+			return err
+		}
+		// The record precedes the proposal, because a retry skips the entries that are already staged.
+		// The commit of a stripe records the other files.
+		var paths [][]byte
+		for _, entryIndex := range slices.Sorted(maps.Keys(page.savedFiles)) {
+			paths = append(paths, page.savedFiles[entryIndex].Path)
+		}
+		if err := d.callers.RecordChange(d.collection.Owner, "protect", d.collection, paths); err != nil {
+			return err
+		}
+	}
+	result, logIndex, err := d.proposeEntries(ctx, d.collection, d.request.StageId, page.batch.Packed)
+	if err != nil {
+		return err
+	}
+	if result.IsAborted {
+		d.isAborted.Store(true)
+	}
+	progress := &pb.StageScanProgress{}
+	for _, entryIndex := range result.PendingIndexes {
+		if file := page.savedFiles[entryIndex]; file != nil {
+			progress.UnsavedFiles = append(progress.UnsavedFiles, file)
+		}
+		delete(page.savedFiles, entryIndex)
+		delete(page.reusedFiles, entryIndex)
+	}
+	for _, file := range page.reusedFiles {
+		if !result.IsAborted && !file.Type.IsDirectory() {
+			progress.ReusedFileCount, progress.ReusedBytes = progress.ReusedFileCount+1, progress.ReusedBytes+file.Size
+		}
+	}
+	return d.sendProgress(progress, logIndex)
+}
+
+// diffPage is the merge join of the index, the tree and the failed paths, for one batch.
+type diffPage struct {
+	*scanDiff
+	entries *index.EntryCursor
+	tree    *durability.TreeReader
+	blobs   *durability.BlobCursor
+	// losses is nil if every copy is readable.
+	losses *durability.LossDetector
+	// checksCopies is false if an unchanged entry is known to need nothing.
+	checksCopies bool
+
+	batch    durability.EntryBatch
+	progress *pb.StageScanProgress
+	// savedFiles are the entries of batch that had a copy or a blob, by index.
+	savedFiles map[uint32]*pb.FileVersion
+	// reusedFiles are those of savedFiles that are not durable yet.
+	reusedFiles map[uint32]*pb.FileVersion
+	// visitedCount and pathBytes bound the page.
+	visitedCount, pathBytes int
+	path                    []byte
+	entry                   durability.TreeEntry
+}
+
+func (d *scanDiff) openPage() (_ *diffPage, err error) {
+	p := &diffPage{scanDiff: d, progress: &pb.StageScanProgress{}, savedFiles: map[uint32]*pb.FileVersion{}}
+	reader := d.replica.GetReader(raftgroup.Durability)
+	p.blobs = durability.NewBlobCursor(reader)
+	p.reusedFiles = map[uint32]*pb.FileVersion{}
+	table, err := d.replica.LoadSiteTable()
+	if err != nil {
+		return nil, err
+	}
+	if durability.CanHaveUnreadableCopies(table) {
+		p.losses = &durability.LossDetector{Reader: reader, Table: table}
+	}
+	if p.tree, err = durability.NewTreeReader(reader, d.collection.Id); err != nil {
+		return nil, err
+	}
+	p.checksCopies = p.losses != nil || p.tree.State.LastReleaseIndex != 0 || d.request.RetainUntilNs != 0 || d.request.IsRetry
+	shard := d.replica.GetReader(raftgroup.GetIndexID(d.collection.Shard))
+	if p.entries, err = index.NewEntryCursor(shard, d.collection.Id); err != nil {
+		return nil, errors.Join(err, p.tree.Close())
+	}
+	return p, nil
+}
+
+// convertToPreview replaces the batch with its paths.
+func (p *diffPage) convertToPreview() error {
+	packed := p.batch.Packed
+	p.batch, p.progress.UnsavedFiles = durability.EntryBatch{}, nil
+	return index.ScanChanges(packed, nil, func(path, _ []byte) error {
+		p.progress.DifferingPaths = append(p.progress.DifferingPaths, bytes.Clone(path))
+		return nil
+	})
+}
+
+// Seek implements names.PathCursor.
+func (p *diffPage) Seek(target []byte) ([]byte, bool) {
+	if p.request.Candidates != nil {
+		return seekSortedPaths(p.request.Candidates.Paths, target)
+	}
+	path, found := p.entries.Seek(target)
+	selectLeast := func(other []byte, hasOther bool) {
+		if hasOther && (!found || bytes.Compare(other, path) < 0) {
+			path, found = other, true
+		}
+	}
+	selectLeast(p.tree.SeekPath(target, p.tree.State.HasBase))
+	selectLeast(seekSortedPaths(p.failedPaths, target))
+	p.path = append(p.path[:0], path...)
+	return p.path, found
+}
+
+func seekSortedPaths(paths [][]byte, target []byte) ([]byte, bool) {
+	if i, _ := slices.BinarySearchFunc(paths, target, bytes.Compare); i < len(paths) {
+		return paths[i], true
+	}
+	return nil, false
+}
+
+func (p *diffPage) addEntry(path []byte, entry durability.TreeEntry) {
+	p.batch.AddEntry(path, entry)
+	p.pathBytes += len(path)
+}
+
+func (p *diffPage) hasRoom(path []byte) bool {
+	return p.batch.CanAdd(path) && p.visitedCount < local.MaxPagePathCount && p.pathBytes < index.MaxBatchPathBytes
+}
+
+// compareScope reports false if the page ended before the scope did.
+func (p *diffPage) compareScope(scope *diffScope) (isDone bool, _ error) {
+	if scope.isAncestor || scope.isTraversed {
+		if !p.hasRoom(scope.path) {
+			return false, nil
+		}
+		return true, p.compareAncestor(scope.path, scope.isTraversed)
+	}
+	for path := range names.WalkSubtree(p, scope.path, scope.start) {
+		if !p.hasRoom(path) {
+			scope.start = bytes.Clone(path)
+			return false, nil
+		}
+		p.visitedCount++
+		if err := p.comparePath(path); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// findIndexedVersion returns the packed version of path, or nil.
+func (p *diffPage) findIndexedVersion(path []byte) []byte {
+	if actual, found := p.entries.Seek(path); found && bytes.Equal(actual, path) {
+		return p.entries.GetValue()
+	}
+	return nil
+}
+
+// findPreviousEntry also reports whether the tree has path, as an entry or in its base.
+func (p *diffPage) findPreviousEntry(path []byte) (previous durability.TreeEntry, isInTree bool, _ error) {
+	previous, stageID, err := p.tree.FindEntry(path, p.request.StageId)
+	if err != nil || stageID != 0 {
+		return previous, !previous.IsDeletion(), err
+	}
+	isInTree, err = p.tree.HasBaseCopy(path)
+	return nil, isInTree, err
+}
+
+// compareAncestor records a directory whose other entries carry over. One that isTraversed is added as empty,
+// unless the tree has it.
+func (p *diffPage) compareAncestor(path []byte, isTraversed bool) error {
+	file, packed := &pb.FileVersion{Path: path}, p.findIndexedVersion(path)
+	if packed == nil {
+		return nil
+	}
+	if err := index.DecodeVersion(packed, file); err != nil {
+		return err
+	}
+	if file.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY && file.Type != pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY {
+		return nil
+	}
+	previous, _, err := p.findPreviousEntry(path)
+	file.Type = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+	if isTraversed && err == nil {
+		return p.addEmptyDirectory(file, previous)
+	}
+	// Only a scan of a missing directory itself can tell that it is complete again.
+	entry := durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), previous.IsMissing())
+	if err == nil && !bytes.Equal(previous, entry) {
+		p.addEntry(path, entry)
+	}
+	return err
+}
+
+// addEmptyDirectory stages file without its entries, unless previous has entries or is missing.
+func (p *diffPage) addEmptyDirectory(file *pb.FileVersion, previous durability.TreeEntry) error {
+	previousFile := &pb.FileVersion{}
+	if _, err := previous.Decode(previousFile); err != nil || previous.IsMissing() ||
+		previousFile.Type == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY || isCovered(p.isOmittedPath, file.Path) {
+		return err
+	}
+	file.Type = pb.EntryType_ENTRY_TYPE_DIRECTORY
+	p.entry = durability.AppendTreeEntry(p.entry[:0], index.AppendVersion(nil, file), false)
+	isChanged := !bytes.Equal(previous, p.entry)
+	needsClaim, err := p.checkCopy(file.Path, isChanged)
+	if isChanged || needsClaim {
+		p.addEntry(file.Path, p.entry)
+	}
+	return err
+}
+
+// unknownVersion stands for a path that the scan could not read and that the index lacks.
+var unknownVersion = index.AppendVersion(nil, &pb.FileVersion{Hash: make([]byte, content.HashSize)})
+
+func (p *diffPage) comparePath(path []byte) error {
+	previous, isInTree, err := p.findPreviousEntry(path)
+	if err != nil {
+		return err
+	}
+	packed, isFailed := p.findIndexedVersion(path), isCovered(p.isFailedPath, path)
+	if packed == nil && p.isFailedPath[string(path)] {
+		packed = unknownVersion
+	}
+	if packed == nil && !isInTree {
+		return nil
+	}
+	p.progress.PathCount++
+	if packed == nil {
+		p.addEntry(path, nil)
+		return nil
+	}
+	p.entry = durability.AppendTreeEntry(p.entry[:0], packed, isFailed)
+	isChanged := !bytes.Equal(previous, p.entry)
+	if !isChanged && !p.checksCopies {
+		return nil
+	}
+	if isCovered(p.isOmittedPath, path) {
+		return p.omitContent(path, previous)
+	}
+	needsClaim, err := p.checkCopy(path, isChanged)
+	if isChanged || needsClaim {
+		p.addEntry(path, p.entry)
+	}
+	return err
+}
+
+// omitContent records p.entry as missing if it has content and differs from previous.
+func (p *diffPage) omitContent(path []byte, previous durability.TreeEntry) error {
+	needsCopy, err := p.entry.Decode(&pb.FileVersion{Path: path})
+	if err != nil || bytes.Equal(previous, p.entry) {
+		return err
+	}
+	p.addEntry(path, durability.AppendTreeEntry(nil, p.entry.GetPackedVersion(), needsCopy || p.entry.IsMissing()))
+	return nil
+}
+
+// checkCopy lists p.entry as unsaved if it is, and reports whether its copy must change.
+func (p *diffPage) checkCopy(path []byte, isChanged bool) (needsClaim bool, _ error) {
+	file := &pb.FileVersion{CollectionId: p.collection.Id, Path: bytes.Clone(path)}
+	if needsCopy, err := slices.Clone(p.entry).Decode(file); !needsCopy {
+		return false, err
+	}
+	durableCopy, err := p.tree.FindCopy(file)
+	if err == nil && durableCopy == nil {
+		// Apply links the entry if the blob is usable, and otherwise reports it as pending.
+		var blob *durability.Blob
+		if blob, err = p.blobs.GetBlob(file.CollectionId, file.Hash); blob != nil {
+			p.savedFiles[uint32(p.batch.Count)] = file
+			p.reusedFiles[uint32(p.batch.Count)] = file
+			return true, nil
+		}
+	}
+	health := durability.CopyReadable
+	if durableCopy != nil && p.losses != nil {
+		health, err = p.losses.GetHealth(durableCopy)
+	}
+	if err != nil {
+		return false, err
+	}
+	if durableCopy == nil || health == durability.CopyLost {
+		p.progress.UnsavedFiles = append(p.progress.UnsavedFiles, file)
+		return true, nil
+	}
+	if health == durability.CopyOffline {
+		p.progress.OfflinePath = file.Path
+	}
+	needsClaim = !durability.IsSaved(p.tree.State, durableCopy) ||
+		durability.GetRetainUntil(p.tree.State, durableCopy) < p.request.RetainUntilNs
+	if isChanged || needsClaim {
+		p.savedFiles[uint32(p.batch.Count)] = file
+	}
+	// In a retry, the copy may be an upload of this stage, which the agent has counted.
+	if isChanged && !p.request.IsRetry && durableCopy.DeleteAfterNs == 0 && !durability.IsKept(p.tree.State, durableCopy) {
+		p.reusedFiles[uint32(p.batch.Count)] = file
+	}
+	return needsClaim, nil
+}

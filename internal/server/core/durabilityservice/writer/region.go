@@ -1,0 +1,144 @@
+package writer
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// waitForRules admits a publisher, and waits for minLogIndex or, if that is 0, for a linearizable read.
+func (s *Service) waitForRules(ctx context.Context, minLogIndex uint64) error {
+	if _, err := s.callers.RequirePublisher(ctx); err != nil {
+		return err
+	}
+	if minLogIndex == 0 {
+		return s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability)
+	}
+	return s.replica.WaitApplied(ctx, raftgroup.Durability, minLogIndex)
+}
+
+// ResolveRegions implements pb.RegionsServer.
+func (s *Service) ResolveRegions(
+	ctx context.Context, request *pb.ResolveRegionsRequest,
+) (*pb.ResolveRegionsResponse, error) {
+	if err := s.waitForRules(ctx, request.MinLogIndex); err != nil {
+		return nil, err
+	}
+	collection, err := s.callers.RequireOwnCollection(ctx, request.CollectionId, len(request.Files))
+	if err != nil {
+		return nil, err
+	}
+	state, rules, err := s.replica.OpenRules(collection.Id)
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	if rules == nil {
+		return &pb.ResolveRegionsResponse{}, nil
+	}
+	required := collection.Region
+	if request.Region != "" && rules.IsInside(request.Region, required) {
+		required = request.Region
+	}
+	response := &pb.ResolveRegionsResponse{SupportsRules: true, RegionVersion: rules.Version, LogIndex: state.AppliedIndex}
+	isNarrower := func(other string) bool { return other != required && rules.IsInside(other, required) }
+	if rules.IsLegalEverywhere(required) && !slices.ContainsFunc(rules.Regions, isNarrower) {
+		response.UniformRegion = required
+	}
+	for _, file := range request.Files {
+		fileRegion, err := rules.ResolveUploadRegion(required, file.Path, file.Hash)
+		if err != nil {
+			return nil, err
+		}
+		response.Regions = append(response.Regions, fileRegion)
+	}
+	if request.FindsWiderCopies {
+		if response.WiderCopyIndexes, err = rules.ListWiderCopyIndexes(request.Files, required); err != nil {
+			return nil, err
+		}
+	}
+	response.HasWiderStripes, err = rules.HasWiderStripes(collection.Region)
+	return response, err
+}
+
+// ListRegionRules implements pb.RegionsServer.
+func (s *Service) ListRegionRules(
+	ctx context.Context, request *pb.ListRegionRulesRequest,
+) (*pb.ListRegionRulesResponse, error) {
+	if err := s.waitForRules(ctx, request.MinLogIndex); err != nil {
+		return nil, err
+	}
+	collection, err := s.callers.RequireAgentCollection(ctx, request.CollectionId)
+	if err != nil {
+		return nil, err
+	}
+	return durability.ListRegionRules(s.replica.GetReader(raftgroup.Durability), collection.Id, request.FirstPath)
+}
+
+// NarrowRegion implements pb.RegionsServer.
+func (s *Service) NarrowRegion(ctx context.Context, request *pb.NarrowRegionRequest) (*pb.NarrowRegionResponse, error) {
+	if _, err := s.callers.RequirePublisher(ctx); err != nil {
+		return nil, err
+	}
+	for _, path := range request.Paths {
+		if err := names.ValidatePrefix(path); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.replica.CatchUp(ctx); err != nil {
+		return nil, err
+	}
+	collection, err := s.callers.RequireOwnCollection(ctx, request.CollectionId, len(request.Paths))
+	if err != nil {
+		return nil, err
+	}
+	request.Paths = slices.CompactFunc(slices.SortedFunc(slices.Values(request.Paths), slices.Compare), slices.Equal)
+	for range local.MaxPlanAttempts {
+		commands, response, err := s.planNarrowing(collection, request)
+		if err != nil || len(commands) == 0 {
+			return response, err
+		}
+		for _, command := range commands {
+			// After a conflict, the next plan sees what the other request has done.
+			if err = s.replica.ProposeAndApply(ctx, command); errcode.Get(err) == errcode.Conflict {
+				err = s.replica.WaitLinearizable(ctx, raftgroup.Durability)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, errcode.New(errcode.Conflict, "other requests keep changing the regions of collection %q", collection.Name)
+}
+
+// planNarrowing returns the next commands of request, or its response if it needs none.
+func (s *Service) planNarrowing(
+	collection *pb.Collection, request *pb.NarrowRegionRequest,
+) ([]*pb.DurabilityCommand, *pb.NarrowRegionResponse, error) {
+	state, rules, err := s.replica.OpenRules(collection.Id)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer state.Close()
+	if rules == nil {
+		return nil, nil, local.ErrMissingSummaries
+	}
+	if request.Region == "" {
+		wider, err := rules.FindWiderData(request.Paths, collection.Region, math.MaxUint64)
+		if err != nil {
+			return nil, nil, err
+		}
+		return nil, &pb.NarrowRegionResponse{}, wider.CopyError
+	}
+	isExpelled := func(site string) bool { return rules.IsOutsideFederation(site, s.trust.GetSite(site)) }
+	commands, waiting, err := rules.PlanNarrowing(request, collection.Region, isExpelled)
+	return commands, cmp.Or(waiting, &pb.NarrowRegionResponse{}), err
+}
