@@ -10,9 +10,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
+	"github.com/fedstore/fedstore/internal/dev/servicetest"
 	"github.com/fedstore/fedstore/internal/format/threshold/thresholdtest"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/servicetest"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )

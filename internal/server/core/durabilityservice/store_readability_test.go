@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/servicetest"
+	"github.com/fedstore/fedstore/internal/dev/servicetest"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 

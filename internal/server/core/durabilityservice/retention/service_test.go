@@ -3,9 +3,9 @@ package retention
 import (
 	"testing"
 
+	"github.com/fedstore/fedstore/internal/dev/servicetest"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests"
-	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/servicetest"
 )
 
 // fixture is a servicetest.Fixture with registered stores and a Service that runs no loop.
