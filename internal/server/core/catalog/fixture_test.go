@@ -64,10 +64,12 @@ type fixture struct {
 	epoch, sequence uint64
 }
 
-func newFixture(t testing.TB) *fixture {
+func newFixture(t testing.TB) *fixture { return newFixtureWithMachines(t, newMachines()) }
+
+func newFixtureWithMachines(t testing.TB, machines []kv.ApplyFunc) *fixture {
 	federation := transporttest.NewFederation(t, consensustest.Site, "site02")
 	core := federation.NewServer(newPrincipal(principal.RoleCore, "core"))
-	replica := consensustest.StartSingleNode(t, newMachines())
+	replica := consensustest.StartSingleNode(t, machines)
 	s := registerServer(core.Runtime, replica, keyservice.NewMonitor(core.Runtime, replica))
 	core.Start(s.runMaintenance)
 	return populateFixture(t, federation, core.Target, s)

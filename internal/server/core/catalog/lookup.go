@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -67,8 +68,18 @@ func (r *request) listNames(ctx context.Context, consistency *pb.Consistency) (*
 	if err != nil {
 		return nil, err
 	}
+	directory, err := membership.GetDirectory(view)
+	if err != nil {
+		return nil, err
+	}
 	response := &pb.ListNamesResponse{}
 	for _, access := range list {
+		// A restore may have revived a revoked grant, so a suspended name is listed only to its owner.
+		if isSuspended, err := sharing.IsSuspended(view, directory.GetHistory(), access.GetID()); err != nil {
+			return nil, err
+		} else if isSuspended && access.Role != sharing.RoleOwner {
+			continue
+		}
 		if access.Project != nil {
 			response.Projects = append(response.Projects, access.Project)
 		} else {
