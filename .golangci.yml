@@ -100,6 +100,35 @@ linters:
             - github.com/fedstore/fedstore/internal/server/core
           deny:
             - {pkg: github.com/fedstore/fedstore/internal/server, desc: one role never imports another}
+        catalog-view:
+          list-mode: lax
+          files: ["**/catalog/view/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/core/catalog, desc: not a lower package of catalog}
+        catalog-links:
+          list-mode: lax
+          files: ["**/catalog/linktargets/**", "**/catalog/publishing/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/core/catalog/view
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/core/catalog, desc: not a lower package of catalog}
+        catalog-listing:
+          list-mode: lax
+          files: ["**/catalog/listing/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/core/catalog/view
+            - github.com/fedstore/fedstore/internal/server/core/catalog/linktargets
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/core/catalog, desc: not a lower package of catalog}
+        catalog-handlers:
+          list-mode: lax
+          files: ["**/catalog/authorization/**", "**/catalog/projects/**", "**/catalog/auditquery/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/core/catalog/view
+            - github.com/fedstore/fedstore/internal/server/core/catalog/linktargets
+            - github.com/fedstore/fedstore/internal/server/core/catalog/listing
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/core/catalog, desc: not a lower package of catalog}
         durability-local:
           list-mode: lax
           files: ["**/durabilityservice/local/**", "**/durabilityservice/backups/**", "!$test"]

@@ -1,0 +1,207 @@
+package listing
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/core/catalog/linktargets"
+	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// maxReplyBatchBytes bounds the replies that a lookup connection holds back for one write.
+const maxReplyBatchBytes = 16 << 10
+
+func (s *Service) GetName(ctx context.Context, message *pb.GetNameRequest) (*pb.NameInfo, error) {
+	return view.ServeUnary(ctx, s.core, message, getName, pb.CatalogClient.GetName, view.ReaderRoles...)
+}
+
+func getName(ctx context.Context, r *view.Request, message *pb.GetNameRequest) (*pb.NameInfo, error) {
+	if err := r.ApplyConsistency(ctx, message.Consistency, raftgroup.Access); err != nil {
+		return nil, err
+	}
+	resolved, err := r.ResolveName(ctx, message.Name)
+	if err != nil {
+		return nil, err
+	}
+	info := &pb.NameInfo{}
+	for _, collection := range resolved.Collections {
+		info.Collections = append(info.Collections, view.RedactCollection(collection, resolved.User))
+	}
+	if resolved.Project != nil {
+		// The grants are read after the version, so they are never older than it.
+		info.Project = proto.CloneOf(resolved.Project)
+		info.Project.Grants, err = sharing.ListGrants(r.Replica.GetReader(raftgroup.Access), resolved.Project.Id)
+	}
+	if err == nil && message.ListsWithheld {
+		err = linktargets.ListWithheld(ctx, r, resolved, info)
+	}
+	return info, err
+}
+
+func (s *Service) ListNames(ctx context.Context, consistency *pb.Consistency) (*pb.ListNamesResponse, error) {
+	return view.ServeUnary(ctx, s.core, consistency, listNames, pb.CatalogClient.ListNames, view.ReaderRoles...)
+}
+
+func listNames(ctx context.Context, r *view.Request, consistency *pb.Consistency) (*pb.ListNamesResponse, error) {
+	if err := r.ApplyConsistency(ctx, consistency, raftgroup.Access); err != nil {
+		return nil, err
+	}
+	if err := r.CheckStaleness(); err != nil {
+		return nil, err
+	}
+	user, err := r.GetCallerUser(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stateView := r.Replica.OpenView(raftgroup.Access)
+	defer stateView.Close()
+	list, err := sharing.ListAccess(stateView, user)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := membership.GetDirectory(stateView)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListNamesResponse{}
+	for _, access := range list {
+		// A restore may have revived a revoked grant, so a suspended name is listed only to its owner.
+		if isSuspended, err := sharing.IsSuspended(stateView, directory.GetHistory(), access.GetID()); err != nil {
+			return nil, err
+		} else if isSuspended && access.Role != sharing.RoleOwner {
+			continue
+		}
+		if access.Project != nil {
+			response.Projects = append(response.Projects, access.Project)
+		} else {
+			response.Collections = append(response.Collections, access.Collection)
+		}
+	}
+	return response, nil
+}
+
+func (s *Service) Stat(ctx context.Context, message *pb.StatRequest) (*pb.StatResponse, error) {
+	return view.ServeUnary(ctx, s.core, message, StatPath, pb.CatalogClient.Stat, view.ReaderRoles...)
+}
+
+// ServeLookups answers the StatRequests of a lookup connection in order. The replies to requests that
+// arrived together leave in one write.
+func (s *Service) ServeLookups(ctx context.Context, connection *transport.LookupConnection) {
+	r, err := s.core.BeginRequest(ctx, view.ReaderRoles...)
+	if err != nil {
+		return // The client's gRPC call reports the cause.
+	}
+	r.MustNotWait = true
+	endedContext, cancel := context.WithCancel(ctx)
+	cancel() // The check must not wait either.
+	checkRequest := s.core.Runtime.Server.BindRequestCheck(endedContext, pb.Catalog_Stat_FullMethodName)
+	var replies []byte
+	for message, reply := new(pb.StatRequest), new(pb.StatReply); err == nil && connection.ReadMessage(message) == nil; reply.Reset() {
+		if checkRequest(message) != nil {
+			reply.Failure = errcode.ToFailure(view.ErrWouldWait)
+		} else if reply.Response, err = StatPath(ctx, r, message); err != nil {
+			reply.Failure = errcode.ToFailure(err)
+		}
+		if replies, err = transport.AppendMessage(replies, reply); err == nil && (!connection.HasBufferedInput() || len(replies) > maxReplyBatchBytes) {
+			_, err = connection.Write(replies)
+			replies = replies[:0]
+		}
+	}
+}
+
+func StatPath(ctx context.Context, r *view.Request, message *pb.StatRequest) (*pb.StatResponse, error) {
+	resolved, groups, err := PrepareRead(ctx, r, message.Name, message.Path, message.Consistency)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := findEntry(r.Core, resolved, message.Path)
+	if err != nil {
+		return nil, err
+	}
+	if entry == nil {
+		return nil, explainAbsence(r, resolved, &Query{Path: message.Path})
+	}
+	return &pb.StatResponse{Entry: entry, StalenessNs: r.GetStalenessNanos(groups)}, nil
+}
+
+// findEntry returns the file or directory at path, or nil.
+func findEntry(core *view.Core, resolved *view.Resolution, path []byte) (*pb.Entry, error) {
+	if len(path) == 0 {
+		return statDirectory(core, resolved, nil)
+	}
+	if collection := resolved.Collection; collection != nil && !collection.Unpublished {
+		file, err := index.GetEntry(core.Replica.GetCachedReader(raftgroup.GetIndexID(collection.Shard)), collection.Id, path)
+		if err != nil {
+			return nil, err
+		}
+		if file != nil && !view.IsParent(file) {
+			durableCopy, err := durability.GetCopy(core.Replica.GetCachedReader(raftgroup.Durability), collection.Id, path, file.Hash)
+			entry := newEntry(file, file.Hash, durableCopy, false)
+			entry.Path = path
+			if durableCopy != nil && err == nil {
+				manifests := core.Replica.GetCachedReader(raftgroup.Durability)
+				references := durability.NewReferenceReader(manifests, collection.Id)
+				lifetimes := pinnedLifetimes{server: core, collection: collection}
+				err = errors.Join(view.SetCopyHealth(entry, durableCopy, core.NewLossDetector),
+					setBlobRegion(entry, durableCopy, manifests, func() (bool, error) {
+						return durability.HasSeveralRegions(manifests, collection.Id)
+					}),
+					checkReference(entry, durableCopy, references), references.Close(), lifetimes.clearDeletionTime(entry, durableCopy))
+				err = errors.Join(err, lifetimes.finder.Close())
+			}
+			return entry, err
+		}
+	}
+	first, err := ReadPage(core, resolved, &Query{Path: path, Recursive: true, MaxPathCount: 1})
+	switch {
+	case err != nil || len(first.Entries) == 0:
+		return nil, err
+	case len(first.Entries[0].Path) > len(path):
+		return statDirectory(core, resolved, path)
+	default:
+		return first.Entries[0], nil
+	}
+}
+
+func (s *Service) List(message *pb.ListRequest, stream grpc.ServerStreamingServer[pb.ListPage]) error {
+	return view.ServeStream(s.core, message, stream, listEntries, pb.CatalogClient.List)
+}
+
+func listEntries(ctx context.Context, r *view.Request, message *pb.ListRequest, send func(*pb.ListPage) error) error {
+	listQuery := &Query{Path: message.Path, StartAfter: message.StartAfter, Recursive: message.Recursive, IncludeVersions: message.IncludeVersions, isForProtect: message.IsForProtect}
+	listQuery.IncludeParents = message.IncludeParentDirectories && message.Recursive
+	listQuery.Version, listQuery.AtNanos, listQuery.SnapshotID = message.Version, message.AtNs, message.SnapshotId
+	markChainLinks := newChainLinkMarker(ctx, r, message.Path)
+	return ScanPages(ctx, r, message.Name, message.Consistency, listQuery, func(resolved *view.Resolution, groups []raftgroup.ID, result *Page) error {
+		if message.MarksChainLinks && resolved.Project != nil {
+			if err := markChainLinks(resolved, result.Entries); err != nil {
+				return err
+			}
+		}
+		if message.IncludeLinkTargets {
+			if err := linktargets.SetLinkTargets(r.Core, resolved, result.Entries); err != nil {
+				return err
+			}
+		}
+		regionCheck, err := checkRegion(r.Core, resolved.SelectCollections(message.Path), result.Entries, message.RequiredRegion)
+		if err != nil {
+			return err
+		}
+		message.StartAfter, message.Version = result.ResumeAfter, listQuery.Version
+		return send(&pb.ListPage{
+			Entries: result.Entries, StalenessNs: r.GetStalenessNanos(groups), ResumeAfter: result.ResumeAfter,
+			Version: listQuery.Version, RegionCheck: regionCheck,
+		})
+	})
+}

@@ -1,0 +1,113 @@
+package projects
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+const (
+	pruneInterval = time.Minute
+	// pruneDelay is how long a project's items must be unchanged before they are pruned. It outlasts
+	// an addition in progress, the staleness at which a replica still lists a project version, and the skew of clocks.
+	pruneDelay = 10*time.Minute + view.MaxLookupStaleness + 2*kv.MaxClockSkew
+)
+
+// markForPruning does not wait for the shard. If the mark is lost, the removed items occupy space
+// until the project next changes.
+func markForPruning(core *view.Core, project *pb.Project, collection *pb.Collection) {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), view.MaxConsensusWait)
+		defer cancel()
+		empty := &pb.IndexStage{ProjectId: project.Id, CollectionId: collection.Id}
+		_ = core.ProposeIndex(ctx, collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_StageItems{StageItems: empty}})
+	}()
+}
+
+// pruneShards deletes the invisible items of projects that last changed before cutoff, in the
+// shards that this core leads.
+func pruneShards(ctx context.Context, core *view.Core, cutoff time.Time) error {
+	for shard := uint32(0); int(raftgroup.GetIndexID(shard)) < core.Replica.GetGroupCount(); shard++ {
+		if !core.Replica.IsLeader(raftgroup.GetIndexID(shard)) {
+			continue
+		}
+		// In one view, an old mark proves that none of its stages is recent.
+		stateView := core.Replica.OpenView(raftgroup.GetIndexID(shard))
+		err := index.ScanPruneMarks(stateView, func(mark *pb.IndexPruneMark) error {
+			if mark.TimeNs > cutoff.UnixNano() {
+				return nil
+			}
+			return pruneItems(ctx, core, shard, stateView, mark)
+		})
+		stateView.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func pruneItems(ctx context.Context, core *view.Core, shard uint32, stateView kv.Reader, mark *pb.IndexPruneMark) error {
+	visibility, err := abandonUnpublishedStages(ctx, core, stateView, mark)
+	if err != nil {
+		return err
+	}
+	// A tag that is created after this read names a version no older than that of visibility.
+	visibilities, err := loadTagVisibilities(ctx, core, mark.ProjectId)
+	if err != nil {
+		return err
+	}
+	pruning, pruningBytes := &pb.IndexPruning{Mark: mark}, 0
+	command := &pb.IndexCommand{Command: &pb.IndexCommand_PruneItems{PruneItems: pruning}}
+	err = index.ScanInvisibleItems(stateView, mark, append(visibilities, visibility), func(item *pb.IndexPruning_Item) error {
+		pruning.Items = append(pruning.Items, item)
+		if pruningBytes += index.GetItemSize(item.Path); pruningBytes < plannedStageBytes {
+			return nil
+		}
+		err := core.ProposeIndex(ctx, shard, command)
+		pruning.Items, pruningBytes = nil, 0
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	pruning.IsLast = true
+	return core.ProposeIndex(ctx, shard, command)
+}
+
+// abandonUnpublishedStages returns a visibility under which every invisible item of mark in view
+// stays invisible for ever. It fences the unpublished stages in access, so no timeout is involved.
+func abandonUnpublishedStages(ctx context.Context, core *view.Core, stateView kv.Reader, mark *pb.IndexPruneMark) (*sharing.Visibility, error) {
+	loadLatest := func() (*sharing.Visibility, error) {
+		if err := core.Replica.WaitLinearizable(ctx, raftgroup.Access); err != nil {
+			return nil, err
+		}
+		return sharing.LoadVisibility(core.Replica.GetReader(raftgroup.Access), mark.ProjectId, sharing.LatestVersion)
+	}
+	visibility, err := loadLatest()
+	if err != nil {
+		return nil, err
+	}
+	stages := &pb.AbandonedStages{ProjectId: mark.ProjectId}
+	err = index.ScanInvisibleItems(stateView, mark, []index.Visibility{visibility}, func(item *pb.IndexPruning_Item) error {
+		if !visibility.IsPublished(item.StageId) && !slices.Contains(stages.StageIds, item.StageId) {
+			stages.StageIds = append(stages.StageIds, item.StageId)
+		}
+		return nil
+	})
+	if err != nil || len(stages.StageIds) == 0 {
+		return visibility, err
+	}
+	if _, _, err := core.ProposeSharing(ctx, nil, &pb.SharingCommand{Command: &pb.SharingCommand_AbandonStages{AbandonStages: stages}}); err != nil {
+		return nil, err
+	}
+	// A stage may have been published just before the fence.
+	return loadLatest()
+}
