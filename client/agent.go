@@ -25,6 +25,9 @@ const blockedReadTimeout = 2 * time.Second
 // readIndexTimeout bounds the question to a core that precedes a call. The call does not need the answer.
 const readIndexTimeout = time.Second
 
+// reportedAbsenceCount is a number of consecutive attempts. An agent that is starting connects before the last.
+const reportedAbsenceCount = 5
+
 // agentCall is a long, idempotent call to an agent, which streams Progress messages.
 type agentCall[Progress any] struct {
 	site, name string
@@ -47,8 +50,15 @@ func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
 	if errcode.Get(err) == errcode.Denied {
 		return errcode.FromRPC(err) // The agents of a revoked user are revoked too, and would never answer.
 	}
+	absenceCount := 0
 	attempt := func(ctx context.Context, failureCount int, clock *watchdog.Clock) error {
-		return a.attemptCall(ctx, c, failureCount, clock)
+		err := a.attemptCall(ctx, c, failureCount, clock)
+		if !transport.IsAgentAbsent(err) {
+			absenceCount = 0
+		} else if absenceCount++; absenceCount == reportedAbsenceCount && c.options.ReportStoppedAgent != nil {
+			c.options.ReportStoppedAgent(a.name + "@" + a.site)
+		}
+		return err
 	}
 	return c.repeatLongCall(ctx, fmt.Sprintf("agent %s@%s", a.name, a.site), attempt, a.getDurableWork, a.findBlockedRead)
 }

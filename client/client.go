@@ -40,6 +40,9 @@ type Options struct {
 	// ReadAheadMemory, if not nil, bounds the bytes that File.WriteRange calls buffer, and clients can
 	// share it. A call that finds it in use continues with a buffer of MinReadAheadSize.
 	ReadAheadMemory *semaphore.Weighted
+	// ReportStoppedAgent, if set, is called with NAME@SITE when a call begins to wait for an agent that is not
+	// connected to its gateway.
+	ReportStoppedAgent func(agent string)
 }
 
 // MinReadAheadSize is in bytes. See Options.ReadAheadMemory.

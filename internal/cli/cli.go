@@ -21,7 +21,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 
 // RunOnHost is Run on machine.
 func RunOnHost(ctx context.Context, machine host.Host, arguments []string, stdout, stderr io.Writer) int {
-	environment := &command.Environment{Stdout: stdout, Stderr: stderr, Host: machine}
+	environment := &command.Environment{Stdout: stdout, Stderr: stderr, Host: machine, Failures: &command.FailureList{}}
 	root := &cobra.Command{
 		Use:           "fedstore",
 		Short:         "Publish research data in place, share it, and keep durable copies at partner sites",
@@ -54,6 +54,7 @@ func RunOnHost(ctx context.Context, machine host.Host, arguments []string, stdou
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	subcommand, err := root.ExecuteContextC(ctx)
+	environment.PrintRemainingFailures()
 	if err == nil {
 		return 0
 	}

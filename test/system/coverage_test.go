@@ -17,7 +17,7 @@ import (
 
 // readOnlyCommands change nothing in a federation, apart from its audit log. An entry covers its subcommands.
 var readOnlyCommands = []string{
-	"audit", "cat", "completion", "core status", "disk list", "fetch", "find", "fsck", "help", "ls", "project check", "project diff",
+	"agent list", "audit", "cat", "completion", "core status", "disk list", "fetch", "find", "fsck", "help", "ls", "project check", "project diff",
 	"project list", "project manifest", "project show", "restore status", "site export", "site list", "site requests", "snapshot diff", "snapshot list",
 	"stat", "status", "stripe list", "user list", "version", "whoami",
 	// These derive a secret from the profile.

@@ -19,7 +19,7 @@ var unorderedMethods = map[string]string{
 		ReadAudit ReadSiteAudit GetVoterTime GetReadIndexes RequestBackup SendEnvelopes SendSnapshot GetHashes
 		ReportVoterSet ListDeletions GetStripe ListStripes GetFederationStatus RenewCertificate GetInstance GetKeyEpoch
 		WatchKeyState ProveShares GetPartials GetAnnouncedPartials CheckManifests GetDirectory GetPublisher
-		GetSiteRelease ListAdmissions ListUsers GetUser ListProbeResults GetReachReport CheckAddress ExchangeAddresses
+		GetSiteRelease ListAdmissions ListAgents ListUsers GetUser ListProbeResults GetReachReport CheckAddress ExchangeAddresses
 		ResolveRegions ListRepairs ListStoreGroups AcquireBandwidth CheckStore CheckStripes GetReplicaStatus TrustDisk
 		BackUp ListSnapshots ListTags ListServingProjects IssueS3Credentials IssueConsoleLink GetNodeReport
 		GetSnapshotProgress ListRegionRules WatchLog RaiseLogSizes GetLogSizes StreamServingProjects

@@ -579,6 +579,76 @@ func (x *RegisterNodeRequest) GetOwner() *Subject {
 	return nil
 }
 
+type EnrolledAgent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// NAME@SITE of the user that it publishes for.
+	Owner string `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The machine on which it last started, or empty if it never has.
+	Host          string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	IsRevoked     bool   `protobuf:"varint,4,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnrolledAgent) Reset() {
+	*x = EnrolledAgent{}
+	mi := &file_fedstore_v1_instance_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnrolledAgent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnrolledAgent) ProtoMessage() {}
+
+func (x *EnrolledAgent) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_instance_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnrolledAgent.ProtoReflect.Descriptor instead.
+func (*EnrolledAgent) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_instance_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EnrolledAgent) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *EnrolledAgent) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *EnrolledAgent) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *EnrolledAgent) GetIsRevoked() bool {
+	if x != nil {
+		return x.IsRevoked
+	}
+	return false
+}
+
 var File_fedstore_v1_instance_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_instance_proto_rawDesc = "" +
@@ -634,12 +704,20 @@ const file_fedstore_v1_instance_proto_rawDesc = "" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\areplace\x18\x04 \x01(\bR\areplace\x12,\n" +
 	"\x12replace_if_revoked\x18\x05 \x01(\bR\x10replaceIfRevoked\x12*\n" +
-	"\x05owner\x18\x06 \x01(\v2\x14.fedstore.v1.SubjectR\x05owner2\xf4\x01\n" +
+	"\x05owner\x18\x06 \x01(\v2\x14.fedstore.v1.SubjectR\x05owner\"l\n" +
+	"\rEnrolledAgent\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12\x1d\n" +
+	"\n" +
+	"is_revoked\x18\x04 \x01(\bR\tisRevoked2\xb4\x02\n" +
 	"\tInstances\x12M\n" +
 	"\n" +
 	"ClaimEpoch\x12\x1e.fedstore.v1.ClaimEpochRequest\x1a\x1f.fedstore.v1.ClaimEpochResponse\x12M\n" +
 	"\x0eSelectInstance\x12\".fedstore.v1.SelectInstanceRequest\x1a\x17.fedstore.v1.NodeRecord\x12I\n" +
-	"\fRegisterNode\x12 .fedstore.v1.RegisterNodeRequest\x1a\x17.fedstore.v1.NodeRecord2L\n" +
+	"\fRegisterNode\x12 .fedstore.v1.RegisterNodeRequest\x1a\x17.fedstore.v1.NodeRecord\x12>\n" +
+	"\n" +
+	"ListAgents\x12\x12.fedstore.v1.Empty\x1a\x1a.fedstore.v1.EnrolledAgent0\x012L\n" +
 	"\x10InstanceReporter\x128\n" +
 	"\vGetInstance\x12\x12.fedstore.v1.Empty\x1a\x15.fedstore.v1.InstanceB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
@@ -655,7 +733,7 @@ func file_fedstore_v1_instance_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_instance_proto_rawDescData
 }
 
-var file_fedstore_v1_instance_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fedstore_v1_instance_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fedstore_v1_instance_proto_goTypes = []any{
 	(*Instance)(nil),              // 0: fedstore.v1.Instance
 	(*NodeRecord)(nil),            // 1: fedstore.v1.NodeRecord
@@ -664,28 +742,31 @@ var file_fedstore_v1_instance_proto_goTypes = []any{
 	(*ClaimEpochCommand)(nil),     // 4: fedstore.v1.ClaimEpochCommand
 	(*SelectInstanceRequest)(nil), // 5: fedstore.v1.SelectInstanceRequest
 	(*RegisterNodeRequest)(nil),   // 6: fedstore.v1.RegisterNodeRequest
-	(*Subject)(nil),               // 7: fedstore.v1.Subject
-	(*Empty)(nil),                 // 8: fedstore.v1.Empty
+	(*EnrolledAgent)(nil),         // 7: fedstore.v1.EnrolledAgent
+	(*Subject)(nil),               // 8: fedstore.v1.Subject
+	(*Empty)(nil),                 // 9: fedstore.v1.Empty
 }
 var file_fedstore_v1_instance_proto_depIdxs = []int32{
-	0, // 0: fedstore.v1.NodeRecord.holder:type_name -> fedstore.v1.Instance
-	0, // 1: fedstore.v1.ClaimEpochRequest.instance:type_name -> fedstore.v1.Instance
-	0, // 2: fedstore.v1.ClaimEpochResponse.holder:type_name -> fedstore.v1.Instance
-	0, // 3: fedstore.v1.ClaimEpochCommand.instance:type_name -> fedstore.v1.Instance
-	7, // 4: fedstore.v1.RegisterNodeRequest.owner:type_name -> fedstore.v1.Subject
-	2, // 5: fedstore.v1.Instances.ClaimEpoch:input_type -> fedstore.v1.ClaimEpochRequest
-	5, // 6: fedstore.v1.Instances.SelectInstance:input_type -> fedstore.v1.SelectInstanceRequest
-	6, // 7: fedstore.v1.Instances.RegisterNode:input_type -> fedstore.v1.RegisterNodeRequest
-	8, // 8: fedstore.v1.InstanceReporter.GetInstance:input_type -> fedstore.v1.Empty
-	3, // 9: fedstore.v1.Instances.ClaimEpoch:output_type -> fedstore.v1.ClaimEpochResponse
-	1, // 10: fedstore.v1.Instances.SelectInstance:output_type -> fedstore.v1.NodeRecord
-	1, // 11: fedstore.v1.Instances.RegisterNode:output_type -> fedstore.v1.NodeRecord
-	0, // 12: fedstore.v1.InstanceReporter.GetInstance:output_type -> fedstore.v1.Instance
-	9, // [9:13] is the sub-list for method output_type
-	5, // [5:9] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: fedstore.v1.NodeRecord.holder:type_name -> fedstore.v1.Instance
+	0,  // 1: fedstore.v1.ClaimEpochRequest.instance:type_name -> fedstore.v1.Instance
+	0,  // 2: fedstore.v1.ClaimEpochResponse.holder:type_name -> fedstore.v1.Instance
+	0,  // 3: fedstore.v1.ClaimEpochCommand.instance:type_name -> fedstore.v1.Instance
+	8,  // 4: fedstore.v1.RegisterNodeRequest.owner:type_name -> fedstore.v1.Subject
+	2,  // 5: fedstore.v1.Instances.ClaimEpoch:input_type -> fedstore.v1.ClaimEpochRequest
+	5,  // 6: fedstore.v1.Instances.SelectInstance:input_type -> fedstore.v1.SelectInstanceRequest
+	6,  // 7: fedstore.v1.Instances.RegisterNode:input_type -> fedstore.v1.RegisterNodeRequest
+	9,  // 8: fedstore.v1.Instances.ListAgents:input_type -> fedstore.v1.Empty
+	9,  // 9: fedstore.v1.InstanceReporter.GetInstance:input_type -> fedstore.v1.Empty
+	3,  // 10: fedstore.v1.Instances.ClaimEpoch:output_type -> fedstore.v1.ClaimEpochResponse
+	1,  // 11: fedstore.v1.Instances.SelectInstance:output_type -> fedstore.v1.NodeRecord
+	1,  // 12: fedstore.v1.Instances.RegisterNode:output_type -> fedstore.v1.NodeRecord
+	7,  // 13: fedstore.v1.Instances.ListAgents:output_type -> fedstore.v1.EnrolledAgent
+	0,  // 14: fedstore.v1.InstanceReporter.GetInstance:output_type -> fedstore.v1.Instance
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_instance_proto_init() }
@@ -700,7 +781,7 @@ func file_fedstore_v1_instance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_instance_proto_rawDesc), len(file_fedstore_v1_instance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -22,6 +22,7 @@ const (
 	Instances_ClaimEpoch_FullMethodName     = "/fedstore.v1.Instances/ClaimEpoch"
 	Instances_SelectInstance_FullMethodName = "/fedstore.v1.Instances/SelectInstance"
 	Instances_RegisterNode_FullMethodName   = "/fedstore.v1.Instances/RegisterNode"
+	Instances_ListAgents_FullMethodName     = "/fedstore.v1.Instances/ListAgents"
 )
 
 // InstancesClient is the client API for Instances service.
@@ -36,6 +37,8 @@ type InstancesClient interface {
 	SelectInstance(ctx context.Context, in *SelectInstanceRequest, opts ...grpc.CallOption) (*NodeRecord, error)
 	// For the site's own gateways.
 	RegisterNode(ctx context.Context, in *RegisterNodeRequest, opts ...grpc.CallOption) (*NodeRecord, error)
+	// ListAgents returns the agents of the calling user, or all agents of the calling administrator's site.
+	ListAgents(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EnrolledAgent], error)
 }
 
 type instancesClient struct {
@@ -76,6 +79,25 @@ func (c *instancesClient) RegisterNode(ctx context.Context, in *RegisterNodeRequ
 	return out, nil
 }
 
+func (c *instancesClient) ListAgents(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EnrolledAgent], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Instances_ServiceDesc.Streams[0], Instances_ListAgents_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Empty, EnrolledAgent]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Instances_ListAgentsClient = grpc.ServerStreamingClient[EnrolledAgent]
+
 // InstancesServer is the server API for Instances service.
 // All implementations must embed UnimplementedInstancesServer
 // for forward compatibility.
@@ -88,6 +110,8 @@ type InstancesServer interface {
 	SelectInstance(context.Context, *SelectInstanceRequest) (*NodeRecord, error)
 	// For the site's own gateways.
 	RegisterNode(context.Context, *RegisterNodeRequest) (*NodeRecord, error)
+	// ListAgents returns the agents of the calling user, or all agents of the calling administrator's site.
+	ListAgents(*Empty, grpc.ServerStreamingServer[EnrolledAgent]) error
 	mustEmbedUnimplementedInstancesServer()
 }
 
@@ -106,6 +130,9 @@ func (UnimplementedInstancesServer) SelectInstance(context.Context, *SelectInsta
 }
 func (UnimplementedInstancesServer) RegisterNode(context.Context, *RegisterNodeRequest) (*NodeRecord, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterNode not implemented")
+}
+func (UnimplementedInstancesServer) ListAgents(*Empty, grpc.ServerStreamingServer[EnrolledAgent]) error {
+	return status.Error(codes.Unimplemented, "method ListAgents not implemented")
 }
 func (UnimplementedInstancesServer) mustEmbedUnimplementedInstancesServer() {}
 func (UnimplementedInstancesServer) testEmbeddedByValue()                   {}
@@ -182,6 +209,17 @@ func _Instances_RegisterNode_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Instances_ListAgents_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Empty)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(InstancesServer).ListAgents(m, &grpc.GenericServerStream[Empty, EnrolledAgent]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Instances_ListAgentsServer = grpc.ServerStreamingServer[EnrolledAgent]
+
 // Instances_ServiceDesc is the grpc.ServiceDesc for Instances service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -202,7 +240,13 @@ var Instances_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Instances_RegisterNode_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ListAgents",
+			Handler:       _Instances_ListAgents_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "fedstore/v1/instance.proto",
 }
 

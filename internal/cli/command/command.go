@@ -27,6 +27,7 @@ type Environment struct {
 	Timeout        time.Duration
 	Stdout, Stderr io.Writer
 	Host           host.Host
+	Failures       *FailureList
 }
 
 // LoadNode reads the configuration of a node on this machine.
@@ -57,7 +58,7 @@ func (e *Environment) PrintJSON(value any) error {
 // users' text in text with EscapeText.
 func (e *Environment) PrintResult(value any, text string) error {
 	if e.JSON {
-		return e.PrintJSON(value)
+		return e.printWithFailures(value)
 	}
 	_, err := fmt.Fprintln(e.Stdout, text)
 	return err

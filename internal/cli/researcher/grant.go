@@ -138,7 +138,7 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 		Tag:     record.Tag,
 		Expires: command.FormatTime(record.Expiry),
 	}
-	if slices.ContainsFunc(record.Paths, func(path string) bool { return getPathHex(path) != "" }) {
+	if slices.ContainsFunc(record.Paths, func(path string) bool { return command.GetPathHex(path) != "" }) {
 		for _, path := range record.Paths {
 			value.PathsHex = append(value.PathsHex, fmt.Sprintf("%x", path))
 		}

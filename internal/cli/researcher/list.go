@@ -44,7 +44,7 @@ type entryJSON struct {
 
 func toEntryJSON(entry client.Entry) entryJSON {
 	converted := entryJSON{
-		Path: entry.Path, PathHex: getPathHex(entry.Path), Type: entry.Type, Size: entry.Size, Hash: entry.Hash,
+		Path: entry.Path, PathHex: command.GetPathHex(entry.Path), Type: entry.Type, Size: entry.Size, Hash: entry.Hash,
 		Durable: entry.Durable, State: "current", Mtime: command.FormatTime(entry.ModificationTime), Region: entry.Region,
 		CopyLost: entry.CopyLost, CopyOffline: entry.CopyOffline, Missing: entry.Missing, Withdrawn: entry.Withdrawn,
 		ProtectedAt: command.FormatTime(entry.ProtectTime), RetainUntil: command.FormatTime(entry.RetainUntil), DeleteAfter: command.FormatTime(entry.DeleteAfter),

@@ -54,7 +54,7 @@ func (p *progressBar) updateProgress(doneBytes, totalBytes uint64, detail string
 }
 
 func (c commands) printFailure(failure client.FileFailure) {
-	c.PrintMessage("fedstore: %q: %v", failure.Path, failure.Err)
+	c.ReportFailure(failure.Path, failure.Err)
 }
 
 func (c commands) printWarning(warning client.FileFailure) {
@@ -79,4 +79,8 @@ func (c commands) printOutcome(operationErr error, hasBegun bool, value any, tex
 		_ = c.PrintResult(value, text) // The operation's error decides the exit code.
 	}
 	return operationErr
+}
+
+func (c commands) printStoppedAgent(agent string) {
+	c.PrintMessage("fedstore: warning: agent %s is stopped, or cannot reach its gateway; waiting up to %v for it", agent, c.Timeout)
 }

@@ -4,8 +4,6 @@ package researcher
 
 import (
 	"context"
-	"encoding/hex"
-	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -53,7 +51,9 @@ func (c commands) newCommand(usage, summary string, checkArguments cobra.Positio
 				return err
 			}
 			defer opened.Close()
-			user := client.NewFromProfile(opened, client.Options{Timeout: c.Timeout, ConfirmRefusals: true})
+			user := client.NewFromProfile(opened, client.Options{
+				Timeout: c.Timeout, ConfirmRefusals: true, ReportStoppedAgent: c.printStoppedAgent,
+			})
 			defer user.Close()
 			return body(subcommand.Context(), user, arguments)
 		},
@@ -77,14 +77,6 @@ func (c commands) newTargetCommand(
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			return body(ctx, user, target, arguments[1:])
 		})
-}
-
-// getPathHex returns the path_hex field of path, which is empty if JSON can hold path itself.
-func getPathHex(path string) string {
-	if utf8.ValidString(path) {
-		return ""
-	}
-	return hex.EncodeToString([]byte(path))
 }
 
 // formatCount returns count with noun, in the plural unless count is 1.

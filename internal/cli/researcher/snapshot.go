@@ -70,7 +70,7 @@ func (c commands) printSnapshots(collection string, snapshots []client.Snapshot)
 	for _, snapshot := range snapshots {
 		value := snapshotJSON{
 			// With its fraction of a second, the time selects this snapshot in --at.
-			ID: snapshot.ID, Time: snapshot.Time.UTC().Format(time.RFC3339Nano), Path: snapshot.Path, PathHex: getPathHex(snapshot.Path),
+			ID: snapshot.ID, Time: snapshot.Time.UTC().Format(time.RFC3339Nano), Path: snapshot.Path, PathHex: command.GetPathHex(snapshot.Path),
 			FileCount: snapshot.FileCount, TotalBytes: snapshot.TotalBytes,
 			Complete: snapshot.MissingCount == 0, MissingCount: snapshot.MissingCount,
 			RetainUntil: command.FormatTime(snapshot.RetainUntil), DeleteAfter: command.FormatTime(snapshot.DeleteAfter),
@@ -183,7 +183,7 @@ type differenceJSON struct {
 func (c commands) printDifferences(differences iter.Seq2[client.Difference, error]) error {
 	for difference, err := range differences {
 		if err == nil {
-			err = c.PrintResult(differenceJSON{difference.Path, getPathHex(difference.Path), difference.Change},
+			err = c.PrintResult(differenceJSON{difference.Path, command.GetPathHex(difference.Path), difference.Change},
 				fmt.Sprintf("%-7s %s", difference.Change, command.QuotePath(difference.Path)))
 		}
 		if err != nil {

@@ -39,7 +39,7 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 	command.GetGroup(root, "user", "Manage the users of your site").AddCommand(
 		newUserAddCommand(environment), newUserListCommand(environment), newUserDisableCommand(environment), newUserEnableCommand(environment), newRevokeCredentialsCommand(environment))
 	command.GetGroup(root, "agent", "Set up the agents that publish your files").AddCommand(
-		newAgentEnrollCommand(environment), newAgentUseCommand(environment))
+		newAgentEnrollCommand(environment), newAgentUseCommand(environment), newAgentListCommand(environment))
 }
 
 // runWithProfile adapts run to cobra. It opens the profile and applies --timeout.

@@ -228,7 +228,7 @@ func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol, relay
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
 		if config.ServerName != nodeServerName && strings.HasSuffix(err.Error(), "tls: unrecognized name") {
-			err = errors.New("the agent is not connected to its gateway")
+			err = errAgentAbsent
 		}
 		return nil, newDialError(target, err)
 	}
