@@ -2,6 +2,7 @@ GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2
 BUF = go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 VERSION = $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo devel)
 PLATFORMS = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
+DOCUMENTS = CHANGELOG.md LICENSE README.md deploy docs journal
 # These tests pass a time of their own clock to --at or --since, or mix skewed and unskewed binaries
 # under a retention period of one second.
 WALL_CLOCK_TESTS = TestAuditSurvivesRestart|TestCommands/restore_at_a_time|TestDivergence
@@ -26,7 +27,7 @@ dist: ## Build static release archives, with checksums, in dist/
 	set -e; for platform in $(PLATFORMS); do \
 		name=fedstore-$(VERSION)-$$platform; \
 		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -ldflags="-s -X github.com/fedstore/fedstore/internal/base/version.release=$(VERSION)" -o dist/$$name/ ./cmd/fedstore; \
-		cp -R LICENSE README.md docs deploy dist/$$name/; \
+		cp -R $(DOCUMENTS) dist/$$name/; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done

@@ -1,6 +1,6 @@
 # A dry run ignores an empty directory whose copy was deleted
 
-**Found by** an independent test of [an earlier fix](dry_run_counts_deleted_copies.md) (a model).
+**Found by** an independent test of [an earlier fix](../copy-lifetime/dry_run_counts_deleted_copies.md) (a model).
 
 **How it showed.** After the `unprotect` of an empty directory and the retention period, `fetch --snapshot N --dry-run` exited 0, and the
 fetch exited 3.
