@@ -14,6 +14,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/collections"
 )
 
 // The benchmarks run the core, the gateway, the agent and the reader in one process, on a warm page
@@ -67,7 +68,7 @@ func benchmarkServing(b *testing.B, fileCount, fileSize int) {
 	publishDuration := time.Since(start)
 	var requests []*pb.ReadOriginRequest
 	runCount := 0
-	for entry, err := range (&agent{bulkCatalog: pb.NewCatalogClient(f.alice.Core)}).listEntries(b.Context(), &pb.ListRequest{Name: collectionName}) {
+	for entry, err := range (&collections.Registry{BulkCatalog: pb.NewCatalogClient(f.alice.Core)}).ListEntries(b.Context(), &pb.ListRequest{Name: collectionName}) {
 		require.NoError(b, err)
 		if runCount%min(1024, (16<<20)/fileSize) == 0 {
 			requests = append(requests, &pb.ReadOriginRequest{Name: collectionName})

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -16,15 +15,5 @@ func (a *agent) GetBlockedRead(ctx context.Context, request *pb.BlockedReadReque
 	if err := a.requireUnconfirmedOwner(ctx); err != nil {
 		return nil, err
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for name, u := range a.updaters {
-		if name != request.Name && a.updaters[request.Name] != nil {
-			continue
-		}
-		if description := u.fileCalls.DescribeOverdueCall(overdueDelay); description != "" {
-			return &pb.BlockedRead{Description: fmt.Sprintf("in collection %q, %s", name, description)}, nil
-		}
-	}
-	return &pb.BlockedRead{}, nil
+	return &pb.BlockedRead{Description: a.registry.DescribeBlockedRead(request.Name, overdueDelay)}, nil
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/network/origin"
 	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/server/agent/collections"
 	"github.com/fedstore/fedstore/internal/server/core/catalog"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/state/access"
@@ -172,7 +173,7 @@ func (f *fixture) requirePublish() *pb.PublishProgress {
 
 func (f *fixture) listFiles() map[string]*pb.FileVersion {
 	files := map[string]*pb.FileVersion{}
-	for entry, err := range (&agent{bulkCatalog: pb.NewCatalogClient(f.alice.Core)}).listEntries(f.t.Context(), &pb.ListRequest{Name: collectionName}) {
+	for entry, err := range (&collections.Registry{BulkCatalog: pb.NewCatalogClient(f.alice.Core)}).ListEntries(f.t.Context(), &pb.ListRequest{Name: collectionName}) {
 		require.NoError(f.t, err)
 		files[string(entry.Path)] = entry.File
 	}

@@ -17,6 +17,10 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/symlink"
+	"github.com/fedstore/fedstore/internal/dev/transporttest"
+	"github.com/fedstore/fedstore/internal/server/agent/collections"
+	"github.com/fedstore/fedstore/internal/server/agent/indexer"
+	"github.com/fedstore/fedstore/internal/server/agent/linktree"
 )
 
 func (f *fixture) createLink(path, text string) {
@@ -108,9 +112,12 @@ func TestLinkReturnsThroughAnAliasOfTheRoot(t *testing.T) {
 	f.writeFile("table", nil)
 	f.createLink("../former", "data")
 	f.createLink("../old/disk", "..")
+	runtime := transporttest.NewFederation(t, site).NewServer(agentPrincipal).Runtime
+	runtime.Config.PublishRoots = []string{publishRoot}
+	indexes := indexer.NewService(collections.NewRegistry(runtime, nil))
 	for alias, expected := range map[string][]string{"former": {"table"}, "old/disk/data": {"table"}, "old": nil, "absent": nil} {
 		textByPath := map[string][]byte{"link": []byte(filepath.Join(publishRoot, alias, "table"))}
-		link := linkTranslator{f.root, []string{publishRoot}}.resolveTexts("link", textByPath)
+		link := linktree.ResolveTexts(indexes.NewLinkTranslator(f.root), "link", textByPath)
 		require.Equal(t, expected, link.ListTargets(), alias)
 	}
 }

@@ -17,6 +17,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/collections"
+	"github.com/fedstore/fedstore/internal/server/agent/indexer"
+	"github.com/fedstore/fedstore/internal/server/agent/originals"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
@@ -124,10 +127,12 @@ func TestJobReadsAVersionThatHasGrownAndBeenIndexedAgain(t *testing.T) {
 	cache, err := statcache.Open(f.stateDirectories, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer cache.Close()
-	a := &agent{runtime: f.agent.Runtime, cache: cache, lifetime: t.Context(), updaters: map[string]*updater{}}
-	a.collections = map[uint64]*pb.Collection{scanned.CollectionId: {Id: scanned.CollectionId, Root: []byte(f.root)}}
-	source := a.newSource()
-	defer source.closeRoots()
+	runtime := f.federation.NewServer(agentPrincipal).Runtime
+	runtime.Config.PublishRoots = []string{f.publishRoot}
+	registry := collections.NewRegistry(runtime, cache)
+	registry.SetCollection(&pb.Collection{Id: scanned.CollectionId, Root: []byte(f.root)}, 0)
+	source := originals.NewService(indexer.NewService(registry)).NewSource(originals.PurposeProtect)
+	defer source.CloseRoots()
 	reader, err := source.OpenFile(t.Context(), scanned)
 	require.NoError(t, err)
 	defer reader.Close()

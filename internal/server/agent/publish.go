@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +14,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/server/agent/collections"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/indexer"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
@@ -55,47 +56,45 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	if request.Move && request.DryRun {
 		return errcode.New(errcode.Invalid, "--move cannot be combined with --dry-run")
 	}
-	updater := a.getUpdater(request.Name)
-	call := updater.fileCalls.BeginCall(string(request.Root))
+	updater := a.indexer.GetUpdater(request.Name)
+	call := updater.FileCalls.BeginCall(string(request.Root))
 	root, err := dataset.ResolveRoot(a.runtime.Config.PublishRoots, string(request.Root))
 	call.End()
 	if err != nil {
 		return err
 	}
-	if err := a.checkCallerRoot(root, request.CallerRoot); err != nil {
+	if err := a.registry.CheckCallerRoot(root, request.CallerRoot); err != nil {
 		return err
 	}
-	privatePaths, err := a.findPrivatePaths(root)
+	privatePaths, err := a.indexer.FindPrivatePaths(root)
 	if err != nil {
 		return err
 	}
-	if err := a.checkRegionOrder(ctx, request); err != nil {
+	if err := a.registry.CheckRegionOrder(ctx, request); err != nil {
 		return err
 	}
 	reporter := &publishReporter{stream: stream, updater: updater}
 	if request.Move {
-		if err := updater.moveCollection(ctx, request, root, reporter); err != nil {
+		if err := a.moveCollection(ctx, request, root, reporter); err != nil {
 			return err
 		}
 	}
 	stopReports := timing.RepeatInBackground(progressInterval, reporter.sendProgress)
-	if err := a.narrowCollection(ctx, request, root, reporter); err != nil {
+	if err := a.regions.NarrowCollection(ctx, request, root, func(position *pb.Position) { reporter.addPosition(position, false) }); err != nil {
 		stopReports()
 		return err
 	}
-	if monitor := a.getMonitor(request.Name); monitor != nil {
-		monitor.interruptRound()
-	}
+	updater.InterruptMonitor()
 	// The recorded mounts say nothing about another root. The registration accepts one only after an unpublication,
 	// which previous may predate. It may also predate a move whose reply was lost, and that confirms nothing.
-	previous := a.findCollection(request.Name)
+	previous := a.registry.FindCollection(request.Name)
 	hasOtherRoot := previous != nil && string(previous.Root) != root
-	err = updater.runExclusive(ctx, func(current *epoch) error {
+	err = updater.RunExclusive(ctx, func(current *collections.Epoch) error {
 		// A core before federation version 3 would apply a queued batch to the index of the next incarnation.
-		if _, err := current.session.Flush(ctx); err != nil {
+		if _, err := current.Session.Flush(ctx); err != nil {
 			return err
 		}
-		collection, isEmpty, err := a.registerCollection(ctx, request, root, reporter)
+		collection, isEmpty, err := a.registry.RegisterCollection(ctx, request, root, reporter.addPosition)
 		if err != nil {
 			return err
 		}
@@ -111,7 +110,7 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 		job.Rehashes = request.Rehash
 		job.ReportUnstable = func(path string) {
 			reporter.addWarning(path, errUnstable)
-			a.queueChange(request.Name, path, 0)
+			a.indexer.QueueChange(request.Name, path, 0)
 		}
 		job.ReportOmission = func(path string, kind dataset.OmissionKind) {
 			reporter.addWarning(path, errors.New(kind.Message))
@@ -121,11 +120,11 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 		}
 		if request.DryRun {
 			job.Mode = scan.ModeCount
-		} else if monitor := a.getMonitor(request.Name); monitor != nil {
-			job.Watcher = monitor.watcher
+		} else {
+			job.Watcher = updater.GetWatcher()
 		}
-		position, err := updater.updateIndex(ctx, indexUpdate{
-			epoch: current, collection: collection, isIndexEmpty: isEmpty, confirmsEpoch: !isEmpty, targets: scan.WholeTree, job: job,
+		position, err := updater.UpdateIndex(ctx, indexer.Update{
+			Epoch: current, Collection: collection, IsIndexEmpty: isEmpty, ConfirmsEpoch: !isEmpty, Targets: scan.WholeTree, Job: job,
 		})
 		reporter.addPosition(position, false)
 		if err != nil {
@@ -141,66 +140,10 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	return err
 }
 
-// checkRegionOrder fails if a later command has overtaken request. A change of the region precedes the registration,
-// which would fail too late. The log checks the order of a registration without a root, and then refuses it.
-func (a *agent) checkRegionOrder(ctx context.Context, request *pb.PublishRequest) error {
-	known := a.findCollection(request.Name)
-	if request.DryRun || known == nil || request.Region == "" || request.Region == known.Region {
-		return nil
-	}
-	_, err := a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{Name: request.Name, ChangesOptions: true})
-	if errcode.Get(err) == errcode.Invalid {
-		return nil
-	}
-	return err
-}
-
-// registerCollection returns the collection with the request's options, and whether its index is
-// known to be empty. A dry run changes nothing, and gives a new collection the unused ID 0.
-func (a *agent) registerCollection(ctx context.Context, request *pb.PublishRequest, root string, reporter *publishReporter) (*pb.Collection, bool, error) {
-	if request.DryRun {
-		collection, err := a.previewRegistration(ctx, request, root)
-		return collection, collection.GetId() == 0, err
-	}
-	u, lost := a.getUpdater(request.Name), a.findLostCollection(request.Name)
-	known := cmp.Or(lost, a.findCollection(request.Name))
-	var current *pb.Collection
-	if len(request.InheritedExcludes) > 0 {
-		var err error
-		if current, err = a.readCollection(ctx, request.Name); errcode.Get(err) == errcode.Unavailable {
-			return nil, false, err // The registration reports a refusal.
-		}
-	}
-	excludes := names.MergeExclusions(known.GetExcludes(), listAddedExclusions(request, current), request.RemovedExcludes)
-	region := request.Region
-	if region == "" && (lost != nil || u.registrationError.Load() != nil) {
-		region = known.GetRegion() // The restored one may be wider.
-	}
-	response, err := a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{
-		Name: request.Name, Root: []byte(root), Excludes: excludes, Region: region,
-		ChangesOptions: region != "" && region != known.GetRegion() ||
-			len(excludes) > 0 && !slices.Equal(excludes, known.GetExcludes()),
-	})
-	u.isRegistrationUnconfirmed = err != nil
-	if err != nil {
-		return nil, false, err
-	}
-	u.registrationError.Store(nil)
-	a.recordRegistrations(response.Position.GetIndex(), response.Collection)
-	a.setCollection(response.Collection, a.runtime.Config.GetRescanInterval())
-	reporter.addPosition(response.Position, response.Created)
-	if lost != nil && request.Region != "" {
-		if err := a.deleteLostNarrowing(lost, request.Region); err != nil {
-			return nil, false, err
-		}
-	}
-	return response.Collection, response.Created, u.saveRootAlias(root, string(request.Root))
-}
-
 // publishReporter turns the progress of a scan into messages. It is safe for concurrent use.
 type publishReporter struct {
 	stream  pb.Agent_PublishServer
-	updater *updater
+	updater *indexer.Updater
 	counts  scan.Counts
 
 	mutex              sync.Mutex
@@ -242,7 +185,7 @@ func (r *publishReporter) sendProgress() {
 func (r *publishReporter) sendLocked() {
 	totals := &pb.PublishProgress{
 		FileCount: r.counts.FileCount.Load(), TotalBytes: r.counts.TotalBytes.Load(), ChangedCount: r.counts.ChangedCount.Load(),
-		SkippedCount: r.counts.SkippedCount.Load(), HashedBytes: r.counts.HashedBytes.Load(), WorkCount: r.updater.workCount.Load(), Created: r.isCreated,
+		SkippedCount: r.counts.SkippedCount.Load(), HashedBytes: r.counts.HashedBytes.Load(), WorkCount: r.updater.WorkCount.Load(), Created: r.isCreated,
 	}
 	totals.OmissionCounts = map[string]uint64{}
 	for i, kind := range dataset.OmissionKinds {
@@ -256,4 +199,23 @@ func (r *publishReporter) sendLocked() {
 		r.lastMessage, r.failures, r.warnings, r.positions = totals, nil, nil, nil
 		_ = r.stream.Send(message) // A broken stream cancels the scan's context.
 	}
+}
+
+// moveCollection binds the collection of request to this agent and root.
+func (a *agent) moveCollection(ctx context.Context, request *pb.PublishRequest, root string, reporter *publishReporter) error {
+	if err := a.registry.CheckMove(ctx, request, root); err != nil {
+		return err
+	}
+	u := a.indexer.GetUpdater(request.Name)
+	u.InterruptMonitor()
+	unlock, err := u.AcquireLock(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err = a.registry.RegisterMove(ctx, request, root, reporter.addPosition); err != nil {
+		// The move may have committed, and readers then need this agent even if the command is not repeated.
+		a.registry.StartBackground(func(ctx context.Context) { _ = u.RunExclusive(ctx, func(*collections.Epoch) error { return nil }) })
+	}
+	return err
 }

@@ -3,7 +3,6 @@
 package agent
 
 import (
-	"context"
 	"crypto/rand"
 	"fmt"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -93,28 +91,6 @@ func TestTransferredCollectionSendsNoBatchUntilItReturns(t *testing.T) {
 	f.transferCollection(f.bob, "alice")
 	require.NoError(t, f.scanPath(collectionID, ""))
 	f.checkIndex(t, files)
-}
-
-func TestProtectOfAProjectSkipsATransferredCollection(t *testing.T) {
-	kept := &pb.Collection{Id: 1, Name: "kept", Owner: "alice"}
-	a := &agent{
-		owner: "alice", collections: map[uint64]*pb.Collection{1: kept, 2: {Id: 2, Owner: "alice"}},
-		catalog: projectCatalog{collections: []*pb.Collection{kept, {Id: 2, Owner: "bob"}}},
-	}
-	targets, err := a.findProtectTargets(t.Context(), &pb.ProtectRequest{Name: "study"})
-	require.NoError(t, err)
-	require.Len(t, targets, 1)
-	require.Same(t, kept, targets[0].collection)
-}
-
-// projectCatalog knows one project.
-type projectCatalog struct {
-	pb.CatalogClient
-	collections []*pb.Collection
-}
-
-func (c projectCatalog) GetName(context.Context, *pb.GetNameRequest, ...grpc.CallOption) (*pb.NameInfo, error) {
-	return &pb.NameInfo{Project: &pb.Project{}, Collections: c.collections}, nil
 }
 
 func TestRestartedAgentOfADisabledOwnerServesATransferredCollection(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -13,8 +14,13 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/agent/collections"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/indexer"
+	"github.com/fedstore/fedstore/internal/server/agent/linktree"
+	"github.com/fedstore/fedstore/internal/server/agent/originals"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
@@ -26,9 +32,9 @@ type scanningServer struct {
 
 type scanStream = grpc.ServerStreamingServer[pb.ScanProgress]
 
-// runRequest calls run within runExclusive, with an update of the request's paths, and streams the progress.
+// runRequest calls run within RunExclusive, with an update of the request's paths, and streams the progress.
 func (s scanningServer) runRequest(
-	request *pb.ScanRequest, stream scanStream, run func(context.Context, *updater, indexUpdate) error,
+	request *pb.ScanRequest, stream scanStream, run func(context.Context, *indexer.Updater, indexer.Update) error,
 ) error {
 	a, ctx := s.agent, stream.Context()
 	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
@@ -41,59 +47,57 @@ func (s scanningServer) runRequest(
 		}
 		targets[string(path)] = scan.ScopeSubtree
 	}
-	if _, err := a.getEpoch(ctx); err != nil {
+	if _, err := a.registry.GetEpoch(ctx); err != nil {
 		return err
 	}
-	collection := a.getCollection(request.CollectionId)
+	collection := a.registry.GetCollection(request.CollectionId)
 	if collection == nil {
 		return errcode.New(errcode.NotFound, "agent %q does not publish collection %d",
 			a.runtime.Principal.GetAddress(), request.CollectionId)
 	}
-	if err := a.checkCallerRoot(string(collection.Root), request.CallerRoot); err != nil {
+	if err := a.registry.CheckCallerRoot(string(collection.Root), request.CallerRoot); err != nil {
 		return err
 	}
-	u := a.getUpdater(collection.Name)
-	if refusal := u.registrationError.Load(); refusal != nil {
-		return *refusal
+	u := a.indexer.GetUpdater(collection.Name)
+	if err := u.GetRegistrationError(); err != nil {
+		return err
 	}
-	lastWorkCount := u.workCount.Load()
+	lastWorkCount := u.WorkCount.Load()
 	defer timing.RepeatInBackground(progressInterval, func() {
-		if workCount := u.workCount.Load(); workCount != lastWorkCount {
+		if workCount := u.WorkCount.Load(); workCount != lastWorkCount {
 			lastWorkCount = workCount
 			_ = stream.Send(&pb.ScanProgress{WorkCount: workCount}) // A broken stream cancels ctx.
 		}
 	})()
 	job := scan.Job{Counts: &scan.Counts{}}
-	if monitor := a.getMonitor(collection.Name); monitor != nil {
-		monitor.interruptRound()
-		job.Watcher = monitor.watcher
-	}
-	return u.runExclusive(ctx, func(current *epoch) error {
-		return run(ctx, u, indexUpdate{epoch: current, collection: a.getCollection(collection.Id), targets: targets,
-			job: job})
+	u.InterruptMonitor()
+	job.Watcher = u.GetWatcher()
+	return u.RunExclusive(ctx, func(current *collections.Epoch) error {
+		return run(ctx, u, indexer.Update{Epoch: current, Collection: a.registry.GetCollection(collection.Id), Targets: targets,
+			Job: job})
 	})
 }
 
 // ScanPaths implements pb.ScanningServer.
 func (s scanningServer) ScanPaths(request *pb.ScanRequest, stream scanStream) error {
 	var position *pb.Position
-	err := s.runRequest(request, stream, func(ctx context.Context, u *updater, update indexUpdate) (err error) {
+	err := s.runRequest(request, stream, func(ctx context.Context, u *indexer.Updater, update indexer.Update) (err error) {
 		var mutex sync.Mutex
 		var failure error
-		update.confirmsEpoch = true
-		update.job.ReportFailure = func(path string, err error) {
+		update.ConfirmsEpoch = true
+		update.Job.ReportFailure = func(path string, err error) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			failure = cmp.Or(failure, fmt.Errorf("%q: %w", cmp.Or(path, "."), err))
 		}
-		update.job.ReportUnstable = func(path string) {
-			update.job.ReportFailure(path, errcode.New(errcode.Conflict, "it is being written"))
-			s.agent.queueChange(u.name, path, 0)
+		update.Job.ReportUnstable = func(path string) {
+			update.Job.ReportFailure(path, errcode.New(errcode.Conflict, "it is being written"))
+			s.agent.indexer.QueueChange(u.Name, path, 0)
 		}
-		if position, err = u.updateIndex(ctx, update); err != nil || !request.FollowsLinks {
+		if position, err = u.UpdateIndex(ctx, update); err != nil || !request.FollowsLinks {
 			return cmp.Or(err, failure)
 		}
-		targetPosition, err := u.scanLinkTargets(ctx, update, func(_, _ []string) error { return nil },
+		targetPosition, err := linktree.ScanLinkTargets(ctx, u, update, func(_, _ []string) error { return nil },
 			func(string, error) {})
 		position = cmp.Or(targetPosition, position)
 		return cmp.Or(err, failure)
@@ -106,24 +110,24 @@ func (s scanningServer) ScanPaths(request *pb.ScanRequest, stream scanStream) er
 
 // ResolveLinks implements pb.ScanningServer.
 func (s scanningServer) ResolveLinks(request *pb.ScanRequest, stream scanStream) error {
-	if count := len(request.Paths); count > linkBatchCount {
-		return errcode.New(errcode.Invalid, "the request has %d links, expected at most %d", count, linkBatchCount)
+	if count := len(request.Paths); count > linktree.LinkBatchCount {
+		return errcode.New(errcode.Invalid, "the request has %d links, expected at most %d", count, linktree.LinkBatchCount)
 	}
 	paths := make([]string, len(request.Paths))
 	for i, path := range request.Paths {
 		paths[i] = string(path)
 	}
 	var messages []*pb.ResolvedLink
-	err := s.runRequest(request, stream, func(ctx context.Context, u *updater, update indexUpdate) error {
-		job, release, err := u.prepareJob(ctx, update)
+	err := s.runRequest(request, stream, func(ctx context.Context, u *indexer.Updater, update indexer.Update) error {
+		job, release, err := u.PrepareJob(ctx, update)
 		if err != nil {
 			return err
 		}
 		defer release()
-		tree := originTree{updater: u, collection: update.collection, job: job, prefersIndex: request.UsesIndexedLinks}
-		links, err := tree.resolveLinks(ctx, paths)
+		tree := linktree.OriginTree{Updater: u, Collection: update.Collection, Job: job, PrefersIndex: request.UsesIndexedLinks}
+		links, err := tree.ResolveLinks(ctx, paths)
 		for _, link := range links {
-			messages = append(messages, link.toMessage(job.Filter))
+			messages = append(messages, link.ToMessage(job.Filter))
 		}
 		return err
 	})
@@ -145,6 +149,40 @@ func (s scanningServer) ResolvePinnedLink(request *pb.ScanRequest, stream scanSt
 	for _, pinned := range request.PinnedLinks {
 		textByPath[string(pinned.Path)] = pinned.Text
 	}
-	link := s.agent.newLinkTranslator(string(request.Root)).resolveTexts(string(request.Paths[0]), textByPath)
-	return stream.Send(&pb.ScanProgress{Link: link.toMessage(&dataset.Filter{})})
+	link := linktree.ResolveTexts(s.agent.indexer.NewLinkTranslator(string(request.Root)), string(request.Paths[0]), textByPath)
+	return stream.Send(&pb.ScanProgress{Link: link.ToMessage(&dataset.Filter{})})
+}
+
+// ReadLinkTargets implements pb.ScanningServer. An unreadable copy omits only its own link.
+func (s scanningServer) ReadLinkTargets(request *pb.ScanRequest, stream scanStream) error {
+	a := s.agent
+	if _, err := transport.RequirePeer(stream.Context(), principal.RoleCore); err != nil {
+		return err
+	}
+	if count := len(request.Links); count > linktree.LinkBatchCount {
+		return errcode.New(errcode.Invalid, "the request has %d links, expected at most %d", count, linktree.LinkBatchCount)
+	}
+	for _, link := range request.Links {
+		if link.Type != pb.EntryType_ENTRY_TYPE_SYMLINK || link.CollectionId != request.CollectionId ||
+			len(link.Hash) != content.HashSize || link.Size > names.MaxPathSize {
+			return errcode.New(errcode.Invalid, "%.200q is not a symbolic link of collection %d", link.Path, request.CollectionId)
+		}
+	}
+	collection := &pb.Collection{Id: request.CollectionId, Name: request.Collection, Root: request.Root}
+	engine := a.originals.NewCopyEngine()
+	var mutex sync.Mutex
+	tasks, ctx := errgroup.WithContext(stream.Context())
+	tasks.SetLimit(originals.MaxLinkReadCount)
+	for _, link := range request.Links {
+		tasks.Go(func() error {
+			target := a.indexer.GetCachedLinkTarget(collection, link)
+			if target == nil && a.originals.IsLinkVersion(ctx, collection, link) {
+				target, _ = a.originals.ReadLinkTarget(ctx, collection, engine, link)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			return stream.Send(&pb.ScanProgress{LinkTarget: target})
+		})
+	}
+	return tasks.Wait()
 }

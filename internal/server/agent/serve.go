@@ -5,10 +5,13 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/network/origin"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/agent/originals"
 )
 
 // authorizationTimeout bounds the search for a core with a majority.
@@ -29,9 +32,8 @@ func (a *agent) serveOrigin(response http.ResponseWriter, httpRequest *http.Requ
 	if err != nil {
 		return err
 	}
-	source := a.newSource()
-	source.purpose = purposeFetch
-	defer source.closeRoots()
+	source := a.originals.NewSource(originals.PurposeFetch)
+	defer source.CloseRoots()
 	return origin.WriteResponse(ctx, response, request, source, refusals)
 }
 
@@ -43,21 +45,44 @@ func (a *agent) authorizeRead(ctx context.Context, peer principal.Principal, req
 	for i, run := range request.Runs {
 		files[i] = &pb.FileVersion{CollectionId: run.File.CollectionId, Path: run.File.Path, Hash: run.File.Hash}
 	}
-	a.mutex.Lock()
-	hasEpoch := a.owner != ""
-	a.mutex.Unlock()
-	response, err := a.catalog.Authorize(ctx, &pb.AuthorizeRequest{
+	response, err := a.registry.Catalog.Authorize(ctx, &pb.AuthorizeRequest{
 		Subject: transport.ToSubject(peer), Name: request.Name, Purpose: pb.ReadPurpose_READ_PURPOSE_ORIGIN, Files: files,
-		ListsCollections: !hasEpoch,
+		ListsCollections: !a.registry.HasOwner(),
 	})
 	// The agent of a disabled owner gets no epoch, but still serves.
 	for _, collection := range response.GetCollections() {
-		if a.getCollection(collection.Id) == nil {
-			a.setCollection(collection, 0)
+		if a.registry.GetCollection(collection.Id) == nil {
+			a.registry.SetCollection(collection, 0)
 		}
 	}
 	if err == nil && len(response.Collections) == 0 {
-		_, err = a.getOwner(ctx) // A core before federation version 3 lists the collections only with an epoch.
+		_, err = a.registry.GetOwner(ctx) // A core before federation version 3 lists the collections only with an epoch.
 	}
 	return response.GetRefusedFiles(), err
+}
+
+// maxRegenerationDelay is how long a read of a collection may be blocked before repair stops using its originals.
+const maxRegenerationDelay = 10 * time.Second
+
+// openCollectionSource implements protect.SourceOpener.
+func (a *agent) openCollectionSource(
+	ctx context.Context, stripe *pb.Stripe, repairLogIndex uint64,
+) (*pb.Collection, content.Source, func(), error) {
+	collectionID := stripe.GetCollectionId()
+	if _, err := a.registry.GetOwner(ctx); err != nil {
+		return nil, nil, nil, err
+	}
+	collection := a.registry.GetCollection(collectionID)
+	if collection == nil {
+		return nil, nil, nil, errcode.New(errcode.NotFound, "agent %q does not publish collection %d", a.runtime.Principal.GetAddress(), collectionID)
+	}
+	if err := a.registry.CheckRestoredStripeRegion(collection, stripe, repairLogIndex); err != nil {
+		return nil, nil, nil, err
+	}
+	// Decoding is faster than waiting, and a blocked request would hold memory that other collections need.
+	if a.registry.GetState(collection.Name).FileCalls.DescribeOverdueCall(maxRegenerationDelay) != "" {
+		return nil, nil, nil, errcode.New(errcode.Corrupt, "the originals of collection %d do not respond", collectionID)
+	}
+	opened := a.originals.NewSource(originals.PurposeRegeneration)
+	return collection, opened, opened.CloseRoots, nil
 }

@@ -1,0 +1,63 @@
+package collections
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/server/agent/protect"
+)
+
+var ErrSuspended = errors.New("it was not scanned")
+
+// VerifyNotSuspended fails with ErrSuspended until the owner has confirmed collection after a restore. The core would
+// refuse its batches, and so end the epoch of the other collections. It requires the update lock.
+func (r *Registry) VerifyNotSuspended(ctx context.Context, current *Epoch, collection *pb.Collection) error {
+	isRestored := raftgroup.IsLaterHistory(r.accessIndex.Load(), collection.Id)
+	if !isRestored || collection.Id == 0 || r.GetState(collection.Name).confirmedEpoch == current {
+		return nil
+	}
+	request := &pb.CheckCollectionRequest{CollectionId: collection.Id}
+	_, err := protect.CallCore(ctx, pb.NewSuspensionClient(r.Runtime.Core).CheckCollection, request)
+	switch {
+	case errcode.Get(err) == errcode.Denied:
+		return fmt.Errorf("%w; %w", errcode.FromRPC(err), ErrSuspended)
+	case err != nil && !errcode.IsUnimplemented(err): // A core of federation version 3 suspends nothing.
+		return errcode.FromRPC(err)
+	}
+	r.GetState(collection.Name).confirmedEpoch = current
+	return nil
+}
+
+// GetRestoredCollection returns the collection of request once an epoch of its history has repeated the registrations.
+func (r *Registry) GetRestoredCollection(ctx context.Context, request *pb.RestoreRecordRequest) (*pb.Collection, error) {
+	_, err := r.GetEpoch(ctx)
+	if err == nil && !raftgroup.IsSameHistory(r.accessIndex.Load(), request.FirstIndex) {
+		r.replaceEpoch(ctx)
+		_, err = r.GetEpoch(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if accessIndex := r.accessIndex.Load(); !raftgroup.IsSameHistory(accessIndex, request.FirstIndex) {
+		return nil, errcode.New(errcode.Unavailable, "the agent's core has log index %d, which is not of the history "+
+			"that begins at %d", accessIndex, request.FirstIndex)
+	}
+	collection := r.FindCollection(request.Collection)
+	if collection == nil {
+		return nil, errcode.New(errcode.NotFound, "agent %q does not publish collection %.80q",
+			r.Runtime.Principal.GetAddress(), request.Collection)
+	}
+	if refusal := r.GetState(collection.Name).registrationError.Load(); refusal != nil {
+		current, err := r.readCollection(ctx, collection.Name)
+		if err != nil {
+			return nil, err
+		} else if !current.GetUnpublished() {
+			return nil, fmt.Errorf("%w; or run 'fedstore unpublish'", *refusal)
+		}
+	}
+	return collection, nil
+}

@@ -1,0 +1,171 @@
+package protectjob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/agent/collections"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/indexer"
+	"github.com/fedstore/fedstore/internal/server/agent/linktree"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
+)
+
+// maxFailedPathBytes keeps a pb.StageScanRequest under gRPC's limit of 4 MiB, beside maxScannedPathBytes.
+const (
+	maxFailedPathBytes  = 2 << 20
+	maxScannedPathBytes = 1 << 20
+)
+
+var errEpochEnded = errors.New("the index may have been restored or written by another process")
+
+var errWrittenDuringScan = errcode.New(errcode.Corrupt, "content changed: it was being rewritten during the scan")
+
+// failedPaths collects what one scan could not read. It is safe for concurrent use.
+type failedPaths struct {
+	mutex     sync.Mutex
+	paths     [][]byte
+	byteCount int
+}
+
+// addPath adds the directory of a path that is too long.
+func (f *failedPaths) addPath(path string) {
+	for len(path) > names.MaxPathSize {
+		path, _ = dataset.SplitPath(path)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.byteCount += len(path) + 4; f.byteCount <= maxFailedPathBytes {
+		f.paths = append(f.paths, []byte(path))
+	}
+}
+
+// scanTarget makes the index current for target and for what its symbolic links need. It passes the
+// scanned paths to visit in batches, and nothing changes the index until the last call has returned. A
+// nil result of confirmScan proves that no other process did either. compare may be nil.
+func (j *protectJob) scanTarget(
+	ctx context.Context, target *protectTarget, compare previewFunc, visit func(*pb.StageScanRequest) error,
+) (confirmScan func(context.Context) error, _ error) {
+	name := target.Collection.Name
+	u := j.service.indexer.GetUpdater(name)
+	u.InterruptMonitor()
+	err := u.RunExclusive(ctx, func(current *collections.Epoch) error {
+		collection := j.service.registry.FindCollection(name)
+		if err := u.GetRegistrationError(); err != nil {
+			return err
+		}
+		if collection.Unpublished {
+			return newUnpublishedError(name)
+		}
+		j.reporter.discardFindings()
+		update := indexer.Update{Epoch: current, Collection: collection}
+		if err := j.scanInEpoch(ctx, update, target, compare, visit); err != nil {
+			return err
+		}
+		sendErr := u.SendEmptyBatch(ctx, current, collection)
+		confirmScan = func(ctx context.Context) error {
+			_, err := current.Session.Flush(ctx)
+			if err = cmp.Or(sendErr, err); err != nil && current.HasEnded() {
+				return errcode.New(errcode.Unavailable, "%w: %v", errEpochEnded, err)
+			}
+			return err
+		}
+		return nil
+	})
+	return confirmScan, err
+}
+
+func (j *protectJob) scanInEpoch(
+	ctx context.Context, update indexer.Update, target *protectTarget, compare previewFunc,
+	visit func(*pb.StageScanRequest) error,
+) error {
+	path := string(target.Path)
+	u, failed := j.service.indexer.GetUpdater(update.Collection.Name), &failedPaths{}
+	reportFailure := func(path string, err error) {
+		failed.addPath(path)
+		j.reporter.addFailure(path, err)
+	}
+	update.Job = scan.Job{Counts: &scan.Counts{}, ReportFailure: reportFailure, ReportUnstable: func(path string) {
+		reportFailure(path, errWrittenDuringScan)
+		j.service.indexer.QueueChange(u.Name, path, 0)
+	}}
+	update.Job.ReportOmission = j.reporter.addOmission
+	var candidates *pb.PathList
+	visitPaths := func(paths, traversedDirectories []string) error {
+		if failed.byteCount > maxFailedPathBytes {
+			return errcode.New(errcode.Other, "the scan could not read over %d paths, so no snapshot is recorded", len(failed.paths))
+		}
+		position, err := update.Epoch.Session.Flush(ctx)
+		j.reporter.addPosition(position)
+		for len(paths)+len(traversedDirectories) > 0 && err == nil {
+			request := &pb.StageScanRequest{CollectionId: update.Collection.Id, FailedPaths: failed.paths, IndexPosition: position}
+			request.Candidates, candidates = candidates, nil
+			byteCount := 0
+			takePaths := func(source *[]string) (taken [][]byte) {
+				for ; len(*source) > 0 && byteCount < maxScannedPathBytes; *source = (*source)[1:] {
+					taken, byteCount = append(taken, []byte((*source)[0])), byteCount+len((*source)[0])
+				}
+				return taken
+			}
+			request.Paths = takePaths(&paths)
+			request.TraversedDirectories = takePaths(&traversedDirectories)
+			err = visit(request)
+		}
+		return err
+	}
+	update.Targets = map[string]scan.Scope{}
+	for ancestor := range names.WalkAncestors([]byte(path)) {
+		update.Targets[string(ancestor)] = 0
+	}
+	update.Targets[path] = scan.ScopeSubtree
+	position, err := update.Epoch.Session.Flush(ctx)
+	if err != nil {
+		return err
+	}
+	var preview *scanPreview
+	if compare != nil {
+		preview = startPreview(ctx, compare, position, update.Job.Counts)
+		defer preview.cancel()
+		update.ObserveChanges = preview.addChanges
+	}
+	if _, err := u.UpdateIndex(ctx, update); err != nil {
+		return err
+	}
+	incoming, err := target.links.FindIncomingLinks(ctx, update, update.Targets)
+	if err != nil {
+		return err
+	}
+	bindPaths := func(paths []string) error {
+		// A scan does not count the indexed links beneath a path that it cannot read.
+		if err := incoming.BindPaths(ctx, paths); err != nil || update.Job.Counts.LinkCount.Load() == 0 && len(failed.paths) == 0 {
+			return err
+		}
+		return target.links.BindLinkTargets(ctx, update, paths)
+	}
+	if err := bindPaths([]string{path}); err != nil {
+		return err
+	}
+	if err := target.links.BindFormerTargets(ctx, update); err != nil {
+		return err
+	}
+	if update.ObserveChanges = nil; preview != nil && len(failed.paths) == 0 {
+		candidates = preview.getCandidates()
+	}
+	if err := visitPaths([]string{path}, nil); err != nil || update.Job.Counts.LinkCount.Load() == 0 {
+		return err
+	}
+	update.Targets = map[string]scan.Scope{path: scan.ScopeSubtree}
+	visitTargets := func(paths, traversedDirectories []string) error {
+		if err := bindPaths(paths); err != nil {
+			return err
+		}
+		return visitPaths(paths, traversedDirectories)
+	}
+	_, err = linktree.ScanLinkTargets(ctx, u, update, visitTargets, j.reporter.addLinkWarning)
+	return err
+}

@@ -1,0 +1,308 @@
+package protectjob
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/server/agent/collections"
+	"github.com/fedstore/fedstore/internal/server/agent/regions"
+)
+
+const (
+	// maxStageAttemptCount bounds the scans of one protect. Only an unprotect or a restore aborts those from
+	// firstExclusiveAttempt on.
+	maxStageAttemptCount  = 11
+	firstExclusiveAttempt = 5
+	// maxExclusiveUploadBytes is the upload for which other protects wait before that attempt: about 1 s at 50 Mbit/s.
+	maxExclusiveUploadBytes = 4 << 20
+	// stageTimeout bounds the silence of a core. It is below a command's default timeout, so that the
+	// user sees the core's reason.
+	stageTimeout = 45 * time.Second
+)
+
+var errCommitInterrupted = errcode.New(errcode.Unavailable,
+	"a core failed during the commit, and the snapshot has missing entries")
+
+var errStageAborted = errcode.New(errcode.Unavailable,
+	"other commands kept changing the collection's snapshots, or its new copies kept losing sites or disks")
+
+// snapshotWriter takes one protect of a collection through its stages.
+type snapshotWriter struct {
+	*protectJob
+	target       *protectTarget
+	policy       *regions.Policy
+	snapshots    pb.SnapshotsClient
+	firstStageID uint64
+	// releasedLinkTargets are the released paths that overlap a scanned link target.
+	releasedLinkTargets map[string]bool
+	// isTargetAbsent is set if the last scan found nothing at the path of target.
+	isTargetAbsent bool
+}
+
+// saveSnapshot scans target, saves the content that has no copy, and commits a snapshot. If another command
+// aborts its stage, it finishes its uploads and scans again.
+func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, policy *regions.Policy) (err error) {
+	w := &snapshotWriter{
+		protectJob: j, target: target, policy: policy,
+		snapshots: pb.NewSnapshotsClient(j.service.runtime.Core), releasedLinkTargets: map[string]bool{},
+	}
+	target.links = policy.NewLinkRegions()
+	err = w.runStage(ctx, 1)
+	for attempt := 2; isSuperseded(err) && attempt <= maxStageAttemptCount; attempt++ {
+		err = w.runStage(ctx, attempt)
+	}
+	err = target.links.FinishRules(ctx, err)
+	if err == nil && w.isTargetAbsent {
+		return errcode.New(errcode.NotFound, "%w; the new snapshot records its removal", w.newAbsenceError())
+	}
+	return err
+}
+
+// runStage opens and writes one stage. Other protects wait for a repeated attempt, so that it does not starve, but
+// before firstExclusiveAttempt not for a long upload.
+func (w *snapshotWriter) runStage(ctx context.Context, attempt int) error {
+	stageLock := w.service.getLocks(w.target.Collection.Name).stageLock
+	if err := stageLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	releaseLock := sync.OnceFunc(func() { stageLock.Release(1) })
+	defer releaseLock()
+	stage, err := w.openStage(ctx)
+	if err != nil {
+		return err
+	}
+	if attempt == 1 {
+		releaseLock()
+	}
+	var uploadBytes uint64
+	return w.writeStage(ctx, stage, func(file *pb.FileVersion) {
+		uploadBytes += file.Size + uint64(proto.Size(file))
+		if uploadBytes > maxExclusiveUploadBytes && attempt < firstExclusiveAttempt {
+			releaseLock()
+		}
+	})
+}
+
+func (w *snapshotWriter) newAbsenceError() error {
+	return errcode.New(errcode.NotFound, "%q does not exist, or is excluded", w.request.Name+":"+string(w.target.Path))
+}
+
+func isSuperseded(err error) bool {
+	return errors.Is(err, errStageAborted) || errors.Is(err, errCommitInterrupted) || errors.Is(err, errEpochEnded)
+}
+
+func (w *snapshotWriter) openStage(ctx context.Context) (*pb.OpenStageResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
+	defer cancel()
+	stage, err := w.snapshots.OpenStage(ctx, &pb.OpenStageRequest{
+		CollectionId: w.target.Collection.Id, RequestId: []byte(rand.Text()), Path: w.target.Path,
+		RetainUntilNs: w.request.RetainUntilNs, FirstStageId: w.firstStageID,
+	})
+	w.firstStageID = cmp.Or(w.firstStageID, stage.GetStageId())
+	return stage, err
+}
+
+func (w *snapshotWriter) writeStage(
+	ctx context.Context, stage *pb.OpenStageResponse, observeUnsaved func(*pb.FileVersion),
+) error {
+	// The uploads take their files from a queue, so that the index is locked only while it is compared.
+	// The first ends with the comparison, so that its last stripe does not wait for the staging. The second
+	// has what turns up later, such as the targets of links.
+	queues := []*fileQueue{newFileQueue(w.service.runtime.Config.StateDirectories), newFileQueue(w.service.runtime.Config.StateDirectories)}
+	unsaved := queues[0]
+	for _, queue := range queues {
+		defer queue.discardFile()
+	}
+	countReused := w.reporter.beginStage()
+	uploads, uploadContext := errgroup.WithContext(ctx)
+	uploads.Go(func() error {
+		for _, queue := range queues {
+			err := w.saveFiles(ctx, w.target, w.policy, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, queue.listFiles)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	var offlinePath atomic.Pointer[[]byte]
+	checkProgress := func(progress *pb.StageScanProgress) {
+		if progress.OfflinePath != nil {
+			offlinePath.Store(&progress.OfflinePath)
+		}
+	}
+	compare := func(ctx context.Context, position *pb.Position, visit func([][]byte) error) error {
+		return w.callStageScan(ctx, &pb.StageScanRequest{
+			CollectionId: w.target.Collection.Id, StageId: stage.StageId, Paths: [][]byte{w.target.Path}, IsPreview: true,
+			OmittedPaths: stage.ReleasedPaths, RetainUntilNs: w.request.RetainUntilNs, IndexPosition: position,
+		}, func() {}, func(progress *pb.StageScanProgress) error {
+			checkProgress(progress)
+			return visit(progress.DifferingPaths)
+		})
+	}
+	confirmScan, scanErr := w.scanTarget(uploadContext, w.target, compare, func(request *pb.StageScanRequest) error {
+		request.StageId, request.OmittedPaths, request.RetainUntilNs = stage.StageId, stage.ReleasedPaths, w.request.RetainUntilNs
+		return w.stageScan(ctx, request, func(progress *pb.StageScanProgress) error {
+			checkProgress(progress)
+			countReused(progress)
+			if progress.IsCompared {
+				queues[0].closeQueue(nil)
+				unsaved = queues[1]
+			}
+			for _, file := range progress.UnsavedFiles {
+				observeUnsaved(file)
+			}
+			return unsaved.addFiles(progress.UnsavedFiles)
+		})
+	})
+	for _, queue := range queues {
+		queue.closeQueue(scanErr)
+	}
+	if err := cmp.Or(uploads.Wait(), scanErr); err != nil {
+		return err
+	}
+	if err := confirmScan(ctx); err != nil {
+		return err
+	}
+	if path := offlinePath.Load(); path != nil {
+		return newOfflineError(*path)
+	}
+	for _, path := range stage.ReleasedPaths {
+		if w.isScanned(path) {
+			if names.IsWithin(w.target.Path, path) {
+				path = w.target.Path
+			}
+			w.reporter.addFailure(string(path), errcode.New(errcode.Conflict,
+				"left out, because unprotect released it during this protect; run protect again to save it"))
+		}
+	}
+	// After the commit, a repeated call would find nothing to count.
+	w.reporter.sendProgress(false)
+	return w.commitStage(ctx, stage.StageId)
+}
+
+// isScanned reports whether the released subtree at path overlaps the target or one of its link targets.
+func (w *snapshotWriter) isScanned(path []byte) bool {
+	return w.releasedLinkTargets[string(path)] || areOverlapping(path, w.target.Path)
+}
+
+func areOverlapping(a, b []byte) bool { return names.IsWithin(a, b) || names.IsWithin(b, a) }
+
+// recordReleasedLinkTargets takes the request for one batch of link targets.
+func (w *snapshotWriter) recordReleasedLinkTargets(request *pb.StageScanRequest) {
+	for _, released := range request.OmittedPaths {
+		if slices.ContainsFunc(request.Paths, func(path []byte) bool { return areOverlapping(path, released) }) {
+			w.releasedLinkTargets[string(released)] = true
+		}
+	}
+}
+
+// stageScan passes each unsaved file to visit, once unless a core fails.
+func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanRequest, visit func(*pb.StageScanProgress) error) error {
+	isTarget := len(request.Paths) > 0 && bytes.Equal(request.Paths[0], w.target.Path)
+	if isTarget {
+		w.isTargetAbsent = len(w.target.Path) > 0 && len(request.FailedPaths) == 0 &&
+			w.service.originals.FindRecord(&pb.FileVersion{CollectionId: w.target.Collection.Id, Path: w.target.Path}) == nil
+	} else {
+		w.recordReleasedLinkTargets(request)
+		if err := w.markProtectedPaths(ctx, request.CollectionId, request.Paths...); err != nil {
+			return err
+		}
+	}
+	var pathCount, callPathCount uint64
+	// The comparison of an earlier call has listed its files up to listedPath.
+	var listedPath, lastPath []byte
+	beginCall := func() {
+		callPathCount = 0
+		if isTarget {
+			listedPath = lastPath
+		}
+	}
+	err := w.callStageScan(ctx, request, beginCall, func(progress *pb.StageScanProgress) error {
+		// A message that compares no path has the files that staging found unsaved. They come late and in any order.
+		if progress.PathCount == callPathCount {
+			return visit(progress)
+		}
+		pathCount, callPathCount = max(pathCount, progress.PathCount), progress.PathCount
+		progress.UnsavedFiles = slices.DeleteFunc(progress.UnsavedFiles, func(file *pb.FileVersion) bool {
+			if bytes.Compare(file.Path, lastPath) > 0 {
+				lastPath = file.Path
+			}
+			return bytes.Compare(file.Path, listedPath) <= 0
+		})
+		return visit(progress)
+	})
+	if err == nil && isTarget && pathCount == 0 && request.Candidates == nil && len(w.target.Path) > 0 {
+		return w.newAbsenceError()
+	}
+	return err
+}
+
+// callStageScan repeats the call, after beginCall, while cores fail.
+func (w *snapshotWriter) callStageScan(
+	ctx context.Context, request *pb.StageScanRequest, beginCall func(), visit func(*pb.StageScanProgress) error,
+) error {
+	callCount := 0
+	var isInterrupted atomic.Bool
+	observeAttempt := grpc.OnFinish(func(err error) { isInterrupted.CompareAndSwap(false, err != nil) })
+	// The attempts share a connection, because that remembers which cores have failed.
+	snapshots := pb.NewSnapshotsClient(w.service.runtime.Core.WithLane(collections.BulkLane))
+	var restarts watchdog.RestartTracker
+	open := func(ctx context.Context) (pb.Snapshots_StageScanClient, error) {
+		restarts.BeginAttempt()
+		beginCall()
+		request.IsRetry, callCount = callCount > 0, callCount+1
+		return snapshots.StageScan(ctx, request, observeAttempt)
+	}
+	for {
+		err := watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.StageScanProgress) error {
+			if restarts.RecordPosition(progress.PathCount) == 0 {
+				w.service.registry.GetState(w.target.Collection.Name).WorkCount.Add(1)
+			}
+			return visit(progress)
+		})
+		// Before a first reply the connection repeats the call by itself, without is_retry.
+		if err != nil || request.IsRetry || !isInterrupted.Load() {
+			return err
+		}
+	}
+}
+
+func (w *snapshotWriter) commitStage(ctx context.Context, stageID uint64) error {
+	// The option also sees the attempts that the connection repeats by itself.
+	var isInterrupted atomic.Bool
+	observeAttempt := grpc.OnFinish(func(err error) {
+		isInterrupted.CompareAndSwap(false, err != nil)
+		w.reporter.recordAttempt(err)
+	})
+	request := &pb.CommitSnapshotRequest{CollectionId: w.target.Collection.Id, StageId: stageID}
+	open := func(ctx context.Context) (pb.Snapshots_CommitSnapshotClient, error) {
+		return w.snapshots.CommitSnapshot(ctx, request, observeAttempt)
+	}
+	return watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.CommitSnapshotProgress) error {
+		w.reporter.workCount.Add(1)
+		w.reporter.addCommit(progress)
+		if progress.IsAborted {
+			return errStageAborted
+		}
+		// An interrupted call may have recorded missing entries without naming them. The next stage saves or names them.
+		if isInterrupted.Load() && progress.Snapshot.GetCounts().GetMissingCount() > 0 {
+			return errCommitInterrupted
+		}
+		return nil
+	})
+}

@@ -1,0 +1,134 @@
+package regions
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/region"
+	"github.com/fedstore/fedstore/internal/server/agent/collections"
+	"github.com/fedstore/fedstore/internal/server/agent/protect"
+)
+
+func (p *Policy) getNarrowingsFileName() string {
+	return collections.GetNarrowingsFileName(p.collection)
+}
+
+// recordNarrowing keeps the confirmed rules of a protect in the agent's state, which outlives every replica.
+func (p *Policy) recordNarrowing(ctx context.Context) error {
+	confirmed := &pb.AgentNarrowings_Narrowing{Region: p.requestedRegion, LogIndex: p.getRules().LogIndex}
+	isConfirmed := map[string]bool{}
+	for paths, err := range p.listRulePaths(ctx) {
+		if err != nil {
+			return err
+		}
+		for _, path := range paths {
+			confirmed.Paths, isConfirmed[string(path)] = append(confirmed.Paths, path), true
+		}
+	}
+	record := &pb.AgentNarrowings{}
+	return p.service.registry.UpdateRecord(p.getNarrowingsFileName(), record, func() {
+		record.Narrowings = append(slices.DeleteFunc(record.Narrowings, func(earlier *pb.AgentNarrowings_Narrowing) bool {
+			if p.service.registry.IsRegionInside(confirmed.Region, earlier.Region) {
+				earlier.Paths = slices.DeleteFunc(earlier.Paths, func(path []byte) bool { return isConfirmed[string(path)] })
+			}
+			return len(earlier.Paths) == 0
+		}), confirmed)
+	})
+}
+
+// deleteReplacedNarrowing removes the recorded rule of the root if a publish has replaced that with another region.
+func (p *Policy) deleteReplacedNarrowing(ctx context.Context) error {
+	if isReplaced, err := p.service.registry.ReplacesRootNarrowing(p.collection, p.requestedRegion); err != nil || !isReplaced {
+		return err
+	}
+	// The core keeps a narrower rule if the sites that make the difference are excluded for this collection.
+	request := &pb.ListRegionRulesRequest{CollectionId: p.collection.Id, MinLogIndex: p.getRules().LogIndex}
+	page, err := protect.CallCore(ctx, p.core.ListRegionRules, request)
+	if err != nil && !errcode.IsUnimplemented(err) {
+		return errcode.FromRPC(err)
+	}
+	rootRegion := p.requestedRegion
+	if rules := page.GetRules(); len(rules) > 0 && len(rules[0].Path) == 0 {
+		rootRegion = rules[0].Rule.GetRegion()
+	}
+	return p.service.registry.DeleteRootNarrowings(p.collection, rootRegion)
+}
+
+// repeatNarrowings begins again the narrowings that were confirmed in another history than that of p.rules. Every
+// protect does so until the owner confirms them again, because a rule that has only begun can be cancelled.
+// The paths of a refused one are added to p.refusals.
+func (p *Policy) repeatNarrowings(ctx context.Context) error {
+	record, hasRepeated := &pb.AgentNarrowings{}, false
+	if err := p.service.registry.ReadRecord(p.getNarrowingsFileName(), record); err != nil {
+		return err
+	}
+	for _, narrowing := range record.Narrowings {
+		if p.getRules().SupportsRules && raftgroup.IsSameHistory(narrowing.LogIndex, p.getRules().LogIndex) ||
+			p.collection.Region == narrowing.Region || p.service.registry.IsRegionNarrower(p.collection.Region, narrowing.Region) {
+			continue
+		}
+		for paths := range slices.Chunk(narrowing.Paths, region.MaxBatchSize) {
+			_, err := protect.CallCore(ctx, p.core.NarrowRegion, &pb.NarrowRegionRequest{
+				Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, CollectionId: p.collection.Id, Paths: paths, Region: narrowing.Region,
+				CanSaveSharedFiles: true,
+			})
+			if err == nil {
+				hasRepeated = true
+				continue
+			}
+			err = errcode.New(errcode.Get(err), "repeat the narrowing to region %q after a restore: %w",
+				narrowing.Region, errcode.FromRPC(err))
+			if errcode.Get(err) != errcode.Placement {
+				return err
+			}
+			for _, path := range paths {
+				p.refusals.addRefusal(string(path), err)
+			}
+		}
+	}
+	if !hasRepeated {
+		return nil
+	}
+	_, err := p.requestRegions(ctx, nil, 0)
+	return err
+}
+
+// ApplyRestoreRecord sends the recorded rules of collection that precede a restore, and repeats them if request says so.
+func (s *Service) ApplyRestoreRecord(
+	ctx context.Context, collection *pb.Collection, request *pb.RestoreRecordRequest, send func(*pb.RestoreRecord) error,
+) (err error) {
+	policy := s.NewPolicy(&pb.ProtectRequest{Name: collection.Name}, &Target{Collection: collection})
+	policy.refusals = &regionRefusals{}
+	if request.AppliesRegions {
+		if _, err = policy.requestRegions(ctx, nil, 0); err == nil {
+			err = policy.repeatNarrowings(ctx)
+		}
+	}
+	record := &pb.AgentNarrowings{}
+	if err := errors.Join(err, s.registry.ReadRecord(collections.GetNarrowingsFileName(collection), record)); err != nil {
+		return err
+	}
+	for _, narrowing := range record.Narrowings {
+		if raftgroup.IsSameHistory(narrowing.LogIndex, request.FirstIndex) {
+			continue
+		}
+		for paths := range slices.Chunk(narrowing.Paths, region.MaxBatchSize) {
+			page := &pb.RestoreRecord{}
+			for _, path := range paths {
+				rule := &pb.PathRegion{Path: path, Region: narrowing.Region}
+				if refusal := policy.refusals.findRefusal(path); refusal != nil {
+					rule.Refusal = errcode.ToFailure(refusal)
+				}
+				page.Regions = append(page.Regions, rule)
+			}
+			if err := send(page); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
