@@ -187,6 +187,51 @@ linters:
           deny:
             - {pkg: github.com/fedstore/fedstore/internal/server, desc: one role never imports another}
             - {pkg: github.com/fedstore/fedstore/internal/consensus, desc: only the core replicates}
+        agent-collections:
+          list-mode: lax
+          files: ["**/internal/server/agent/collections/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/indexer, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/originals, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/compactor, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/linktree, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/regions, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/protectjob, desc: a later package of the agent}
+        agent-indexer:
+          list-mode: lax
+          files: ["**/internal/server/agent/indexer/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/originals, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/compactor, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/linktree, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/regions, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/protectjob, desc: a later package of the agent}
+        agent-originals:
+          list-mode: lax
+          files: ["**/internal/server/agent/originals/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/compactor, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/linktree, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/regions, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/protectjob, desc: a later package of the agent}
+        agent-compactor:
+          list-mode: lax
+          files: ["**/internal/server/agent/compactor/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/linktree, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/regions, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/protectjob, desc: a later package of the agent}
+        agent-linktree:
+          list-mode: lax
+          files: ["**/internal/server/agent/linktree/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/regions, desc: a later package of the agent}
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/protectjob, desc: a later package of the agent}
+        agent-regions:
+          list-mode: lax
+          files: ["**/internal/server/agent/regions/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/protectjob, desc: a later package of the agent}
         dev:
           list-mode: lax
           files: ["**/internal/dev/**", "!$test"]
