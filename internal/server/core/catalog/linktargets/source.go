@@ -148,12 +148,15 @@ func changeLinkTargets(ctx context.Context, core *view.Core, collection *pb.Coll
 	return core.ProposeIndex(ctx, collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_ChangeLinkTargets{ChangeLinkTargets: change}})
 }
 
-// SetLinkTargets implements pb.ListRequest.include_link_targets.
+// SetLinkTargets implements pb.ListRequest.include_link_targets. An alias of the root is as private as the root.
 func SetLinkTargets(core *view.Core, resolved *view.Resolution, entries []*pb.Entry) (err error) {
 	for i := 0; i < len(entries) && err == nil; i++ {
 		if file := entries[i].File; file.GetType() == pb.EntryType_ENTRY_TYPE_SYMLINK && !entries[i].IsWithdrawn {
 			collection := resolved.SelectCollections(entries[i].Path)[0]
 			entries[i].LinkTarget, err = index.GetLinkTarget(core.GetShardReader(collection), collection.Id, file.Hash)
+			if target := entries[i].LinkTarget; target != nil && collection.Owner != resolved.User {
+				target.RootAlias = nil
+			}
 		}
 	}
 	return err

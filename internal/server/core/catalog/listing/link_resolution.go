@@ -22,7 +22,8 @@ func (s *Service) ResolveLinkChain(ctx context.Context, message *pb.ResolveLinkC
 	return view.ServeUnary(ctx, s.core, message, ResolveLinkChain, pb.CatalogClient.ResolveLinkChain, view.ReaderRoles...)
 }
 
-// ResolveLinkChain follows only pinned links, so that a caller cannot test guesses of the collection's root.
+// ResolveLinkChain follows only the pinned links that the caller may read, so that it cannot test guesses of the
+// collection's root, or learn the target of a withdrawn or withheld link.
 func ResolveLinkChain(ctx context.Context, r *view.Request, message *pb.ResolveLinkChainRequest) (*pb.ResolvedLink, error) {
 	if count := len(message.Links); count == 0 || count > symlink.MaxHopCount {
 		return nil, errcode.New(errcode.Invalid, "the request has %d links, expected 1 to %d", count, symlink.MaxHopCount)
@@ -34,6 +35,9 @@ func ResolveLinkChain(ctx context.Context, r *view.Request, message *pb.ResolveL
 		if err != nil {
 			return nil, err
 		}
+		if item.GetEntry().GetIsWithdrawn() {
+			return nil, errcode.New(errcode.Denied, "%q in %q: %w", path, message.Project, errcode.FromFailure(item.Entry.Failure))
+		}
 		file = item.GetEntry().GetFile()
 		hash := content.Sum(link.Text)
 		if file.GetType() != pb.EntryType_ENTRY_TYPE_SYMLINK || !bytes.Equal(file.Path, link.Path) ||
@@ -41,16 +45,13 @@ func ResolveLinkChain(ctx context.Context, r *view.Request, message *pb.ResolveL
 			return nil, errcode.New(errcode.Conflict, "%q in %q is no longer a symbolic link to %.200q", path, message.Project, link.Text)
 		}
 	}
-	resolved, err := r.ResolveName(ctx, message.Project)
+	resolved, _, err := PrepareRead(ctx, r, message.Project, []byte(message.Collection), &pb.Consistency{Linearizable: true})
 	if err != nil {
 		return nil, err
 	}
 	collection := resolved.FindCollection(file.CollectionId)
 	if collection == nil || resolved.Project == nil {
 		return nil, errcode.New(errcode.NotFound, "%q does not exist in %q", message.Collection, message.Project)
-	}
-	if err := r.WaitForItems(ctx, resolved.Project, view.AppendShardGroups(nil, []*pb.Collection{collection})); err != nil {
-		return nil, err
 	}
 	items, err := index.NewItemCursor(r.GetShardReader(collection), resolved.Project.GetId(), collection.Id, nil, resolved.Visibility)
 	if err != nil {
