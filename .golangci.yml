@@ -37,6 +37,35 @@ linters:
             - github.com/fedstore/fedstore/internal/state
           deny:
             - {pkg: github.com/fedstore/fedstore/, desc: not a layer that state may import}
+        durability-keyspace:
+          list-mode: lax
+          files: ["**/internal/state/durability/keyspace/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/state/durability, desc: keyspace imports only the parts of durability below it}
+        durability-stripestate:
+          list-mode: lax
+          files: ["**/internal/state/durability/stripestate/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/state/durability/keyspace
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/state/durability, desc: stripestate imports only the parts of durability below it}
+        durability-contentstate:
+          list-mode: lax
+          files: ["**/internal/state/durability/contentstate/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/state/durability/keyspace
+            - github.com/fedstore/fedstore/internal/state/durability/stripestate
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/state/durability, desc: contentstate imports only the parts of durability below it}
+        durability-recovery:
+          list-mode: lax
+          files: ["**/internal/state/durability/recovery/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/state/durability/keyspace
+            - github.com/fedstore/fedstore/internal/state/durability/stripestate
+            - github.com/fedstore/fedstore/internal/state/durability/contentstate
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/state/durability, desc: recovery imports only the parts of durability below it}
         network:
           list-mode: lax
           files: ["**/internal/network/**", "!$test"]

@@ -18,8 +18,8 @@ import (
 const (
 	repositoryRoot = "../.."
 
-	// The faulty build has rejectionRule before the first rejectionAnchor after the signature of commitStripe.
-	commitSourcePath = "internal/state/durability/commit.go"
+	// The faulty build has rejectionRule before the first rejectionAnchor after the signature of CommitStripe.
+	commitSourcePath = "internal/state/durability/contentstate/commit.go"
 	rejectionAnchor  = "\tif err := placement.Validate("
 	rejectedPath     = "rejected"
 	rejectionRule    = `	for _, item := range items {
@@ -72,9 +72,9 @@ func buildFaultyExecutable(t *testing.T) string {
 	require.NoError(t, err)
 	source, err := os.ReadFile(sourcePath)
 	require.NoError(t, err)
-	const signature = ") commitStripe("
+	const signature = ") CommitStripe("
 	head, body, _ := strings.Cut(string(source), signature)
-	require.True(t, strings.Contains(body, rejectionAnchor), "commitStripe has no %q", rejectionAnchor)
+	require.True(t, strings.Contains(body, rejectionAnchor), "CommitStripe has no %q", rejectionAnchor)
 	body = strings.Replace(body, rejectionAnchor, rejectionRule+rejectionAnchor, 1)
 
 	directory := t.TempDir()

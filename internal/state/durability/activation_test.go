@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 func TestEveryActivationThatEndsVersion1SummarizesItsStripes(t *testing.T) {
@@ -17,7 +18,7 @@ func TestEveryActivationThatEndsVersion1SummarizesItsStripes(t *testing.T) {
 			require.NoError(t, f.saveInRegion(wideRegion, newFile("wide", 1)))
 			_, err := durability.Apply(f.state, kv.LogEntry{Version: activated, IsActivation: true})
 			require.NoError(t, err)
-			needsSummaries, err := durability.NeedsSummaries(f.state)
+			needsSummaries, err := contentstate.NeedsSummaries(f.state)
 			require.NoError(t, err)
 			require.Equal(t, previous == version.V1, needsSummaries, "from version %d to %d", previous, activated)
 		}

@@ -9,12 +9,12 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/erasure"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-func newLargeReservation(t *testing.T, table *durability.SiteTable, f *fixture, ownerSite string) *pb.DurabilityCommand {
+func newLargeReservation(t *testing.T, table *keyspace.SiteTable, f *fixture, ownerSite string) *pb.DurabilityCommand {
 	command := &pb.ReserveStripesCommand{Stripes: []*pb.Stripe{
 		{FormatVersion: erasure.FormatVersion, CollectionId: collectionID, Region: durabilitytest.Region, PayloadSize: 1e9},
 	}}
@@ -26,7 +26,7 @@ func newLargeReservation(t *testing.T, table *durability.SiteTable, f *fixture, 
 // reserveAtEverySite reserves one stripe per site, each planned without the last unseenCount
 // reservations. It returns the number of groups at the busiest site of each stripe.
 func reserveAtEverySite(t *testing.T, f *fixture, unseenCount int, hasAlternatives bool) (busiestCounts []int) {
-	var tables []*durability.SiteTable
+	var tables []*keyspace.SiteTable
 	var stripes []*pb.Stripe
 	groupCounts := map[string]int{}
 	for i, siteIndex := range f.Random.Perm(len(f.Directory.Sites)) {

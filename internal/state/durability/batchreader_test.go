@@ -6,7 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 func TestBatchReaderEqualsPointReads(t *testing.T) {
@@ -17,10 +18,10 @@ func TestBatchReaderEqualsPointReads(t *testing.T) {
 			f.requireApplied(newAbortCommand(stripe))
 		}
 	}
-	reader := durability.NewBatchReader(f.state)
+	reader := keyspace.NewBatchReader(f.state)
 	defer reader.Close()
 	for _, stripeID := range []uint64{1, 2, 3, 4, 5, 8, 30, 31, 33, 9, 12, 39, 40, 41, 20} {
-		actual, err := durability.GetStripe(reader, stripeID)
+		actual, err := stripestate.GetStripe(reader, stripeID)
 		require.NoError(t, err)
 		require.True(t, proto.Equal(f.getStripe(stripeID), actual), "stripe %d", stripeID)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -64,7 +65,7 @@ func (f blobFixture) saveBlobs(stripeRegion string, files ...*pb.FileVersion) ui
 // linkFiles returns the refused files.
 func (f blobFixture) linkFiles(files ...*pb.FileVersion) []uint32 {
 	request := &pb.LinkCopiesRequest{SessionId: f.Random.Uint64() | 1, Files: files, Purpose: projectPurpose}
-	result := f.requireApplied(durability.NewLinkCommand(collectionID, wideRegion, request))
+	result := f.requireApplied(contentstate.NewLinkCommand(collectionID, wideRegion, request))
 	require.NoError(f.t, f.EndSession(request.SessionId))
 	f.checkState()
 	return result.RefusedIndexes
@@ -82,7 +83,7 @@ func (f blobFixture) deleteCopies(files ...*pb.FileVersion) {
 }
 
 func (f blobFixture) listStripeIDs(file *pb.FileVersion) []uint64 {
-	stripeIDs, err := durability.ListCopyStripeIDs(f.state, f.getCopy(file))
+	stripeIDs, err := contentstate.ListCopyStripeIDs(f.state, f.getCopy(file))
 	require.NoError(f.t, err)
 	return stripeIDs
 }
@@ -121,8 +122,8 @@ func newRootItem(file *pb.FileVersion, parts ...*pb.PackItem) *pb.PackItem {
 	return item
 }
 
-func (f blobFixture) getBlob(file *pb.FileVersion) *durability.Blob {
-	header, err := durability.GetBlob(f.state, collectionID, file.Hash)
+func (f blobFixture) getBlob(file *pb.FileVersion) *contentstate.Blob {
+	header, err := contentstate.GetBlob(f.state, collectionID, file.Hash)
 	require.NoError(f.t, err)
 	return header
 }
@@ -161,11 +162,11 @@ func (f blobFixture) countKeys(prefix byte) int {
 }
 
 func (f blobFixture) planBlob(file *pb.FileVersion, stripeRegion string) *pb.BlobPlan {
-	judge, err := durability.NewReuseJudge(f.state, f.loadTable(), collectionID)
+	judge, err := contentstate.NewReuseJudge(f.state, f.loadTable(), collectionID)
 	require.NoError(f.t, err)
-	tree, err := durability.NewTreeReader(f.state, collectionID)
+	tree, err := contentstate.NewTreeReader(f.state, collectionID)
 	require.NoError(f.t, err)
-	plan, err := judge.PlanBlob(tree, durability.NewBlobCursor(f.state), file, stripeRegion)
+	plan, err := judge.PlanBlob(tree, contentstate.NewBlobCursor(f.state), file, stripeRegion)
 	require.NoError(f.t, err)
 	return plan
 }
@@ -189,9 +190,9 @@ func (f blobFixture) applySnapshotCommand(command *pb.SnapshotCommand) *pb.Snaps
 func (f blobFixture) stageFiles(files ...*pb.FileVersion) []uint32 {
 	request := &pb.OpenStageRequest{RequestId: fmt.Append(nil, f.entry.Index)}
 	opened := f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_OpenStage{OpenStage: request}}).Opened
-	var batch durability.EntryBatch
+	var batch contentstate.EntryBatch
 	for _, file := range files {
-		batch.AddEntry(file.Path, durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
+		batch.AddEntry(file.Path, contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
 	}
 	entries := &pb.StageEntriesCommand{StageId: opened.StageId, PackedEntries: batch.Packed}
 	return f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}}).PendingIndexes
@@ -200,10 +201,10 @@ func (f blobFixture) stageFiles(files ...*pb.FileVersion) []uint32 {
 // sweepBlobs lets delay pass, requires that a sweep is due, and sweeps the parts and traces.
 func (f blobFixture) sweepBlobs(delay time.Duration) {
 	f.entry.TimeNanos += int64(delay)
-	dueID, err := durability.FindDueSweep(f.state, f.entry.TimeNanos, nil)
+	dueID, err := contentstate.FindDueSweep(f.state, f.entry.TimeNanos, nil)
 	require.NoError(f.t, err)
 	require.EqualValues(f.t, collectionID, dueID)
-	sweeper, err := durability.NewSweeper(f.state.Clone(), collectionID, f.entry.TimeNanos)
+	sweeper, err := contentstate.NewSweeper(f.state.Clone(), collectionID, f.entry.TimeNanos)
 	require.NoError(f.t, err)
 	for start, isDone := []byte(nil), false; !isDone; isDone = start == nil {
 		var batch *pb.SweepBlobsCommand
@@ -288,7 +289,7 @@ func TestPartsLetAnUploadResumeForSevenDays(t *testing.T) {
 	require.NotNil(t, f.getStripe(orphan.Extent.StripeId))
 
 	require.True(t, f.saveRecord(sessionID+1, wideRegion, second))
-	f.sweepBlobs(durability.ResumptionPeriod)
+	f.sweepBlobs(contentstate.ResumptionPeriod)
 	require.Nil(t, f.getStripe(orphan.Extent.StripeId))
 	require.False(t, f.saveRecord(sessionID+1, wideRegion, newRootItem(forgotten, orphan)))
 	require.True(t, f.saveRecord(sessionID+1, wideRegion, newRootItem(resumed, first, second)))

@@ -9,6 +9,9 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -25,11 +28,11 @@ type Checker struct {
 	ReportLostCopy func(*pb.FileVersion)
 	StripeCount    uint64
 
-	indexReader *BatchReader
+	indexReader *keyspace.BatchReader
 	// rules belong to the collection of the last copy.
-	rules *RegionRules
+	rules *contentstate.RegionRules
 	// expected accumulates the counters that the manifests imply.
-	expected *transaction
+	expected *stripestate.Transaction
 	// referenceBalance is the sum, over all extents, parts and stripes of blobs, of a hash of the stripe ID, less the same sum
 	// taken from the stripes' reference counts.
 	referenceBalance uint64
@@ -50,27 +53,29 @@ func (c *Checker) reportProgress() error {
 
 // Run returns an error only if the check could not be completed.
 func (c *Checker) Run() error {
-	actual, err := LoadSiteTable(c.Reader)
+	actual, err := keyspace.LoadSiteTable(c.Reader)
 	if err != nil {
 		return err
 	}
-	header, err := GetHeader(c.Reader)
+	header, err := keyspace.GetHeader(c.Reader)
 	if err != nil {
 		return err
 	}
-	c.expected = &transaction{header: &pb.DurabilityHeader{LastStoreId: header.LastStoreId}, table: clearCounters(actual), changedSites: map[string]bool{}}
-	c.indexReader = NewBatchReader(c.Reader)
+	c.expected = &stripestate.Transaction{Transaction: keyspace.Transaction{
+		Header: &pb.DurabilityHeader{LastStoreId: header.LastStoreId}, Table: clearCounters(actual), ChangedSites: map[string]bool{},
+	}}
+	c.indexReader = keyspace.NewBatchReader(c.Reader)
 	defer c.indexReader.Close()
-	if err := ScanStripes(c.Reader, 0, c.checkStripe); err != nil {
+	if err := stripestate.ScanStripes(c.Reader, 0, c.checkStripe); err != nil {
 		return err
 	}
-	if counted := c.expected.header; counted.CommittedStripeCount != header.CommittedStripeCount || counted.ReservedStripeCount != header.ReservedStripeCount {
+	if counted := c.expected.Header; counted.CommittedStripeCount != header.CommittedStripeCount || counted.ReservedStripeCount != header.ReservedStripeCount {
 		c.reportViolation("there are %d committed and %d reserved stripes, but the counters are %d and %d",
 			counted.CommittedStripeCount, counted.ReservedStripeCount, header.CommittedStripeCount, header.ReservedStripeCount)
 	}
 	c.checkKeyUsages(header)
 	for i, site := range actual.Sites {
-		if err := c.checkSite(c.expected.table.Sites[i], site); err != nil {
+		if err := c.checkSite(c.expected.Table.Sites[i], site); err != nil {
 			return err
 		}
 	}
@@ -78,7 +83,7 @@ func (c *Checker) Run() error {
 }
 
 // clearCounters returns a copy of table whose counters are zero.
-func clearCounters(table *SiteTable) *SiteTable {
+func clearCounters(table *keyspace.SiteTable) *keyspace.SiteTable {
 	var sites []*pb.StorageSite
 	for _, site := range table.Sites {
 		site = proto.CloneOf(site)
@@ -102,7 +107,7 @@ func clearCounters(table *SiteTable) *SiteTable {
 
 func (c *Checker) checkStripe(stripe *pb.Stripe) error {
 	c.StripeCount++
-	table := c.expected.table
+	table := c.expected.Table
 	fragmentBytes, err := placement.GetFragmentBytes(stripe)
 	if err == nil {
 		err = placement.Validate(stripe, table)
@@ -111,7 +116,7 @@ func (c *Checker) checkStripe(stripe *pb.Stripe) error {
 		c.ReportViolation(err.Error())
 		return c.reportProgress()
 	}
-	if err := addKeyUsage(c.expected.header, stripe, 1); err != nil {
+	if err := stripestate.AddKeyUsage(c.expected.Header, stripe, 1); err != nil {
 		return err
 	}
 	c.referenceBalance -= stripe.ReferenceCount * hashStripeID(stripe.Id)
@@ -119,11 +124,11 @@ func (c *Checker) checkStripe(stripe *pb.Stripe) error {
 		table.AddUsage(group, int64(fragmentBytes))
 	}
 	if stripe.State == pb.StripeState_STRIPE_STATE_RESERVED {
-		c.expected.header.ReservedStripeCount++
+		c.expected.Header.ReservedStripeCount++
 		return c.reportProgress()
 	}
-	c.expected.header.CommittedStripeCount++
-	c.expected.addSharedStripeCounts(stripe, 1)
+	c.expected.Header.CommittedStripeCount++
+	c.expected.AddSharedStripeCounts(stripe, 1)
 	for _, pending := range stripe.PendingGroups {
 		table.AddUsage(placement.SubtractGroup(pending.Group, stripe.Groups[pending.GroupIndex]), int64(fragmentBytes))
 		placement.AddRepairLoad(table, stripe, pending, fragmentBytes, 1)
@@ -133,11 +138,11 @@ func (c *Checker) checkStripe(stripe *pb.Stripe) error {
 		if group.Damaged {
 			store.DamagedGroupCount++
 		}
-		value, _, err := c.indexReader.Get(encodeKey(prefixStoreGroup, uint64(store.Id), stripe.Id))
+		value, _, err := c.indexReader.Get(keyspace.EncodeKey(keyspace.PrefixStoreGroup, uint64(store.Id), stripe.Id))
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(value, encodeIndexedGroup(groupIndex, group)) {
+		if !bytes.Equal(value, stripestate.EncodeIndexedGroup(groupIndex, group)) {
 			c.reportViolation("the index of site %q does not match group %d of stripe %d", group.Site, groupIndex, stripe.Id)
 		}
 	}
@@ -147,18 +152,18 @@ func (c *Checker) checkStripe(stripe *pb.Stripe) error {
 func (c *Checker) checkSite(expected, actual *pb.StorageSite) error {
 	for i, store := range actual.Stores {
 		var indexedCount, repairCount uint64
-		for prefix, count := range map[byte]*uint64{prefixStoreGroup: &indexedCount, prefixRepair: &repairCount} {
-			if err := kv.ScanPrefix(c.Reader, encodeKey(prefix, uint64(store.Id)), func(_, _ []byte) error { *count++; return nil }); err != nil {
+		for prefix, count := range map[byte]*uint64{keyspace.PrefixStoreGroup: &indexedCount, keyspace.PrefixRepair: &repairCount} {
+			if err := kv.ScanPrefix(c.Reader, keyspace.EncodeKey(prefix, uint64(store.Id)), func(_, _ []byte) error { *count++; return nil }); err != nil {
 				return err
 			}
 		}
-		if indexedCount != GetSharedStripeCount(store, store) || repairCount != CountRepairs(store) {
+		if indexedCount != stripestate.GetSharedStripeCount(store, store) || repairCount != stripestate.CountRepairs(store) {
 			c.reportViolation("store %q of site %q has %d indexed groups and %d queued repairs, but its counters are %d and %d",
-				store.Name, actual.Name, indexedCount, repairCount, GetSharedStripeCount(store, store), CountRepairs(store))
+				store.Name, actual.Name, indexedCount, repairCount, stripestate.GetSharedStripeCount(store, store), stripestate.CountRepairs(store))
 		}
 		// The counters of stores that joined later are stored only once they are needed.
 		for _, store := range []*pb.StorageStore{store, expected.Stores[i]} {
-			store.SharedStripeCounts = slices.Concat(store.SharedStripeCounts, make([]uint64, int(c.expected.header.LastStoreId)+1-len(store.SharedStripeCounts)))
+			store.SharedStripeCounts = slices.Concat(store.SharedStripeCounts, make([]uint64, int(c.expected.Header.LastStoreId)+1-len(store.SharedStripeCounts)))
 		}
 	}
 	if !proto.Equal(expected, actual) {
@@ -167,10 +172,10 @@ func (c *Checker) checkSite(expected, actual *pb.StorageSite) error {
 	return nil
 }
 
-func (c *Checker) checkReferences(table *SiteTable) error {
-	losses, canHaveLosses := LossDetector{Reader: c.Reader, Table: table}, CanHaveUnreadableCopies(table)
-	err := kv.ScanPrefix(c.Reader, encodeKey(prefixCopy), func(key, value []byte) error {
-		durableCopy, err := decodeCopy(key, value)
+func (c *Checker) checkReferences(table *keyspace.SiteTable) error {
+	losses, canHaveLosses := contentstate.LossDetector{Reader: c.Reader, Table: table}, contentstate.CanHaveUnreadableCopies(table)
+	err := kv.ScanPrefix(c.Reader, keyspace.EncodeKey(keyspace.PrefixCopy), func(key, value []byte) error {
+		durableCopy, err := contentstate.DecodeCopy(key, value)
 		if err != nil {
 			return err
 		}
@@ -195,7 +200,7 @@ func (c *Checker) checkReferences(table *SiteTable) error {
 	if err != nil {
 		return err
 	}
-	err = kv.ScanPrefix(c.Reader, encodeKey(prefixPartialExtent), func(_, value []byte) error {
+	err = kv.ScanPrefix(c.Reader, keyspace.EncodeKey(keyspace.PrefixPartialExtent), func(_, value []byte) error {
 		extent := &pb.Extent{}
 		err := proto.Unmarshal(value, extent)
 		c.referenceBalance += hashStripeID(extent.StripeId)

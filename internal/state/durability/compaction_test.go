@@ -12,7 +12,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 )
 
 func newCompactionRequest() *pb.PlanCompactionRequest {
@@ -27,7 +29,7 @@ func newNarrowingRequest(path string) *pb.PlanCompactionRequest {
 // planCompaction plans what has been due since dueNanos, or what request asks for.
 func (f blobFixture) planCompaction(
 	request *pb.PlanCompactionRequest, dueNanos int64,
-) (*pb.PlanCompactionResponse, *durability.CompactionPlanner) {
+) (*pb.PlanCompactionResponse, *contentstate.CompactionPlanner) {
 	planner, err := f.NewCompactionPlanner(f.state, request)
 	require.NoError(f.t, err)
 	planner.DueNanos = dueNanos
@@ -126,8 +128,8 @@ func TestReplacedStripeStaysUntilThreeBackupsIncludeItsSwitch(t *testing.T) {
 			f.requireApplied(durabilitytest.NewDeleteReplacedCommand(indexes...))
 			require.NotNil(t, f.getStripe(stripeID))
 		}
-		deadlineNanos := f.entry.TimeNanos + int64(durability.CompactionDeadline)
-		status, overdueIDs, err := durability.GetCompactionStatus(f.state, deadlineNanos)
+		deadlineNanos := f.entry.TimeNanos + int64(contentstate.CompactionDeadline)
+		status, overdueIDs, err := contentstate.GetCompactionStatus(f.state, deadlineNanos)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, status.OverdueStripeCount)
 		require.Equal(t, []uint64{collectionID}, overdueIDs)
@@ -191,7 +193,7 @@ func TestStripeWithAPartIsNotReplaced(t *testing.T) {
 	require.Contains(t, response.Blocker, "has not finished")
 
 	moved := durabilitytest.NewBlobItem(kept, 10)
-	moved.Record.Moved = durability.GetMovedRecord(items[1])
+	moved.Record.Moved = contentstate.GetMovedRecord(items[1])
 	command := f.prepareSwitch(&pb.CompactionPlan{Sources: []*pb.Stripe{stripe}, Targets: []*pb.CompactionTarget{{
 		Region: wideRegion, PayloadSize: uint64(moved.Record.Size), Records: []*pb.CompactedRecord{{Item: moved}},
 	}}})
@@ -284,12 +286,12 @@ func TestGarbageOfVersion1IsFoundAfterTheActivation(t *testing.T) {
 	f.entry.Version = version.V2
 	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.V2, IsActivation: true})
 	require.NoError(t, err)
-	f.requireApplied(durability.NewSummarizeCommand())
+	f.requireApplied(contentstate.NewSummarizeCommand())
 	require.Len(t, f.planRequested().Targets[0].Records, 1)
 }
 
 func (f blobFixture) getCopyRegion(file *pb.FileVersion) string {
-	copyRegion, err := durability.GetCopyRegion(f.state, f.getCopy(file))
+	copyRegion, err := contentstate.GetCopyRegion(f.state, f.getCopy(file))
 	require.NoError(f.t, err)
 	return copyRegion
 }
@@ -377,7 +379,7 @@ func TestRestoreDropsReplacedStripesAndKeepsTheirFragments(t *testing.T) {
 	f.runCompaction(newCompactionRequest())
 	backupIndex := f.entry.Index
 	f.entry.Index += 1000
-	require.NoError(t, durability.PrepareRestore(f.state, f.entry, backupIndex))
+	require.NoError(t, recovery.PrepareRestore(f.state, f.entry, backupIndex))
 	require.Nil(t, f.getStripe(sourceID))
 	require.NotNil(t, f.getStripe(f.listStripeIDs(file)[0]))
 	require.Zero(t, f.countKeys('W')+f.countKeys('x'))

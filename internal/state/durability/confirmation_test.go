@@ -10,7 +10,10 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -64,16 +67,16 @@ func (f *confirmationFixture) confirmDisks(site string) {
 // requireMargin checks the one stripe through the counters and through its copy.
 func (f *confirmationFixture) requireMargin(expected int) {
 	table := f.loadTable()
-	counts, err := durability.CountStripes(f.state, table)
+	counts, err := stripestate.CountStripes(f.state, table)
 	require.NoError(f.t, err)
 	require.Equal(f.t, max(expected, -1), slices.Index(counts.ByMargin, 1))
 	require.Equal(f.t, expected < 2, counts.Unconfirmed == 1)
-	health, err := (&durability.LossDetector{Reader: f.state}).GetHealth(
+	health, err := (&contentstate.LossDetector{Reader: f.state}).GetHealth(
 		&pb.DurableCopy{Extents: []*pb.Extent{{StripeId: f.stripe.Id}}})
 	require.NoError(f.t, err)
-	require.Equal(f.t, expected < 0, health == durability.CopyOffline)
-	require.NotEqual(f.t, durability.CopyLost, health)
-	require.Equal(f.t, expected < 0, durability.CanHaveUnreadableCopies(table))
+	require.Equal(f.t, expected < 0, health == contentstate.CopyOffline)
+	require.NotEqual(f.t, contentstate.CopyLost, health)
+	require.Equal(f.t, expected < 0, contentstate.CanHaveUnreadableCopies(table))
 	require.Empty(f.t, f.listViolations())
 }
 
@@ -127,7 +130,7 @@ func TestUnconfirmedDisksTakeNewStripesWithFullMargin(t *testing.T) {
 	}
 	_, err := f.SaveFiles(newFile("new", 100))
 	require.NoError(t, err)
-	counts, err := durability.CountStripes(f.state, f.loadTable())
+	counts, err := stripestate.CountStripes(f.state, f.loadTable())
 	require.NoError(t, err)
 	require.Equal(t, []uint64{0, 0, 1}, counts.ByMargin)
 	require.EqualValues(t, 1, counts.Unconfirmed)
@@ -168,7 +171,7 @@ func TestLocalRepairCommitsUnlessItsStoreRestartsMeanwhile(t *testing.T) {
 		}})
 		outcome := &pb.RepairResult{
 			StripeId: f.stripe.Id, LogIndex: f.logIndex,
-			AcknowledgementDigest: durability.DigestAcknowledgement(durabilitytest.NewAcknowledgement(f.stripe.Id, 0, target)),
+			AcknowledgementDigest: stripestate.DigestAcknowledgement(durabilitytest.NewAcknowledgement(f.stripe.Id, 0, target)),
 		}
 		if expectedCount == 0 {
 			f.reportStore(group.Site, restartStore)
@@ -202,7 +205,7 @@ func TestPartialAdoptionGivesNoMarginUntilItIsConfirmed(t *testing.T) {
 func (f *confirmationFixture) restoreBackup() (restoreLogIndex uint64) {
 	backupIndex := f.logIndex
 	f.logIndex += 1000
-	require.NoError(f.t, durability.PrepareRestore(f.state, f.getNextEntry(nil), backupIndex))
+	require.NoError(f.t, recovery.PrepareRestore(f.state, f.getNextEntry(nil), backupIndex))
 	return f.logIndex
 }
 

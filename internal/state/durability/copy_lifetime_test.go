@@ -14,7 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
@@ -147,11 +147,11 @@ func TestLifetimeOfACopyFollowsItsSnapshots(t *testing.T) {
 	m := newSnapshotModel(t, 1)
 	requireLifetime := func(number int, first *pb.Snapshot, deleteAfterNanos int64) {
 		t.Helper()
-		references := durability.NewReferenceReader(m.state, modelCollectionID)
+		references := contentstate.NewReferenceReader(m.state, modelCollectionID)
 		actual, err := references.GetLifetime(m.getCopy("a", number))
 		require.NoError(t, err)
 		require.NoError(t, references.Close())
-		require.Equal(t, durability.CopyLifetime{
+		require.Equal(t, contentstate.CopyLifetime{
 			IsReferenced: true, ProtectedNanos: first.TimeNs, DeleteAfterNanos: deleteAfterNanos,
 		}, actual)
 	}
@@ -182,9 +182,9 @@ func (m *snapshotModel) saveInBase(path string, number int) {
 
 // listBase returns "PATH=NUMBER" for each version, ignoring the tree's entries.
 func (m *snapshotModel) listBase(snapshot *pb.Snapshot, atNanos int64) (versions []string) {
-	tree, err := durability.NewTreeReader(m.state, modelCollectionID)
+	tree, err := contentstate.NewTreeReader(m.state, modelCollectionID)
 	require.NoError(m.t, err)
-	base, err := durability.NewBaseReader(m.state, tree, snapshot, atNanos)
+	base, err := contentstate.NewBaseReader(m.state, tree, snapshot, atNanos)
 	require.NoError(m.t, err)
 	for path, found := base.SeekPath(nil); found; path, found = base.SeekPath(names.AppendSuccessor(nil, path)) {
 		path = slices.Clone(path)
@@ -299,7 +299,7 @@ func TestSweepKeepsTheDeletionOfADeletedBaseCopy(t *testing.T) {
 	m.advanceTime(2 * modelRetention)
 	m.beginSweep()
 	m.advanceTime(0)
-	tree, err := durability.NewTreeReader(m.state, modelCollectionID)
+	tree, err := contentstate.NewTreeReader(m.state, modelCollectionID)
 	require.NoError(t, err)
 	entry, stageID, err := tree.FindEntry([]byte("a"), snapshot.StageId)
 	require.NoError(t, err)
@@ -313,7 +313,7 @@ func TestCountsOfASnapshotIncludeTheBase(t *testing.T) {
 	m.saveInBase("b", 4)
 	snapshots := []*pb.Snapshot{m.protectTree(modelTree{"c": 8}), m.protectTree(modelTree{"b": 16})}
 	snapshots[0].Path, snapshots[1].Path = []byte("c"), []byte("b")
-	require.NoError(t, durability.AddBaseCounts(m.state, modelCollectionID, snapshots, nil))
+	require.NoError(t, contentstate.AddBaseCounts(m.state, modelCollectionID, snapshots, nil))
 	for i, expectedBytes := range []int64{2 + 4 + 8, 2 + 16 + 8} {
 		require.EqualValues(t, 3, snapshots[i].Counts.FileCount)
 		require.Equal(t, expectedBytes, snapshots[i].Counts.TotalBytes)
@@ -330,10 +330,10 @@ func TestRestorableSnapshotHasACopyOfThePath(t *testing.T) {
 	m.commitStage(incomplete)
 	m.releaseCopy("a", 2)
 	m.advanceTime(2 * modelRetention)
-	snapshots, err := durability.ListSnapshots(m.state, modelCollectionID)
+	snapshots, err := contentstate.ListSnapshots(m.state, modelCollectionID)
 	require.NoError(t, err)
 	require.Len(t, snapshots, 3)
-	tree, err := durability.NewTreeReader(m.state, modelCollectionID)
+	tree, err := contentstate.NewTreeReader(m.state, modelCollectionID)
 	require.NoError(t, err)
 	actual, err := tree.FindRestorableSnapshot([]byte("a"), snapshots)
 	require.NoError(t, err)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 func TestListingOfDeletionsResumesAfterEachDisksCursor(t *testing.T) {
@@ -18,8 +18,8 @@ func TestListingOfDeletionsResumesAfterEachDisksCursor(t *testing.T) {
 	f.requireApplied(f.planAdoption(stripe))
 	table := f.loadTable()
 	for afterID, expectedCount := range map[uint64]int{stripe.Id - 1: len(group.Fragments), stripe.Id: len(group.Fragments) - 1} {
-		actual, err := durability.ListStoreDeletionsAfter(f.state, table.GetSite(group.Site), table.GetStore(group.Site, group.Store),
-			map[uint64]uint64{group.Fragments[0].DiskId: afterID}, durability.MaxDeletionBatchSize)
+		actual, err := stripestate.ListStoreDeletionsAfter(f.state, table.GetSite(group.Site), table.GetStore(group.Site, group.Store),
+			map[uint64]uint64{group.Fragments[0].DiskId: afterID}, stripestate.MaxDeletionBatchSize)
 		require.NoError(t, err)
 		require.Len(t, actual, expectedCount)
 	}

@@ -6,14 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 func TestStripeDependsOnASiteUntilItsRecoveryIsRuledOut(t *testing.T) {
 	f := newConfirmationFixture(t)
 	groups := f.stripe.Groups
 	findStripe := func() uint64 {
-		stripeID, err := durability.FindDependentStripe(f.state, f.loadTable(), f.Directory, groups[2].Site)
+		stripeID, err := stripestate.FindDependentStripe(f.state, f.loadTable(), f.Directory, groups[2].Site)
 		require.NoError(t, err)
 		return stripeID
 	}

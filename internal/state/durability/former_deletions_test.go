@@ -8,7 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // planAdoption returns the command by which a site without a group of stripe adopts the first.
@@ -70,8 +70,8 @@ func TestDeletionsFollowAMovedDisk(t *testing.T) {
 		require.Len(t, f.getStripe(stripe.Id).RetiredGroups, 1)
 
 		table := f.loadTable()
-		deletions, err := durability.ListStoreDeletions(
-			f.state, table.GetSite(siteName), table.GetStore(siteName, current.Name), durability.MaxDeletionBatchSize)
+		deletions, err := stripestate.ListStoreDeletions(
+			f.state, table.GetSite(siteName), table.GetStore(siteName, current.Name), stripestate.MaxDeletionBatchSize)
 		require.NoError(t, err)
 		confirmation := newConfirmCommand(siteName, deletions)
 		confirmation.GetConfirmDeletions().Store = current.Name

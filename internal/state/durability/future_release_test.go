@@ -8,7 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 func TestPrunedSnapshotIsDueAfterTheClockIsCorrected(t *testing.T) {
@@ -32,7 +32,7 @@ func TestPrunedSnapshotIsDueAfterTheClockIsCorrected(t *testing.T) {
 		PruneSnapshots: &pb.PruneSnapshotsCommand{Rules: &pb.PruneRules{KeepLastCount: 1}, RetentionPeriodNs: int64(modelRetention)},
 	}})
 	listFutureTimes := func() (times []int64) {
-		require.NoError(t, durability.ScanFutureReleases(m.state, m.nowNanos, modelRetention, func(deleteAfterNanos int64) {
+		require.NoError(t, contentstate.ScanFutureReleases(m.state, m.nowNanos, modelRetention, func(deleteAfterNanos int64) {
 			times = append(times, deleteAfterNanos)
 		}))
 		return times
@@ -42,7 +42,7 @@ func TestPrunedSnapshotIsDueAfterTheClockIsCorrected(t *testing.T) {
 	require.Len(t, listFutureTimes(), 1)
 	require.NotNil(t, m.getCopy("a", 1))
 
-	commands, err := durability.PlanSnapshotExpiries(m.state, listFutureTimes()[0])
+	commands, err := contentstate.PlanSnapshotExpiries(m.state, listFutureTimes()[0])
 	require.NoError(t, err)
 	require.Len(t, commands, 1)
 	applyCommand(commands[0])

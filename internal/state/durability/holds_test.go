@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 )
 
 func TestNothingExpiresAfterARestoreUntilTheHoldsAreComplete(t *testing.T) {
@@ -17,7 +18,7 @@ func TestNothingExpiresAfterARestoreUntilTheHoldsAreComplete(t *testing.T) {
 	require.NoError(t, err)
 	f.updateCopies(pb.CopyAction_COPY_ACTION_RELEASE, file)
 	entry := kv.LogEntry{Index: 1 << 47, TimeNanos: 1e18, Version: version.V2}
-	require.NoError(t, durability.PrepareRestore(f.state, entry, 100))
+	require.NoError(t, recovery.PrepareRestore(f.state, entry, 100))
 	f.Propose = func(command []byte) ([]byte, error) {
 		entry.Index, entry.TimeNanos, entry.Command = entry.Index+1, entry.TimeNanos+1e9, command
 		return durability.Apply(f.state, entry)

@@ -6,13 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 func TestSavingALostCopyAgainReplacesIt(t *testing.T) {
 	f, file := newFixture(t, 14, 10), newFile("file", 100)
 	isLost := func() bool {
-		isLost, err := (&durability.LossDetector{Reader: f.state}).IsCopyLost(f.getCopy(file))
+		isLost, err := (&contentstate.LossDetector{Reader: f.state}).IsCopyLost(f.getCopy(file))
 		require.NoError(t, err)
 		return isLost
 	}

@@ -16,7 +16,10 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -44,8 +47,8 @@ func newFile(path string, size uint64) *pb.FileVersion {
 	return &pb.FileVersion{CollectionId: collectionID, Path: []byte(path), Hash: hash[:], Size: size, Mode: 0o644, MtimeNs: 1e18}
 }
 
-func (f *fixture) loadTable() *durability.SiteTable {
-	table, err := durability.LoadSiteTable(f.state)
+func (f *fixture) loadTable() *keyspace.SiteTable {
+	table, err := keyspace.LoadSiteTable(f.state)
 	require.NoError(f.t, err)
 	return table
 }
@@ -58,13 +61,13 @@ func (f *fixture) getUsedBytes() (usedBytes uint64) {
 }
 
 func (f *fixture) getCopy(file *pb.FileVersion) *pb.DurableCopy {
-	durableCopy, err := durability.GetCopy(f.state, file.CollectionId, file.Path, file.Hash)
+	durableCopy, err := contentstate.GetCopy(f.state, file.CollectionId, file.Path, file.Hash)
 	require.NoError(f.t, err)
 	return durableCopy
 }
 
 func (f *fixture) getStripe(stripeID uint64) *pb.Stripe {
-	stripe, err := durability.GetStripe(f.state, stripeID)
+	stripe, err := stripestate.GetStripe(f.state, stripeID)
 	require.NoError(f.t, err)
 	return stripe
 }
@@ -119,7 +122,7 @@ func (f *fixture) setDiskFailed(siteName string, diskID uint64, failed bool) {
 }
 
 func (f *fixture) listDeletions(siteName string) []*pb.FragmentDeletion {
-	deletions, err := durability.ListDeletions(f.state, f.loadTable().GetStore(siteName, durabilitytest.StoreName), durability.MaxDeletionBatchSize)
+	deletions, err := stripestate.ListDeletions(f.state, f.loadTable().GetStore(siteName, durabilitytest.StoreName), stripestate.MaxDeletionBatchSize)
 	require.NoError(f.t, err)
 	return deletions
 }
@@ -163,7 +166,7 @@ func TestCommitSavesFilesAndIsIdempotent(t *testing.T) {
 	f.requireRejected(commit, errcode.Conflict, "other fragment hashes")
 	require.NoError(t, f.EndSession(sessionID))
 
-	cursor, err := durability.NewCopyCursor(f.state, collectionID)
+	cursor, err := contentstate.NewCopyCursor(f.state, collectionID)
 	require.NoError(t, err)
 	defer cursor.Close()
 	for i, valid := 0, cursor.Seek(nil); valid || i < len(files); i, valid = i+1, cursor.Next() {
@@ -250,7 +253,7 @@ func TestExpiryLosesToALaterRenewal(t *testing.T) {
 	f := newFixture(t, 5, 2)
 	stripe, commit := f.reserveFiles(newFile("a", 1))
 	newExpiry := func() (command *pb.DurabilityCommand) {
-		require.NoError(t, durability.ScanSessions(f.state, func(id uint64, session *pb.ProtectSession) error {
+		require.NoError(t, contentstate.ScanSessions(f.state, func(id uint64, session *pb.ProtectSession) error {
 			command = &pb.DurabilityCommand{SessionId: id, PublisherId: 99, Command: &pb.DurabilityCommand_EndSession{
 				EndSession: &pb.EndSessionCommand{ExpiredRenewalIndex: session.RenewalIndex},
 			}}
@@ -372,15 +375,15 @@ func TestSiteIsIneligibleUntilItConfirmsDeletion(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	command, err := proto.Marshal(&pb.DurabilityCommand{FormatVersion: durability.GetFormatVersion(version.Supported) + 1})
+	command, err := proto.Marshal(&pb.DurabilityCommand{FormatVersion: keyspace.GetFormatVersion(version.Supported) + 1})
 	require.NoError(t, err)
 	_, err = durability.Apply(kv.NewMemory(), kv.LogEntry{Index: 1, Command: command})
 	require.ErrorContains(t, err, "format version")
 	require.Equal(t, errcode.Other, errcode.Get(err), "the replica must stop, not reject")
 
 	state := kv.NewMemory()
-	require.NoError(t, kv.SetMessage(state, []byte("h"), &pb.DurabilityHeader{FormatVersion: durability.GetFormatVersion(version.Supported) + 1}))
-	_, err = durability.LoadSiteTable(state)
+	require.NoError(t, kv.SetMessage(state, []byte("h"), &pb.DurabilityHeader{FormatVersion: keyspace.GetFormatVersion(version.Supported) + 1}))
+	_, err = keyspace.LoadSiteTable(state)
 	require.ErrorContains(t, err, "format version")
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 func TestReleaseDropsThePartsOfEndedSessionsWithinItsPath(t *testing.T) {
@@ -21,7 +21,7 @@ func TestReleaseDropsThePartsOfEndedSessionsWithinItsPath(t *testing.T) {
 			require.NoError(t, f.EndSession(sessionID))
 		}
 	}
-	sweeps, err := durability.PlanPartRelease(f.state, collectionID, []byte("raw"))
+	sweeps, err := contentstate.PlanPartRelease(f.state, collectionID, []byte("raw"))
 	require.NoError(t, err)
 	require.Len(t, sweeps, 1)
 	f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: sweeps[0]}})

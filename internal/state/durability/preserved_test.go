@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -51,7 +52,7 @@ func TestReleaseApprovalOfRevokedAdministratorsIsVoid(t *testing.T) {
 		f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ApproveRelease{
 			ApproveRelease: &pb.ApproveReleaseCommand{RestoreLogIndex: restoreID, Site: site, Rule: rule},
 		}})
-		return durability.CheckRestoreReleased(f.state)
+		return stripestate.CheckRestoreReleased(f.state)
 	}
 	require.Error(t, approveRelease("a"))
 	rule.AdminRevocationIndexes = map[string]uint64{"a": 7}

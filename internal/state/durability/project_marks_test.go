@@ -8,11 +8,12 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 )
 
 func (m *snapshotModel) getLastSweepIndex() uint64 {
-	state, err := durability.GetSnapshotState(m.state, modelCollectionID)
+	state, err := contentstate.GetSnapshotState(m.state, modelCollectionID)
 	require.NoError(m.t, err)
 	return state.LastSweepIndex
 }
@@ -54,7 +55,7 @@ func (m *snapshotModel) updateSweptCopy(action pb.CopyAction, fencedSweepIndex u
 }
 
 func (m *snapshotModel) listMarkedCollections() []uint64 {
-	collectionIDs, err := durability.ListMarkedCollections(m.state)
+	collectionIDs, err := contentstate.ListMarkedCollections(m.state)
 	require.NoError(m.t, err)
 	return collectionIDs
 }
@@ -96,7 +97,7 @@ func TestCopyThatWasMarkedBeforeARestoreStaysUntilItsUnprotect(t *testing.T) {
 	m.markSweptCopy(true)
 	m.logIndex += 1000
 	entry := kv.LogEntry{Index: m.logIndex, TimeNanos: m.nowNanos, Version: version.Supported}
-	require.NoError(t, durability.PrepareRestore(m.state, entry, m.logIndex-1000))
+	require.NoError(t, recovery.PrepareRestore(m.state, entry, m.logIndex-1000))
 	m.markSweptCopy(false)
 	m.runSweepAfterRetention()
 	require.Zero(t, m.getCopy("a", 1).DeleteAfterNs)

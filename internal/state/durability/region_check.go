@@ -5,16 +5,19 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // maxCachedRuleCount bounds the memory of a check, which reads the rule of every path.
 const maxCachedRuleCount = 4096
 
 // checkCopyRegions reports a copy with a fragment outside the region of a confirmed rule that covers its path.
-func (c *Checker) checkCopyRegions(table *SiteTable, durableCopy *pb.DurableCopy) (err error) {
+func (c *Checker) checkCopyRegions(table *keyspace.SiteTable, durableCopy *pb.DurableCopy) (err error) {
 	file := durableCopy.File
-	if c.rules == nil || c.rules.collectionID != file.CollectionId || len(c.rules.ruleByPath) > maxCachedRuleCount {
-		if c.rules, err = LoadRegionRules(c.Reader, table, file.CollectionId); err != nil {
+	if c.rules == nil || c.rules.CollectionID != file.CollectionId || len(c.rules.RuleByPath) > maxCachedRuleCount {
+		if c.rules, err = contentstate.LoadRegionRules(c.Reader, table, file.CollectionId); err != nil {
 			return err
 		}
 	}
@@ -22,7 +25,7 @@ func (c *Checker) checkCopyRegions(table *SiteTable, durableCopy *pb.DurableCopy
 		return nil // placement.Validate covers the only region.
 	}
 	for scope := range names.WalkAncestors(file.Path) {
-		rule, err := c.rules.getRule(scope)
+		rule, err := c.rules.GetRule(scope)
 		// A rule that a restore has carried over is pending again.
 		if err == nil && rule.Region != "" && rule.Region != rule.PendingRegion {
 			err = c.checkCopySites(table, durableCopy, rule.Region)
@@ -34,12 +37,12 @@ func (c *Checker) checkCopyRegions(table *SiteTable, durableCopy *pb.DurableCopy
 	return nil
 }
 
-func (c *Checker) checkCopySites(table *SiteTable, durableCopy *pb.DurableCopy, required string) error {
+func (c *Checker) checkCopySites(table *keyspace.SiteTable, durableCopy *pb.DurableCopy, required string) error {
 	var stripeIDs []uint64
 	for _, extent := range durableCopy.Extents {
 		stripeIDs = append(stripeIDs, extent.StripeId)
 	}
-	blob, err := GetCopyBlob(c.Reader, durableCopy)
+	blob, err := contentstate.GetCopyBlob(c.Reader, durableCopy)
 	if blob != nil {
 		stripeIDs, err = blob.ListStripeIDs(c.Reader)
 	}
@@ -47,7 +50,7 @@ func (c *Checker) checkCopySites(table *SiteTable, durableCopy *pb.DurableCopy, 
 		return err
 	}
 	for _, stripeID := range stripeIDs {
-		stripe, err := GetStripeWithoutHashes(c.Reader, stripeID)
+		stripe, err := stripestate.GetStripeWithoutHashes(c.Reader, stripeID)
 		if err != nil {
 			return err
 		}

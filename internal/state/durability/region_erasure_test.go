@@ -12,7 +12,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // outsideSite is not in narrowRegion.
@@ -49,7 +51,7 @@ func TestNarrowingWaitsForTheErasureOfARemovedDisk(t *testing.T) {
 	diskID := f.abortWideStripe("m").Fragments[0].DiskId
 	f.setDiskFailed(outsideSite, diskID, true)
 	planErasure := func() (*pb.DurabilityCommand, error) {
-		return durability.PlanErasureConfirmation(f.state, f.loadTable().GetSite(outsideSite), diskID)
+		return stripestate.PlanErasureConfirmation(f.state, f.loadTable().GetSite(outsideSite), diskID)
 	}
 	for _, action := range []pb.DiskAction{pb.DiskAction_DISK_ACTION_EVACUATE, pb.DiskAction_DISK_ACTION_REMOVE} {
 		_, err := planErasure()
@@ -75,7 +77,7 @@ func TestNarrowingWaitsForTheDeletionsOfVersion1(t *testing.T) {
 	f.entry.Version = version.V3
 	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.V3, IsActivation: true})
 	require.NoError(t, err)
-	f.requireApplied(durability.NewSummarizeCommand())
+	f.requireApplied(contentstate.NewSummarizeCommand())
 
 	require.Contains(t, f.requireStep("m", confirmStep), outsideSite)
 	for _, site := range f.Directory.Sites[4:] {
@@ -92,16 +94,16 @@ func TestErasureEmptiesAnEvacuatedDiskOnlyWhileItsStoreIsOffline(t *testing.T) {
 		ChangeDisk: &pb.ChangeDiskCommand{Site: outsideSite, DiskId: diskID, Action: pb.DiskAction_DISK_ACTION_EVACUATE},
 	}})
 	site := f.loadTable().GetSite(outsideSite)
-	_, err := durability.PlanErasureConfirmation(f.state, site, diskID)
+	_, err := stripestate.PlanErasureConfirmation(f.state, site, diskID)
 	require.Equal(t, errcode.Conflict, errcode.Get(err))
 
 	store := site.Stores[0]
 	store.Down = true
-	command, err := durability.PlanErasureConfirmation(f.state, site, diskID)
+	command, err := stripestate.PlanErasureConfirmation(f.state, site, diskID)
 	require.NoError(t, err)
 	require.Len(t, command.GetConfirmDeletions().GetDeletions(), 1)
 	f.requireApplied(command)
-	isEmpty, err := durability.IsDiskEmpty(f.state, store, &pb.StorageDisk{Id: diskID})
+	isEmpty, err := stripestate.IsDiskEmpty(f.state, store, &pb.StorageDisk{Id: diskID})
 	require.NoError(t, err)
 	require.True(t, isEmpty)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/region"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -45,7 +46,7 @@ func newRegionFixture(t testing.TB, federationVersion uint32) *regionFixture {
 	return f
 }
 
-func (f *regionFixture) loadRules() *durability.RegionRules {
+func (f *regionFixture) loadRules() *contentstate.RegionRules {
 	rules, err := f.LoadRules(collectionID)
 	require.NoError(f.t, err)
 	return rules
@@ -147,10 +148,10 @@ func TestStripesOfVersion1KeepTheirRegions(t *testing.T) {
 	_, err := durability.Apply(f.state, kv.LogEntry{Version: version.V2, IsActivation: true})
 	require.NoError(t, err)
 	for _, expected := range []bool{true, true, false} {
-		needsSummaries, err := durability.NeedsSummaries(f.state)
+		needsSummaries, err := contentstate.NeedsSummaries(f.state)
 		require.NoError(t, err)
 		require.Equal(t, expected, needsSummaries)
-		f.requireApplied(durability.NewSummarizeCommand())
+		f.requireApplied(contentstate.NewSummarizeCommand())
 	}
 	required, err := f.loadRules().ResolveRegion(wideRegion, narrow.Path, narrow.Hash)
 	require.NoError(t, err)

@@ -13,6 +13,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // Each command of a fixture takes one second.
@@ -63,7 +66,7 @@ func TestRestoreDeletesNothingThatTheLostHistoryMayHaveSaved(t *testing.T) {
 	f.commitExtent(newFile("partial", 2*content.BlockSize), 0, 1)
 	reserved, commit := f.reserveFiles(newFile("reserved", 1))
 
-	require.NoError(t, durability.PrepareRestore(f.state, kv.LogEntry{Index: firstIndex, TimeNanos: 1e18}, backupIndex))
+	require.NoError(t, recovery.PrepareRestore(f.state, kv.LogEntry{Index: firstIndex, TimeNanos: 1e18}, backupIndex))
 	require.Empty(t, f.listViolations())
 	require.Zero(t, f.getCopy(released).DeleteAfterNs, "the lost entries may have cancelled the release")
 	f.requireRejected(commit, errcode.Conflict, "ended or expired")
@@ -74,12 +77,12 @@ func TestRestoreDeletesNothingThatTheLostHistoryMayHaveSaved(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, firstIndex+1, next.Id)
 
-	header, err := durability.GetHeader(f.state)
+	header, err := keyspace.GetHeader(f.state)
 	require.NoError(t, err)
-	require.True(t, durability.IsPreserved(header.Restores, reserved.Groups[0].Generation, false))
-	require.False(t, durability.IsPreserved(header.Restores, backupIndex, true))
-	require.True(t, durability.IsPreserved(header.Restores, backupIndex+1, true))
-	require.False(t, durability.IsPreserved(header.Restores, firstIndex+1, false))
+	require.True(t, stripestate.IsPreserved(header.Restores, reserved.Groups[0].Generation, false))
+	require.False(t, stripestate.IsPreserved(header.Restores, backupIndex, true))
+	require.True(t, stripestate.IsPreserved(header.Restores, backupIndex+1, true))
+	require.False(t, stripestate.IsPreserved(header.Restores, firstIndex+1, false))
 }
 
 func TestCheckerFindsOneBadIndexEntry(t *testing.T) {

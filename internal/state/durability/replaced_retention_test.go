@@ -9,7 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 func TestStripeOfAReplacedBlobWaitsForBackups(t *testing.T) {
@@ -49,7 +49,7 @@ func TestSourcesStayWhileTheirTargetLacksMargin(t *testing.T) {
 
 func TestSourcesStayForTheLastExportedBackup(t *testing.T) {
 	exportBackup := func(f blobFixture) {
-		command, err := durability.NewExportCommand(f.state, f.entry.Index, int64(time.Hour))
+		command, err := contentstate.NewExportCommand(f.state, f.entry.Index, int64(time.Hour))
 		require.NoError(t, err)
 		f.requireApplied(command)
 	}
@@ -82,7 +82,7 @@ func TestResavedStripeStaysForTheLastExportedBackup(t *testing.T) {
 			files = append(files, newFile("z", 20))
 		}
 		sourceID := f.saveBlobs(wideRegion, files...)
-		command, err := durability.NewExportCommand(f.state, f.entry.Index, int64(time.Hour))
+		command, err := contentstate.NewExportCommand(f.state, f.entry.Index, int64(time.Hour))
 		require.NoError(t, err)
 		f.requireApplied(command)
 		f.damageGroups(sourceID, 1)

@@ -8,14 +8,15 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 )
 
 // restoreState restores a backup of the present state.
 func (f blobFixture) restoreState() {
 	backupIndex := f.entry.Index
 	f.entry.Index += 1 << 40
-	require.NoError(f.t, durability.PrepareRestore(f.state, f.entry, backupIndex))
+	require.NoError(f.t, recovery.PrepareRestore(f.state, f.entry, backupIndex))
 }
 
 // repeatNarrowing gives path the confirmed and pending rule that a restore of release 6960906 took from a replica.
@@ -60,7 +61,7 @@ func TestRestoreKeepsPrunedSnapshotsAndSkipsLostIDs(t *testing.T) {
 		file := newFile(path, 10)
 		f.saveBlobs(wideRegion, file)
 		require.Empty(t, f.stageFiles(file))
-		state, err := durability.GetSnapshotState(f.state, collectionID)
+		state, err := contentstate.GetSnapshotState(f.state, collectionID)
 		require.NoError(t, err)
 		commit := &pb.SnapshotCommand{Command: &pb.SnapshotCommand_CommitStage{CommitStage: state.OpenStage.Id}}
 		return f.applySnapshotCommand(commit).Snapshots[0].Id
@@ -72,7 +73,7 @@ func TestRestoreKeepsPrunedSnapshotsAndSkipsLostIDs(t *testing.T) {
 
 	f.restoreState()
 	firstIndex := f.entry.Index
-	first, err := durability.GetSnapshot(f.state, collectionID, 1)
+	first, err := contentstate.GetSnapshot(f.state, collectionID, 1)
 	require.NoError(t, err)
 	require.Zero(t, first.DeleteAfterNs)
 	require.Equal(t, []uint64{firstIndex + 1, firstIndex + 2}, []uint64{commitSnapshot("c"), commitSnapshot("d")})

@@ -7,7 +7,8 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 func TestReleaseNeedsEnoughCurrentApprovalsOfTheLastRestore(t *testing.T) {
@@ -20,9 +21,9 @@ func TestReleaseNeedsEnoughCurrentApprovalsOfTheLastRestore(t *testing.T) {
 		}}
 	}
 	isPreserved := func(generation uint64) bool {
-		header, err := durability.GetHeader(f.state)
+		header, err := keyspace.GetHeader(f.state)
 		require.NoError(t, err)
-		return durability.IsPreserved(header.Restores, generation, false)
+		return stripestate.IsPreserved(header.Restores, generation, false)
 	}
 	f.requireRejected(newApproval("a", 0), errcode.NotFound, "never been restored")
 	first := f.restoreBackup()

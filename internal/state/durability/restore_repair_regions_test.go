@@ -8,7 +8,8 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 )
 
 func TestRestoredRuleBindsTheStripeOfADuplicate(t *testing.T) {
@@ -20,9 +21,9 @@ func TestRestoredRuleBindsTheStripeOfADuplicate(t *testing.T) {
 	f.restoreState()
 	f.repeatNarrowing("patients")
 
-	header, err := durability.GetHeader(f.state)
+	header, err := keyspace.GetHeader(f.state)
 	require.NoError(t, err)
-	restored := durability.NewRestoredRegions(f.state, f.loadTable(), header)
+	restored := recovery.NewRestoredRegions(f.state, f.loadTable(), header)
 	for stripeID, expected := range map[uint64][]string{sharedID: {narrowRegion}, unrelatedID: nil} {
 		actual, err := restored.ListRegions(f.getStripe(stripeID))
 		require.NoError(t, err)
@@ -49,9 +50,9 @@ func TestRestoredRuleOutlastsACancelledNarrowing(t *testing.T) {
 			for _, command := range commands {
 				f.requireApplied(command)
 			}
-			header, err := durability.GetHeader(f.state)
+			header, err := keyspace.GetHeader(f.state)
 			require.NoError(t, err)
-			actual, err := durability.NewRestoredRegions(f.state, f.loadTable(), header).ListRegions(f.getStripe(stripeID))
+			actual, err := recovery.NewRestoredRegions(f.state, f.loadTable(), header).ListRegions(f.getStripe(stripeID))
 			require.NoError(t, err)
 			require.Equal(t, []string{narrowRegion}, actual, "after %s of region %q", step, region)
 		}
@@ -71,9 +72,9 @@ func TestRepeatedNarrowingBindsRepairBesideAWiderRuleOfTheBackup(t *testing.T) {
 	f.restoreState()
 	applyStep(pb.NarrowingStep_NARROWING_STEP_BEGIN, narrowRegion)
 
-	header, err := durability.GetHeader(f.state)
+	header, err := keyspace.GetHeader(f.state)
 	require.NoError(t, err)
-	actual, err := durability.NewRestoredRegions(f.state, f.loadTable(), header).ListRegions(f.getStripe(stripeID))
+	actual, err := recovery.NewRestoredRegions(f.state, f.loadTable(), header).ListRegions(f.getStripe(stripeID))
 	require.NoError(t, err)
 	require.Equal(t, []string{narrowRegion}, actual)
 }

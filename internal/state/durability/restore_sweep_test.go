@@ -8,7 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 )
 
 func TestRestoreKeepsACopyThatAwaitsItsSweep(t *testing.T) {
@@ -49,14 +49,14 @@ func checkSweepAfterRestore(t *testing.T, isHeldInBackup bool) {
 	pruneAndSweep()
 	if isHeldInBackup {
 		isNeeded := func(_, _ []byte) (bool, error) { return false, nil }
-		require.NoError(t, durability.PinUnneededHolds(
+		require.NoError(t, recovery.PinUnneededHolds(
 			m.state, kv.LogEntry{Version: version.Supported}, 2, newModelFile("a", 1).CollectionId, isNeeded))
 	} else {
 		removeHold()
 	}
 
 	entry := kv.LogEntry{Index: m.logIndex + 1<<40, TimeNanos: m.nowNanos, Version: version.Supported}
-	require.NoError(t, durability.PrepareRestore(m.state, entry, m.logIndex))
+	require.NoError(t, recovery.PrepareRestore(m.state, entry, m.logIndex))
 	m.logIndex = entry.Index
 	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_ConfirmComplete{ConfirmComplete: &pb.Empty{}}})
 	if isHeldInBackup {

@@ -11,17 +11,19 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // restoreWithTargets restores backup, given the manifests of the present targets.
 func (f blobFixture) restoreWithTargets(backup kv.Reader, deletedIDs ...uint64) {
-	table, err := durability.LoadSiteTable(f.state)
+	table, err := keyspace.LoadSiteTable(f.state)
 	require.NoError(f.t, err)
 	var manifests []*pb.ManifestCopy
-	require.NoError(f.t, durability.ScanStripes(f.state, 0, func(stripe *pb.Stripe) error {
-		manifest, err := durability.GetManifestCopy(f.state, table, stripe.Id)
+	require.NoError(f.t, stripestate.ScanStripes(f.state, 0, func(stripe *pb.Stripe) error {
+		manifest, err := contentstate.GetManifestCopy(f.state, table, stripe.Id)
 		if manifest != nil && (stripe.IsCompacted || stripe.SupersedesStripes) {
 			manifests = append(manifests, manifest)
 		}
@@ -30,7 +32,7 @@ func (f blobFixture) restoreWithTargets(backup kv.Reader, deletedIDs ...uint64) 
 	require.NoError(f.t, f.state.DeleteRange(nil, nil))
 	require.NoError(f.t, kv.ScanRange(backup, nil, nil, f.state.Set))
 	f.restoreState()
-	recovery, err := durability.NewTargetRecovery(f.state, f.entry, deletedIDs)
+	recovery, err := contentstate.NewTargetRecovery(f.state, f.entry, deletedIDs)
 	require.NoError(f.t, err)
 	for _, manifest := range manifests {
 		require.NoError(f.t, recovery.AddTarget(manifest, func(uint64) bool { return true }))
@@ -66,14 +68,14 @@ func TestCopiedManifestsEndTheRetentionOfSources(t *testing.T) {
 		f, file := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 10)
 		replacedID := f.saveBlobs(wideRegion, file)
 		f.saveBlobs(wideRegion, newFile("b", 20))
-		export, err := durability.NewExportCommand(f.state, f.entry.Index, int64(time.Hour))
+		export, err := contentstate.NewExportCommand(f.state, f.entry.Index, int64(time.Hour))
 		require.NoError(t, err)
 		if scenario == "later store" {
 			export.GetDeleteReplacedStripes().ExportedBackup.LastStoreId = 1
 		}
 		f.requireApplied(export)
 		if scenario == "moved store" {
-			table, err := durability.LoadSiteTable(f.state)
+			table, err := keyspace.LoadSiteTable(f.state)
 			require.NoError(t, err)
 			site := table.Sites[0]
 			site.Stores[0].Address = "moved:7602"
@@ -109,9 +111,9 @@ func TestRecoveredTargetIsPreservedOnlyForLaterContent(t *testing.T) {
 		f.runCompaction(newCompactionRequest())
 		f.deleteReplacedStripes()
 		f.restoreWithTargets(backup, sourceIDs...)
-		header, err := durability.GetHeader(f.state)
+		header, err := keyspace.GetHeader(f.state)
 		require.NoError(t, err)
-		require.Equal(t, !hasLaterContent, durability.IsRecovered(header.Restores, f.listStripeIDs(file)[0]))
+		require.Equal(t, !hasLaterContent, stripestate.IsRecovered(header.Restores, f.listStripeIDs(file)[0]))
 	}
 }
 
@@ -127,9 +129,9 @@ func TestRecoveredTargetIsPreservedForGarbageThatWasSavedAgain(t *testing.T) {
 		targetIDs := f.listStripeIDs(reverted)
 		f.restoreWithTargets(backup, sourceID)
 		require.Equal(t, targetIDs, f.listStripeIDs(kept))
-		header, err := durability.GetHeader(f.state)
+		header, err := keyspace.GetHeader(f.state)
 		require.NoError(t, err)
-		require.False(t, durability.IsRecovered(header.Restores, targetIDs[0]), "format %d", formatVersion)
+		require.False(t, stripestate.IsRecovered(header.Restores, targetIDs[0]), "format %d", formatVersion)
 	}
 }
 
@@ -145,9 +147,9 @@ func TestRecoveredTargetIsPreservedForAPartlyUsedRecord(t *testing.T) {
 	targetIDs := f.listStripeIDs(second)
 	f.restoreWithTargets(backup, sourceID)
 	require.Equal(t, targetIDs, f.listStripeIDs(first))
-	header, err := durability.GetHeader(f.state)
+	header, err := keyspace.GetHeader(f.state)
 	require.NoError(t, err)
-	require.False(t, durability.IsRecovered(header.Restores, targetIDs[0]))
+	require.False(t, stripestate.IsRecovered(header.Restores, targetIDs[0]))
 }
 
 func TestRestoreRecoversATargetAtLaterSitesAndStores(t *testing.T) {
@@ -230,7 +232,7 @@ func TestPreservedTargetStaysReplacedUntilItsRelease(t *testing.T) {
 		f.runCompaction(newCompactionRequest())
 		f.deleteReplacedStripes()
 		require.NotZero(t, f.getStripe(targetID).GetReplacedLogIndex())
-		err := durability.CheckReplacedDeletion(f.state, f.loadTable(), 0, &pb.ReplacedStripe{StripeId: targetID}, 0)
+		err := contentstate.CheckReplacedDeletion(f.state, f.loadTable(), 0, &pb.ReplacedStripe{StripeId: targetID}, 0)
 		require.ErrorContains(t, err, "stripe approve-release")
 
 		f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ApproveRelease{

@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -104,16 +105,16 @@ func (m *snapshotModel) beginProtect(tree modelTree) *modelProtect {
 
 func (m *snapshotModel) getCopy(path string, number int) *pb.DurableCopy {
 	file := newModelFile(path, number)
-	durableCopy, err := durability.GetCopy(m.state, file.CollectionId, file.Path, file.Hash)
+	durableCopy, err := contentstate.GetCopy(m.state, file.CollectionId, file.Path, file.Hash)
 	require.NoError(m.t, err)
 	return durableCopy
 }
 
 func (m *snapshotModel) stageEntry(p *modelProtect, path string) *pb.SnapshotCommand {
-	var batch durability.EntryBatch
-	var entry durability.TreeEntry
+	var batch contentstate.EntryBatch
+	var entry contentstate.TreeEntry
 	if number := p.tree[path]; number != 0 {
-		entry = durability.AppendTreeEntry(nil, index.AppendVersion(nil, newModelFile(path, max(number, -number))), number < 0)
+		entry = contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, newModelFile(path, max(number, -number))), number < 0)
 	}
 	batch.AddEntry([]byte(path), entry)
 	entries := &pb.StageEntriesCommand{StageId: p.stageID, PackedEntries: batch.Packed}
@@ -164,7 +165,7 @@ func (m *snapshotModel) commitProtect(p *modelProtect) bool {
 	}
 	// A delayed duplicate would make a missing entry pending again, which the model does not follow.
 	m.history = nil
-	tree, err := durability.NewTreeReader(m.state, modelCollectionID)
+	tree, err := contentstate.NewTreeReader(m.state, modelCollectionID)
 	require.NoError(m.t, err)
 	pendingCount := int64(0)
 	for _, path := range modelPaths {
@@ -183,7 +184,7 @@ func (m *snapshotModel) commitProtect(p *modelProtect) bool {
 // beginSweep plans a sweep now, and leaves its other commands for later.
 func (m *snapshotModel) beginSweep() {
 	begun := m.applyCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_BeginSweep{BeginSweep: &pb.Empty{}}})
-	sweeper, err := durability.NewSweeper(m.state.Clone(), modelCollectionID, begun.TimeNs)
+	sweeper, err := contentstate.NewSweeper(m.state.Clone(), modelCollectionID, begun.TimeNs)
 	require.NoError(m.t, err)
 	batch := &pb.SweepPathsCommand{}
 	for _, path := range modelPaths {
@@ -212,7 +213,7 @@ func (m *snapshotModel) beginSweep() {
 // runMaintenance does what the leader's loops do, and reports whether a sweep was due.
 func (m *snapshotModel) runMaintenance() bool {
 	deletion := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_DELETE, FencedSweepIndex: m.getLastSweepIndex()}
-	require.NoError(m.t, durability.ScanExpiredCopies(m.state, m.nowNanos+1, func(file *pb.FileVersion) error {
+	require.NoError(m.t, contentstate.ScanExpiredCopies(m.state, m.nowNanos+1, func(file *pb.FileVersion) error {
 		deletion.Files = append(deletion.Files, file)
 		return nil
 	}))
@@ -222,7 +223,7 @@ func (m *snapshotModel) runMaintenance() bool {
 		m.finishSweep()
 		return true
 	}
-	collectionID, err := durability.FindDueSweep(m.state, m.nowNanos, nil)
+	collectionID, err := contentstate.FindDueSweep(m.state, m.nowNanos, nil)
 	require.NoError(m.t, err)
 	if collectionID != 0 {
 		m.beginSweep()
@@ -237,9 +238,9 @@ func (m *snapshotModel) pruneSnapshots(keepCount uint32) {
 
 // checkSnapshots requires that every snapshot has its tree, its counts, and a kept copy of each file.
 func (m *snapshotModel) checkSnapshots() {
-	snapshots, err := durability.ListSnapshots(m.state, modelCollectionID)
+	snapshots, err := contentstate.ListSnapshots(m.state, modelCollectionID)
 	require.NoError(m.t, err)
-	tree, err := durability.NewTreeReader(m.state, modelCollectionID)
+	tree, err := contentstate.NewTreeReader(m.state, modelCollectionID)
 	require.NoError(m.t, err)
 	require.True(m.t, len(m.trees) == 0 || snapshots[len(snapshots)-1].Id == uint64(len(m.trees)), "the last snapshot is gone")
 	for _, snapshot := range snapshots {
@@ -255,7 +256,7 @@ func (m *snapshotModel) checkSnapshots() {
 			} else if needsCopy {
 				actual[path], counts[0], counts[1] = int(file.Size), counts[0]+1, counts[1]+int64(file.Size)
 				durableCopy := m.getCopy(path, int(file.Size))
-				require.True(m.t, durableCopy != nil && durableCopy.DeleteAfterNs == 0 && durability.IsReferenced(tree.State, durableCopy),
+				require.True(m.t, durableCopy != nil && durableCopy.DeleteAfterNs == 0 && contentstate.IsReferenced(tree.State, durableCopy),
 					"snapshot %d needs the copy %v of %q", snapshot.Id, durableCopy, path)
 			}
 		}
@@ -283,7 +284,7 @@ func (m *snapshotModel) runStep() {
 	case choice < 79:
 		m.pruneSnapshots(1 + m.Random.Uint32N(3))
 	case choice < 83:
-		m.nowNanos += m.Random.Int64N(int64(durability.ResumptionPeriod))
+		m.nowNanos += m.Random.Int64N(int64(contentstate.ResumptionPeriod))
 	case choice < 88 && len(m.history) > 0:
 		m.applyCommand(m.history[m.Random.IntN(len(m.history))])
 	default:
@@ -312,11 +313,11 @@ func checkSnapshotsKeepTheirTreesAndLeaveNothingBehind(t *testing.T, federationV
 		}
 		m.pruneSnapshots(1)
 		for range 3 {
-			for m.nowNanos += int64(durability.ResumptionPeriod); m.runMaintenance(); {
+			for m.nowNanos += int64(contentstate.ResumptionPeriod); m.runMaintenance(); {
 			}
 		}
 		m.checkSnapshots()
-		snapshots, err := durability.ListSnapshots(m.state, modelCollectionID)
+		snapshots, err := contentstate.ListSnapshots(m.state, modelCollectionID)
 		require.NoError(t, err)
 		versions := map[string]bool{}
 		for _, snapshot := range snapshots {
@@ -345,8 +346,8 @@ func checkInterruptedProtectResumesForSevenDays(t *testing.T, federationVersion 
 	m.saveFile(p, "a")
 	require.NoError(t, m.EndSession(p.sessionID))
 	m.beginProtect(modelTree{})
-	for _, delay := range []time.Duration{durability.ResumptionPeriod - time.Hour, 2 * time.Hour} {
-		require.False(t, durability.IsReferenced(nil, m.getCopy("a", 1)))
+	for _, delay := range []time.Duration{contentstate.ResumptionPeriod - time.Hour, 2 * time.Hour} {
+		require.False(t, contentstate.IsReferenced(nil, m.getCopy("a", 1)))
 		for m.nowNanos += int64(delay); m.runMaintenance(); {
 		}
 	}
@@ -455,9 +456,9 @@ func checkProtectClaimsACopyThatAnInterruptedOneSavedAgain(t *testing.T, federat
 	m.stageEntry(interrupted, "a")
 	m.saveFile(interrupted, "a")
 	commitTree(m.beginProtect(modelTree{"a": 1}))
-	state, err := durability.GetSnapshotState(m.state, modelCollectionID)
+	state, err := contentstate.GetSnapshotState(m.state, modelCollectionID)
 	require.NoError(t, err)
-	require.True(t, durability.IsKept(state, m.getCopy("a", 1)))
+	require.True(t, contentstate.IsKept(state, m.getCopy("a", 1)))
 }
 
 func TestKeepRulesCountOnlyCompleteSnapshots(t *testing.T) {
@@ -476,7 +477,7 @@ func TestKeepRulesCountOnlyCompleteSnapshots(t *testing.T) {
 	require.Equal(t, []uint64{1, 2, 4}, selectPrunedIDs(t, snapshots, &pb.PruneRules{KeepLastCount: 2}, version.V3))
 	require.Equal(t, []uint64{1, 4, 7}, selectPrunedIDs(t, snapshots, &pb.PruneRules{KeepDailyCount: 4}, version.V3))
 	require.Equal(t, []uint64{1, 4, 5, 7}, selectPrunedIDs(t, snapshots, &pb.PruneRules{KeepMonthlyCount: 2}, version.V3))
-	_, err := durability.SelectPrunedSnapshots(snapshots, &pb.PruneRules{}, 1, version.V3)
+	_, err := contentstate.SelectPrunedSnapshots(snapshots, &pb.PruneRules{}, 1, version.V3)
 	require.Equal(t, errcode.Invalid, errcode.Get(err))
 }
 
@@ -495,7 +496,7 @@ func TestKeepRulesKeepRecentIncompleteSnapshots(t *testing.T) {
 
 func selectPrunedIDs(t *testing.T, snapshots []*pb.Snapshot, rules *pb.PruneRules, activeVersion uint32) (ids []uint64) {
 	t.Helper()
-	pruned, err := durability.SelectPrunedSnapshots(snapshots, rules, 1, activeVersion)
+	pruned, err := contentstate.SelectPrunedSnapshots(snapshots, rules, 1, activeVersion)
 	require.NoError(t, err)
 	for _, snapshot := range pruned {
 		ids = append(ids, snapshot.Id)
@@ -504,8 +505,8 @@ func selectPrunedIDs(t *testing.T, snapshots []*pb.Snapshot, rules *pb.PruneRule
 }
 
 func FuzzStagedEntries(f *testing.F) {
-	var batch durability.EntryBatch
-	batch.AddEntry([]byte("a"), durability.AppendTreeEntry(nil, index.AppendVersion(nil, newModelFile("a", 1)), false))
+	var batch contentstate.EntryBatch
+	batch.AddEntry([]byte("a"), contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, newModelFile("a", 1)), false))
 	batch.AddEntry([]byte("b"), nil)
 	f.Add(batch.Packed)
 	f.Fuzz(func(t *testing.T, packed []byte) {

@@ -8,8 +8,9 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 func TestCommitRestoresOmittedHashesOnlyFromTheSameEntries(t *testing.T) {
@@ -25,7 +26,7 @@ func TestCommitRestoresOmittedHashesOnlyFromTheSameEntries(t *testing.T) {
 	f.stageFiles(files[:stagedCount]...)
 	stripe := f.reserveRecords(1, "", items...)
 	command := durabilitytest.NewCommitCommand(stripe, items)
-	shortened, err := durability.OmitStagedHashes(f.state, stripe, command.GetCommitStripe())
+	shortened, err := contentstate.OmitStagedHashes(f.state, stripe, command.GetCommitStripe())
 	require.NoError(t, err)
 	for i, file := range files {
 		require.Contains(t, string(command.GetCommitStripe().Items), string(file.Hash))
@@ -43,7 +44,7 @@ func TestCommitRestoresOmittedHashesOnlyFromTheSameEntries(t *testing.T) {
 	f.requireApplied(command)
 	f.checkState()
 	var savedCount int
-	require.NoError(t, durability.ScanPackItems(f.state, stripe.Id, func(item *pb.PackItem) error {
+	require.NoError(t, stripestate.ScanPackItems(f.state, stripe.Id, func(item *pb.PackItem) error {
 		require.Equal(t, files[savedCount].Hash, item.File.Hash)
 		savedCount++
 		return nil

@@ -8,12 +8,12 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 func (f blobFixture) listUncopiedSuccessors() (stripeIDs []uint64) {
-	require.NoError(f.t, durability.ScanReplacedStripes(f.state, func(_ uint64, replaced *pb.ReplacedStripe) error {
-		successorIDs, err := durability.ListUncopiedSuccessors(f.state, replaced)
+	require.NoError(f.t, contentstate.ScanReplacedStripes(f.state, func(_ uint64, replaced *pb.ReplacedStripe) error {
+		successorIDs, err := contentstate.ListUncopiedSuccessors(f.state, replaced)
 		stripeIDs = append(stripeIDs, successorIDs...)
 		return err
 	}))
@@ -49,7 +49,7 @@ func TestRestoreFindsCopiesOfFormat1ThatWereLinkedToADuplicate(t *testing.T) {
 		}
 		f.damageGroups(sourceID, 3)
 		link := &pb.LinkCopiesRequest{SessionId: 1, Files: files, Purpose: pb.SessionPurpose_SESSION_PURPOSE_PROJECT}
-		result := f.requireApplied(durability.NewLinkCommand(duplicate.CollectionId, wideRegion, link))
+		result := f.requireApplied(contentstate.NewLinkCommand(duplicate.CollectionId, wideRegion, link))
 		require.Equal(t, expectedIDs, result.SupersedingStripeIds)
 		require.Equal(t, expectedIDs, f.listUncopiedSuccessors())
 		f.deleteReplacedStripes()

@@ -7,7 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // No migration can add the tombstones that version 2 omitted: see journal/copy_deleted_before_tombstones.md.
@@ -41,7 +41,7 @@ func TestVersion2StateDoesNotShowWhetherASnapshotHadADeletedCopy(t *testing.T) {
 		beginStep(200)
 		opening := &pb.OpenStageRequest{RequestId: []byte("request"), Path: []byte("notes")}
 		opened := f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_OpenStage{OpenStage: opening}}).Opened
-		var batch durability.EntryBatch
+		var batch contentstate.EntryBatch
 		batch.AddEntry([]byte("notes"), nil)
 		f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{
 			StageEntries: &pb.StageEntriesCommand{StageId: opened.StageId, PackedEntries: batch.Packed},

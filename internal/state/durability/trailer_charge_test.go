@@ -7,12 +7,14 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 func TestTrailersOfEarlierStripesAreChargedOnceInBatches(t *testing.T) {
-	const blockSize, fragmentCount, reservedCount = 4096, 8, durability.MaxStripesPerReservation
+	const blockSize, fragmentCount, reservedCount = 4096, 8, contentstate.MaxStripesPerReservation
 	f := newRegionFixture(t, version.V3)
 	planStripes := func(count int) *pb.DurabilityCommand {
 		sizes := make([]uint64, count)
@@ -29,9 +31,9 @@ func TestTrailersOfEarlierStripesAreChargedOnceInBatches(t *testing.T) {
 	_, err := f.SaveFiles(newFile("old", 1000))
 	require.NoError(t, err)
 	f.requireApplied(planStripes(reservedCount))
-	table, err := durability.LoadSiteTable(f.state)
+	table, err := keyspace.LoadSiteTable(f.state)
 	require.NoError(t, err)
-	stripe, err := durability.GetStripe(f.state, 1)
+	stripe, err := stripestate.GetStripe(f.state, 1)
 	require.NoError(t, err)
 	target := (&placement.Planner{Table: table, Random: f.Random}).ListReplacements(stripe, 0, blockSize)[0]
 	target.Generation = stripe.Groups[0].Generation
@@ -47,8 +49,8 @@ func TestTrailersOfEarlierStripesAreChargedOnceInBatches(t *testing.T) {
 	require.Equal(t, usedBytes+fragmentCount*2*blockSize, f.getUsedBytes())
 
 	for _, isDone := range []bool{false, true, true} {
-		f.requireApplied(durability.NewChargeTrailersCommand())
-		header, err := durability.GetHeader(f.state)
+		f.requireApplied(stripestate.NewChargeTrailersCommand())
+		header, err := keyspace.GetHeader(f.state)
 		require.NoError(t, err)
 		require.Equal(t, isDone, header.AreTrailersCharged)
 		require.Empty(t, f.listViolations())

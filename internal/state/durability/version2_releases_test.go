@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
@@ -70,9 +71,9 @@ func TestBaseIsUncertainOnlyWithinTheReleasesOfVersion2(t *testing.T) {
 		require.NoError(t, m.updateCopy(path, number, release))
 	}
 	listUncertainPaths := func() (paths []string) {
-		tree, err := durability.NewTreeReader(m.state, modelCollectionID)
+		tree, err := contentstate.NewTreeReader(m.state, modelCollectionID)
 		require.NoError(t, err)
-		base, err := durability.NewBaseReader(m.state, tree, &pb.Snapshot{}, 0)
+		base, err := contentstate.NewBaseReader(m.state, tree, &pb.Snapshot{}, 0)
 		require.NoError(t, err)
 		for _, file := range files {
 			isUncertain, err := base.IsUncertain(file)

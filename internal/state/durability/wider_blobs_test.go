@@ -10,8 +10,8 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 )
 
 func (f blobFixture) confirmAllDeletions() {
@@ -118,7 +118,7 @@ func TestNarrowingWaitsForTheFragmentsThatARestorePreserves(t *testing.T) {
 	f := newBlobFixture(t)
 	backupIndex := f.entry.Index
 	f.entry.Index += 1000
-	require.NoError(t, durability.PrepareRestore(f.state, f.entry, backupIndex))
+	require.NoError(t, recovery.PrepareRestore(f.state, f.entry, backupIndex))
 	approval := &pb.ApproveReleaseCommand{
 		RestoreLogIndex: f.entry.Index, Site: "site01",
 		Rule: &pb.ApprovalRule{EligibleSites: []string{"site01"}, LifetimeNs: int64(time.Hour)},

@@ -2,17 +2,18 @@ package durabilitytest
 
 import (
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // DrawAdoptionStep returns a random report of damage, repair or adoption for a group of a committed
 // stripe. The command may be illegal.
 func (d *Driver) DrawAdoptionStep(stripeID uint64) (*pb.DurabilityCommand, error) {
-	stripe, err := durability.GetStripe(d.Reader, stripeID)
+	stripe, err := stripestate.GetStripe(d.Reader, stripeID)
 	if err != nil {
 		return nil, err
 	}
-	table, err := durability.LoadSiteTable(d.Reader)
+	table, err := keyspace.LoadSiteTable(d.Reader)
 	if err != nil {
 		return nil, err
 	}

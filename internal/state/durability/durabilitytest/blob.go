@@ -8,7 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -43,7 +43,7 @@ func (d *Driver) ReserveRecords(
 		stripe.PayloadSize += uint64(item.Record.Size)
 		region.ExtendRange(command.Paths, item.File.Path)
 	}
-	table, err := durability.LoadSiteTable(d.Reader)
+	table, err := keyspace.LoadSiteTable(d.Reader)
 	if err != nil {
 		return nil, err
 	}

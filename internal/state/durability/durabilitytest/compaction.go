@@ -6,20 +6,21 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 // NewCompactionPlanner returns a planner that reads reader, which may be stale.
 func (d *Driver) NewCompactionPlanner(
 	reader kv.Reader, request *pb.PlanCompactionRequest,
-) (*durability.CompactionPlanner, error) {
-	table, err := durability.LoadSiteTable(reader)
+) (*contentstate.CompactionPlanner, error) {
+	table, err := keyspace.LoadSiteTable(reader)
 	if err != nil {
 		return nil, err
 	}
-	rules, err := durability.LoadRegionRules(reader, table, request.CollectionId)
-	return &durability.CompactionPlanner{
+	rules, err := contentstate.LoadRegionRules(reader, table, request.CollectionId)
+	return &contentstate.CompactionPlanner{
 		RegionRules: rules, Request: request, Placement: placement.Planner{Table: table, Random: d.Random},
 	}, err
 }
@@ -66,7 +67,7 @@ func NewSwitchCommand(plan *pb.CompactionPlan, targets []*pb.Stripe) *pb.Durabil
 }
 
 // NewClearCommand returns the command that clears the garbage marks which planner found needless at logIndex.
-func NewClearCommand(planner *durability.CompactionPlanner, logIndex uint64) *pb.DurabilityCommand {
+func NewClearCommand(planner *contentstate.CompactionPlanner, logIndex uint64) *pb.DurabilityCommand {
 	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ClearGarbageMarks{
 		ClearGarbageMarks: &pb.ClearGarbageMarksCommand{
 			CollectionId: planner.Request.CollectionId, StripeIds: planner.CleanStripeIDs, LogIndex: logIndex,
@@ -86,7 +87,7 @@ func NewDeleteReplacedCommand(logIndexes ...uint64) *pb.DurabilityCommand {
 // WriteTargets reserves and commits the targets of plan.
 func (d *Driver) WriteTargets(sessionID uint64, plan *pb.CompactionPlan) (targets []*pb.Stripe, _ error) {
 	for _, target := range plan.Targets {
-		table, err := durability.LoadSiteTable(d.Reader)
+		table, err := keyspace.LoadSiteTable(d.Reader)
 		if err != nil {
 			return nil, err
 		}

@@ -16,6 +16,9 @@ import (
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/format/threshold"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -70,7 +73,7 @@ func (d *Driver) Execute(command *pb.DurabilityCommand) (*pb.DurabilityResult, e
 // SyncSites copies Directory under a new version.
 func (d *Driver) SyncSites() error {
 	d.Directory.Version++
-	_, err := d.Execute(durability.NewSyncSitesCommand(d.Directory))
+	_, err := d.Execute(contentstate.NewSyncSitesCommand(d.Directory))
 	return err
 }
 
@@ -103,7 +106,7 @@ func (d *Driver) UpdateStore(site string, store *pb.StorageStore) error {
 
 // PlanReservation plans one stripe per payload size from the state in reader, which may be stale.
 func (d *Driver) PlanReservation(reader kv.Reader, sessionID, collectionID uint64, payloadSizes ...uint64) (*pb.DurabilityCommand, error) {
-	table, err := durability.LoadSiteTable(reader)
+	table, err := keyspace.LoadSiteTable(reader)
 	if err != nil {
 		return nil, err
 	}
@@ -150,7 +153,7 @@ func (d *Driver) SaveFiles(files ...*pb.FileVersion) (*pb.Stripe, error) {
 	if err := d.EndSession(stripe.SessionId); err != nil {
 		return nil, err
 	}
-	return durability.GetStripe(d.Reader, stripe.Id)
+	return stripestate.GetStripe(d.Reader, stripe.Id)
 }
 
 // NewItems lays out whole files back to back.
@@ -179,8 +182,8 @@ func NewCommitCommand(stripe *pb.Stripe, items []*pb.PackItem) *pb.DurabilityCom
 	capsule := make([]byte, threshold.CapsuleSize)
 	_, _ = rand.NewChaCha8(content.Sum(binary.BigEndian.AppendUint64(nil, stripe.Id))).Read(capsule)
 	command := &pb.CommitStripeCommand{
-		StripeId: stripe.Id, PackCapsule: capsule, Items: durability.EncodeItems(stripe.CollectionId, items),
-		LabelSalts: durability.ListLabelSalts(items),
+		StripeId: stripe.Id, PackCapsule: capsule, Items: stripestate.EncodeItems(stripe.CollectionId, items),
+		LabelSalts: stripestate.ListLabelSalts(items),
 	}
 	for groupIndex, group := range stripe.Groups {
 		acknowledgement := NewAcknowledgement(stripe.Id, groupIndex, group)

@@ -2,7 +2,7 @@ package durabilitytest
 
 import (
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -29,13 +29,13 @@ func (d *Driver) SavePrunedFile(file *pb.FileVersion) error {
 	if _, err := d.Execute(NewCommitCommand(stripe, []*pb.PackItem{item})); err != nil {
 		return err
 	}
-	for i, entry := range []durability.TreeEntry{durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false), nil} {
+	for i, entry := range []contentstate.TreeEntry{contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, file), false), nil} {
 		opening := &pb.SnapshotCommand_OpenStage{OpenStage: &pb.OpenStageRequest{RequestId: []byte{byte(i)}}}
 		result, err := d.ChangeSnapshots(file.CollectionId, &pb.SnapshotCommand{Command: opening})
 		if err != nil {
 			return err
 		}
-		var batch durability.EntryBatch
+		var batch contentstate.EntryBatch
 		batch.AddEntry(file.Path, entry)
 		entries := &pb.StageEntriesCommand{StageId: result.Opened.StageId, PackedEntries: batch.Packed}
 		_, err = d.ChangeSnapshots(file.CollectionId,

@@ -4,7 +4,9 @@ import (
 	"errors"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // NarrowRegion is the part of Region that AddNarrowRegion creates.
@@ -25,12 +27,12 @@ func (d *Driver) AddNarrowRegion() error {
 }
 
 // LoadRules returns the present region rules of a collection.
-func (d *Driver) LoadRules(collectionID uint64) (*durability.RegionRules, error) {
-	table, err := durability.LoadSiteTable(d.Reader)
+func (d *Driver) LoadRules(collectionID uint64) (*contentstate.RegionRules, error) {
+	table, err := keyspace.LoadSiteTable(d.Reader)
 	if err != nil {
 		return nil, err
 	}
-	return durability.LoadRegionRules(d.Reader, table, collectionID)
+	return contentstate.LoadRegionRules(d.Reader, table, collectionID)
 }
 
 // PlanNarrowing plans a step that narrows path to NarrowRegion.
@@ -71,11 +73,11 @@ func (d *Driver) RunNarrowing(
 
 // ConfirmDeletions confirms and returns the queued deletions of the store of site.
 func (d *Driver) ConfirmDeletions(site string) ([]*pb.FragmentDeletion, error) {
-	table, err := durability.LoadSiteTable(d.Reader)
+	table, err := keyspace.LoadSiteTable(d.Reader)
 	if err != nil {
 		return nil, err
 	}
-	deletions, err := durability.ListDeletions(d.Reader, table.GetStore(site, StoreName), durability.MaxDeletionBatchSize)
+	deletions, err := stripestate.ListDeletions(d.Reader, table.GetStore(site, StoreName), stripestate.MaxDeletionBatchSize)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 const (
@@ -60,7 +61,7 @@ func (b *blobWorkload) findSegment(stripeID uint64, offset uint32) *segment {
 }
 
 // findRoot returns the root segment of header.
-func (b *blobWorkload) findRoot(header *durability.Blob) *segment {
+func (b *blobWorkload) findRoot(header *contentstate.Blob) *segment {
 	return b.findSegment(header.Blob.Root.OriginStripeId, header.Blob.Root.OriginOffset)
 }
 
@@ -68,7 +69,7 @@ func (b *blobWorkload) findRoot(header *durability.Blob) *segment {
 // unless they have the expected content, and the blob's ranges cover them and nothing else.
 func (b *blobWorkload) resolveFile(view kv.Reader, path string, expected fileContent) (stripeIDs []uint64, _ error) {
 	file := expected.newFile(path)
-	header := requireValue(durability.GetCopyBlob(view, requireValue(durability.GetCopy(view, blobCollectionID, file.Path, file.Hash))))
+	header := requireValue(contentstate.GetCopyBlob(view, requireValue(contentstate.GetCopy(view, blobCollectionID, file.Path, file.Hash))))
 	if header == nil {
 		return nil, fmt.Errorf("file %q is in use, but its copy or blob is deleted", path)
 	}
@@ -94,8 +95,8 @@ func (b *blobWorkload) resolveFile(view kv.Reader, path string, expected fileCon
 		if rangeIndex < 0 {
 			return nil, fmt.Errorf("range %v of %q is in use, but its blob lacks it", used.location, path)
 		}
-		located := durability.SliceRange(ranges[rangeIndex], uint64(start), uint64(end))
-		stripeID := durability.GetRangeStripeID(located)
+		located := contentstate.SliceRange(ranges[rangeIndex], uint64(start), uint64(end))
+		stripeID := contentstate.GetRangeStripeID(located)
 		if located.StripeId != 0 {
 			start = located.Offset
 		}
@@ -111,5 +112,5 @@ func (b *blobWorkload) resolveFile(view kv.Reader, path string, expected fileCon
 }
 
 func isCommitted(view kv.Reader, stripeID uint64) bool {
-	return requireValue(durability.GetStripeWithoutHashes(view, stripeID)).GetState() == pb.StripeState_STRIPE_STATE_COMMITTED
+	return requireValue(stripestate.GetStripeWithoutHashes(view, stripeID)).GetState() == pb.StripeState_STRIPE_STATE_COMMITTED
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -90,13 +90,13 @@ func (b *blobWorkload) openStage(p *protector) {
 
 func (b *blobWorkload) stageTree(p *protector) {
 	tree, view, linkableCount := b.treeByStage[p.stageID], b.log.GetCurrentView(), 0
-	var batch durability.EntryBatch
+	var batch contentstate.EntryBatch
 	for _, path := range blobPaths {
-		var entry durability.TreeEntry
+		var entry contentstate.TreeEntry
 		if fileContent, exists := tree[path]; exists {
 			file := fileContent.newFile(path)
-			entry = durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false)
-			if requireValue(durability.GetCopy(view, blobCollectionID, file.Path, file.Hash)) == nil {
+			entry = contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, file), false)
+			if requireValue(contentstate.GetCopy(view, blobCollectionID, file.Path, file.Hash)) == nil {
 				linkableCount++
 			}
 		}
@@ -124,7 +124,7 @@ func (b *blobWorkload) startUploads(p *protector) {
 	}
 	if u := p.uploads[0]; u.isLinked {
 		request := &pb.LinkCopiesRequest{Files: []*pb.FileVersion{u.file}, Purpose: snapshotPurpose}
-		b.callCore(&p.writer, durability.NewLinkCommand(blobCollectionID, region, request), func(result *pb.DurabilityResult) {
+		b.callCore(&p.writer, contentstate.NewLinkCommand(blobCollectionID, region, request), func(result *pb.DurabilityResult) {
 			if u.isLinked = len(result.RefusedIndexes) == 0; u.isLinked {
 				b.Counts["blob: linked by a session"]++
 				p.uploads = p.uploads[1:]

@@ -7,8 +7,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 // upload is the progress of one file of a protect.
@@ -32,12 +33,12 @@ type upload struct {
 
 // planUpload decides from view, which may be stale, what the file reuses.
 func (b *blobWorkload) planUpload(view kv.Reader, u *upload) {
-	judge := requireValue(durability.NewReuseJudge(view, requireValue(durability.LoadSiteTable(view)), blobCollectionID))
-	tree := requireValue(durability.NewTreeReader(view, blobCollectionID))
-	plan := requireValue(judge.PlanBlob(tree, durability.NewBlobCursor(view), u.file, region))
+	judge := requireValue(contentstate.NewReuseJudge(view, requireValue(keyspace.LoadSiteTable(view)), blobCollectionID))
+	tree := requireValue(contentstate.NewTreeReader(view, blobCollectionID))
+	plan := requireValue(judge.PlanBlob(tree, contentstate.NewBlobCursor(view), u.file, region))
 	u.isPlanned, u.isLinked = true, plan.GetIsSaved()
 	if predecessor := plan.GetPredecessor(); predecessor != nil {
-		u.base = b.findRoot(requireValue(durability.GetBlob(view, blobCollectionID, predecessor.Hash)))
+		u.base = b.findRoot(requireValue(contentstate.GetBlob(view, blobCollectionID, predecessor.Hash)))
 		u.baseHash, u.degradedIDs = predecessor.Hash, plan.DegradedOriginStripeIds
 		for pageIndex, page := range u.base.children {
 			if !slices.Contains(u.listReusableBlocks(pageIndex), nil) && !u.isDegraded(page) {

@@ -9,10 +9,11 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
-// blobStepDuration lets durability.ResumptionPeriod pass many times in one run.
+// blobStepDuration lets contentstate.ResumptionPeriod pass many times in one run.
 const blobStepDuration = 2 * time.Hour
 
 // blobWorkload protects, prunes, sweeps, compacts and reads the snapshots of one collection of blobs.
@@ -77,14 +78,14 @@ func (b *blobWorkload) stepSweeper() {
 	case b.stepCount < b.sweeper.waitUntilStep:
 	case len(b.sweepCommands) > 0:
 		b.callSnapshots(&b.sweeper, b.sweepCommands[0], func(*pb.SnapshotResult) { b.sweepCommands = b.sweepCommands[1:] })
-	case requireValue(durability.FindDueSweep(b.log.GetStaleView(), b.getTimeNanos(), nil)) != 0:
+	case requireValue(contentstate.FindDueSweep(b.log.GetStaleView(), b.getTimeNanos(), nil)) != 0:
 		b.callSnapshots(&b.sweeper, &pb.SnapshotCommand{Command: &pb.SnapshotCommand_BeginSweep{BeginSweep: &pb.Empty{}}}, b.planSweep)
 	}
 }
 
 func (b *blobWorkload) planSweep(begun *pb.SnapshotResult) {
 	view, paths := b.log.GetCurrentView(), &pb.SweepPathsCommand{}
-	sweeper := requireValue(durability.NewSweeper(view, blobCollectionID, begun.TimeNs))
+	sweeper := requireValue(contentstate.NewSweeper(view, blobCollectionID, begun.TimeNs))
 	for _, path := range blobPaths {
 		if requireValue(sweeper.NeedsSweep([]byte(path))) {
 			paths.Paths = append(paths.Paths, []byte(path))
@@ -110,7 +111,7 @@ func (b *blobWorkload) stepReader() {
 	switch {
 	case read == nil:
 		view = b.log.GetStaleView()
-		if snapshots := requireValue(durability.ListSnapshots(view, blobCollectionID)); len(snapshots) > 0 {
+		if snapshots := requireValue(contentstate.ListSnapshots(view, blobCollectionID)); len(snapshots) > 0 {
 			b.read = &snapshotRead{snapshot: snapshots[b.random.IntN(len(snapshots))], path: blobPaths[b.random.IntN(len(blobPaths))]}
 			b.resolveRead(view)
 		}
@@ -119,7 +120,7 @@ func (b *blobWorkload) stepReader() {
 		b.read = nil
 	case isCommitted(view, read.stripeIDs[0]):
 		read.stripeIDs = read.stripeIDs[b.random.IntN(2):]
-	case requireValue(durability.GetSnapshot(view, blobCollectionID, read.snapshot.Id)) == nil:
+	case requireValue(contentstate.GetSnapshot(view, blobCollectionID, read.snapshot.Id)) == nil:
 		b.read = nil
 	default:
 		b.Counts["blob: read resolved again"]++
@@ -139,7 +140,7 @@ func (b *blobWorkload) resolveRead(view kv.Reader) {
 
 // checkSnapshots returns an error unless each snapshot, also a pruned one that is recoverable, can be read.
 func (b *blobWorkload) checkSnapshots(view kv.Reader) error {
-	for _, snapshot := range requireValue(durability.ListSnapshots(view, blobCollectionID)) {
+	for _, snapshot := range requireValue(contentstate.ListSnapshots(view, blobCollectionID)) {
 		for _, path := range blobPaths {
 			if expected, exists := b.treeByStage[snapshot.StageId][path]; exists {
 				if _, err := b.resolveFile(view, path, expected); err != nil {
@@ -153,7 +154,7 @@ func (b *blobWorkload) checkSnapshots(view kv.Reader) error {
 
 // checkNothingLeft returns an error until the collection has only its last snapshot, and what that uses.
 func (b *blobWorkload) checkNothingLeft(view kv.Reader) error {
-	snapshots := requireValue(durability.ListSnapshots(view, blobCollectionID))
+	snapshots := requireValue(contentstate.ListSnapshots(view, blobCollectionID))
 	if len(snapshots) > 1 {
 		return fmt.Errorf("%d snapshots are left behind", len(snapshots))
 	}
@@ -171,18 +172,18 @@ func (b *blobWorkload) checkNothingLeft(view kv.Reader) error {
 			isUsed[stripeID] = true
 		}
 	}
-	_ = durability.ScanBlobs(view, func(header *durability.Blob) error {
+	_ = contentstate.ScanBlobs(view, func(header *contentstate.Blob) error {
 		copyCount += int(header.CopyCount)
 		return nil
 	})
 	if copyCount != len(tree) {
 		return fmt.Errorf("copies are left behind: the blobs have %d, and the snapshot has %d files", copyCount, len(tree))
 	}
-	sweeper := requireValue(durability.NewSweeper(view, blobCollectionID, b.getTimeNanos()))
+	sweeper := requireValue(contentstate.NewSweeper(view, blobCollectionID, b.getTimeNanos()))
 	if batch, _, err := sweeper.PlanBlobSweep(nil); err != nil || len(batch.Traces) > 0 {
 		return errors.Join(err, errors.New("traces of stripes that are gone are left behind"))
 	}
-	return durability.ScanStripes(view, 0, func(stripe *pb.Stripe) error {
+	return stripestate.ScanStripes(view, 0, func(stripe *pb.Stripe) error {
 		if stripe.CollectionId == blobCollectionID && !isUsed[stripe.Id] {
 			return fmt.Errorf("stripe %d is left behind", stripe.Id)
 		}

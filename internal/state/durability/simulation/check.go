@@ -8,6 +8,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -22,11 +25,11 @@ func (w *Workload) CheckSafety() error {
 		errs = append(errs, w.blobs.checkSnapshots(view))
 	}
 	for _, file := range w.savedFiles {
-		if requireValue(durability.GetCopy(view, file.CollectionId, file.Path, file.Hash)) == nil {
+		if requireValue(contentstate.GetCopy(view, file.CollectionId, file.Path, file.Hash)) == nil {
 			errs = append(errs, fmt.Errorf("saved file %q has no copy", file.Path))
 		}
 	}
-	return errors.Join(append(errs, durability.ScanStripes(view, 0, func(stripe *pb.Stripe) error {
+	return errors.Join(append(errs, stripestate.ScanStripes(view, 0, func(stripe *pb.Stripe) error {
 		for groupIndex, group := range stripe.Groups {
 			for fragmentIndex, fragment := range group.Fragments {
 				holder := w.getStore(group.Site).getDisk(fragment.DiskId)
@@ -40,12 +43,12 @@ func (w *Workload) CheckSafety() error {
 	}))...)
 }
 
-// checkCounts compares durability.CountStripes with a scan of the manifests.
+// checkCounts compares stripestate.CountStripes with a scan of the manifests.
 func checkCounts(reader kv.Reader) error {
-	table := requireValue(durability.LoadSiteTable(reader))
-	actual := requireValue(durability.CountStripes(reader, table))
+	table := requireValue(keyspace.LoadSiteTable(reader))
+	actual := requireValue(stripestate.CountStripes(reader, table))
 	byMargin, degradedCount := make([]uint64, 3), uint64(0)
-	err := durability.ScanStripes(reader, 0, func(stripe *pb.Stripe) error {
+	err := stripestate.ScanStripes(reader, 0, func(stripe *pb.Stripe) error {
 		margin, failedCount := 2, 0
 		for _, group := range stripe.Groups {
 			failedCount += placement.CountFailedDisks(table.GetStore(group.Site, group.Store), group)
@@ -71,7 +74,7 @@ func checkCounts(reader kv.Reader) error {
 // nothing is reserved or pending, and the disks hold no other file.
 func (w *Workload) CheckConvergence() error {
 	view, expectedFileCount := w.log.GetCurrentView(), 0
-	err := durability.ScanStripes(view, 0, func(stripe *pb.Stripe) error {
+	err := stripestate.ScanStripes(view, 0, func(stripe *pb.Stripe) error {
 		if stripe.State != pb.StripeState_STRIPE_STATE_COMMITTED || stripe.ReferenceCount == 0 || len(stripe.PendingGroups) > 0 {
 			return fmt.Errorf("stripe %d is reserved, unreferenced or being repaired: %v", stripe.Id, stripe)
 		}

@@ -7,8 +7,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // compactor carries out one plan per session. It plans again once its writer has given up.
@@ -121,7 +122,7 @@ func (b *blobWorkload) deleteReplacedStripes() {
 // checkNoGarbage returns an error until the blobs use every byte of their stripes.
 func (b *blobWorkload) checkNoGarbage(view kv.Reader) error {
 	isUsed, usedBytes := map[*segment]bool{}, uint64(0)
-	_ = durability.ScanBlobs(view, func(header *durability.Blob) error {
+	_ = contentstate.ScanBlobs(view, func(header *contentstate.Blob) error {
 		for _, used := range b.findRoot(header).listSubtree() {
 			if !isUsed[used] {
 				isUsed[used], usedBytes = true, usedBytes+uint64(used.location.Size)
@@ -130,7 +131,7 @@ func (b *blobWorkload) checkNoGarbage(view kv.Reader) error {
 		return nil
 	})
 	storedBytes := uint64(0)
-	err := durability.ScanStripes(view, 0, func(stripe *pb.Stripe) error {
+	err := stripestate.ScanStripes(view, 0, func(stripe *pb.Stripe) error {
 		if stripe.CollectionId == blobCollectionID {
 			storedBytes += stripe.PayloadSize
 		}

@@ -6,8 +6,9 @@ import (
 	"strings"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -76,7 +77,7 @@ func (w *Workload) writeGroup(s *store, stripeID uint64, groupIndex int, group *
 	if view.LogIndex < group.Generation {
 		view = w.log.GetCurrentView()
 	}
-	stripe := requireValue(durability.GetStripeWithoutHashes(view, stripeID))
+	stripe := requireValue(stripestate.GetStripeWithoutHashes(view, stripeID))
 	reserved := placement.GetPendingGroup(stripe, uint32(groupIndex)).GetGroup()
 	if stripe != nil && stripe.State == pb.StripeState_STRIPE_STATE_RESERVED {
 		reserved = stripe.Groups[groupIndex]
@@ -113,7 +114,7 @@ func (w *Workload) writeFragment(s *store, target *disk, stripeID uint64, file f
 }
 
 func (w *Workload) stepStore(s *store) {
-	known := requireValue(durability.LoadSiteTable(w.log.GetStaleView())).GetStore(s.site.Name, durabilitytest.StoreName)
+	known := requireValue(keyspace.LoadSiteTable(w.log.GetStaleView())).GetStore(s.site.Name, durabilitytest.StoreName)
 	w.reportStore(s, known)
 	if s.isStopped || known == nil {
 		return
@@ -156,19 +157,19 @@ func (w *Workload) reportStore(s *store, known *pb.StorageStore) {
 func (d *disk) wipeFiles() { d.hasFailed, d.isWiped, d.files = true, true, map[uint64]fragmentFile{} }
 
 func loadStore(view View, s *store) *pb.StorageStore {
-	return requireValue(durability.LoadSiteTable(view)).GetStore(s.site.Name, durabilitytest.StoreName)
+	return requireValue(keyspace.LoadSiteTable(view)).GetStore(s.site.Name, durabilitytest.StoreName)
 }
 
 func (w *Workload) runDeletions(s *store) {
 	view := w.log.GetCurrentView()
 	s.deletionLogIndex = max(s.deletionLogIndex, view.LogIndex)
 	command := &pb.ConfirmDeletionsCommand{Site: s.site.Name, Store: durabilitytest.StoreName}
-	for _, deletion := range requireValue(durability.ListDeletions(view, loadStore(view, s), durability.MaxDeletionBatchSize)) {
+	for _, deletion := range requireValue(stripestate.ListDeletions(view, loadStore(view, s), stripestate.MaxDeletionBatchSize)) {
 		target := s.getDisk(deletion.DiskId)
 		if target.hasFailed {
 			continue
 		}
-		stripe := requireValue(durability.GetStripeWithoutHashes(view, deletion.StripeId))
+		stripe := requireValue(stripestate.GetStripeWithoutHashes(view, deletion.StripeId))
 		if _, found := target.files[deletion.StripeId]; found && !isReferenced(stripe, target.id) {
 			w.Counts["fragment deleted"]++
 			delete(target.files, deletion.StripeId)
@@ -200,7 +201,7 @@ func (w *Workload) runScrub(s *store) {
 			if !file.isCorrupt || current.hasFailed {
 				continue
 			}
-			stripe := requireValue(durability.GetStripeWithoutHashes(w.log.GetCurrentView(), stripeID))
+			stripe := requireValue(stripestate.GetStripeWithoutHashes(w.log.GetCurrentView(), stripeID))
 			if stripe != nil && !stripe.Groups[file.groupIndex].Damaged && stripe.Groups[file.groupIndex].Site == s.site.Name {
 				command.Groups = append(command.Groups, &pb.DamagedGroup{StripeId: stripeID, GroupIndex: uint32(file.groupIndex), Generation: stripe.Groups[file.groupIndex].Generation})
 			}
@@ -214,7 +215,7 @@ func (w *Workload) runScrub(s *store) {
 func (w *Workload) runRepairs(s *store) {
 	view, request := w.log.GetStaleView(), &pb.FinishRepairsCommand{}
 	var methods []pb.RepairMethod
-	requireValue(durability.ScanRepairs(view, loadStore(view, s), nil, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
+	requireValue(stripestate.ScanRepairs(view, loadStore(view, s), nil, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
 		if pending.Method == pb.RepairMethod_REPAIR_METHOD_SUPPLIED || w.hasFaults && w.random.IntN(4) == 0 {
 			return nil
 		}
@@ -224,7 +225,7 @@ func (w *Workload) runRepairs(s *store) {
 			return nil
 		}
 		hasSource := w.hasSource(stripe, pending)
-		for _, placed := range requireValue(durability.NewRepairTask(view, stripe, pending)).Placements {
+		for _, placed := range requireValue(stripestate.NewRepairTask(view, stripe, pending)).Placements {
 			var acknowledgement *pb.GroupAcknowledgement
 			outcome, target := &pb.RepairResult{StripeId: stripe.Id, GroupIndex: placed.GroupIndex, LogIndex: placed.LogIndex}, w.getStore(placed.Group.Site)
 			write := func() *pb.GroupAcknowledgement {
@@ -237,7 +238,7 @@ func (w *Workload) runRepairs(s *store) {
 			}
 			request.Outcomes = append(request.Outcomes, outcome)
 			if acknowledgement != nil {
-				outcome.AcknowledgementDigest = durability.DigestAcknowledgement(acknowledgement)
+				outcome.AcknowledgementDigest = stripestate.DigestAcknowledgement(acknowledgement)
 				methods = append(methods, placed.Method)
 				if w.blobs != nil {
 					w.blobs.countRepair(stripe)

@@ -15,7 +15,8 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/repair"
 )
 
@@ -155,10 +156,10 @@ func (w *Workload) runScheduler() {
 // must not depend on its timeout.
 func (w *Workload) runController() {
 	view := w.log.GetStaleView()
-	if requireValue(durability.GetHeader(view)).DirectoryVersion < w.directory.Version {
-		w.proposeCommand(durability.NewSyncSitesCommand(w.directory), nil)
+	if requireValue(keyspace.GetHeader(view)).DirectoryVersion < w.directory.Version {
+		w.proposeCommand(contentstate.NewSyncSitesCommand(w.directory), nil)
 	}
-	_ = durability.ScanSessions(view, func(sessionID uint64, session *pb.ProtectSession) error {
+	_ = contentstate.ScanSessions(view, func(sessionID uint64, session *pb.ProtectSession) error {
 		if !w.hasFaults || w.random.IntN(12) == 0 {
 			w.Counts["expiry proposed"]++
 			w.proposeCommand(&pb.DurabilityCommand{SessionId: sessionID, Command: &pb.DurabilityCommand_EndSession{
@@ -167,13 +168,13 @@ func (w *Workload) runController() {
 		}
 		return nil
 	})
-	_ = durability.ScanExpiredCopies(view, 1<<62, func(file *pb.FileVersion) error {
+	_ = contentstate.ScanExpiredCopies(view, 1<<62, func(file *pb.FileVersion) error {
 		deletion := newUpdateCommand(pb.CopyAction_COPY_ACTION_DELETE, file)
-		deletion.GetUpdateCopies().FencedSweepIndex = requireValue(durability.GetSnapshotState(view, file.CollectionId)).LastSweepIndex
+		deletion.GetUpdateCopies().FencedSweepIndex = requireValue(contentstate.GetSnapshotState(view, file.CollectionId)).LastSweepIndex
 		w.proposeCommand(deletion, w.countAccepted("copy deleted"))
 		return nil
 	})
-	for _, site := range requireValue(durability.LoadSiteTable(view)).Sites {
+	for _, site := range requireValue(keyspace.LoadSiteTable(view)).Sites {
 		for _, store := range site.Stores {
 			for _, disk := range store.Disks {
 				if disk.Evacuating && disk.UsedBytes == 0 {

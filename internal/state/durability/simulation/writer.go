@@ -9,8 +9,8 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/format/pack"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -77,7 +77,7 @@ func (w *Workload) callCore(current *writer, command *pb.DurabilityCommand, done
 }
 
 func (w *Workload) newPlanner() *placement.Planner {
-	return &placement.Planner{Table: requireValue(durability.LoadSiteTable(w.log.GetStaleView())), Random: w.random, OwnerSite: ownerSite}
+	return &placement.Planner{Table: requireValue(keyspace.LoadSiteTable(w.log.GetStaleView())), Random: w.random, OwnerSite: ownerSite}
 }
 
 func (w *Workload) reserveStripe(current *writer) {

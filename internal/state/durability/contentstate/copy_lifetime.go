@@ -1,0 +1,197 @@
+package contentstate
+
+import (
+	"bytes"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+)
+
+// CopyLifetime is what the references to a copy imply.
+type CopyLifetime struct {
+	// IsReferenced is the result of the function IsReferenced.
+	IsReferenced bool
+	// ProtectedNanos is the time of the oldest snapshot that has the copy, or else that of its first save.
+	ProtectedNanos int64
+	// DeleteAfterNanos is set if the copy is released, or if each of its references has an end.
+	DeleteAfterNanos int64
+}
+
+// stageRange holds the stages, from start up to but without end, whose trees have one entry.
+type stageRange struct{ start, end uint64 }
+
+// rangeSummary describes the snapshots of a stageRange. It is zero if there are none.
+type rangeSummary struct {
+	firstNanos int64
+	// deleteAfterNanos is math.MaxInt64 unless all are pruned.
+	deleteAfterNanos int64
+}
+
+// ReferenceReader finds the references to the copies of one collection, fastest in ascending order of path.
+type ReferenceReader struct {
+	reader       kv.Reader
+	collectionID uint64
+	// state is nil, and the other fields are unset, until the first copy that needs them.
+	state     *pb.SnapshotState
+	entries   pathCursor
+	summaries map[stageRange]rangeSummary
+}
+
+// NewReferenceReader reads nothing. The caller must close the result.
+func NewReferenceReader(reader kv.Reader, collectionID uint64) *ReferenceReader {
+	return &ReferenceReader{reader: reader, collectionID: collectionID}
+}
+
+// Close returns the error, if any, that ended an iteration.
+func (r *ReferenceReader) Close() error {
+	if r.state == nil {
+		return nil
+	}
+	return r.entries.iterator.Close()
+}
+
+// GetLifetime agrees with what a Sweeper will do, unless another command intervenes.
+func (r *ReferenceReader) GetLifetime(durableCopy *pb.DurableCopy) (CopyLifetime, error) {
+	lifetime := CopyLifetime{IsReferenced(nil, durableCopy), durableCopy.ProtectedNs, durableCopy.DeleteAfterNs}
+	if isInBase(durableCopy) || durableCopy.StageId == 0 && !durableCopy.WasInSnapshot {
+		return lifetime, nil
+	}
+	file := durableCopy.File
+	ranges, err := r.listRanges(file)
+	if err != nil {
+		return lifetime, err
+	}
+	lifetime.IsReferenced = IsReferenced(r.state, durableCopy)
+	endNanos, hasSnapshotTime := max(durableCopy.RetainUntilNs, durableCopy.KeepUntilNs), false
+	for _, stages := range ranges {
+		summary, err := r.summarizeRange(stages)
+		if err != nil {
+			return lifetime, err
+		}
+		// An older snapshot had a copy of the same version that was deleted.
+		if !hasSnapshotTime && summary.firstNanos >= durableCopy.ProtectedNs {
+			lifetime.ProtectedNanos, hasSnapshotTime = summary.firstNanos, true
+		}
+		endNanos = max(endNanos, summary.deleteAfterNanos)
+	}
+	if !IsKept(r.state, durableCopy) || durableCopy.IsPinned || durableCopy.HasProjectItem || endNanos == math.MaxInt64 {
+		return lifetime, nil
+	}
+	projectName, err := FindHold(r.reader, file.CollectionId, file.Path, file.Hash)
+	if projectName == "" {
+		// endNanos is 0 if the copy's snapshots are deleted, and it awaits the sweep.
+		lifetime.DeleteAfterNanos = max(endNanos, durableCopy.ProtectedNs)
+	}
+	return lifetime, err
+}
+
+// GetRetainUntil is the function GetRetainUntil with the collection's state.
+func (r *ReferenceReader) GetRetainUntil(durableCopy *pb.DurableCopy) (timeNanos int64, err error) {
+	if durableCopy.RetentionStageId != 0 {
+		err = r.loadState()
+	}
+	return GetRetainUntil(r.state, durableCopy), err
+}
+
+func (r *ReferenceReader) loadState() error {
+	if r.state != nil {
+		return nil
+	}
+	state, err := GetSnapshotState(r.reader, r.collectionID)
+	if err == nil {
+		r.entries, err = newPathCursor(r.reader, keyspace.PrefixTreeEntry, r.collectionID, 8)
+	}
+	if err == nil {
+		r.state, r.summaries = state, map[stageRange]rangeSummary{}
+	}
+	return err
+}
+
+// listRanges returns, in ascending order, the ranges of the committed entries that need a copy of file.
+func (r *ReferenceReader) listRanges(file *pb.FileVersion) (ranges []stageRange, _ error) {
+	if err := r.loadState(); err != nil {
+		return nil, err
+	}
+	err := r.entries.scanPath(file.Path, func(key, value []byte) error {
+		stageID := keyspace.DecodeFinalNumber(key)
+		if !isStageCommitted(r.state, stageID) {
+			return nil
+		}
+		if last := len(ranges) - 1; last >= 0 {
+			ranges[last].end = min(ranges[last].end, stageID)
+		}
+		recorded := &pb.FileVersion{Path: file.Path}
+		needsCopy, err := TreeEntry(value).Decode(recorded)
+		if needsCopy && bytes.Equal(recorded.Hash, file.Hash) {
+			ranges = append(ranges, stageRange{stageID, math.MaxUint64})
+		}
+		return err
+	})
+	return ranges, err
+}
+
+func (r *ReferenceReader) summarizeRange(stages stageRange) (rangeSummary, error) {
+	summary, isKnown := r.summaries[stages]
+	if isKnown {
+		return summary, nil
+	}
+	firstID, err := r.findFirstSnapshotID(stages.start)
+	if err != nil {
+		return summary, err
+	}
+	err = r.scanSnapshots(firstID, func(snapshot *pb.Snapshot) error {
+		if snapshot.StageId >= stages.end {
+			return kv.ErrStopScan
+		}
+		if summary.firstNanos == 0 {
+			summary.firstNanos = snapshot.TimeNs
+		}
+		// The last snapshot is never pruned.
+		if snapshot.DeleteAfterNs == 0 || stages.end == math.MaxUint64 {
+			summary.deleteAfterNanos = math.MaxInt64
+			return kv.ErrStopScan
+		}
+		summary.deleteAfterNanos = max(summary.deleteAfterNanos, snapshot.DeleteAfterNs)
+		return nil
+	})
+	r.summaries[stages] = summary
+	return summary, err
+}
+
+// findFirstSnapshotID returns the least ID from which on no snapshot precedes stageID. Stages ascend with the
+// IDs of their snapshots, some of which have been deleted.
+func (r *ReferenceReader) findFirstSnapshotID(stageID uint64) (uint64, error) {
+	low, high := uint64(1), r.state.LastSnapshotId
+	for low < high {
+		middle := low + (high-low)/2
+		var next *pb.Snapshot
+		err := r.scanSnapshots(middle, func(snapshot *pb.Snapshot) error {
+			next = snapshot
+			return kv.ErrStopScan
+		})
+		switch {
+		case err != nil:
+			return 0, err
+		case next != nil && next.StageId < stageID:
+			low = next.Id + 1
+		default:
+			high = middle
+		}
+	}
+	return low, nil
+}
+
+func (r *ReferenceReader) scanSnapshots(firstID uint64, visit func(*pb.Snapshot) error) error {
+	start, end := keyspace.EncodeKey(keyspace.PrefixSnapshot, r.collectionID, firstID), keyspace.EncodeKey(keyspace.PrefixSnapshot, r.collectionID+1)
+	return kv.ScanRange(r.reader, start, end, func(_, value []byte) error {
+		snapshot := &pb.Snapshot{}
+		if err := proto.Unmarshal(value, snapshot); err != nil {
+			return err
+		}
+		return visit(snapshot)
+	})
+}

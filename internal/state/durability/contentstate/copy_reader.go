@@ -1,0 +1,86 @@
+package contentstate
+
+import (
+	"bytes"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+)
+
+// GetCopy returns the durable copy of a file version, or nil if there is none.
+func GetCopy(reader kv.Reader, collectionID uint64, path, hash []byte) (*pb.DurableCopy, error) {
+	if len(hash) != keyspace.HashSize {
+		return nil, nil
+	}
+	key := keyspace.EncodeCopyKey(collectionID, path, hash)
+	value, found, err := reader.Get(key)
+	if !found {
+		return nil, err
+	}
+	return DecodeCopy(key, value)
+}
+
+func splitCopyKey(key []byte) (path, hash []byte) {
+	hashOffset := len(key) - keyspace.HashSize
+	return key[9 : hashOffset-1 : hashOffset-1], key[hashOffset:]
+}
+
+// DecodeCopy returns a copy that refers to key.
+func DecodeCopy(key, value []byte) (*pb.DurableCopy, error) {
+	durableCopy := &pb.DurableCopy{}
+	if err := proto.Unmarshal(value, durableCopy); err != nil {
+		return nil, fmt.Errorf("decode durable copy with key %q: %w", key, err)
+	}
+	if durableCopy.File == nil {
+		durableCopy.File = &pb.FileVersion{}
+	}
+	durableCopy.File.CollectionId = keyspace.DecodeNumber(key, 0)
+	durableCopy.File.Path, durableCopy.File.Hash = splitCopyKey(key)
+	return durableCopy, nil
+}
+
+// CopyCursor visits the durable copies of one collection in the order of (path, hash).
+type CopyCursor struct {
+	iterator     kv.Iterator
+	collectionID uint64
+}
+
+// NewCopyCursor returns an unpositioned cursor, which the caller must close.
+func NewCopyCursor(reader kv.Reader, collectionID uint64) (*CopyCursor, error) {
+	prefix := keyspace.EncodeKey(keyspace.PrefixCopy, collectionID)
+	iterator, err := reader.NewIterator(prefix, kv.GetPrefixEnd(prefix))
+	if err != nil {
+		return nil, err
+	}
+	return &CopyCursor{iterator: iterator, collectionID: collectionID}, nil
+}
+
+// Seek moves to the first copy whose path is at least path, and reports whether there is one.
+func (c *CopyCursor) Seek(path []byte) bool {
+	// A zero byte at the end of path asks for the successor of the rest, whose own keys must not match.
+	if end := bytes.IndexByte(path, 0); end >= 0 {
+		path = append(path[:end:end], 1)
+	}
+	return c.iterator.SeekGE(append(keyspace.EncodeKey(keyspace.PrefixCopy, c.collectionID), path...))
+}
+
+// Next moves to the next copy, and reports whether there is one.
+func (c *CopyCursor) Next() bool { return c.iterator.Next() }
+
+// GetVersion returns the path and hash of the current copy. They are valid until the cursor moves.
+func (c *CopyCursor) GetVersion() (path, hash []byte) { return splitCopyKey(c.iterator.Key()) }
+
+// GetCopy decodes the current copy. The caller may keep it.
+func (c *CopyCursor) GetCopy() (*pb.DurableCopy, error) {
+	return DecodeCopy(bytes.Clone(c.iterator.Key()), c.iterator.Value())
+}
+
+// GetError returns the error, if any, that ended the iteration.
+func (c *CopyCursor) GetError() error { return c.iterator.GetError() }
+
+// Close also returns that error.
+func (c *CopyCursor) Close() error { return c.iterator.Close() }

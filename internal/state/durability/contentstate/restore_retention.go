@@ -1,0 +1,41 @@
+package contentstate
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+)
+
+// KeepExpiringCopies keeps each saved copy that a sweep would release, until its owner releases it. The lost entries
+// may have given it a snapshot, a hold or a longer retention.
+func (t *Transaction) KeepExpiringCopies() error {
+	isVisited := map[uint64]bool{}
+	return kv.ScanPrefix(t.Tx, keyspace.EncodeKey(keyspace.PrefixSweep), func(key, _ []byte) error {
+		collectionID := keyspace.DecodeNumber(key, 1)
+		if isVisited[collectionID] {
+			return nil
+		}
+		isVisited[collectionID] = true
+		sweeper, err := NewSweeper(t.Tx, collectionID, math.MaxInt64-int64(ResumptionPeriod))
+		if err != nil {
+			return err
+		}
+		for path, found := sweeper.SeekPath(nil, true); found && err == nil; {
+			path = slices.Clone(path)
+			var sweep pathSweep
+			sweep, err = sweeper.planSweep(path)
+			for _, durableCopy := range sweep.releasedCopies {
+				if err == nil && IsReferenced(sweeper.State, durableCopy) {
+					durableCopy.KeepUntilNs = math.MaxInt64
+					err = t.SaveCopy(durableCopy)
+				}
+			}
+			path, found = sweeper.SeekPath(names.AppendSuccessor(nil, path), true)
+		}
+		return errors.Join(err, sweeper.Close())
+	})
+}

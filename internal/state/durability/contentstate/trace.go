@@ -1,0 +1,79 @@
+package contentstate
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+)
+
+// The items of a stripe name only the paths from which its records were read. A trace records that a
+// stripe still holds data that nothing leads to any more: of a hash whose blob, part or record has left the
+// stripe, or of a path whose copy has been deleted. A narrowing reads the traces, and a sweep deletes those
+// whose stripe is gone.
+
+func encodeHashTracePrefix(collectionID uint64, hash []byte) []byte {
+	return append(append(keyspace.EncodeKey(keyspace.PrefixTrace, collectionID), '#'), hash...)
+}
+
+func encodePathTracePrefix(collectionID uint64, path []byte) []byte {
+	return append(append(keyspace.EncodeKey(keyspace.PrefixTrace, collectionID), '/'), path...)
+}
+
+func (t *Transaction) saveHashTrace(collectionID uint64, hash []byte, stripeID uint64) error {
+	if err := t.markGarbage(collectionID, stripeID); err != nil {
+		return err
+	}
+	return t.SetValue(keyspace.AppendNumbers(encodeHashTracePrefix(collectionID, hash), stripeID), nil)
+}
+
+// listTracedStripeIDs returns the stripes that may hold the content with hash, and that its blob need not use.
+func listTracedStripeIDs(reader kv.Reader, collectionID uint64, hash []byte) (stripeIDs []uint64, _ error) {
+	err := kv.ScanPrefix(reader, encodeHashTracePrefix(collectionID, hash), func(key, _ []byte) error {
+		stripeIDs = append(stripeIDs, keyspace.DecodeFinalNumber(key))
+		return nil
+	})
+	return stripeIDs, err
+}
+
+// savePathTraces records the stripes of blob for a path that loses its copy. An empty file has no data.
+func (t *Transaction) savePathTraces(blob *Blob, path []byte) error {
+	stripeIDs, err := blob.ListStripeIDs(t.Tx)
+	if err != nil {
+		return err
+	}
+	return t.saveHolderTraces(blob, path, stripeIDs)
+}
+
+// saveHolderTraces records stripeIDs for path, and the stripes that blob has left.
+func (t *Transaction) saveHolderTraces(blob *Blob, path []byte, stripeIDs []uint64) error {
+	if blob.Size == 0 {
+		return nil
+	}
+	tracedIDs, err := listTracedStripeIDs(t.Tx, blob.CollectionID, blob.Hash)
+	prefix := append(encodePathTracePrefix(blob.CollectionID, path), 0)
+	for _, stripeID := range append(stripeIDs, tracedIDs...) {
+		// A sweep that is deleting the hash trace of a stripe that is gone would miss this trace, and none follows it.
+		isGone := false
+		if err == nil && t.Entry.Version >= version.V3 {
+			isGone, err = isStripeGone(t.Tx, stripeID)
+		}
+		if err == nil && !isGone {
+			err = t.SetValue(keyspace.AppendNumbers(bytes.Clone(prefix), stripeID), nil)
+		}
+	}
+	return err
+}
+
+// traceSweepInterval lets one sweep serve many stripes.
+const traceSweepInterval = int64(24 * time.Hour)
+
+// scheduleTraceSweep follows the last confirmation of the deletion of a stripe.
+func (t *Transaction) scheduleTraceSweep(collectionID uint64) error {
+	if hasTraces, err := keyspace.HasKeyWithPrefix(t.Tx, keyspace.EncodeKey(keyspace.PrefixTrace, collectionID)); !hasTraces {
+		return err
+	}
+	return t.scheduleSweep(collectionID, (t.Entry.TimeNanos/traceSweepInterval+1)*traceSweepInterval)
+}

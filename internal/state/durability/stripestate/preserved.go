@@ -1,0 +1,66 @@
+package stripestate
+
+import (
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+)
+
+// CheckRestoreReleased returns errcode.Unavailable while any working disk may hold fragments that a restore has
+// preserved. No manifest names those, so repair cannot move them.
+func CheckRestoreReleased(reader kv.Reader) error {
+	header, err := keyspace.GetHeader(reader)
+	if last := GetLastRestore(header.GetRestores()); last != nil && !last.IsReleased {
+		return NewUnreleasedError(last.LogIndex)
+	}
+	return err
+}
+
+// CheckNotPreserved returns errcode.Unavailable if the stores would keep fragments of stripe after its deletion,
+// because it is a recovered target that may have the only copy of a file which followed the backup.
+func CheckNotPreserved(table *keyspace.SiteTable, restores []*pb.MetadataRestore, stripe *pb.Stripe) error {
+	isPreserved := func(group *pb.Group) bool { return IsPreserved(restores, group.Generation, true) }
+	if !table.IsFenced || IsRecovered(restores, stripe.GetId()) || !slices.ContainsFunc(stripe.GetGroups(), isPreserved) {
+		return nil
+	}
+	return errcode.New(errcode.Unavailable, "stripe %d stays, because it also holds files that only a later backup names; "+
+		"the sites' administrators must first run 'fedstore stripe approve-release %d'", stripe.Id, GetRestoreLogIndex(restores))
+}
+
+// NewUnreleasedError returns the error of CheckRestoreReleased for the restore with restoreID.
+func NewUnreleasedError(restoreID uint64) error {
+	return errcode.New(errcode.Unavailable, "the disks may hold preserved fragments, which only a later backup names; "+
+		"the sites' administrators must first run 'fedstore stripe approve-release %d'", restoreID)
+}
+
+// IsPreserved reports whether a store must keep an unreferenced fragment of generation, because a
+// log entry that a restore lost may have referenced it, and that restore is not released. isQueued tells
+// whether its disk and stripe are in the deletion queue, which speaks only for the generations that the backup knew.
+func IsPreserved(restores []*pb.MetadataRestore, generation uint64, isQueued bool) bool {
+	return slices.ContainsFunc(restores, func(restore *pb.MetadataRestore) bool {
+		return !restore.IsReleased && generation < restore.LogIndex && (!isQueued || generation > restore.BackupLogIndex)
+	})
+}
+
+// IsRecovered reports whether a restore knows all content of stripeID, so that the deletion queue speaks for it.
+func IsRecovered(restores []*pb.MetadataRestore, stripeID uint64) bool {
+	return slices.ContainsFunc(restores, func(restore *pb.MetadataRestore) bool {
+		return slices.Contains(restore.RecoveredStripeIds, stripeID)
+	})
+}
+
+// GetRestoreLogIndex returns the first log index after the last of restores, or 0.
+func GetRestoreLogIndex(restores []*pb.MetadataRestore) uint64 {
+	return GetLastRestore(restores).GetLogIndex()
+}
+
+// GetLastRestore returns the last of restores, or nil.
+func GetLastRestore(restores []*pb.MetadataRestore) *pb.MetadataRestore {
+	if len(restores) == 0 {
+		return nil
+	}
+	return restores[len(restores)-1]
+}
