@@ -30,7 +30,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/simulation"
 )
 
@@ -283,7 +283,7 @@ func createUpgradeLog(t *testing.T, previous *recordedLog) *recordedLog {
 		appendEntry(t, log, r, r.encodeEnvelope(&pb.RaftCommand{ContinuesDigest: true}))
 	}
 	if r.group == raftgroup.Durability {
-		appendEntry(t, log, r, r.encodeNextEntry(probeCommand{Body: encodeMessage(durability.NewSummarizeCommand())}))
+		appendEntry(t, log, r, r.encodeNextEntry(probeCommand{Body: encodeMessage(contentstate.NewSummarizeCommand())}))
 		confirmation := &pb.HoldCommand{Command: &pb.HoldCommand_ConfirmComplete{ConfirmComplete: &pb.Empty{}}}
 		command := &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeHolds{ChangeHolds: confirmation}}
 		appendEntry(t, log, r, r.encodeEnvelope(&pb.RaftCommand{Body: encodeMessage(command)}))

@@ -9,8 +9,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 )
 
 // createReleaseLog starts from a restored backup. Its stores confirm their disks, and its sites release the restore.
@@ -21,7 +22,7 @@ func createReleaseLog(t *testing.T, state *pb.RaftAppliedState) *recordedLog {
 	_, err := driver.SaveFiles(&pb.FileVersion{CollectionId: 1, Path: []byte("file"), Hash: make([]byte, 32), Size: 1})
 	require.NoError(t, err)
 	entry := kv.LogEntry{Index: state.GetIndex(), Version: version.Supported}
-	require.NoError(t, durability.PrepareRestore(backup, entry, 1))
+	require.NoError(t, recovery.PrepareRestore(backup, entry, 1))
 
 	log := &recordedLog{
 		Source: "release", Group: raftgroup.Durability,
@@ -36,7 +37,7 @@ func createReleaseLog(t *testing.T, state *pb.RaftAppliedState) *recordedLog {
 	for _, site := range rule.EligibleSites {
 		// The first report is the return of the disks, and the second confirms them.
 		for range 2 {
-			table, err := durability.LoadSiteTable(r.machine)
+			table, err := keyspace.LoadSiteTable(r.machine)
 			require.NoError(t, err)
 			update := &pb.UpdateStoreCommand{Site: site, Store: table.GetStore(site, durabilitytest.StoreName)}
 			for _, disk := range update.Store.Disks {

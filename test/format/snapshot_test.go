@@ -10,7 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -36,8 +36,8 @@ func createSnapshotLog(t *testing.T, state *pb.RaftAppliedState) *recordedLog {
 	for file.Mode = range uint32(3) {
 		opening := &pb.OpenStageRequest{RequestId: []byte{byte(file.Mode)}}
 		stageID := apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_OpenStage{OpenStage: opening}}).Opened.StageId
-		var batch durability.EntryBatch
-		batch.AddEntry(file.Path, durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
+		var batch contentstate.EntryBatch
+		batch.AddEntry(file.Path, contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
 		entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: batch.Packed}
 		apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}})
 		apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_CommitStage{CommitStage: stageID}})
@@ -57,14 +57,14 @@ func createSnapshotLog(t *testing.T, state *pb.RaftAppliedState) *recordedLog {
 func recordOmittedHashes(
 	t *testing.T, driver *durabilitytest.Driver, applyCommand func(*pb.SnapshotCommand) *pb.SnapshotResult,
 ) {
-	var batch durability.EntryBatch
+	var batch contentstate.EntryBatch
 	var items []*pb.PackItem
 	for number := byte('A'); number <= 'z'; number++ {
 		file := &pb.FileVersion{CollectionId: 1, Path: []byte{'s', number}, Hash: bytes.Repeat([]byte{number}, 32)}
 		items = append(items, durabilitytest.NewBlobItem(file, 0))
 	}
 	for _, item := range items[:2] {
-		batch.AddEntry(item.File.Path, durability.AppendTreeEntry(nil, index.AppendVersion(nil, item.File), false))
+		batch.AddEntry(item.File.Path, contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, item.File), false))
 	}
 	opening := &pb.SnapshotCommand_OpenStage{OpenStage: &pb.OpenStageRequest{RequestId: []byte("omitted")}}
 	stageID := applyCommand(&pb.SnapshotCommand{Command: opening}).Opened.StageId
@@ -73,7 +73,7 @@ func recordOmittedHashes(
 	stripe, err := driver.ReserveRecords(2, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, "", items...)
 	require.NoError(t, err)
 	command := durabilitytest.NewCommitCommand(stripe, items)
-	shortened, err := durability.OmitStagedHashes(driver.Reader, stripe, command.GetCommitStripe())
+	shortened, err := contentstate.OmitStagedHashes(driver.Reader, stripe, command.GetCommitStripe())
 	require.NoError(t, err)
 	require.NotEmpty(t, shortened.ItemsDigest)
 	command.Command = &pb.DurabilityCommand_CommitStripe{CommitStripe: shortened}
@@ -108,7 +108,7 @@ func recordBlobs(t *testing.T, driver *durabilitytest.Driver) *pb.SweepBlobsComm
 	saveItems(successor)
 	successor.File.Path = []byte("link")
 	link := &pb.LinkCopiesRequest{SessionId: sessionID, Files: []*pb.FileVersion{successor.File}, Purpose: purpose}
-	applyCommand(durability.NewLinkCommand(1, durabilitytest.Region, link))
+	applyCommand(contentstate.NewLinkCommand(1, durabilitytest.Region, link))
 	require.NoError(t, driver.EndSession(sessionID))
 	return &pb.SweepBlobsCommand{PartHashes: [][]byte{orphan.File.Hash}, Region: durabilitytest.NarrowRegion}
 }

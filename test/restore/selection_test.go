@@ -20,7 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/server/core/backup"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // spliceBackups returns a backup with the access group of accessPath, and the other groups of otherPath.
@@ -74,11 +74,11 @@ func TestRestoreChecksEachGroupAgainstAccess(t *testing.T) {
 	f.RunAsAdmin(t, owner, append(restore, f.spliceBackups(backups[0], backups[1]), "--allow-data-loss")...)
 	isPinned := map[string]bool{}
 	f.readRestoredGroup(owner, raftgroup.Durability, func(state kv.Reader) {
-		sets, err := durability.ListHoldSets(state)
+		sets, err := contentstate.ListHoldSets(state)
 		require.NoError(t, err)
 		collectionID := sets[0].CollectionIds[0]
-		require.NoError(t, durability.ScanHolds(state, sets[0].ProjectId, collectionID, nil, func(path, hash []byte) error {
-			durableCopy, err := durability.GetCopy(state, collectionID, path, hash)
+		require.NoError(t, contentstate.ScanHolds(state, sets[0].ProjectId, collectionID, nil, func(path, hash []byte) error {
+			durableCopy, err := contentstate.GetCopy(state, collectionID, path, hash)
 			isPinned[string(path)] = durableCopy.GetIsPinned()
 			return err
 		}))

@@ -7,11 +7,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1676,7 +1677,7 @@ type CommitStripeCommand struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	StripeId    uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
 	PackCapsule []byte                 `protobuf:"bytes,2,opt,name=pack_capsule,json=packCapsule,proto3" json:"pack_capsule,omitempty"`
-	// Output of durability.EncodeItems.
+	// Output of stripestate.EncodeItems.
 	Items          []byte   `protobuf:"bytes,3,opt,name=items,proto3" json:"items,omitempty"`
 	FragmentHashes [][]byte `protobuf:"bytes,4,rep,name=fragment_hashes,json=fragmentHashes,proto3" json:"fragment_hashes,omitempty"`
 	// The proposer has verified and removed the signatures.
@@ -1684,7 +1685,7 @@ type CommitStripeCommand struct {
 	// Only for record format 2. If set, a hash of zeros in items stands for that of the last tree entry of its
 	// path, and this is the SHA-256 of items with those hashes restored.
 	ItemsDigest []byte `protobuf:"bytes,6,opt,name=items_digest,json=itemsDigest,proto3" json:"items_digest,omitempty"`
-	// Output of durability.ListLabelSalts. Unlike items, it is not stored with the stripe.
+	// Output of stripestate.ListLabelSalts. Unlike items, it is not stored with the stripe.
 	LabelSalts    [][]byte `protobuf:"bytes,7,rep,name=label_salts,json=labelSalts,proto3" json:"label_salts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1999,7 +2000,7 @@ type RepairResult struct {
 	StripeId   uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
 	GroupIndex uint32                 `protobuf:"varint,2,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
 	LogIndex   uint64                 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	// Output of durability.DigestAcknowledgement; empty if the repair failed.
+	// Output of stripestate.DigestAcknowledgement; empty if the repair failed.
 	AcknowledgementDigest []byte `protobuf:"bytes,4,opt,name=acknowledgement_digest,json=acknowledgementDigest,proto3" json:"acknowledgement_digest,omitempty"`
 	RequestsSharedDecode  bool   `protobuf:"varint,5,opt,name=requests_shared_decode,json=requestsSharedDecode,proto3" json:"requests_shared_decode,omitempty"`
 	unknownFields         protoimpl.UnknownFields

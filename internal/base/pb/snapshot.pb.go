@@ -7,11 +7,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -692,7 +693,7 @@ func (x *OpenStageResponse) GetReleasedPaths() [][]byte {
 type StageEntriesCommand struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StageId uint64                 `protobuf:"varint,1,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
-	// Changes in ascending order of path; see durability.EntryBatch.
+	// Changes in ascending order of path; see contentstate.EntryBatch.
 	PackedEntries []byte `protobuf:"bytes,2,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
 	// No entry is linked to a blob outside it. It may be empty.
 	CollectionRegion string `protobuf:"bytes,131,opt,name=collection_region,json=collectionRegion,proto3" json:"collection_region,omitempty"`

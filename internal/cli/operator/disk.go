@@ -24,7 +24,7 @@ import (
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/server/store"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -388,7 +388,7 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 		if disk.UsedBytes == 0 && !disk.hasFailed {
 			status, err := s.getStatus(ctx)
 			if restore := status.GetRestore(); err != nil || restore != nil && !restore.IsReleased {
-				return blocker{description: durability.NewUnreleasedError(restore.GetRestoreId()).Error()}, err
+				return blocker{description: stripestate.NewUnreleasedError(restore.GetRestoreId()).Error()}, err
 			}
 			if !disk.isStoreOnline {
 				return s.getOfflineStoreBlocker(ctx, disk, isErased)

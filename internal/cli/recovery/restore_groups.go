@@ -18,6 +18,8 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 )
 
 // restoration is one attempt of `core restore`. It implements consensus.Restorer.
@@ -127,15 +129,15 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry, groups restor
 
 func (r *restoration) adaptDurability(tx kv.Writer, entry kv.LogEntry, groups restoredGroups) error {
 	collections, err := sharing.ListCollections(groups[raftgroup.Access].Reader)
-	if err := errors.Join(err, durability.RecordCollectionRegions(tx, collections), groups.pinUnneededHolds(tx, entry)); err != nil {
+	if err := errors.Join(err, recovery.RecordCollectionRegions(tx, collections), groups.pinUnneededHolds(tx, entry)); err != nil {
 		return err
 	}
 	// The backup predates the record of its own export.
-	export, err := durability.NewExportCommand(tx, entry.Index, r.core.Trust.GetDirectory().GetRetentionPeriodNs())
+	export, err := contentstate.NewExportCommand(tx, entry.Index, r.core.Trust.GetDirectory().GetRetentionPeriodNs())
 	if err == nil {
 		_, err = durability.ApplyCommands(tx, entry, export)
 	}
-	if err := errors.Join(err, durability.PrepareRestore(tx, entry, groups[raftgroup.Durability].Applied.Index)); err != nil {
+	if err := errors.Join(err, recovery.PrepareRestore(tx, entry, groups[raftgroup.Durability].Applied.Index)); err != nil {
 		return err
 	}
 	stores, inventories, err := r.core.collectInventories(r.ctx, tx, r.options.storeAddresses)

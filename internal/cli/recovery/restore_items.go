@@ -11,7 +11,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -74,7 +75,7 @@ func readItems(
 
 // pinUnneededHolds pins, in the durability state tx, the copies whose holds have no tag or frozen project in access.
 func (g restoredGroups) pinUnneededHolds(tx kv.Writer, entry kv.LogEntry) error {
-	sets, err := durability.ListHoldSets(tx)
+	sets, err := contentstate.ListHoldSets(tx)
 	for _, set := range sets {
 		if err == nil {
 			err = g.pinProjectHolds(tx, entry, set)
@@ -99,7 +100,7 @@ func (g restoredGroups) pinProjectHolds(tx kv.Writer, entry kv.LogEntry, set *pb
 	}
 	for _, collectionID := range set.CollectionIds {
 		pinHolds := func(cursors []*index.ItemCursor) error {
-			return durability.PinUnneededHolds(tx, entry, set.ProjectId, collectionID, func(path, hash []byte) (bool, error) {
+			return recovery.PinUnneededHolds(tx, entry, set.ProjectId, collectionID, func(path, hash []byte) (bool, error) {
 				return index.HasItem(cursors, path, hash)
 			})
 		}

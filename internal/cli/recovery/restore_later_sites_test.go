@@ -14,7 +14,11 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 type manifestServer struct {
@@ -52,11 +56,11 @@ func compactToLaterSites(t *testing.T) (backup *kv.Memory, sources []*pb.Stripe,
 	switchCount, err := driver.RunCompaction(&pb.PlanCompactionRequest{CollectionId: 1, IsRequested: true})
 	require.NoError(t, err)
 	require.Equal(t, 1, switchCount)
-	table, err := durability.LoadSiteTable(state)
+	table, err := keyspace.LoadSiteTable(state)
 	require.NoError(t, err)
 	var manifest *pb.ManifestCopy
-	require.NoError(t, durability.ScanStripes(state, sources[1].Id, func(target *pb.Stripe) (err error) {
-		manifest, err = durability.GetManifestCopy(state, table, target.Id)
+	require.NoError(t, stripestate.ScanStripes(state, sources[1].Id, func(target *pb.Stripe) (err error) {
+		manifest, err = contentstate.GetManifestCopy(state, table, target.Id)
 		return err
 	}))
 	return backup, sources, manifest
@@ -90,10 +94,10 @@ func TestRestoreTakesATargetAtLaterSitesOnlyForUndecodableSources(t *testing.T) 
 			inventories[getStoreAddress(group)] = &pb.StoredStripes{StripeIds: targetIDs, ManifestStripeIds: targetIDs}
 		}
 		state, entry := backup.Clone(), kv.LogEntry{Version: version.V3, Index: 1 << 40}
-		require.NoError(t, durability.PrepareRestore(state, entry, target.Id-1))
+		require.NoError(t, recovery.PrepareRestore(state, entry, target.Id-1))
 		require.NoError(t, stoppedCore{Runtime: core.Runtime}.
 			recoverTargets(t.Context(), state, entry, slices.Concat(sources[0].Groups, target.Groups), inventories, directory))
-		recovered, err := durability.GetStripe(state, target.Id)
+		recovered, err := stripestate.GetStripe(state, target.Id)
 		require.NoError(t, err)
 		require.Equal(t, isTargetExpected, recovered != nil, "%d stores have the sources", sourceHolderCount)
 	}

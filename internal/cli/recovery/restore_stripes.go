@@ -13,7 +13,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // storeInventories has the answers of the stores, by NAME@SITE.
@@ -34,7 +35,7 @@ func findStore(stores []*pb.Group, address string) *pb.Group {
 func (s stoppedCore) collectInventories(
 	ctx context.Context, state kv.Reader, addresses map[string]string,
 ) (stores []*pb.Group, _ storeInventories, _ error) {
-	table, err := durability.LoadSiteTable(state)
+	table, err := keyspace.LoadSiteTable(state)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -170,7 +171,7 @@ func (r *restoration) checkStripes(
 	ctx context.Context, state kv.Reader, inventories storeInventories,
 ) (reasons []string, err error) {
 	deletedCount, hasDeleted, unlistedStores := 0, map[string]bool{}, map[string]*pb.Group{}
-	err = durability.ScanStripes(state, 0, func(stripe *pb.Stripe) error {
+	err = stripestate.ScanStripes(state, 0, func(stripe *pb.Stripe) error {
 		if stripe.ReferenceCount == 0 {
 			return nil
 		}

@@ -10,7 +10,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // recoverTargets finds the files that compactions have moved out of the backup's stripes.
@@ -26,7 +27,7 @@ func (s stoppedCore) recoverTargets(
 			holdersByTarget[stripeID] = append(holdersByTarget[stripeID], store)
 		}
 	}
-	err := durability.ScanStripes(tx, 0, func(stripe *pb.Stripe) error {
+	err := stripestate.ScanStripes(tx, 0, func(stripe *pb.Stripe) error {
 		delete(holdersByTarget, stripe.Id)
 		if stripe.ReferenceCount > 0 && inventories.countHolders(stripe.Id) < stripe.Layout.GetDataGroupCount() {
 			sourceHolderCounts[stripe.Id] = 0
@@ -38,7 +39,7 @@ func (s stoppedCore) recoverTargets(
 	if err != nil || len(sourceHolderCounts) == 0 || len(holdersByTarget) == 0 {
 		return err
 	}
-	recovery, err := durability.NewTargetRecovery(tx, entry, slices.Sorted(maps.Keys(sourceHolderCounts)))
+	recovery, err := contentstate.NewTargetRecovery(tx, entry, slices.Sorted(maps.Keys(sourceHolderCounts)))
 	if err != nil {
 		return err
 	}

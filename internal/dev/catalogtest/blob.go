@@ -4,8 +4,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 const blobSessionID = 77
@@ -27,7 +27,7 @@ func (f *Fixture) SaveBlobs(files ...*pb.FileVersion) uint64 {
 }
 
 func (f *Fixture) LinkCopy(file *pb.FileVersion) {
-	link := &pb.LinkCopiesCommand{Items: durability.EncodeItems(file.CollectionId, []*pb.PackItem{{File: file}})}
+	link := &pb.LinkCopiesCommand{Items: stripestate.EncodeItems(file.CollectionId, []*pb.PackItem{{File: file}})}
 	_, err := f.Stripes.Execute(&pb.DurabilityCommand{
 		SessionId: blobSessionID, Command: &pb.DurabilityCommand_LinkCopies{LinkCopies: link},
 	})

@@ -30,6 +30,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -66,7 +67,7 @@ func (f *Fixture) applyDurability(tx kv.Writer, entry kv.LogEntry) ([]byte, erro
 		command := &pb.DurabilityCommand{}
 		err := proto.Unmarshal(entry.Command, command)
 		if err == nil {
-			entry.Version, command.FormatVersion = version.V3, durability.GetFormatVersion(version.V3)
+			entry.Version, command.FormatVersion = version.V3, keyspace.GetFormatVersion(version.V3)
 			entry.Command, err = proto.Marshal(command)
 		}
 		if err != nil {

@@ -13,7 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/erasure"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // A misplaced fragment has the hash that its manifest records, but lies on another disk, store or
@@ -45,7 +45,7 @@ func (v *stripeView) mustKeep(disks *diskSet, header *erasure.Header) bool {
 func (v *stripeView) hasPlacedCopy(disks *diskSet, header *erasure.Header) bool {
 	group := v.stripe.GetGroups()[header.GroupIndex]
 	if v.current.GetGroup() != group {
-		restore := durability.GetLastRestore(v.restores)
+		restore := stripestate.GetLastRestore(v.restores)
 		return !group.GetUnavailable() && !group.GetUnconfirmed() &&
 			(restore.GetIsReleased() || group.GetGeneration() >= restore.GetLogIndex())
 	}

@@ -21,7 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 const (
@@ -248,7 +248,7 @@ func (s *server) finishQueuedDeletions(ctx context.Context, mutex *sync.Mutex) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	for round := newDeletionRound(nil); ; {
-		if deletedCount, _ := s.runDeletionPass(ctx, round); deletedCount < durability.MaxDeletionBatchSize {
+		if deletedCount, _ := s.runDeletionPass(ctx, round); deletedCount < stripestate.MaxDeletionBatchSize {
 			return
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// diskConfirmation is the store's part in confirming a disk; see durability.HasUnconfirmedDisk. It requires
+// diskConfirmation is the store's part in confirming a disk; see stripestate.HasUnconfirmedDisk. It requires
 // diskSet.mutex.
 type diskConfirmation struct {
 	// attachmentID and reconciledLogIndex are those of pb.DiskReport.

@@ -14,7 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/format/erasure"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // stripeView is what the durability log says about one stripe at this store. A view that was taken
@@ -103,7 +103,7 @@ func (s *server) requestView(ctx context.Context, request *pb.GetStripeRequest) 
 		return nil, err
 	}
 	usedIndex := max(response.GetLogIndex(), response.GetStripe().GetId())
-	if err := s.history.followHistory(durability.GetRestoreLogIndex(response.GetRestores()), usedIndex); err != nil {
+	if err := s.history.followHistory(stripestate.GetRestoreLogIndex(response.GetRestores()), usedIndex); err != nil {
 		return nil, err
 	}
 	s.raiseMinLogIndex(response.GetLogIndex())
@@ -181,9 +181,9 @@ func (v *stripeView) isPreserved(header *erasure.Header) bool {
 	if header != nil {
 		generation = header.Generation
 	}
-	isRecovered := v.isQueued && durability.IsRecovered(v.restores, v.stripeID)
+	isRecovered := v.isQueued && stripestate.IsRecovered(v.restores, v.stripeID)
 	// A later generation is of a restore that was undone, whose backups may reference it.
-	return !isRecovered && durability.IsPreserved(v.restores, generation, v.isQueued) ||
+	return !isRecovered && stripestate.IsPreserved(v.restores, generation, v.isQueued) ||
 		raftgroup.IsLaterHistory(generation, v.logIndex)
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -60,9 +60,9 @@ func (p *pass) evictFromStore(full placement.FullStore, source *pb.StorageStore)
 	p.evictingSites.addSite(full.Site.Name)
 	storeID := source.Id
 	include := func(_ *pb.StorageSite, store *pb.StorageStore) bool { return store == source }
-	visit := func(stripeID uint64, groups []durability.IndexedGroup) (err error) {
+	visit := func(stripeID uint64, groups []stripestate.IndexedGroup) (err error) {
 		// The last proposal of the batch is left for the stripe that is being rebuilt.
-		isBlocked = p.isExhausted() || len(p.proposals)+1 >= durability.MaxRepairBatchSize
+		isBlocked = p.isExhausted() || len(p.proposals)+1 >= stripestate.MaxRepairBatchSize
 		if !isBlocked {
 			if isBlocked, err = p.evictGroup(stripeID, groups[0].GetGroupIndex()); err != nil {
 				return err
@@ -80,7 +80,7 @@ func (p *pass) evictFromStore(full placement.FullStore, source *pb.StorageStore)
 		}
 		return nil
 	}
-	err = durability.ScanGroups(p.input.Reader, p.table, include, p.evictionCursors[storeID], visit)
+	err = stripestate.ScanGroups(p.input.Reader, p.table, include, p.evictionCursors[storeID], visit)
 	return isBlocked, err
 }
 

@@ -8,13 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 func (f *fixture) getGroup(groupIndex int) *pb.Group {
-	stripe, err := durability.GetStripe(f.Reader, 1)
+	stripe, err := stripestate.GetStripe(f.Reader, 1)
 	require.NoError(f.t, err)
 	return stripe.Groups[groupIndex]
 }
@@ -30,7 +30,7 @@ func (f *fixture) setFirstDiskFailed(group *pb.Group, hasFailed bool) {
 }
 
 func (f *fixture) confirmDeletions(site string) int {
-	deletions, err := durability.ListDeletions(f.Reader, f.loadTable().GetStore(site, durabilitytest.StoreName), durability.MaxDeletionBatchSize)
+	deletions, err := stripestate.ListDeletions(f.Reader, f.loadTable().GetStore(site, durabilitytest.StoreName), stripestate.MaxDeletionBatchSize)
 	require.NoError(f.t, err)
 	_, err = f.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ConfirmDeletions{
 		ConfirmDeletions: &pb.ConfirmDeletionsCommand{Site: site, Store: durabilitytest.StoreName, Deletions: deletions},
@@ -121,7 +121,7 @@ func TestNoSecondExchangeWhileTheFreedSiteDeletes(t *testing.T) {
 
 func TestKeptFragmentDoesNotBlockAnExchange(t *testing.T) {
 	f, former := newRestrictedFixture(t)
-	stripe, err := durability.GetStripe(f.Reader, 1)
+	stripe, err := stripestate.GetStripe(f.Reader, 1)
 	require.NoError(t, err)
 	retiredIndex := slices.IndexFunc(stripe.RetiredGroups, func(retired *pb.GroupPlacement) bool { return retired.GroupIndex == 1 })
 	kept, freedSite := stripe.RetiredGroups[retiredIndex].Group, f.getGroup(0).Site

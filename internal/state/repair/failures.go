@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -90,7 +90,7 @@ type storeFailures struct {
 
 func (p *pass) getStoreFailureCount(store *pb.StorageStore) int {
 	failures := p.storeFailures[store.Id]
-	if failures.stripeCount != durability.GetSharedStripeCount(store, store) ||
+	if failures.stripeCount != stripestate.GetSharedStripeCount(store, store) ||
 		p.hasElapsed(failures.lastNanos, storeFailureLifetime) {
 		return 0
 	}
@@ -103,7 +103,7 @@ func (p *pass) recordStoreFailure(target *pb.Group) {
 		return // The store has left the table since the attempt.
 	}
 	p.storeFailures[store.Id] = storeFailures{
-		p.getStoreFailureCount(store) + 1, durability.GetSharedStripeCount(store, store), p.nowNanos,
+		p.getStoreFailureCount(store) + 1, stripestate.GetSharedStripeCount(store, store), p.nowNanos,
 	}
 }
 

@@ -9,7 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -33,9 +35,9 @@ type pass struct {
 	policy
 	input           Input
 	header          *pb.DurabilityHeader
-	table           *durability.SiteTable
+	table           *keyspace.SiteTable
 	planner         placement.Planner
-	restoredRegions *durability.RestoredRegions
+	restoredRegions *recovery.RestoredRegions
 	// mayDecodeInstead lets a stripe be decoded although its owner could regenerate it later.
 	mayDecodeInstead bool
 	proposals        []*pb.RepairProposal
@@ -57,11 +59,11 @@ type pass struct {
 }
 
 func newPass(input Input, random *rand.Rand) (*pass, error) {
-	header, err := durability.GetHeader(input.Reader)
+	header, err := keyspace.GetHeader(input.Reader)
 	if err != nil {
 		return nil, err
 	}
-	table, err := durability.LoadSiteTable(input.Reader)
+	table, err := keyspace.LoadSiteTable(input.Reader)
 	if err != nil {
 		return nil, err
 	}
@@ -75,12 +77,12 @@ func newPass(input Input, random *rand.Rand) (*pass, error) {
 	return &pass{
 		policy: newPolicy(table, header, input.NowNanos),
 		input:  input, header: header, table: table, planner: placement.Planner{Table: table, Random: random},
-		changedStripes: map[uint64]*pb.Stripe{}, restoredRegions: durability.NewRestoredRegions(input.Reader, table, header),
+		changedStripes: map[uint64]*pb.Stripe{}, restoredRegions: recovery.NewRestoredRegions(input.Reader, table, header),
 	}, nil
 }
 
 func (p *pass) isExhausted() bool {
-	return len(p.proposals) >= durability.MaxRepairBatchSize || p.cost >= maxCostPerPass
+	return len(p.proposals) >= stripestate.MaxRepairBatchSize || p.cost >= maxCostPerPass
 }
 
 // getDecodingRounds returns the values of mayDecodeInstead with which a scan of level advances.
@@ -94,7 +96,7 @@ func (p *pass) getDecodingRounds(level priority) []bool {
 
 // scheduleStripe proposes the work of level for one stripe, given its groups in the swept stores.
 // It reports whether some of that must wait for a window.
-func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durability.IndexedGroup) (isBlocked bool, err error) {
+func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []stripestate.IndexedGroup) (isBlocked bool, err error) {
 	margin := placement.ParityGroupCount
 	for _, group := range groups {
 		if !group.IsReadable() {
@@ -106,7 +108,7 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durabili
 		isServed := p.isServedBy(level, group, margin)
 		if !isServed && level == priorityMove && group.Site.HasGroupsOutsideRegion && group.IsReadable() {
 			p.cost += manifestCost
-			stripe, err := durability.GetStripeWithoutHashes(p.input.Reader, stripeID)
+			stripe, err := stripestate.GetStripeWithoutHashes(p.input.Reader, stripeID)
 			if err != nil {
 				return false, err
 			}
@@ -148,7 +150,7 @@ func (p *pass) addProposal(job *job) {
 
 // isServedBy reports whether the scan of level serves group. A drain can take days or have no target,
 // so the fragments of a failed disk do not wait for it.
-func (p *pass) isServedBy(level priority, group durability.IndexedGroup, margin int) bool {
+func (p *pass) isServedBy(level priority, group stripestate.IndexedGroup, margin int) bool {
 	switch p.getRepairAction(group, margin) {
 	case actionRebuild:
 		return level == priority(max(margin, 0))
@@ -187,7 +189,7 @@ func (p *pass) loadJob(stripeID uint64) (*job, error) {
 	stripe := p.changedStripes[stripeID]
 	if stripe == nil {
 		var err error
-		if stripe, err = durability.GetStripeWithoutHashes(p.input.Reader, stripeID); err != nil {
+		if stripe, err = stripestate.GetStripeWithoutHashes(p.input.Reader, stripeID); err != nil {
 			return nil, err
 		}
 	}
@@ -372,7 +374,7 @@ func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad 
 		store := p.table.GetStore(target.Site, target.Store)
 		p.candidateCounts[store.Id]++
 		// The stripes of source that store cannot take later: it has a group of them, or they were visited.
-		excludedCount := durability.GetSharedStripeCount(source, store) + p.candidateCounts[store.Id]
+		excludedCount := stripestate.GetSharedStripeCount(source, store) + p.candidateCounts[store.Id]
 		if load := getReceiveLoad(p.table.GetSite(target.Site), store); best == nil || load < bestLoad || load == bestLoad && load > 0 && excludedCount > bestCount {
 			best, bestLoad, bestCount = target, load, excludedCount
 		}

@@ -10,7 +10,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/downtime"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -34,7 +35,7 @@ type policy struct {
 	isFenced    bool
 }
 
-func newPolicy(table *durability.SiteTable, header *pb.DurabilityHeader, nowNanos int64) policy {
+func newPolicy(table *keyspace.SiteTable, header *pb.DurabilityHeader, nowNanos int64) policy {
 	return policy{nowNanos: nowNanos, gracePeriod: time.Duration(header.RepairGracePeriodNs), isFenced: table.IsFenced}
 }
 
@@ -83,7 +84,7 @@ func (p policy) mustVacate(disk *pb.StorageDisk) bool {
 	return disk.GetEvacuating() || disk.GetFailed() && p.hasElapsed(disk.FailedSinceNs, p.gracePeriod)
 }
 
-func (p policy) getRepairAction(group durability.IndexedGroup, margin int) repairAction {
+func (p policy) getRepairAction(group stripestate.IndexedGroup, margin int) repairAction {
 	switch {
 	case !placement.IsStoreOnline(group.Site, group.Store):
 		if p.isOverdue(group.Site, group.Store, margin) {
@@ -137,7 +138,7 @@ func mayNeedLocalMove(site *pb.StorageSite, store *pb.StorageStore) bool {
 
 // CountRemainingBytes estimates from counters the fragment bytes that repair has yet to write. It
 // omits damaged groups, and those of sites that it is still waiting for.
-func CountRemainingBytes(table *durability.SiteTable, header *pb.DurabilityHeader, nowNanos int64) uint64 {
+func CountRemainingBytes(table *keyspace.SiteTable, header *pb.DurabilityHeader, nowNanos int64) uint64 {
 	p := newPolicy(table, header, nowNanos)
 	var remainingBytes uint64
 	for _, site := range table.Sites {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -79,7 +79,7 @@ func TestLimitOnlyTargetGetsASecondGroupUnlessARemovedDiskIsErased(t *testing.T)
 		holder := f.getGroup(0)
 		f.removeDetachedDisk(holder)
 		if isErased {
-			command, err := durability.PlanErasureConfirmation(f.Reader, f.loadTable().GetSite(holder.Site), holder.Fragments[0].DiskId)
+			command, err := stripestate.PlanErasureConfirmation(f.Reader, f.loadTable().GetSite(holder.Site), holder.Fragments[0].DiskId)
 			require.NoError(t, err)
 			_, err = f.Execute(command)
 			require.NoError(t, err)

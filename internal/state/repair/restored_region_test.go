@@ -9,8 +9,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 )
 
 func TestRepairKeepsToARegionThatIsRepeatedAfterARestore(t *testing.T) {
@@ -23,7 +23,7 @@ func TestRepairKeepsToARegionThatIsRepeatedAfterARestore(t *testing.T) {
 		backupIndex := f.entry.Index
 		f.entry.Index += 100
 		entry := kv.LogEntry{Index: f.entry.Index, TimeNanos: int64(f.now), Version: version.V3}
-		require.NoError(t, durability.PrepareRestore(f.state, entry, backupIndex))
+		require.NoError(t, recovery.PrepareRestore(f.state, entry, backupIndex))
 		for _, step := range steps {
 			_, err := f.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_NarrowRegion{NarrowRegion: &pb.NarrowRegionCommand{
 				CollectionId: 1, Step: step, Paths: [][]byte{nil}, Region: durabilitytest.NarrowRegion, LastStripeId: entry.Index,
@@ -84,7 +84,7 @@ func TestRepairUsesTheOwnersSiteIfARestoredRuleExcludesEveryFreePartner(t *testi
 	backupIndex := f.entry.Index
 	f.entry.Index += 100
 	entry := kv.LogEntry{Index: f.entry.Index, TimeNanos: int64(f.now), Version: version.V3}
-	require.NoError(t, durability.PrepareRestore(f.state, entry, backupIndex))
+	require.NoError(t, recovery.PrepareRestore(f.state, entry, backupIndex))
 	_, err := f.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_NarrowRegion{NarrowRegion: &pb.NarrowRegionCommand{
 		CollectionId: 1, Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, Paths: [][]byte{nil}, Region: durabilitytest.NarrowRegion,
 		LastStripeId: entry.Index,

@@ -12,7 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 	"github.com/fedstore/fedstore/internal/state/repair"
 )
@@ -74,7 +74,7 @@ func (f *fixture) countMissingGroups() (missingCount, lowerBound int) {
 	var groupSizes []uint64
 	var unplacedBytes uint64
 	for stripeID := range f.countStripes().Total {
-		stripe, err := durability.GetStripeWithoutHashes(f.Reader, stripeID+1)
+		stripe, err := stripestate.GetStripeWithoutHashes(f.Reader, stripeID+1)
 		require.NoError(f.t, err)
 		fragmentBytes, err := placement.GetFragmentBytes(stripe)
 		require.NoError(f.t, err)

@@ -11,7 +11,8 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -111,7 +112,7 @@ type Input struct {
 	// narrower region. Its stripes are not regenerated, and get a new site only while they have no margin.
 	IsSuspended func(collectionID uint64) bool
 	// ListWithheldStores, if set, returns the stores of table that are to receive no group in this pass.
-	ListWithheldStores func(table *durability.SiteTable) []*pb.StorageStore
+	ListWithheldStores func(table *keyspace.SiteTable) []*pb.StorageStore
 }
 
 // Plan is the output of one pass.
@@ -140,7 +141,7 @@ func (p Plan) GetDelay() time.Duration {
 
 // PlanPass advances the scans until the links' windows or one batch are full.
 func (s *Scheduler) PlanPass(input Input) (Plan, error) {
-	reader := durability.NewBatchReader(input.Reader)
+	reader := keyspace.NewBatchReader(input.Reader)
 	defer reader.Close()
 	input.Reader = reader
 	p, err := newPass(input, s.random)
@@ -188,7 +189,7 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 			if level == priorityLocal {
 				s.lastLocalBatchNanos, s.nextLocalBatchNanos = p.nowNanos, p.nowNanos+int64(p.getReplicationTime())
 			} else {
-				plan.IsFull = plan.IsFull || len(aborts) == 0 && len(p.proposals) >= durability.MaxRepairBatchSize
+				plan.IsFull = plan.IsFull || len(aborts) == 0 && len(p.proposals) >= stripestate.MaxRepairBatchSize
 			}
 			p.proposals = nil
 		}
@@ -234,8 +235,8 @@ func (p *pass) listAborts() (aborts []*pb.RepairResult, err error) {
 			if placement.IsStoreOnline(site, store) {
 				continue
 			}
-			_, err := durability.ScanRepairs(p.input.Reader, store, nil, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
-				if len(aborts) == durability.MaxRepairBatchSize {
+			_, err := stripestate.ScanRepairs(p.input.Reader, store, nil, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
+				if len(aborts) == stripestate.MaxRepairBatchSize {
 					return kv.ErrStopScan
 				}
 				aborts = append(aborts, &pb.RepairResult{StripeId: stripe.Id, GroupIndex: pending.GroupIndex, LogIndex: pending.LogIndex})
@@ -323,7 +324,7 @@ func (p *pass) selectStores(level priority) map[*pb.StorageStore]bool {
 	stores, hasWork := map[*pb.StorageStore]bool{}, false
 	for _, site := range p.table.Sites {
 		for _, store := range site.Stores {
-			if durability.GetSharedStripeCount(store, store) == 0 {
+			if stripestate.GetSharedStripeCount(store, store) == 0 {
 				continue
 			}
 			var isSource bool
@@ -350,7 +351,7 @@ func (p *pass) selectStores(level priority) map[*pb.StorageStore]bool {
 func haveSharedStripe(stores map[*pb.StorageStore]bool) bool {
 	for store := range stores {
 		for other := range stores {
-			if other != store && durability.GetSharedStripeCount(store, other) > 0 {
+			if other != store && stripestate.GetSharedStripeCount(store, other) > 0 {
 				return true
 			}
 		}
@@ -363,7 +364,7 @@ func haveSharedStripe(stores map[*pb.StorageStore]bool) bool {
 func (p *pass) scanSegment(current *segment, level priority, stores map[*pb.StorageStore]bool) (isBlocked bool, err error) {
 	turnEnd, hasEnded := len(p.proposals)+maxProposalsPerTurn, true
 	include := func(_ *pb.StorageSite, store *pb.StorageStore) bool { return stores[store] }
-	err = durability.ScanGroups(p.input.Reader, p.table, include, current.startAfter, func(stripeID uint64, groups []durability.IndexedGroup) error {
+	err = stripestate.ScanGroups(p.input.Reader, p.table, include, current.startAfter, func(stripeID uint64, groups []stripestate.IndexedGroup) error {
 		if stripeID > current.lastID {
 			return kv.ErrStopScan
 		}

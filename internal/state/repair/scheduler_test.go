@@ -13,8 +13,9 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 	"github.com/fedstore/fedstore/internal/state/repair"
 )
@@ -54,14 +55,14 @@ func (f *fixture) setState(siteNumber int, state pb.SiteState) {
 	require.NoError(f.t, f.SyncSites())
 }
 
-func (f *fixture) loadTable() *durability.SiteTable {
-	table, err := durability.LoadSiteTable(f.Reader)
+func (f *fixture) loadTable() *keyspace.SiteTable {
+	table, err := keyspace.LoadSiteTable(f.Reader)
 	require.NoError(f.t, err)
 	return table
 }
 
 func (f *fixture) countStripes() *pb.StripeCounts {
-	counts, err := durability.CountStripes(f.Reader, f.loadTable())
+	counts, err := stripestate.CountStripes(f.Reader, f.loadTable())
 	require.NoError(f.t, err)
 	return counts
 }
@@ -91,7 +92,7 @@ func (f *fixture) runPass(elapsed time.Duration) (tasks []task) {
 	table := f.loadTable()
 	for _, site := range table.Sites {
 		for _, store := range site.Stores {
-			_, err := durability.ScanRepairs(f.Reader, store, nil, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
+			_, err := stripestate.ScanRepairs(f.Reader, store, nil, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
 				unreadableCount := len(slices.DeleteFunc(slices.Clone(stripe.Groups), table.IsReadable))
 				tasks = append(tasks, task{pending, stripe.Id, stripe.Groups[pending.GroupIndex].Site, unreadableCount})
 				return nil
@@ -108,7 +109,7 @@ func (f *fixture) finishTasks(tasks []task, succeeds bool) {
 	for _, task := range tasks {
 		outcome := &pb.RepairResult{StripeId: task.stripeID, GroupIndex: task.GroupIndex, LogIndex: task.LogIndex}
 		if succeeds {
-			outcome.AcknowledgementDigest = durability.DigestAcknowledgement(durabilitytest.NewAcknowledgement(task.stripeID, int(task.GroupIndex), task.Group))
+			outcome.AcknowledgementDigest = stripestate.DigestAcknowledgement(durabilitytest.NewAcknowledgement(task.stripeID, int(task.GroupIndex), task.Group))
 		}
 		command.Outcomes = append(command.Outcomes, outcome)
 	}
@@ -217,7 +218,7 @@ func TestFailedAndOrphanedRepairsAreScheduledAgain(t *testing.T) {
 
 func TestOutdatedRepairCommandsChangeNothing(t *testing.T) {
 	f := newFixture(t, 1)
-	stripe, err := durability.GetStripe(f.Reader, 1)
+	stripe, err := stripestate.GetStripe(f.Reader, 1)
 	require.NoError(t, err)
 	f.setState(slices.IndexFunc(f.Directory.Sites, func(site *pb.Site) bool { return site.Name == stripe.Groups[0].Site })+1, lost)
 	tasks := f.runPass(0)
@@ -229,7 +230,7 @@ func TestOutdatedRepairCommandsChangeNothing(t *testing.T) {
 
 	require.Len(t, f.repairAll(), 1)
 	planner := placement.Planner{Table: f.loadTable(), Random: f.Random}
-	current, err := durability.GetStripe(f.Reader, 1)
+	current, err := stripestate.GetStripe(f.Reader, 1)
 	require.NoError(t, err)
 	target := planner.ListReplacements(current, 0, 1)[0]
 	target.Generation = stripe.Groups[0].Generation

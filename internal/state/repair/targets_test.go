@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 	"github.com/fedstore/fedstore/internal/state/repair"
 )
@@ -114,7 +115,7 @@ func (f *timedFixture) runRepairs(passCount int) {
 		f.finishTasks(slices.DeleteFunc(tasks, isFailing), true)
 		for _, site := range f.loadTable().Sites {
 			for _, store := range site.Stores {
-				deletions, err := durability.ListDeletions(f.Reader, store, durability.MaxDeletionBatchSize)
+				deletions, err := stripestate.ListDeletions(f.Reader, store, stripestate.MaxDeletionBatchSize)
 				require.NoError(f.t, err)
 				if len(deletions) > 0 && placement.IsStoreOnline(site, store) {
 					_, err = f.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ConfirmDeletions{

@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -53,7 +54,7 @@ func (l *loader) applyEntry(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 }
 
 func (l *loader) loadStripes(ctx context.Context, driver *durabilitytest.Driver, stripeCount int) error {
-	table, err := durability.LoadSiteTable(driver.Reader)
+	table, err := keyspace.LoadSiteTable(driver.Reader)
 	if err != nil {
 		return err
 	}

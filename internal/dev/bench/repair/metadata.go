@@ -19,6 +19,8 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	scheduler "github.com/fedstore/fedstore/internal/state/repair"
 )
 
@@ -154,11 +156,11 @@ func (r *metadataRun) repairSite(ctx context.Context, lostSite *pb.Site) (result
 func (r *metadataRun) countStripes() (*pb.StripeCounts, error) {
 	view := r.replica.OpenView(raftgroup.Durability)
 	defer view.Close()
-	table, err := durability.LoadSiteTable(view)
+	table, err := keyspace.LoadSiteTable(view)
 	if err != nil {
 		return &pb.StripeCounts{}, err
 	}
-	return durability.CountStripes(view, table)
+	return stripestate.CountStripes(view, table)
 }
 
 func (r *metadataRun) runScheduler(ctx context.Context) error {
@@ -188,16 +190,16 @@ func (r *metadataRun) runStore(ctx context.Context, site string, repairCount *in
 	var cursor []byte
 	for ctx.Err() == nil {
 		view, command := r.replica.OpenView(raftgroup.Durability), &pb.FinishRepairsCommand{}
-		table, err := durability.LoadSiteTable(view)
+		table, err := keyspace.LoadSiteTable(view)
 		if err == nil {
-			cursor, err = durability.ScanRepairs(view, table.GetStore(site, durabilitytest.StoreName), cursor, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
+			cursor, err = stripestate.ScanRepairs(view, table.GetStore(site, durabilitytest.StoreName), cursor, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
 				if len(command.Outcomes) == taskPageSize {
 					return kv.ErrStopScan
 				}
-				_, err := durability.NewRepairTask(view, stripe, pending)
+				_, err := stripestate.NewRepairTask(view, stripe, pending)
 				command.Outcomes = append(command.Outcomes, &pb.RepairResult{
 					StripeId: stripe.Id, GroupIndex: pending.GroupIndex, LogIndex: pending.LogIndex,
-					AcknowledgementDigest: durability.DigestAcknowledgement(durabilitytest.NewAcknowledgement(stripe.Id, int(pending.GroupIndex), pending.Group)),
+					AcknowledgementDigest: stripestate.DigestAcknowledgement(durabilitytest.NewAcknowledgement(stripe.Id, int(pending.GroupIndex), pending.Group)),
 				})
 				return err
 			})

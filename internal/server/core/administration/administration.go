@@ -13,7 +13,8 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/backup"
 	"github.com/fedstore/fedstore/internal/server/node"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 type service struct {
@@ -91,12 +92,12 @@ func (s *service) RecordExport(ctx context.Context, position *pb.Position) (*pb.
 	}
 	logIndex := min(position.Index, s.replica.GetAppliedIndex(raftgroup.Durability))
 	activeVersion := s.replica.GetVersion(raftgroup.Durability)
-	command, err := durability.NewExportCommand(s.replica.GetReader(raftgroup.Durability), logIndex,
+	command, err := contentstate.NewExportCommand(s.replica.GetReader(raftgroup.Durability), logIndex,
 		s.runtime.Trust.GetDirectory().GetRetentionPeriodNs())
 	if err != nil {
 		return &pb.Empty{}, err
 	}
-	command.FormatVersion = durability.GetFormatVersion(activeVersion)
+	command.FormatVersion = keyspace.GetFormatVersion(activeVersion)
 	_, err = s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: command})
 	return &pb.Empty{}, err
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -47,7 +47,7 @@ func SendExtract(
 	case raftgroup.Access:
 		prefixes = [][]byte{nil}
 	case raftgroup.Durability:
-		prefixes = durability.ListExtractedKeyPrefixes()
+		prefixes = contentstate.ListExtractedKeyPrefixes()
 	}
 	chunk, sizeBytes := &pb.ReplicaExtractChunk{LogIndex: logIndex, LogTerm: logTerm}, 0
 	addPair := func(key, value []byte) error {

@@ -11,7 +11,9 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -82,7 +84,7 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 		return err
 	}
 	defer state.Close()
-	header, err := durability.GetHeader(state)
+	header, err := keyspace.GetHeader(state)
 	if err != nil {
 		return err
 	}
@@ -142,7 +144,7 @@ func getAwaitedVersion(directory *pb.Directory) uint64 {
 
 // markSilentStores marks the stores of this core's site down when their heartbeats stop. The
 // directory covers the case that the core is down too.
-func (c *controller) markSilentStores(ctx context.Context, table *durability.SiteTable, now time.Time) error {
+func (c *controller) markSilentStores(ctx context.Context, table *keyspace.SiteTable, now time.Time) error {
 	if now.Sub(c.observingSince) < health.StoreTimeout {
 		return nil
 	}
@@ -168,10 +170,10 @@ func (c *controller) removeEmptyDisks(ctx context.Context, state local.Snapshot)
 				if !disk.Evacuating {
 					continue
 				}
-				if !disk.Failed && durability.CheckRestoreReleased(state) != nil {
+				if !disk.Failed && stripestate.CheckRestoreReleased(state) != nil {
 					continue // `disk remove` gives the cause.
 				}
-				isEmpty, err := durability.IsDiskEmpty(state, store, disk)
+				isEmpty, err := stripestate.IsDiskEmpty(state, store, disk)
 				if isEmpty && err == nil {
 					err = c.changeDisk(ctx, &pb.ChangeDiskCommand{Site: site.Name, DiskId: disk.Id, Action: pb.DiskAction_DISK_ACTION_REMOVE})
 				}
@@ -186,7 +188,7 @@ func (c *controller) removeEmptyDisks(ctx context.Context, state local.Snapshot)
 
 func (c *controller) expireSessions(ctx context.Context, now time.Time) error {
 	renewals := map[uint64]renewal{}
-	err := durability.ScanSessions(c.replica.GetReader(raftgroup.Durability), func(sessionID uint64, session *pb.ProtectSession) error {
+	err := contentstate.ScanSessions(c.replica.GetReader(raftgroup.Durability), func(sessionID uint64, session *pb.ProtectSession) error {
 		if renewals[sessionID] = c.renewals[sessionID]; renewals[sessionID].logIndex != session.RenewalIndex {
 			renewals[sessionID] = renewal{logIndex: session.RenewalIndex, seenAt: now}
 		}

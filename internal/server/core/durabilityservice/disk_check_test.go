@@ -16,7 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
@@ -67,7 +67,7 @@ func TestSaveWaitsUntilAChangeOfItsDisksIsLogged(t *testing.T) {
 	require.NoError(t, err)
 	_, err = driver.Execute(durabilitytest.NewCommitCommand(stripe, []*pb.PackItem{item}))
 	require.NoError(t, err)
-	durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
+	durableCopy, err := contentstate.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
 	require.NoError(t, err)
 
 	group := stripe.Groups[0]

@@ -13,7 +13,8 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // failureDetectionDelay exceeds the time in which a silent site or store is recorded as such.
@@ -44,7 +45,7 @@ func (c *controller) completeExpulsions(ctx context.Context, state local.Snapsho
 
 // findExpulsionBlocker describes what depends on site, or returns "".
 func (c *controller) findExpulsionBlocker(state local.Snapshot, site *pb.Site) (string, error) {
-	header, err := durability.GetHeader(state)
+	header, err := keyspace.GetHeader(state)
 	if err != nil || header.DirectoryVersion < membership.GetTopologyVersion(c.trust.GetDirectory()) {
 		return "the durability group lacks the latest directory", err
 	}
@@ -78,7 +79,7 @@ func (c *controller) findExpulsionBlocker(state local.Snapshot, site *pb.Site) (
 	if state.Table.GetSite(site.Name).GetUsedBytes() > 0 && time.Since(c.expulsionSeenAt) < failureDetectionDelay {
 		return "a site or store that failed just before the approval may not be known as failed yet", nil
 	}
-	stripeID, err := durability.FindDependentStripe(state, state.Table, c.trust.GetDirectory(), site.Name)
+	stripeID, err := stripestate.FindDependentStripe(state, state.Table, c.trust.GetDirectory(), site.Name)
 	if stripeID != 0 {
 		return fmt.Sprintf("stripe %d is unreadable without it until repair has finished, "+
 			"or the sites, stores and disks that will not return are declared lost or removed", stripeID), err

@@ -7,7 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // addKeyStatus adds the keys to status, and lowers the margins of its stripes to those of their keys.
@@ -20,7 +20,7 @@ func (s *service) addKeyStatus(status *pb.FederationStatus, state local.Snapshot
 	status.KeyEpoch, status.KeyThreshold = keys.GetNewestEpoch(), keys.GetWriteKey().GetThreshold()
 	status.KeyHolders = evidence.ListHolders(keys.GetWriteKey())
 	for _, key := range keys {
-		usage, err := durability.GetKeyUsage(state, state.Table, key.KeyId)
+		usage, err := stripestate.GetKeyUsage(state, state.Table, key.KeyId)
 		if err != nil {
 			return err
 		}
@@ -64,7 +64,7 @@ func (s *service) checkStoredKeys(state local.Snapshot) error {
 		return err
 	}
 	for _, key := range keys {
-		usage, err := durability.GetKeyUsage(state, state.Table, key.KeyId)
+		usage, err := stripestate.GetKeyUsage(state, state.Table, key.KeyId)
 		if err != nil {
 			return err
 		}

@@ -12,7 +12,8 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -38,7 +39,7 @@ func isDrained(site *pb.StorageSite) bool {
 // completeLeave has no effect if the directory has changed since state. It waits for the local replica, so that
 // the next pass sees the site as lost.
 func (c *controller) completeLeave(ctx context.Context, state local.Snapshot, site string) error {
-	header, err := durability.GetHeader(state)
+	header, err := keyspace.GetHeader(state)
 	if err != nil {
 		return err
 	}
@@ -61,7 +62,7 @@ func (s *service) checkLeave(ctx context.Context, state local.Snapshot, leavingS
 		return err
 	}
 	keys, evidence, err := s.keyMonitor.GetKeys()
-	err = cmp.Or(err, membership.CheckRemainingSites(directory, leavingSite), durability.CheckRestoreReleased(state))
+	err = cmp.Or(err, membership.CheckRemainingSites(directory, leavingSite), stripestate.CheckRestoreReleased(state))
 	if err != nil {
 		return err
 	}
@@ -155,7 +156,7 @@ func checkDeletionsConfirmed(state local.Snapshot, site *pb.StorageSite) error {
 		if !placement.IsStoreOnline(site, store) {
 			continue
 		}
-		if deletions, err := durability.ListStoreDeletions(state, site, store, 1); len(deletions) > 0 || err != nil {
+		if deletions, err := stripestate.ListStoreDeletions(state, site, store, 1); len(deletions) > 0 || err != nil {
 			return cmp.Or(err, errQueuedDeletions)
 		}
 	}

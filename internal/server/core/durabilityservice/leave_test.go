@@ -13,7 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/servicetest"
 	"github.com/fedstore/fedstore/internal/format/threshold/thresholdtest"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -90,7 +90,7 @@ func TestLeaveOfALostSiteWaitsForItsKeyShare(t *testing.T) {
 func TestLeaveWaitsForTheReleaseOfARestore(t *testing.T) {
 	f := newFixture(t)
 	restore := func(tx kv.Writer, _ kv.LogEntry) ([]byte, error) {
-		return nil, durability.PrepareRestore(tx, kv.LogEntry{Index: 1000}, 1)
+		return nil, recovery.PrepareRestore(tx, kv.LogEntry{Index: 1000}, 1)
 	}
 	restored := consensustest.StartSingleNode(t, []kv.ApplyFunc{restore})
 	result, err := restored.Propose(t.Context(), consensus.Proposal{Command: []byte("restore")})

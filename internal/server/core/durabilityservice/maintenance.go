@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -63,7 +64,7 @@ func (s *service) confirmErasure(ctx context.Context, siteName string, diskID ui
 		if err != nil {
 			return err
 		}
-		command, err := durability.PlanErasureConfirmation(state, state.Table.GetSite(siteName), diskID)
+		command, err := stripestate.PlanErasureConfirmation(state, state.Table.GetSite(siteName), diskID)
 		state.Close()
 		if err != nil {
 			return err

@@ -13,8 +13,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 func TestUnprotectDropsThePartsOfAnInterruptedUpload(t *testing.T) {
@@ -39,7 +39,7 @@ func TestUnprotectDropsThePartsOfAnInterruptedUpload(t *testing.T) {
 			_, releaseErr = stream.Recv()
 		}
 		require.NoError(t, f.replica.WaitLinearizable(f.GetContext(), raftgroup.Durability))
-		kept, err := durability.GetStripe(driver.Reader, stripe.Id)
+		kept, err := stripestate.GetStripe(driver.Reader, stripe.Id)
 		require.NoError(t, err)
 		return kept != nil, releaseErr
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // maxPendingDeletionCount bounds the released copies that a status reads, to about 20 ms.
@@ -19,7 +19,7 @@ const maxPendingDeletionCount = 100_000
 
 func (s *service) getPendingDeletions(state local.Snapshot) (*pb.PendingDeletions, error) {
 	pending, collectionIDs := &pb.PendingDeletions{}, map[uint64]bool{}
-	err := durability.ScanExpiredCopies(state, math.MaxInt64, func(file *pb.FileVersion) error {
+	err := contentstate.ScanExpiredCopies(state, math.MaxInt64, func(file *pb.FileVersion) error {
 		if pending.FileCount == maxPendingDeletionCount {
 			pending.IsTruncated = true
 			return kv.ErrStopScan
@@ -29,7 +29,7 @@ func (s *service) getPendingDeletions(state local.Snapshot) (*pb.PendingDeletion
 		if pending.FileCount > 1 {
 			return nil
 		}
-		first, err := durability.GetCopy(state, file.CollectionId, file.Path, file.Hash)
+		first, err := contentstate.GetCopy(state, file.CollectionId, file.Path, file.Hash)
 		pending.FirstDeletionNs = first.GetDeleteAfterNs()
 		return err
 	})
@@ -41,7 +41,7 @@ func (s *service) getPendingDeletions(state local.Snapshot) (*pb.PendingDeletion
 }
 
 func (s *service) getCompactionStatus(state local.Snapshot) (*pb.CompactionStatus, error) {
-	status, overdueIDs, err := durability.GetCompactionStatus(state, s.replica.GetUnixNanos())
+	status, overdueIDs, err := contentstate.GetCompactionStatus(state, s.replica.GetUnixNanos())
 	if err != nil {
 		return nil, err
 	}

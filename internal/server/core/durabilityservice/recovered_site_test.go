@@ -10,14 +10,14 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
 func TestNarrowingWaitsForNoDeletionAtARecoveredSite(t *testing.T) {
 	f := newFixture(t)
 	driver := f.ActivateSupportedVersion()
-	require.NoError(t, f.replica.ProposeAndApply(f.GetContext(), durability.NewSummarizeCommand()))
+	require.NoError(t, f.replica.ProposeAndApply(f.GetContext(), contentstate.NewSummarizeCommand()))
 	driver.Directory = proto.CloneOf(f.trust.GetDirectory())
 	driver.Directory.Version = math.MaxUint32
 	for _, site := range driver.Directory.Sites[3:] {

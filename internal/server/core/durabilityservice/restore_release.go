@@ -8,7 +8,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // newApprovalRule returns the rule of the federation's other decisions.
@@ -30,13 +32,13 @@ func newApprovalRule(directory *pb.Directory) *pb.ApprovalRule {
 
 // getRestoreRelease returns nil if header has no restore.
 func (s *service) getRestoreRelease(header *pb.DurabilityHeader, rule *pb.ApprovalRule) *pb.RestoreRelease {
-	last := durability.GetLastRestore(header.Restores)
+	last := stripestate.GetLastRestore(header.Restores)
 	if last == nil {
 		return nil
 	}
 	return &pb.RestoreRelease{
 		RestoreId: last.LogIndex, IsReleased: last.IsReleased, RequiredApprovalCount: rule.RequiredCount,
-		Approvals: durability.ListApprovals(last, rule, s.replica.GetUnixNanos()),
+		Approvals: contentstate.ListApprovals(last, rule, s.replica.GetUnixNanos()),
 	}
 }
 
@@ -65,7 +67,7 @@ func (s *service) ApproveRelease(ctx context.Context, request *pb.ApproveRelease
 	if err := s.replica.ProposeAndApply(ctx, command); err != nil {
 		return nil, err
 	}
-	header, err := durability.GetHeader(s.replica.GetReader(raftgroup.Durability))
+	header, err := keyspace.GetHeader(s.replica.GetReader(raftgroup.Durability))
 	if err != nil {
 		return nil, err
 	}

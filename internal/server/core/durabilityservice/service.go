@@ -30,7 +30,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/writer"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/server/node"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 type service struct {
@@ -89,7 +89,7 @@ func New(
 	runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor, auditLog *audit.Log,
 	addReleases func(*pb.FederationStatus), requestBackup backups.RequestFunc,
 ) (node.Service, error) {
-	if _, err := durability.GetHeader(replica.GetReader(raftgroup.Durability)); err != nil {
+	if _, err := keyspace.GetHeader(replica.GetReader(raftgroup.Durability)); err != nil {
 		return nil, err
 	}
 	s := registerService(runtime, replica, keyMonitor, auditLog, requestBackup)

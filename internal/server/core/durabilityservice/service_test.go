@@ -17,8 +17,8 @@ import (
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/format/threshold/thresholdtest"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // fixture is a servicetest.Fixture whose core serves every RPC, without its loops.
@@ -178,7 +178,7 @@ func TestControllerTimesOutOnlyWhatItObserved(t *testing.T) {
 		state, err := f.replica.OpenCurrentSnapshot(f.GetContext())
 		require.NoError(t, err)
 		defer state.Close()
-		stripe, err := durability.GetStripe(state, 1)
+		stripe, err := stripestate.GetStripe(state, 1)
 		require.NoError(t, err)
 		require.False(t, state.Table.GetStore("site02", "store").Down, "each core judges only its own site's stores")
 		return state.Table.GetStore("site01", "store").Down, stripe != nil

@@ -13,7 +13,8 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -38,7 +39,7 @@ func (c *countCache) getCounts(state local.Snapshot) (*pb.StripeCounts, error) {
 	if start.Before(c.expiresAt) {
 		return c.counts, nil
 	}
-	counts, err := durability.CountStripes(state, state.Table)
+	counts, err := stripestate.CountStripes(state, state.Table)
 	if elapsed := time.Since(start); err == nil && elapsed > slowCountDuration && counts.Total > manifests.StripePageSize {
 		c.counts, c.expiresAt = counts, start.Add(10*elapsed)
 	}
@@ -82,7 +83,7 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 	if status.Repair, err = s.repair.GetRepairStatus(state); err != nil {
 		return nil, err
 	}
-	header, err := durability.GetHeader(state)
+	header, err := keyspace.GetHeader(state)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +130,7 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 
 // getTrialSize returns the payload that must fit for writes to count as ready: a full stripe, or a
 // hundredth of the region's capacity if that is less. A single byte would fit in any full federation.
-func getTrialSize(table *durability.SiteTable, region string) (size uint64) {
+func getTrialSize(table *keyspace.SiteTable, region string) (size uint64) {
 	for _, site := range table.Sites {
 		if slices.Contains(site.Regions, region) && site.State != pb.SiteState_SITE_STATE_LOST {
 			size = min(size+table.GetUsableBytes(site)/100, erasure.MaxPayloadSize)

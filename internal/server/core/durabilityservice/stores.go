@@ -14,7 +14,8 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -100,16 +101,16 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 func (s *service) newReportResponse(
 	state local.Snapshot, siteName string, known *pb.StorageStore,
 ) (*pb.ReportStoreResponse, error) {
-	header, err := durability.GetHeader(state)
+	header, err := keyspace.GetHeader(state)
 	if err != nil {
 		return nil, err
 	}
-	deletions, err := durability.ListStoreDeletions(state, state.Table.GetSite(siteName), known, 1)
+	deletions, err := stripestate.ListStoreDeletions(state, state.Table.GetSite(siteName), known, 1)
 	response := &pb.ReportStoreResponse{
 		HasDeletions:    len(deletions) > 0 && len(s.replica.GetMismatches()) == 0,
-		RestoreLogIndex: durability.GetRestoreLogIndex(header.Restores),
+		RestoreLogIndex: stripestate.GetRestoreLogIndex(header.Restores),
 
-		IsRestoreReleased: durability.GetLastRestore(header.Restores).GetIsReleased(),
+		IsRestoreReleased: stripestate.GetLastRestore(header.Restores).GetIsReleased(),
 	}
 	for _, site := range state.Table.Sites {
 		for _, store := range site.Stores {
@@ -126,8 +127,8 @@ func validateReport(request *pb.ReportStoreRequest) error {
 	if len(request.PublicKey) != ed25519.PublicKeySize {
 		return errcode.New(errcode.Invalid, "public_key has %d bytes; expected %d", len(request.PublicKey), ed25519.PublicKeySize)
 	}
-	if len(request.Disks) > durability.MaxDisksPerStore {
-		return errcode.New(errcode.Invalid, "the report has %d disks; the maximum is %d", len(request.Disks), durability.MaxDisksPerStore)
+	if len(request.Disks) > stripestate.MaxDisksPerStore {
+		return errcode.New(errcode.Invalid, "the report has %d disks; the maximum is %d", len(request.Disks), stripestate.MaxDisksPerStore)
 	}
 	for i, disk := range request.Disks {
 		if len(disk.Path) > maxReportTextSize {
@@ -201,7 +202,7 @@ func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRe
 		return &pb.FragmentDeletions{LogIndex: state.AppliedIndex}, nil
 	}
 	site, store := state.Table.GetSite(caller.Site), state.Table.GetStore(caller.Site, caller.Name)
-	deletions, err := durability.ListStoreDeletionsAfter(state, site, store, request.AfterStripeIds, durability.MaxDeletionBatchSize)
+	deletions, err := stripestate.ListStoreDeletionsAfter(state, site, store, request.AfterStripeIds, stripestate.MaxDeletionBatchSize)
 	return &pb.FragmentDeletions{Deletions: deletions, LogIndex: state.AppliedIndex}, err
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // migrationInterval separates the leader's checks for stripes without a summary.
@@ -27,11 +27,11 @@ func (s *service) runSummaryMigration(ctx context.Context) {
 
 // summarizeStripes handles one batch, and reports whether it made progress.
 func (s *service) summarizeStripes(ctx context.Context) (bool, error) {
-	if isNeeded, err := durability.NeedsSummaries(s.replica.GetReader(raftgroup.Durability)); !isNeeded {
+	if isNeeded, err := contentstate.NeedsSummaries(s.replica.GetReader(raftgroup.Durability)); !isNeeded {
 		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, local.PassTimeout)
 	defer cancel()
-	err := s.replica.ProposeAndApply(ctx, durability.NewSummarizeCommand())
+	err := s.replica.ProposeAndApply(ctx, contentstate.NewSummarizeCommand())
 	return err == nil, err
 }

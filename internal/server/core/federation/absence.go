@@ -7,7 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -40,7 +40,7 @@ func listUnrepairedSites(sites []*pb.StorageSite, bookingSite *pb.StorageSite) (
 			isDown := store.Down && site.State != pb.SiteState_SITE_STATE_AWAY
 			isLost := site.State == pb.SiteState_SITE_STATE_LOST || placement.IsStoreLost(store)
 			return (isDown || isLost) && slices.ContainsFunc(bookingSite.GetStores(), func(own *pb.StorageStore) bool {
-				return durability.GetSharedStripeCount(store, own) > 0
+				return stripestate.GetSharedStripeCount(store, own) > 0
 			})
 		}) {
 			names = append(names, site.Name)

@@ -20,7 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 const (
@@ -83,12 +83,12 @@ func (s *service) getCurrentReader(ctx context.Context, group raftgroup.ID) (kv.
 	return s.replica.GetReader(group), nil
 }
 
-func (s *service) getCurrentSiteTable(ctx context.Context) (*durability.SiteTable, error) {
+func (s *service) getCurrentSiteTable(ctx context.Context) (*keyspace.SiteTable, error) {
 	state, err := s.getCurrentReader(ctx, raftgroup.Durability)
 	if err != nil {
 		return nil, err
 	}
-	return durability.LoadSiteTable(state)
+	return keyspace.LoadSiteTable(state)
 }
 
 func (s *service) getCurrentDirectory(ctx context.Context) (*pb.Directory, error) {

@@ -13,7 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -95,7 +95,7 @@ func (s *service) listOwnNodes() ([]transport.Target, error) {
 	site := s.runtime.Principal.Site
 	view := s.replica.OpenView(raftgroup.Durability)
 	defer view.Close()
-	table, err := durability.LoadSiteTable(view)
+	table, err := keyspace.LoadSiteTable(view)
 	if err != nil {
 		return nil, err
 	}

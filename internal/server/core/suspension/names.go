@@ -12,7 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // nameCheck is one check of the references of a call. What does not exist is left to the handler.
@@ -59,7 +59,7 @@ func (n *nameCheck) checkReferences(ctx context.Context) error {
 	}
 	isWholeProject := len(ids)+len(n.stripeIDs) == 0
 	for _, stripeID := range n.stripeIDs {
-		stripe, err := durability.GetStripeWithoutHashes(n.replica.GetReader(raftgroup.Durability), stripeID)
+		stripe, err := stripestate.GetStripeWithoutHashes(n.replica.GetReader(raftgroup.Durability), stripeID)
 		if err != nil {
 			return err
 		}

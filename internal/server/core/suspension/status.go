@@ -17,7 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // maxPagePathCount keeps a page of the longest paths at 1 MiB.
@@ -181,7 +181,7 @@ func (s *service) DescribeCollection(
 
 func (s *service) sendRegionRules(collection *pb.Collection, send func(*pb.CollectionDetails) error) error {
 	for firstPath := []byte(nil); ; {
-		rules, err := durability.ListRegionRules(s.replica.GetReader(raftgroup.Durability), collection.Id, firstPath)
+		rules, err := contentstate.ListRegionRules(s.replica.GetReader(raftgroup.Durability), collection.Id, firstPath)
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/catalog/listing"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // maxCachedSeedPathCount bounds the paths of stripes that one audit keeps. It is 32 full stripes.
@@ -321,7 +321,7 @@ func (f *auditFilter) getSeedContent(stripeID uint64) (*seedContent, error) {
 		return seed, nil
 	}
 	manifests := f.Replica.GetReader(raftgroup.Durability)
-	stripe, err := durability.GetStripeWithoutHashes(manifests, stripeID)
+	stripe, err := stripestate.GetStripeWithoutHashes(manifests, stripeID)
 	if stripe == nil {
 		return nil, err
 	}
@@ -329,7 +329,7 @@ func (f *auditFilter) getSeedContent(stripeID uint64) (*seedContent, error) {
 	if seed.collection == nil {
 		return seed, nil
 	}
-	err = durability.ScanPackItems(manifests, stripeID, func(record *pb.PackItem) error {
+	err = stripestate.ScanPackItems(manifests, stripeID, func(record *pb.PackItem) error {
 		hasRecords = true
 		if names.IsWithin(f.resolved.ToNamePath(seed.collection, record.File.Path), f.path) {
 			seed.paths = append(seed.paths, bytes.Clone(record.File.Path))

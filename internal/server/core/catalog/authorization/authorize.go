@@ -15,7 +15,8 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/catalog/listing"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -242,7 +243,7 @@ func (e *evaluation) checkFile(ctx context.Context, collection *pb.Collection, f
 
 // getCommittedStripe returns nil for a stripe that this replica does not have as a manifest.
 func (e *evaluation) getCommittedStripe(stripeID uint64) (*pb.Stripe, error) {
-	stripe, err := durability.GetStripeWithoutHashes(e.Replica.GetReader(raftgroup.Durability), stripeID)
+	stripe, err := stripestate.GetStripeWithoutHashes(e.Replica.GetReader(raftgroup.Durability), stripeID)
 	if stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
 		e.markUnconfirmed(raftgroup.Durability)
 		return nil, err
@@ -252,11 +253,11 @@ func (e *evaluation) getCommittedStripe(stripeID uint64) (*pb.Stripe, error) {
 
 // usesStripe reports whether the durable copy of file has bytes in stripeID now.
 func usesStripe(reader kv.Reader, file *pb.FileVersion, stripeID uint64) (bool, error) {
-	durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
+	durableCopy, err := contentstate.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
 	if err != nil {
 		return false, err
 	}
-	if stored, err := durability.GetCopyBlob(reader, durableCopy); err != nil {
+	if stored, err := contentstate.GetCopyBlob(reader, durableCopy); err != nil {
 		return false, err
 	} else if stored != nil {
 		return stored.UsesStripe(reader, stripeID)
@@ -292,7 +293,7 @@ func (e *evaluation) checkExtent(file *pb.FileVersion, stripeID uint64) (_ *pb.F
 // reader's location is then outdated, and readers of every release resolve it again.
 func (e *evaluation) newExtentRefusal(file *pb.FileVersion, stripeID uint64) (*pb.Failure, error) {
 	reader := e.Replica.GetReader(raftgroup.Durability)
-	durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
+	durableCopy, err := contentstate.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
 	if durableCopy != nil {
 		return view.NewRefusal(errcode.Conflict, "the copy of %.200q is not in stripe %d now", file.Path, stripeID), err
 	}

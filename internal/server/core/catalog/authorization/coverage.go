@@ -9,7 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // maxCachedCoverageCount bounds the cache, at about 12 MiB.
@@ -53,7 +53,7 @@ func (c *coverageCache) getCoverage(key coverageKey, scan func() (bool, error)) 
 // scanCoverage reports whether items pins every record of a stripe, including the abandoned and the dead
 // ones. A record of format 2 counts as its creator, under the path from which that was read. It closes items, because a cursor reports a read error only then.
 func scanCoverage(manifests kv.Reader, stripeID uint64, items hashCursor) (isCovered bool, _ error) {
-	err := durability.ScanPackItems(manifests, stripeID, func(record *pb.PackItem) error {
+	err := stripestate.ScanPackItems(manifests, stripeID, func(record *pb.PackItem) error {
 		hash, err := items.FindHash(record.File.Path)
 		if isCovered = hash != nil && bytes.Equal(hash, record.File.Hash); err == nil && !isCovered {
 			return kv.ErrStopScan

@@ -14,7 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -206,7 +206,7 @@ func scanReferencedLinks(core *view.Core, shard kv.Reader, collection *pb.Collec
 	if err != nil {
 		return err
 	}
-	copies, err := durability.NewCopyCursor(core.Replica.GetReader(raftgroup.Durability), collection.Id)
+	copies, err := contentstate.NewCopyCursor(core.Replica.GetReader(raftgroup.Durability), collection.Id)
 	if err != nil {
 		return err
 	}
@@ -216,7 +216,7 @@ func scanReferencedLinks(core *view.Core, shard kv.Reader, collection *pb.Collec
 		if err != nil {
 			return err
 		}
-		for _, file := range durability.ListVersionsByType(durableCopy) {
+		for _, file := range contentstate.ListVersionsByType(durableCopy) {
 			if file.Type != pb.EntryType_ENTRY_TYPE_SYMLINK {
 				continue
 			}

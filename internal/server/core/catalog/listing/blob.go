@@ -15,7 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 const (
@@ -50,8 +50,8 @@ func loadBlobs(reader kv.Reader, entries []*pb.Entry) error {
 }
 
 // setHeader makes entry locate the root of the blob of its file.
-func setHeader(reader kv.Reader, entry *pb.Entry) (*durability.Blob, error) {
-	stored, err := durability.GetBlob(reader, entry.File.CollectionId, entry.File.Hash)
+func setHeader(reader kv.Reader, entry *pb.Entry) (*contentstate.Blob, error) {
+	stored, err := contentstate.GetBlob(reader, entry.File.CollectionId, entry.File.Hash)
 	if stored == nil {
 		return nil, cmp.Or(err, newChangedBlobError(entry.File))
 	}
@@ -82,7 +82,7 @@ func setBlob(reader kv.Reader, entry *pb.Entry) error {
 }
 
 // loadRanges sets the ranges of stored, the blob of file, to those of originStripeIDs, which ascend.
-func loadRanges(reader kv.Reader, file *pb.FileVersion, stored *durability.Blob, originStripeIDs []uint64) error {
+func loadRanges(reader kv.Reader, file *pb.FileVersion, stored *contentstate.Blob, originStripeIDs []uint64) error {
 	if !stored.Blob.HasMoreRanges {
 		return nil
 	}
@@ -97,8 +97,8 @@ func loadRanges(reader kv.Reader, file *pb.FileVersion, stored *durability.Blob,
 }
 
 // checkUnreplaced confirms that the ranges which were read after the header stored are of the same blob.
-func checkUnreplaced(reader kv.Reader, file *pb.FileVersion, stored *durability.Blob) error {
-	current, err := durability.GetBlob(reader, file.CollectionId, file.Hash)
+func checkUnreplaced(reader kv.Reader, file *pb.FileVersion, stored *contentstate.Blob) error {
+	current, err := contentstate.GetBlob(reader, file.CollectionId, file.Hash)
 	if err == nil && (current == nil || blob.GetRootRecordID(current.Blob) != blob.GetRootRecordID(stored.Blob)) {
 		return newChangedBlobError(file)
 	}
@@ -112,7 +112,7 @@ func newChangedBlobError(file *pb.FileVersion) error {
 // LocateCopy returns the location of the durable copy of message.File, which the caller has authorized.
 func LocateCopy(core *view.Core, message *pb.LocateRangesRequest) (*pb.LocateRangesResponse, error) {
 	file, reader := message.File, core.Replica.GetReader(raftgroup.Durability)
-	durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
+	durableCopy, err := contentstate.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
 	if err != nil {
 		return nil, err
 	}

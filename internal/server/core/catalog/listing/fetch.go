@@ -15,7 +15,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 func (s *Service) ResolveFetch(message *pb.ResolveFetchRequest, stream grpc.ServerStreamingServer[pb.FetchPage]) error {
@@ -136,7 +138,7 @@ func addStripes(core *view.Core, page *pb.FetchPage) error {
 	reader := core.Replica.GetReader(raftgroup.Durability)
 	slices.Sort(stripeIDs)
 	for _, id := range slices.Compact(stripeIDs) {
-		stripe, err := durability.GetStripeWithoutHashes(reader, id)
+		stripe, err := stripestate.GetStripeWithoutHashes(reader, id)
 		if err != nil {
 			return err
 		}
@@ -145,13 +147,13 @@ func addStripes(core *view.Core, page *pb.FetchPage) error {
 		}
 		page.Stripes = append(page.Stripes, TrimStripe(stripe))
 	}
-	table, err := durability.LoadSiteTable(reader)
+	table, err := keyspace.LoadSiteTable(reader)
 	if err != nil {
 		return err
 	}
 	isLost := map[uint64]bool{}
 	for _, stripe := range page.Stripes {
-		if durability.IsStripeLost(table, stripe) {
+		if contentstate.IsStripeLost(table, stripe) {
 			isLost[stripe.Id] = true
 		}
 		table.Annotate(stripe)

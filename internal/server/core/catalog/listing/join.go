@@ -12,13 +12,13 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
-// copyCursor adapts a durability.CopyCursor to a merge join. Its targets must ascend.
+// copyCursor adapts a contentstate.CopyCursor to a merge join. Its targets must ascend.
 type copyCursor struct {
-	cursor            *durability.CopyCursor
+	cursor            *contentstate.CopyCursor
 	positioned, valid bool
 }
 
@@ -73,11 +73,11 @@ type joinCursor struct {
 	copies  copyCursor
 	// snapshot is nil unless the query selects one.
 	snapshot   *SnapshotCursor
-	references *durability.ReferenceReader
+	references *contentstate.ReferenceReader
 	pins       pinReader
 	lifetimes  pinnedLifetimes
 	// getLossDetector is called at the first copy, and returns nil if every copy is readable.
-	getLossDetector func() (*durability.LossDetector, error)
+	getLossDetector func() (*contentstate.LossDetector, error)
 	// manifests reads the durability group.
 	manifests kv.Reader
 	// hasSeveralRegions is called at the first copy that is a blob.
@@ -90,16 +90,16 @@ type joinCursor struct {
 // openJoin returns a cursor over the part of query that is in collection.
 func openJoin(core *view.Core, resolved *view.Resolution, collection *pb.Collection, query *Query) (*joinCursor, error) {
 	reader := core.Replica.GetReader(raftgroup.Durability)
-	copies, err := durability.NewCopyCursor(reader, collection.Id)
+	copies, err := contentstate.NewCopyCursor(reader, collection.Id)
 	if err != nil {
 		return nil, err
 	}
 	join := &joinCursor{query: query, copies: copyCursor{cursor: copies}, getLossDetector: sync.OnceValues(core.NewLossDetector)}
 	join.manifests = reader
 	join.hasSeveralRegions = sync.OnceValues(func() (bool, error) {
-		return durability.HasSeveralRegions(reader, collection.Id)
+		return contentstate.HasSeveralRegions(reader, collection.Id)
 	})
-	join.references = durability.NewReferenceReader(reader, collection.Id)
+	join.references = contentstate.NewReferenceReader(reader, collection.Id)
 	join.pins = pinReader{server: core, collectionID: collection.Id}
 	join.lifetimes = pinnedLifetimes{server: core, collection: collection}
 	if query.SnapshotID != nil {
@@ -184,7 +184,7 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 	}
 	copies := j.copyBuffer
 	slices.SortStableFunc(copies, func(a, b *pb.DurableCopy) int {
-		return cmp.Compare(durability.GetProtectTime(b, math.MaxInt64), durability.GetProtectTime(a, math.MaxInt64))
+		return cmp.Compare(contentstate.GetProtectTime(b, math.MaxInt64), contentstate.GetProtectTime(a, math.MaxInt64))
 	})
 	if file != nil {
 		var fileCopy *pb.DurableCopy
@@ -204,7 +204,7 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 		}
 	}
 	for _, durableCopy := range copies {
-		for _, saved := range durability.ListVersionsByType(durableCopy) {
+		for _, saved := range contentstate.ListVersionsByType(durableCopy) {
 			if bytes.Equal(saved.Hash, file.GetHash()) && saved.Type == file.Type {
 				continue
 			}
@@ -238,7 +238,7 @@ func setBlobRegion(
 	}
 	mayDiffer, err := hasSeveralRegions()
 	if mayDiffer {
-		entry.Region, err = durability.GetCopyRegion(manifests, durableCopy)
+		entry.Region, err = contentstate.GetCopyRegion(manifests, durableCopy)
 	}
 	return err
 }
@@ -264,7 +264,7 @@ func newEntry(file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableC
 
 // checkReference clears entry.Durable if durableCopy is only left over from an unfinished protect, and
 // sets the times that depend on its snapshots.
-func checkReference(entry *pb.Entry, durableCopy *pb.DurableCopy, references *durability.ReferenceReader) error {
+func checkReference(entry *pb.Entry, durableCopy *pb.DurableCopy, references *contentstate.ReferenceReader) error {
 	lifetime, err := references.GetLifetime(durableCopy)
 	if err == nil {
 		entry.RetainUntilNs, err = references.GetRetainUntil(durableCopy)

@@ -15,7 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -146,16 +146,16 @@ func findEntry(core *view.Core, resolved *view.Resolution, path []byte) (*pb.Ent
 			return nil, err
 		}
 		if file != nil && !view.IsParent(file) {
-			durableCopy, err := durability.GetCopy(core.Replica.GetCachedReader(raftgroup.Durability), collection.Id, path, file.Hash)
+			durableCopy, err := contentstate.GetCopy(core.Replica.GetCachedReader(raftgroup.Durability), collection.Id, path, file.Hash)
 			entry := newEntry(file, file.Hash, durableCopy, false)
 			entry.Path = path
 			if durableCopy != nil && err == nil {
 				manifests := core.Replica.GetCachedReader(raftgroup.Durability)
-				references := durability.NewReferenceReader(manifests, collection.Id)
+				references := contentstate.NewReferenceReader(manifests, collection.Id)
 				lifetimes := pinnedLifetimes{server: core, collection: collection}
 				err = errors.Join(view.SetCopyHealth(entry, durableCopy, core.NewLossDetector),
 					setBlobRegion(entry, durableCopy, manifests, func() (bool, error) {
-						return durability.HasSeveralRegions(manifests, collection.Id)
+						return contentstate.HasSeveralRegions(manifests, collection.Id)
 					}),
 					checkReference(entry, durableCopy, references), references.Close(), lifetimes.clearDeletionTime(entry, durableCopy))
 				err = errors.Join(err, lifetimes.finder.Close())

@@ -9,7 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/dev/catalogtest"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -76,9 +76,9 @@ func commitSnapshot(f *catalogtest.Fixture, collectionID uint64, deletedPath str
 	}
 	request := &pb.OpenStageRequest{RequestId: []byte(deletedPath)}
 	stageID := applyCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_OpenStage{OpenStage: request}}).Opened.StageId
-	var batch durability.EntryBatch
+	var batch contentstate.EntryBatch
 	for _, file := range files {
-		batch.AddEntry(file.Path, durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
+		batch.AddEntry(file.Path, contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
 	}
 	batch.AddEntry([]byte(deletedPath), nil)
 	entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: batch.Packed}

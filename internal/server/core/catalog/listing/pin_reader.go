@@ -9,7 +9,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 // pinReader tells a protect how to treat the existing copies of one collection.
@@ -18,22 +19,22 @@ type pinReader struct {
 	collectionID uint64
 	// The other fields are nil until the first copy.
 	view  *consensus.View
-	tree  *durability.TreeReader
-	base  *durability.BaseReader
-	judge *durability.ReuseJudge
+	tree  *contentstate.TreeReader
+	base  *contentstate.BaseReader
+	judge *contentstate.ReuseJudge
 }
 
 func (r *pinReader) openReaders() error {
 	r.view = r.server.Replica.OpenView(raftgroup.Durability)
-	table, err := durability.LoadSiteTable(r.view)
+	table, err := keyspace.LoadSiteTable(r.view)
 	if err == nil {
-		r.judge, err = durability.NewReuseJudge(r.view, table, r.collectionID)
+		r.judge, err = contentstate.NewReuseJudge(r.view, table, r.collectionID)
 	}
 	if err == nil {
-		r.tree, err = durability.NewTreeReader(r.view, r.collectionID)
+		r.tree, err = contentstate.NewTreeReader(r.view, r.collectionID)
 	}
 	if err == nil {
-		r.base, err = durability.NewBaseReader(r.view, r.tree, nil, math.MaxInt64)
+		r.base, err = contentstate.NewBaseReader(r.view, r.tree, nil, math.MaxInt64)
 	}
 	return err
 }
@@ -63,7 +64,7 @@ func (r *pinReader) describePin(entry *pb.Entry, durableCopy *pb.DurableCopy) er
 	if err != nil {
 		return err
 	}
-	entry.IsUnverified = durability.IsKept(r.tree.State, durableCopy) && !durability.IsSaved(r.tree.State, durableCopy)
+	entry.IsUnverified = contentstate.IsKept(r.tree.State, durableCopy) && !contentstate.IsSaved(r.tree.State, durableCopy)
 	switch {
 	case entry.Superseded && isRedundant:
 		entry.PinKind = pb.PinKind_PIN_KIND_SUPERSEDED
@@ -71,13 +72,13 @@ func (r *pinReader) describePin(entry *pb.Entry, durableCopy *pb.DurableCopy) er
 		entry.PinKind = pb.PinKind_PIN_KIND_DEGRADED
 	case !isRedundant:
 		entry.Durable = false
-	case entry.Durable && durability.IsOutsideSnapshots(durableCopy):
+	case entry.Durable && contentstate.IsOutsideSnapshots(durableCopy):
 		shown, err := r.base.FindFile(entry.File.Path, 0)
 		if err != nil {
 			return err
 		}
-		entry.Durable = bytes.Equal(shown.GetHash(), entry.File.Hash) && !durability.HasDegradedPin(durableCopy)
+		entry.Durable = bytes.Equal(shown.GetHash(), entry.File.Hash) && !contentstate.HasDegradedPin(durableCopy)
 	}
-	entry.IsPinned = durability.IsPinnedAs(durableCopy, entry.File, entry.PinKind)
+	entry.IsPinned = contentstate.IsPinnedAs(durableCopy, entry.File, entry.PinKind)
 	return nil
 }

@@ -7,7 +7,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 // checkRegion compares entries with requiredRegion. It returns nil if that is empty, if there is not exactly one of
@@ -18,14 +19,14 @@ func checkRegion(core *view.Core, collections []*pb.Collection, entries []*pb.En
 	}
 	collection, stateView := collections[0], core.Replica.OpenView(raftgroup.Durability)
 	defer stateView.Close()
-	if needsSummaries, err := durability.NeedsSummaries(stateView); needsSummaries || err != nil {
+	if needsSummaries, err := contentstate.NeedsSummaries(stateView); needsSummaries || err != nil {
 		return nil, err
 	}
-	table, err := durability.LoadSiteTable(stateView)
+	table, err := keyspace.LoadSiteTable(stateView)
 	if err != nil {
 		return nil, err
 	}
-	rules, err := durability.LoadRegionRules(stateView, table, collection.Id)
+	rules, err := contentstate.LoadRegionRules(stateView, table, collection.Id)
 	if err != nil {
 		return nil, err
 	}

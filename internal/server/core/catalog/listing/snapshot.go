@@ -17,7 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // SelectsSnapshot reports whether q reads durable copies instead of the index.
@@ -32,7 +32,7 @@ func PinSnapshot(core *view.Core, resolved *view.Resolution, q *Query) error {
 		return errcode.New(errcode.Invalid, "a listing has either all versions or one snapshot")
 	}
 	if q.SnapshotID = cmp.Or(q.SnapshotID, q.Version.SnapshotId); q.SnapshotID == nil {
-		id, err := durability.FindSnapshotAt(core.Replica.GetReader(raftgroup.Durability), resolved.Collection.Id, q.AtNanos)
+		id, err := contentstate.FindSnapshotAt(core.Replica.GetReader(raftgroup.Durability), resolved.Collection.Id, q.AtNanos)
 		if err != nil {
 			return err
 		}
@@ -45,14 +45,14 @@ func PinSnapshot(core *view.Core, resolved *view.Resolution, q *Query) error {
 // FindSnapshot returns the snapshot of collection that find selects for path, or nil.
 func FindSnapshot(
 	core *view.Core, collection *pb.Collection, path []byte,
-	find func(*durability.TreeReader, []byte, []*pb.Snapshot) (*pb.Snapshot, error),
+	find func(*contentstate.TreeReader, []byte, []*pb.Snapshot) (*pb.Snapshot, error),
 ) (*pb.Snapshot, error) {
 	reader := core.Replica.GetReader(raftgroup.Durability)
-	snapshots, err := durability.ListSnapshots(reader, collection.Id)
+	snapshots, err := contentstate.ListSnapshots(reader, collection.Id)
 	if err != nil {
 		return nil, err
 	}
-	tree, err := durability.NewTreeReader(reader, collection.Id)
+	tree, err := contentstate.NewTreeReader(reader, collection.Id)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func FindSnapshot(
 
 // describeLastCopy tells where a path that the selected tree lacks can be restored from, or returns "".
 func describeLastCopy(core *view.Core, resolved *view.Resolution, path []byte) (string, error) {
-	last, err := FindSnapshot(core, resolved.Collection, path, (*durability.TreeReader).FindRestorableSnapshot)
+	last, err := FindSnapshot(core, resolved.Collection, path, (*contentstate.TreeReader).FindRestorableSnapshot)
 	if err != nil {
 		return "", err
 	}
@@ -80,9 +80,9 @@ func describeLastCopy(core *view.Core, resolved *view.Resolution, path []byte) (
 
 // SnapshotCursor reads the tree of one snapshot. It implements VersionCursor.
 type SnapshotCursor struct {
-	tree *durability.TreeReader
+	tree *contentstate.TreeReader
 	// base is nil if the tree has only entries.
-	base       *durability.BaseReader
+	base       *contentstate.BaseReader
 	collection *pb.Collection
 	// snapshot is nil for the copies outside snapshots.
 	snapshot *pb.Snapshot
@@ -98,7 +98,7 @@ type SnapshotCursor struct {
 }
 
 func NewSnapshotCursor(reader kv.Reader, collection *pb.Collection, q *Query) (*SnapshotCursor, error) {
-	tree, err := durability.NewTreeReader(reader, collection.Id)
+	tree, err := contentstate.NewTreeReader(reader, collection.Id)
 	if err != nil {
 		return nil, err
 	}
@@ -108,13 +108,13 @@ func NewSnapshotCursor(reader kv.Reader, collection *pb.Collection, q *Query) (*
 	}
 	if id := *q.SnapshotID; id != 0 {
 		// Read after the iterators were opened, it shows that no sweep has taken its entries from them.
-		if c.snapshot, err = durability.GetSnapshot(reader, collection.Id, id); err == nil && c.snapshot == nil {
+		if c.snapshot, err = contentstate.GetSnapshot(reader, collection.Id, id); err == nil && c.snapshot == nil {
 			err = errcode.New(errcode.NotFound, "collection %q has no snapshot %d: see snapshot list",
 				collection.Name, id)
 		}
 	}
 	if err == nil && (c.snapshot == nil || tree.State.HasBase) {
-		c.base, err = durability.NewBaseReader(reader, tree, c.snapshot, cmp.Or(q.AtNanos, math.MaxInt64))
+		c.base, err = contentstate.NewBaseReader(reader, tree, c.snapshot, cmp.Or(q.AtNanos, math.MaxInt64))
 	}
 	if err != nil {
 		return nil, errors.Join(err, tree.Close())

@@ -15,7 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/catalog/listing"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 func (s *Service) AddItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
@@ -258,7 +258,7 @@ func (s *itemSource) scanDurableVersions(ctx context.Context, path []byte, visit
 			}
 			exclusions = append(exclusions, exclusion)
 		}
-		last, err := listing.FindSnapshot(r.Core, source.Collection, path, (*durability.TreeReader).FindLastSnapshot)
+		last, err := listing.FindSnapshot(r.Core, source.Collection, path, (*contentstate.TreeReader).FindLastSnapshot)
 		if err != nil {
 			return err
 		}

@@ -16,7 +16,8 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/catalog/listing"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 const (
@@ -32,7 +33,7 @@ func proposeHolds(ctx context.Context, core *view.Core, command *pb.HoldCommand)
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	message := &pb.DurabilityCommand{
-		FormatVersion: durability.GetFormatVersion(core.Replica.GetVersion(raftgroup.Durability)),
+		FormatVersion: keyspace.GetFormatVersion(core.Replica.GetVersion(raftgroup.Durability)),
 		Command:       &pb.DurabilityCommand_ChangeHolds{ChangeHolds: command},
 	}
 	committed, err := core.Replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: message})
@@ -56,7 +57,7 @@ type holdBatch struct {
 func (b *holdBatch) addFile(collectionID uint64, path, hash []byte) bool {
 	b.files = append(b.files, &pb.FileVersion{CollectionId: collectionID, Path: path, Hash: hash})
 	b.pathBytes += len(path)
-	return len(b.files) == durability.MaxHoldBatchSize || b.pathBytes >= maxHoldBatchPathBytes
+	return len(b.files) == contentstate.MaxHoldBatchSize || b.pathBytes >= maxHoldBatchPathBytes
 }
 
 func (b *holdBatch) takeFiles() []*pb.FileVersion {
@@ -105,7 +106,7 @@ func (a *holdAttempt) addHolds(ctx context.Context, resolved *view.Resolution, r
 			if entry.IsWithdrawn {
 				continue
 			}
-			isHeld, err := durability.HasHold(reader, a.projectID, entry.File)
+			isHeld, err := contentstate.HasHold(reader, a.projectID, entry.File)
 			if err == nil && !isHeld && a.batch.addFile(entry.File.CollectionId, entry.File.Path, entry.File.Hash) {
 				err = a.commitBatch(ctx)
 			}

@@ -13,7 +13,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -26,7 +27,7 @@ func maintainHolds(ctx context.Context, core *view.Core, cutoff time.Time) error
 		return nil
 	}
 	errs := []error{completeHolds(ctx, core)}
-	sets, err := durability.ListHoldSets(core.Replica.GetReader(raftgroup.Durability))
+	sets, err := contentstate.ListHoldSets(core.Replica.GetReader(raftgroup.Durability))
 	for _, set := range sets {
 		for _, attempt := range set.Attempts {
 			if attempt.RenewedNs < cutoff.UnixNano() || kv.IsFutureTime(attempt.RenewedNs, core.Replica.GetUnixNanos()) {
@@ -50,7 +51,7 @@ func maintainHolds(ctx context.Context, core *view.Core, cutoff time.Time) error
 // completeHolds gives every frozen project and tag its holds after the activation or a restore, and
 // then lets released copies expire again.
 func completeHolds(ctx context.Context, core *view.Core) error {
-	header, err := durability.GetHeader(core.Replica.GetReader(raftgroup.Durability))
+	header, err := keyspace.GetHeader(core.Replica.GetReader(raftgroup.Durability))
 	if err != nil || !header.AreHoldsIncomplete {
 		return err
 	}
@@ -102,7 +103,7 @@ func loadHeldViews(ctx context.Context, r *view.Request, projectID uint64) (*pb.
 // endHolds ends the holds of a project that neither its frozen version nor a tag needs: those within
 // selectors, or all if there is no selector. It fails with errcode.Conflict during a freeze or tag.
 func endHolds(ctx context.Context, r *view.Request, projectID uint64, selectors []*selector) error {
-	set, err := durability.GetHoldSet(r.Replica.GetReader(raftgroup.Durability), projectID)
+	set, err := contentstate.GetHoldSet(r.Replica.GetReader(raftgroup.Durability), projectID)
 	if err != nil || set == nil {
 		return err
 	}
@@ -176,7 +177,7 @@ func scanUnneededHolds(
 	}
 	reader := core.Replica.GetReader(raftgroup.Durability)
 	for _, selected := range slices.DeleteFunc(slices.Clone(selectors), isOutside) {
-		err := durability.ScanHolds(reader, projectID, collectionID, selected.path, func(path, hash []byte) error {
+		err := contentstate.ScanHolds(reader, projectID, collectionID, selected.path, func(path, hash []byte) error {
 			for _, cursor := range cursors {
 				if pinnedHash, err := cursor.FindHash(path); err != nil || bytes.Equal(pinnedHash, hash) {
 					return err

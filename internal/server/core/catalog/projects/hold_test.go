@@ -21,7 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/catalogtest"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // holdFixture has no background maintenance, so a test decides when each pass runs.
@@ -75,7 +75,7 @@ func (f *holdFixture) pinFiles(files ...*pb.FileVersion) {
 
 func (f *holdFixture) isHeld(file *pb.FileVersion) bool {
 	reader := f.Core.Replica.GetReader(raftgroup.Durability)
-	projectName, err := durability.FindHold(reader, file.CollectionId, file.Path, file.Hash)
+	projectName, err := contentstate.FindHold(reader, file.CollectionId, file.Path, file.Hash)
 	require.NoError(f.T, err)
 	return projectName == "study"
 }
@@ -86,7 +86,7 @@ func (f *holdFixture) updateCopy(action pb.CopyAction, file *pb.FileVersion) *pb
 	time.Sleep(2 * time.Millisecond) // Entries that are proposed together may have the same time.
 	_, err := f.Stripes.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: update}})
 	require.NoError(f.T, err)
-	durableCopy, err := durability.GetCopy(f.Stripes.Reader, file.CollectionId, file.Path, file.Hash)
+	durableCopy, err := contentstate.GetCopy(f.Stripes.Reader, file.CollectionId, file.Path, file.Hash)
 	require.NoError(f.T, err)
 	return durableCopy
 }
@@ -285,7 +285,7 @@ func (f *holdFixture) publishLargeProject(fileCount int) {
 
 func TestLaterTagWritesOnlyTheHoldsOfChangedFiles(t *testing.T) {
 	f := newHoldFixture(t, catalogtest.NewMachines())
-	f.publishLargeProject(durability.MaxHoldBatchSize + 1)
+	f.publishLargeProject(contentstate.MaxHoldBatchSize + 1)
 	f.createTag("v1")
 	changed := catalogtest.NewFile(f.collectionID, "table/0000/part-0000007", 2)
 	f.pinFiles(changed)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 // drainTargets holds, on the leader, the stores that other sites have read since the current drains
@@ -20,7 +20,7 @@ type drainTargets struct {
 }
 
 // describeDrains returns a text that changes when a drain begins or ends, and "" while there is none.
-func describeDrains(table *durability.SiteTable) (drains string) {
+func describeDrains(table *keyspace.SiteTable) (drains string) {
 	for _, site := range table.Sites {
 		if site.State == pb.SiteState_SITE_STATE_DRAINING && site.UsedBytes > 0 {
 			drains += fmt.Sprintln(site.Id, site.StateSinceNs)
@@ -30,7 +30,7 @@ func describeDrains(table *durability.SiteTable) (drains string) {
 }
 
 // recordTally takes a tally whose collection began at start.
-func (d *drainTargets) recordTally(table *durability.SiteTable, tally ProbeTally, start time.Time) {
+func (d *drainTargets) recordTally(table *keyspace.SiteTable, tally ProbeTally, start time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if drains := describeDrains(table); drains != d.drains {
@@ -52,7 +52,7 @@ func (d *drainTargets) clearTargets() {
 }
 
 // listWithheldStores implements repair.Input.ListWithheldStores.
-func (d *drainTargets) listWithheldStores(table *durability.SiteTable) (withheld []*pb.StorageStore) {
+func (d *drainTargets) listWithheldStores(table *keyspace.SiteTable) (withheld []*pb.StorageStore) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	drains := describeDrains(table)

@@ -12,7 +12,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/state/downtime"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -62,14 +63,14 @@ func (m *Monitor) listHolders(scanCopies CopyScanner) (holderDisks, error) {
 	}
 	holders, isVisited := holderDisks{}, map[uint64]bool{}
 	return holders, scanCopies(func(reader kv.Reader, durableCopy *pb.DurableCopy) error {
-		stripeIDs, err := durability.ListCopyStripeIDs(reader, durableCopy)
+		stripeIDs, err := contentstate.ListCopyStripeIDs(reader, durableCopy)
 		for _, stripeID := range stripeIDs {
 			if err != nil || isVisited[stripeID] {
 				continue
 			}
 			isVisited[stripeID] = true
 			var stripe *pb.Stripe
-			stripe, err = durability.GetStripeWithoutHashes(reader, stripeID)
+			stripe, err = stripestate.GetStripeWithoutHashes(reader, stripeID)
 			for _, group := range stripe.GetGroups() {
 				storeID := table.GetStore(group.Site, group.Store).GetId()
 				if holders[storeID] == nil {
@@ -95,7 +96,7 @@ func (m *Monitor) waitForStores(
 	waits, ctx := errgroup.WithContext(ctx)
 	for _, site := range m.trust.GetDirectory().GetSites() {
 		for _, store := range table.GetSite(site.Name).GetStores() {
-			if placement.IsStoreOnline(table.GetSite(site.Name), store) && durability.GetSharedStripeCount(store, store) > 0 {
+			if placement.IsStoreOnline(table.GetSite(site.Name), store) && stripestate.GetSharedStripeCount(store, store) > 0 {
 				waits.Go(func() error { return wait(ctx, site, table.GetSite(site.Name), store) })
 			}
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/server/node"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 // Monitor serves the DiskChecks and StoreProbes RPCs. Its loops are RunProbes and RunTallies.
@@ -46,6 +46,6 @@ func (m *Monitor) Register(runtime *node.Runtime) {
 }
 
 // ListWithheldStores implements repair.Input.ListWithheldStores.
-func (m *Monitor) ListWithheldStores(table *durability.SiteTable) []*pb.StorageStore {
+func (m *Monitor) ListWithheldStores(table *keyspace.SiteTable) []*pb.StorageStore {
 	return m.drainTargets.listWithheldStores(table)
 }

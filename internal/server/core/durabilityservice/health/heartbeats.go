@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 // StoreTimeout is five heartbeats.
@@ -66,7 +66,7 @@ func (h *heartbeatTable) recordTally(tally ProbeTally, start time.Time) {
 // IsStoreReporting reports whether any core has had a heartbeat of store within StoreTimeout. A store reports to
 // other sites while its own is away, or while it cannot reach its own core.
 func (m *Monitor) IsStoreReporting(
-	ctx context.Context, table *durability.SiteTable, store *pb.StorageStore, now time.Time,
+	ctx context.Context, table *keyspace.SiteTable, store *pb.StorageStore, now time.Time,
 ) bool {
 	if m.prober.heartbeats.isRecent(store.Id, now) || m.remoteHeartbeats.isRecent(store.Id, now) {
 		return true

@@ -13,7 +13,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -113,7 +114,7 @@ func (m *Monitor) startDueProbes(ctx context.Context, probes *sync.WaitGroup) er
 		return err
 	}
 	defer state.Close()
-	header, err := durability.GetHeader(state)
+	header, err := keyspace.GetHeader(state)
 	if err != nil {
 		return err
 	}
@@ -124,7 +125,7 @@ func (m *Monitor) startDueProbes(ctx context.Context, probes *sync.WaitGroup) er
 			if history == nil {
 				continue
 			}
-			stripeID, err := durability.SampleStripe(state, state.Table, store, rand.Uint64N(header.LastStripeId+1))
+			stripeID, err := stripestate.SampleStripe(state, state.Table, store, rand.Uint64N(header.LastStripeId+1))
 			if err != nil {
 				return err
 			}
@@ -153,7 +154,7 @@ func (m *Monitor) probeStore(ctx context.Context, target transport.Target, strip
 }
 
 // recordTable keeps a history for exactly the stores that the core of ownSite is to probe.
-func (p *prober) recordTable(table *durability.SiteTable, ownSite string) {
+func (p *prober) recordTable(table *keyspace.SiteTable, ownSite string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	histories, emptySince := map[probeKey]*probeHistory{}, map[string]time.Time{}

@@ -12,7 +12,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -59,7 +60,7 @@ func (t ProbeTally) wasRead(ownerSite string, store *pb.StorageStore, maxAge tim
 	return 2*successCount >= siteCount
 }
 
-func (m *Monitor) collectProbeResults(ctx context.Context, table *durability.SiteTable) ProbeTally {
+func (m *Monitor) collectProbeResults(ctx context.Context, table *keyspace.SiteTable) ProbeTally {
 	ctx, cancel := context.WithTimeout(ctx, tallyTimeout)
 	defer cancel()
 	tally := ProbeTally{m.site: m.prober.getResults()}
@@ -107,7 +108,7 @@ func (m *Monitor) runTally(ctx context.Context) error {
 }
 
 // ApplyTally changes a store's flag only on evidence, so cores that do not answer change nothing.
-func (m *Monitor) ApplyTally(ctx context.Context, table *durability.SiteTable, tally ProbeTally) error {
+func (m *Monitor) ApplyTally(ctx context.Context, table *keyspace.SiteTable, tally ProbeTally) error {
 	ctx, cancel := context.WithTimeout(ctx, local.PassTimeout)
 	defer cancel()
 	for _, site := range table.Sites {
@@ -136,16 +137,16 @@ func (m *Monitor) ApplyTally(ctx context.Context, table *durability.SiteTable, t
 
 // checkStoresWereRead requires that every store with a group, which may be a moved one, is online and
 // confirmed, and was read within maxAge.
-func checkStoresWereRead(table *durability.SiteTable, tally ProbeTally, maxAge time.Duration) error {
+func checkStoresWereRead(table *keyspace.SiteTable, tally ProbeTally, maxAge time.Duration) error {
 	var unproven error
 	for _, site := range table.Sites {
 		for _, store := range site.Stores {
 			target := GetStoreTarget(site.Name, store.Name, store.Address)
 			switch {
-			case durability.GetSharedStripeCount(store, store) == 0:
+			case stripestate.GetSharedStripeCount(store, store) == 0:
 			case !placement.IsStoreOnline(site, store):
 				return errcode.New(errcode.Unavailable, "%s may hold moved groups, and is down or unreadable", target)
-			case durability.HasUnconfirmedDisk(store):
+			case stripestate.HasUnconfirmedDisk(store):
 				return errcode.New(errcode.Unavailable, "%s may hold moved groups, and has an unconfirmed disk", target)
 			case unproven == nil && !tally.wasRead(site.Name, store, maxAge):
 				unproven = errcode.New(errcode.Unavailable,
@@ -157,7 +158,7 @@ func checkStoresWereRead(table *durability.SiteTable, tally ProbeTally, maxAge t
 }
 
 // CheckMovedGroupsWereRead is checkStoresWereRead for the time since emptySite has held no fragment.
-func (m *Monitor) CheckMovedGroupsWereRead(ctx context.Context, table *durability.SiteTable, emptySite string) error {
+func (m *Monitor) CheckMovedGroupsWereRead(ctx context.Context, table *keyspace.SiteTable, emptySite string) error {
 	emptyDuration := m.prober.getEmptyDuration(emptySite)
 	return checkStoresWereRead(table, m.collectProbeResults(ctx, table), emptyDuration)
 }

@@ -2,7 +2,8 @@ package local
 
 import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 // ErrMissingSummaries refuses a request that needs the rules of OpenRules before they exist.
@@ -10,15 +11,15 @@ var ErrMissingSummaries = errcode.New(errcode.Unavailable, "the cores have yet t
 
 // OpenRules returns the rules of a collection, and their snapshot, which the caller must close unless
 // there is an error. The rules are nil until every stripe has a summary.
-func (r *Replica) OpenRules(collectionID uint64) (Snapshot, *durability.RegionRules, error) {
+func (r *Replica) OpenRules(collectionID uint64) (Snapshot, *contentstate.RegionRules, error) {
 	state, err := r.OpenSnapshot()
 	if err != nil {
 		return state, nil, err
 	}
-	var rules *durability.RegionRules
-	needsSummaries, err := durability.NeedsSummaries(state)
+	var rules *contentstate.RegionRules
+	needsSummaries, err := contentstate.NeedsSummaries(state)
 	if err == nil && !needsSummaries {
-		rules, err = durability.LoadRegionRules(state, state.Table, collectionID)
+		rules, err = contentstate.LoadRegionRules(state, state.Table, collectionID)
 	}
 	if err != nil {
 		state.Close()
@@ -27,7 +28,7 @@ func (r *Replica) OpenRules(collectionID uint64) (Snapshot, *durability.RegionRu
 }
 
 // GetDefaultRegion returns the region of the data that site saves without naming one.
-func GetDefaultRegion(table *durability.SiteTable, site string) string {
+func GetDefaultRegion(table *keyspace.SiteTable, site string) string {
 	if regions := table.GetSite(site).GetRegions(); len(regions) > 0 {
 		return regions[0]
 	}

@@ -13,7 +13,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 // PassTimeout bounds the proposals of one pass of a loop; the next pass repeats what is left.
@@ -30,7 +31,7 @@ func (r *Replica) ProposeCommand(ctx context.Context, command *pb.DurabilityComm
 // ProposeRequest is ProposeCommand, except that a repeated requestID gets the result of the first.
 func (r *Replica) ProposeRequest(ctx context.Context, requestID []byte, command *pb.DurabilityCommand) (*pb.DurabilityResult, uint64, error) {
 	activeVersion := r.GetVersion(raftgroup.Durability)
-	command.FormatVersion = durability.GetFormatVersion(activeVersion)
+	command.FormatVersion = keyspace.GetFormatVersion(activeVersion)
 	canPin := command.GetCommitStripe() != nil || command.GetLinkCopies() != nil || command.GetUpdateCopies().GetPinsCopies()
 	if canPin {
 		command.ProposerIndex = r.GetAppliedIndex(raftgroup.Durability)
@@ -58,13 +59,13 @@ func (r *Replica) ProposeAndApply(ctx context.Context, command *pb.DurabilityCom
 // Snapshot is a point-in-time view of the durability group with its site table.
 type Snapshot struct {
 	*consensus.View
-	Table *durability.SiteTable
+	Table *keyspace.SiteTable
 }
 
 // OpenSnapshot returns a snapshot that the caller must close.
 func (r *Replica) OpenSnapshot() (Snapshot, error) {
 	view := r.OpenView(raftgroup.Durability)
-	table, err := durability.LoadSiteTable(view)
+	table, err := keyspace.LoadSiteTable(view)
 	if err != nil {
 		view.Close()
 		return Snapshot{}, err
@@ -81,7 +82,7 @@ func (r *Replica) OpenCurrentSnapshot(ctx context.Context) (Snapshot, error) {
 }
 
 // LoadSiteTable reads the local replica without waiting.
-func (r *Replica) LoadSiteTable() (*durability.SiteTable, error) {
+func (r *Replica) LoadSiteTable() (*keyspace.SiteTable, error) {
 	state, err := r.OpenSnapshot()
 	if err != nil {
 		return nil, err
@@ -124,11 +125,11 @@ func (r *Replica) SyncSites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	header, err := durability.GetHeader(r.GetReader(raftgroup.Durability))
+	header, err := keyspace.GetHeader(r.GetReader(raftgroup.Durability))
 	if err != nil || header.DirectoryVersion >= directory.Version {
 		return err
 	}
-	return r.ProposeAndApply(ctx, durability.NewSyncSitesCommand(directory))
+	return r.ProposeAndApply(ctx, contentstate.NewSyncSitesCommand(directory))
 }
 
 // GetGroupStatuses returns the status of each Raft group, by ID.

@@ -2,13 +2,13 @@ package local
 
 import (
 	"github.com/fedstore/fedstore/internal/base/names"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // ScanTreePage visits one page of the paths from start on, until visit declines one, and returns the
 // start of the next page.
 func ScanTreePage(
-	tree *durability.TreeReader, start []byte, includesCopies bool, visit func(path []byte) (isAccepted bool, _ error),
+	tree *contentstate.TreeReader, start []byte, includesCopies bool, visit func(path []byte) (isAccepted bool, _ error),
 ) (next []byte, isDone bool, _ error) {
 	var path []byte
 	for range MaxPagePathCount {

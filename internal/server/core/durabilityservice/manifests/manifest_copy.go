@@ -17,7 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // manifestCopyTimeout bounds the delay of a switch by one target. Its stores have just acknowledged their uploads.
@@ -43,7 +43,7 @@ func (s *Service) CopyTargetManifests(ctx context.Context, request *pb.SwitchStr
 			stripe.SessionId != request.SessionId {
 			return false, err
 		}
-		areCopied = s.sendManifestCopy(ctx, manifest) >= durability.RequiredBackupCount && areCopied
+		areCopied = s.sendManifestCopy(ctx, manifest) >= contentstate.RequiredBackupCount && areCopied
 	}
 	return areCopied, nil
 }
@@ -77,15 +77,15 @@ func (s *Service) CopySuccessorManifests(ctx context.Context, switchIndex uint64
 		return err
 	}
 	isSuccessor := map[uint64]bool{}
-	err = durability.ScanReplacedStripes(state, func(replacedIndex uint64, replaced *pb.ReplacedStripe) error {
+	err = contentstate.ScanReplacedStripes(state, func(replacedIndex uint64, replaced *pb.ReplacedStripe) error {
 		if replacedIndex > switchIndex {
 			return kv.ErrStopScan
 		}
-		retention := durability.CheckReplacedDeletion(state, state.Table, replacedIndex, replaced, s.replica.GetUnixNanos())
-		if durability.IsRetention(retention) {
+		retention := contentstate.CheckReplacedDeletion(state, state.Table, replacedIndex, replaced, s.replica.GetUnixNanos())
+		if contentstate.IsRetention(retention) {
 			return nil
 		}
-		stripeIDs, err := durability.ListUncopiedSuccessors(state, replaced)
+		stripeIDs, err := contentstate.ListUncopiedSuccessors(state, replaced)
 		for _, stripeID := range stripeIDs {
 			isSuccessor[stripeID] = true
 		}
@@ -125,7 +125,7 @@ func (s *Service) getManifestCopy(stripeID uint64) (*pb.ManifestCopy, error) {
 		return nil, err
 	}
 	defer state.Close()
-	return durability.GetManifestCopy(state, state.Table, stripeID)
+	return contentstate.GetManifestCopy(state, state.Table, stripeID)
 }
 
 func (s *Service) sendManifestCopy(ctx context.Context, manifest *pb.ManifestCopy) (siteCount int32) {

@@ -13,7 +13,8 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // StripePageSize keeps a page of default manifests near 1 MiB.
@@ -45,16 +46,16 @@ func (s *Service) readStripe(ctx context.Context, caller principal.Principal, re
 		return nil, err
 	}
 	defer state.Close()
-	header, err := durability.GetHeader(state)
+	header, err := keyspace.GetHeader(state)
 	if err != nil {
 		return nil, err
 	}
 	response := &pb.GetStripeResponse{LogIndex: state.AppliedIndex, Restores: header.Restores}
-	if response.Stripe, err = durability.GetStripe(state, request.StripeId); response.Stripe == nil {
+	if response.Stripe, err = stripestate.GetStripe(state, request.StripeId); response.Stripe == nil {
 		return response, err
 	}
 	state.Table.Annotate(response.Stripe)
-	if restore := durability.GetLastRestore(header.Restores); restore != nil {
+	if restore := stripestate.GetLastRestore(header.Restores); restore != nil {
 		response.SiblingStores = listSiblingStores(state.Table, restore, response.Stripe, caller)
 	}
 	if response.Writer, err = s.GetOwnerAgent(ctx, response.Stripe); err != nil {
@@ -64,7 +65,7 @@ func (s *Service) readStripe(ctx context.Context, caller principal.Principal, re
 		return nil, errcode.New(errcode.Denied, "stripe %d belongs to another agent", request.StripeId)
 	}
 	if request.IncludeItems {
-		err = durability.ScanPackItems(state, request.StripeId, func(item *pb.PackItem) error {
+		err = stripestate.ScanPackItems(state, request.StripeId, func(item *pb.PackItem) error {
 			response.Items = append(response.Items, item)
 			return nil
 		})
@@ -100,7 +101,7 @@ func (s *Service) readStripePage(startAfter uint64) (*pb.StripePage, error) {
 	}
 	defer state.Close()
 	page := &pb.StripePage{}
-	return page, durability.ScanStripes(state, startAfter, func(stripe *pb.Stripe) error {
+	return page, stripestate.ScanStripes(state, startAfter, func(stripe *pb.Stripe) error {
 		state.Table.Annotate(stripe)
 		if page.Stripes = append(page.Stripes, stripe); len(page.Stripes) == StripePageSize {
 			return kv.ErrStopScan

@@ -5,13 +5,13 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 // listSiblingStores returns, if caller is the target of a repair of stripe, the other stores of its site that may
 // keep a group of it without the manifest's knowledge. restore is the last one.
 func listSiblingStores(
-	table *durability.SiteTable, restore *pb.MetadataRestore, stripe *pb.Stripe, caller principal.Principal,
+	table *keyspace.SiteTable, restore *pb.MetadataRestore, stripe *pb.Stripe, caller principal.Principal,
 ) (stores []*pb.Group) {
 	isAtSite := func(group *pb.Group) bool { return group.GetSite() == caller.Site }
 	isTarget := func(pending *pb.GroupPlacement) bool { return isAtSite(pending.Group) }

@@ -6,13 +6,14 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/repair"
 )
 
 // GetRepairStatus returns the remaining work and the recent rate of repair.
 func (s *Service) GetRepairStatus(state local.Snapshot) (*pb.RepairStatus, error) {
-	header, err := durability.GetHeader(state)
+	header, err := keyspace.GetHeader(state)
 	if err != nil {
 		return nil, err
 	}
@@ -23,7 +24,7 @@ func (s *Service) GetRepairStatus(state local.Snapshot) (*pb.RepairStatus, error
 	}
 	for _, site := range state.Table.Sites {
 		for _, store := range site.Stores {
-			status.PendingGroupCount += durability.CountRepairs(store)
+			status.PendingGroupCount += stripestate.CountRepairs(store)
 		}
 	}
 	return status, nil
@@ -41,7 +42,7 @@ type rateSample struct {
 }
 
 func (m *rateMeter) addSample(state local.Snapshot, now time.Time) error {
-	header, err := durability.GetHeader(state)
+	header, err := keyspace.GetHeader(state)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -52,14 +52,14 @@ func (s *Service) readRepairPage(ctx context.Context, caller principal.Principal
 	}
 	defer state.Close()
 	response := &pb.ListRepairsResponse{LogIndex: state.AppliedIndex}
-	response.Cursor, err = durability.ScanRepairs(state, state.Table.GetStore(caller.Site, caller.Name), cursor, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
+	response.Cursor, err = stripestate.ScanRepairs(state, state.Table.GetStore(caller.Site, caller.Name), cursor, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
 		if len(response.Tasks) == taskPageSize {
 			return kv.ErrStopScan
 		}
 		if pending.Method == pb.RepairMethod_REPAIR_METHOD_SUPPLIED {
 			return nil
 		}
-		task, err := durability.NewRepairTask(state, stripe, pending)
+		task, err := stripestate.NewRepairTask(state, stripe, pending)
 		if err != nil {
 			return err
 		}
@@ -79,8 +79,8 @@ func (s *Service) FinishRepairs(ctx context.Context, request *pb.FinishRepairsRe
 	if err != nil {
 		return nil, err
 	}
-	if len(request.Outcomes) > durability.MaxRepairBatchSize {
-		return nil, errcode.New(errcode.Invalid, "the request has %d outcomes; the maximum is %d", len(request.Outcomes), durability.MaxRepairBatchSize)
+	if len(request.Outcomes) > stripestate.MaxRepairBatchSize {
+		return nil, errcode.New(errcode.Invalid, "the request has %d outcomes; the maximum is %d", len(request.Outcomes), stripestate.MaxRepairBatchSize)
 	}
 	for _, outcome := range request.Outcomes {
 		if err := s.replica.WaitApplied(ctx, raftgroup.Durability, outcome.LogIndex); err != nil {
@@ -104,7 +104,7 @@ func (s *Service) verifyOutcomes(caller principal.Principal, outcomes []*pb.Repa
 	defer state.Close()
 	var verified []*pb.RepairResult
 	for _, outcome := range outcomes {
-		stripe, err := durability.GetStripeWithoutHashes(state, outcome.StripeId)
+		stripe, err := stripestate.GetStripeWithoutHashes(state, outcome.StripeId)
 		if err != nil {
 			return nil, err
 		}
@@ -121,7 +121,7 @@ func (s *Service) verifyOutcomes(caller principal.Principal, outcomes []*pb.Repa
 		}
 		result := &pb.RepairResult{StripeId: outcome.StripeId, GroupIndex: outcome.GroupIndex, LogIndex: outcome.LogIndex, RequestsSharedDecode: outcome.RequestsSharedDecode}
 		if outcome.Acknowledgement != nil && manifests.IsSignedFor(state.Table, pending.Group, outcome.Acknowledgement) {
-			result.AcknowledgementDigest = durability.DigestAcknowledgement(outcome.Acknowledgement)
+			result.AcknowledgementDigest = stripestate.DigestAcknowledgement(outcome.Acknowledgement)
 		}
 		verified = append(verified, result)
 	}
@@ -147,8 +147,8 @@ func (s *Service) AdoptGroup(ctx context.Context, request *pb.AdoptGroupRequest)
 	if err != nil {
 		return nil, err
 	}
-	if count := len(request.DiskIds); count > durability.MaxDisksPerStore {
-		return nil, errcode.New(errcode.Invalid, "disk_ids has %d IDs; the maximum is %d", count, durability.MaxDisksPerStore)
+	if count := len(request.DiskIds); count > stripestate.MaxDisksPerStore {
+		return nil, errcode.New(errcode.Invalid, "disk_ids has %d IDs; the maximum is %d", count, stripestate.MaxDisksPerStore)
 	}
 	return &pb.Empty{}, s.replica.ProposeAndApply(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_AdoptGroup{
 		AdoptGroup: &pb.AdoptGroupCommand{Site: caller.Site, Store: caller.Name, Group: request},
@@ -168,8 +168,8 @@ func (s *Service) ListStoreGroups(ctx context.Context, request *pb.ListStoreGrou
 	defer state.Close()
 	response, callerStore := &pb.ListStoreGroupsResponse{LogIndex: state.AppliedIndex}, state.Table.GetStore(caller.Site, caller.Name)
 	isCaller := func(_ *pb.StorageSite, store *pb.StorageStore) bool { return store == callerStore }
-	return response, durability.ScanGroups(state, state.Table, isCaller, request.StartAfter, func(stripeID uint64, groups []durability.IndexedGroup) error {
-		stripe, err := durability.GetStripe(state, stripeID)
+	return response, stripestate.ScanGroups(state, state.Table, isCaller, request.StartAfter, func(stripeID uint64, groups []stripestate.IndexedGroup) error {
+		stripe, err := stripestate.GetStripe(state, stripeID)
 		if err != nil {
 			return err
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -40,7 +40,7 @@ func (s *Service) PlanCompaction(
 
 // expireDueData does what the leader would do within seconds, and reports whether it has deleted copies.
 func (s *Service) expireDueData(ctx context.Context, collectionID uint64) (bool, error) {
-	isDue, err := durability.IsSweepDue(s.replica.GetReader(raftgroup.Durability), collectionID, s.replica.GetUnixNanos())
+	isDue, err := contentstate.IsSweepDue(s.replica.GetReader(raftgroup.Durability), collectionID, s.replica.GetUnixNanos())
 	if err != nil {
 		return false, err
 	}
@@ -64,7 +64,7 @@ func (s *Service) planCompaction(
 	if rules == nil {
 		return nil, nil, local.ErrMissingSummaries
 	}
-	planner := &durability.CompactionPlanner{
+	planner := &contentstate.CompactionPlanner{
 		RegionRules: rules, Request: request,
 		DueNanos:  s.replica.GetUnixNanos() - int64(compactiontime.GetGarbageDelay(s.trust.GetDirectory())),
 		Placement: placement.Planner{Table: state.Table, Random: local.NewRandom(), OwnerSite: collection.AgentSite},

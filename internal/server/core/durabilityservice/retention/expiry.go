@@ -10,7 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 	// maxDeletedStripeCount ends a batch of deletions, each of whose stripes queues up to 90 fragments.
 	maxDeletedStripeCount = 256
 	// maxTraceCount ends a batch too: the copy of a blob leaves a trace for each stripe, shared or not.
-	maxTraceCount = 8 * durability.MaxCopyBatchSize
+	maxTraceCount = 8 * contentstate.MaxCopyBatchSize
 )
 
 // runRetention deletes released copies while this core leads the durability group.
@@ -82,17 +82,17 @@ func listExpiredCopies(reader kv.Reader, nowNanos int64) ([]*pb.FileVersion, err
 // listReleasedCopies is listExpiredCopies for the deletion times in [startNanos, endNanos).
 func listReleasedCopies(reader kv.Reader, startNanos, endNanos int64) (files []*pb.FileVersion, err error) {
 	stripeIDs, traceCount, pathBytes := map[uint64]bool{}, 0, 0
-	err = durability.ScanReleasedCopies(reader, startNanos, endNanos, func(file *pb.FileVersion) error {
+	err = contentstate.ScanReleasedCopies(reader, startNanos, endNanos, func(file *pb.FileVersion) error {
 		isFull := isBatchFull(len(files), pathBytes) || len(stripeIDs) >= maxDeletedStripeCount ||
 			traceCount >= maxTraceCount
 		if isFull || len(files) > 0 && file.CollectionId != files[0].CollectionId {
 			return kv.ErrStopScan
 		}
-		durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
+		durableCopy, err := contentstate.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
 		if err != nil {
 			return err
 		}
-		copyStripeIDs, err := durability.ListCopyStripeIDs(reader, durableCopy)
+		copyStripeIDs, err := contentstate.ListCopyStripeIDs(reader, durableCopy)
 		for _, stripeID := range copyStripeIDs {
 			stripeIDs[stripeID] = true
 		}

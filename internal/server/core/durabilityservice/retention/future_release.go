@@ -8,7 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // A release that is dated in the future precedes a step back of the voters' clocks, which may be a correction or an
@@ -32,7 +32,7 @@ func (s *Service) expireFutureReleases(
 	if retentionPeriod <= 0 {
 		return nil
 	}
-	err := durability.ScanFutureReleases(s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos(), retentionPeriod,
+	err := contentstate.ScanFutureReleases(s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos(), retentionPeriod,
 		func(deleteAfterNanos int64) {
 			if _, isSeen := firstSeen[deleteAfterNanos]; !isSeen {
 				firstSeen[deleteAfterNanos] = now
@@ -64,7 +64,7 @@ func (s *Service) expireElapsedRelease(ctx context.Context, deleteAfterNanos int
 			return err
 		}
 	}
-	commands, err := durability.PlanSnapshotExpiries(reader, deleteAfterNanos)
+	commands, err := contentstate.PlanSnapshotExpiries(reader, deleteAfterNanos)
 	ctx, cancel := context.WithTimeout(ctx, local.PassTimeout)
 	defer cancel()
 	for _, command := range commands {

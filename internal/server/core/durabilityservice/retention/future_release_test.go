@@ -11,7 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
@@ -39,7 +39,7 @@ func (f *fixture) releaseInFuture() (isDeleted func() bool) {
 	}))
 	require.NoError(t, err)
 	return func() bool {
-		durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
+		durableCopy, err := contentstate.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
 		require.NoError(t, err)
 		return durableCopy == nil
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/server/core/projectpins"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // maxCachedVisibilityRecordCount is a few tens of megabytes.
@@ -130,12 +130,12 @@ func (s *Service) listSweptCopies(files []*pb.FileVersion) (swept []*pb.FileVers
 	view := s.replica.OpenView(raftgroup.Durability)
 	defer view.Close()
 	fence := &pb.SweepFence{CollectionId: files[0].CollectionId}
-	isSwept, err := durability.LoadSweptCheck(view, fence.CollectionId)
+	isSwept, err := contentstate.LoadSweptCheck(view, fence.CollectionId)
 	if err != nil {
 		return nil, nil, err
 	}
 	for _, file := range files {
-		durableCopy, err := durability.GetCopy(view, file.CollectionId, file.Path, file.Hash)
+		durableCopy, err := contentstate.GetCopy(view, file.CollectionId, file.Path, file.Hash)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -209,7 +209,7 @@ func (s *Service) runMarkExpiry(ctx context.Context) {
 // expireMarks skips the collections that have not changed since comparisons, which it updates.
 func (s *Service) expireMarks(ctx context.Context, comparisons map[uint64]markComparison) error {
 	reader := s.replica.GetReader(raftgroup.Durability)
-	collectionIDs, err := durability.ListMarkedCollections(reader)
+	collectionIDs, err := contentstate.ListMarkedCollections(reader)
 	if err != nil || len(collectionIDs) == 0 {
 		return err
 	}
@@ -222,7 +222,7 @@ func (s *Service) expireMarks(ctx context.Context, comparisons map[uint64]markCo
 	})
 	errs := []error{err}
 	for _, collectionID := range collectionIDs {
-		state, err := durability.GetSnapshotState(reader, collectionID)
+		state, err := contentstate.GetSnapshotState(reader, collectionID)
 		last, current := comparisons[collectionID], markComparison{state.LastProjectMarkIndex, viewsByCollection[collectionID]}
 		if err == nil && (last.lastMarkIndex != current.lastMarkIndex || !slices.Equal(last.views, current.views)) {
 			err = s.clearUnpinnedMarks(ctx, collectionID)
@@ -238,7 +238,7 @@ func (s *Service) expireMarks(ctx context.Context, comparisons map[uint64]markCo
 func (s *Service) clearUnpinnedMarks(ctx context.Context, collectionID uint64) error {
 	for startAfter := (*pb.FileVersion)(nil); ; {
 		var files, unpinned []*pb.FileVersion
-		err := durability.ScanMarkedCopies(s.replica.GetReader(raftgroup.Durability), collectionID, startAfter,
+		err := contentstate.ScanMarkedCopies(s.replica.GetReader(raftgroup.Durability), collectionID, startAfter,
 			func(file *pb.FileVersion) error {
 				if files = append(files, file); len(files) == local.MaxPagePathCount {
 					return kv.ErrStopScan

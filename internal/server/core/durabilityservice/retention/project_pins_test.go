@@ -12,7 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
@@ -61,7 +61,7 @@ func (f *sweepFixture) publishStage() (isOutdated bool) {
 }
 
 func (f *sweepFixture) getCopy() *pb.DurableCopy {
-	durableCopy, err := durability.GetCopy(f.replica.GetReader(raftgroup.Durability), f.CollectionID, f.file.Path, f.file.Hash)
+	durableCopy, err := contentstate.GetCopy(f.replica.GetReader(raftgroup.Durability), f.CollectionID, f.file.Path, f.file.Hash)
 	require.NoError(f.T, err)
 	return durableCopy
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // snapshotPageSize keeps a page with the longest paths near 2 MiB.
@@ -20,7 +20,7 @@ func (s *Service) sendSnapshots(
 ) error {
 	if err == nil {
 		reportProgress := func() error { return stream.Send(&pb.SnapshotPage{}) }
-		err = durability.AddBaseCounts(s.replica.GetReader(raftgroup.Durability), collectionID, snapshots, reportProgress)
+		err = contentstate.AddBaseCounts(s.replica.GetReader(raftgroup.Durability), collectionID, snapshots, reportProgress)
 	}
 	for page := range slices.Chunk(snapshots, snapshotPageSize) {
 		if err == nil {
@@ -36,7 +36,7 @@ func (s *Service) ListSnapshots(request *pb.ListSnapshotsRequest, stream grpc.Se
 	if err != nil {
 		return err
 	}
-	snapshots, err := durability.ListSnapshots(s.replica.GetReader(raftgroup.Durability), collection.Id)
+	snapshots, err := contentstate.ListSnapshots(s.replica.GetReader(raftgroup.Durability), collection.Id)
 	return s.sendSnapshots(stream, collection.Id, snapshots, err)
 }
 
@@ -48,9 +48,9 @@ func (s *Service) PruneSnapshots(request *pb.PruneSnapshotsRequest, stream grpc.
 		return err
 	}
 	if request.DryRun {
-		snapshots, err := durability.ListSnapshots(s.replica.GetReader(raftgroup.Durability), collection.Id)
+		snapshots, err := contentstate.ListSnapshots(s.replica.GetReader(raftgroup.Durability), collection.Id)
 		if err == nil {
-			snapshots, err = durability.SelectPrunedSnapshots(snapshots, request.Rules, s.replica.GetUnixNanos(),
+			snapshots, err = contentstate.SelectPrunedSnapshots(snapshots, request.Rules, s.replica.GetUnixNanos(),
 				s.replica.GetVersion(raftgroup.Durability))
 		}
 		if err == nil {

@@ -9,13 +9,13 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // prunedPath has a copy that loses its last snapshot to the prune.
 type prunedPath struct {
-	copies      []durability.PrunedCopy
+	copies      []contentstate.PrunedCopy
 	hasKeptCopy bool
 }
 
@@ -67,13 +67,13 @@ func (s *Service) sendPruneEffects(
 func (c *effectCounter) listPrunedPaths(start []byte) (paths []prunedPath, next []byte, isDone bool, _ error) {
 	view := c.replica.OpenView(raftgroup.Durability)
 	defer view.Close()
-	forecast, err := durability.NewPruneForecast(view, c.collection.Id, c.pruned)
+	forecast, err := contentstate.NewPruneForecast(view, c.collection.Id, c.pruned)
 	if err != nil {
 		return nil, nil, false, err
 	}
 	next, isDone, err = local.ScanTreePage(forecast.TreeReader, start, false, func(path []byte) (bool, error) {
 		copies, hasKeptCopy, err := forecast.ListPrunedCopies(path)
-		if slices.ContainsFunc(copies, func(pruned durability.PrunedCopy) bool { return pruned.SnapshotID != 0 }) {
+		if slices.ContainsFunc(copies, func(pruned contentstate.PrunedCopy) bool { return pruned.SnapshotID != 0 }) {
 			paths = append(paths, prunedPath{copies, hasKeptCopy})
 		}
 		return true, err
@@ -112,7 +112,7 @@ func (c *effectCounter) countPath(path prunedPath, projectsByFile map[*pb.FileVe
 	}
 	isKept, lastSnapshotID := path.hasKeptCopy, uint64(0)
 	for _, pruned := range path.copies {
-		projectNames, err := durability.ListHolders(c.replica.GetReader(raftgroup.Durability), pruned.File)
+		projectNames, err := contentstate.ListHolders(c.replica.GetReader(raftgroup.Durability), pruned.File)
 		if err != nil {
 			return err
 		}

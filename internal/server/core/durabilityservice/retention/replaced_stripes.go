@@ -11,7 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // runReplacedDeletions deletes replaced stripes while this core leads the durability group.
@@ -43,12 +43,12 @@ func (s *Service) findDeletableSwitch(
 		return 0, nil, err
 	}
 	defer state.Close()
-	err = durability.ScanReplacedStripes(state, func(switchIndex uint64, replaced *pb.ReplacedStripe) error {
+	err = contentstate.ScanReplacedStripes(state, func(switchIndex uint64, replaced *pb.ReplacedStripe) error {
 		if !isSelected(replaced) {
 			return nil
 		}
-		err := durability.CheckReplacedDeletion(state, state.Table, switchIndex, replaced, s.replica.GetUnixNanos())
-		if durability.IsRetention(err) {
+		err := contentstate.CheckReplacedDeletion(state, state.Table, switchIndex, replaced, s.replica.GetUnixNanos())
+		if contentstate.IsRetention(err) {
 			retention = err
 			return nil
 		}
@@ -62,15 +62,15 @@ func (s *Service) findDeletableSwitch(
 // backups include. If those up to switchIndex must stay, it returns the sites that have no such backup yet.
 func (s *Service) deleteReplacedStripes(ctx context.Context, switchIndex uint64) (laggingSites []string, _ error) {
 	indexBySite := s.backups.RequestBackups(ctx, switchIndex)
-	if durability.GetBackedUpIndex(indexBySite) < switchIndex {
+	if contentstate.GetBackedUpIndex(indexBySite) < switchIndex {
 		maps.DeleteFunc(indexBySite, func(_ string, logIndex uint64) bool { return logIndex >= switchIndex })
 		if len(indexBySite) == 0 {
 			return nil, errcode.New(errcode.Placement, "replaced stripes stay until %d sites hold a later backup, and "+
-				"fewer are left", durability.RequiredBackupCount)
+				"fewer are left", contentstate.RequiredBackupCount)
 		}
 		return slices.Sorted(maps.Keys(indexBySite)), nil
 	}
-	if err := s.manifests.CopySuccessorManifests(ctx, durability.GetBackedUpIndex(indexBySite)); err != nil {
+	if err := s.manifests.CopySuccessorManifests(ctx, contentstate.GetBackedUpIndex(indexBySite)); err != nil {
 		return nil, err
 	}
 	for {
@@ -119,7 +119,7 @@ func (s *Service) FinishCompaction(
 		return nil, err
 	}
 	defer state.Close()
-	response.UnconfirmedSites, response.UnconfirmedGroupCount, err = durability.ListSitesWithReplacedFragments(
+	response.UnconfirmedSites, response.UnconfirmedGroupCount, err = contentstate.ListSitesWithReplacedFragments(
 		state, state.Table, collection.Id)
 	return response, err
 }

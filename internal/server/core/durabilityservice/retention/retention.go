@@ -21,7 +21,8 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -124,7 +125,7 @@ func (s *Service) releaseParts(ctx context.Context, collectionID uint64, request
 		return false, nil
 	}
 	view := s.replica.OpenView(raftgroup.Durability)
-	sweeps, err := durability.PlanPartRelease(view, collectionID, request.Path)
+	sweeps, err := contentstate.PlanPartRelease(view, collectionID, request.Path)
 	view.Close()
 	for _, sweep := range sweeps {
 		command := &pb.SnapshotCommand{CollectionId: collectionID, Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: sweep}}
@@ -139,19 +140,19 @@ func (s *Service) releaseParts(ctx context.Context, collectionID uint64, request
 // released. Apply decides.
 func (s *Service) predictRefusal(files []*pb.FileVersion) (bool, error) {
 	reader := s.replica.GetReader(raftgroup.Durability)
-	state, err := durability.GetSnapshotState(reader, files[0].CollectionId)
+	state, err := contentstate.GetSnapshotState(reader, files[0].CollectionId)
 	if err != nil {
 		return false, err
 	}
 	for _, file := range files {
-		durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
+		durableCopy, err := contentstate.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
 		if err != nil || durableCopy == nil || durableCopy.DeleteAfterNs != 0 {
 			return false, err
 		}
-		if durability.GetRetainUntil(state, durableCopy) > time.Now().UnixNano() {
+		if contentstate.GetRetainUntil(state, durableCopy) > time.Now().UnixNano() {
 			continue
 		}
-		project, err := durability.FindHold(reader, file.CollectionId, file.Path, file.Hash)
+		project, err := contentstate.FindHold(reader, file.CollectionId, file.Path, file.Hash)
 		if err != nil || project == "" {
 			return false, err
 		}
@@ -185,7 +186,7 @@ func (s *Service) authorizeUpdate(caller principal.Principal, request *pb.Update
 
 // listCopies returns the next batch of the versions within scope that have a durable copy.
 func listCopies(reader kv.Reader, collectionID uint64, scope []byte, startAfter *pb.FileVersion) (files []*pb.FileVersion, err error) {
-	cursor, err := durability.NewCopyCursor(reader, collectionID)
+	cursor, err := contentstate.NewCopyCursor(reader, collectionID)
 	if err != nil {
 		return nil, err
 	}
@@ -271,12 +272,12 @@ func (s *Service) findExpiringCopies(
 	}
 	view := s.replica.OpenView(raftgroup.Durability)
 	defer view.Close()
-	references := durability.NewReferenceReader(view, files[0].CollectionId)
+	references := contentstate.NewReferenceReader(view, files[0].CollectionId)
 	defer func() { err = errors.Join(err, references.Close()) }()
 	isExpiring := map[int]bool{}
 	for i, file := range files {
-		durableCopy, err := durability.GetCopy(view, file.CollectionId, file.Path, file.Hash)
-		var lifetime durability.CopyLifetime
+		durableCopy, err := contentstate.GetCopy(view, file.CollectionId, file.Path, file.Hash)
+		var lifetime contentstate.CopyLifetime
 		if durableCopy != nil {
 			lifetime, err = references.GetLifetime(durableCopy)
 		}
@@ -291,7 +292,7 @@ func (s *Service) findExpiringCopies(
 // findFrozenFiles returns, for each of files that a frozen project pins, that project's name. files
 // belong to one collection. Once the holds are complete it returns none, and Apply decides.
 func (s *Service) findFrozenFiles(ctx context.Context, files []*pb.FileVersion) (map[*pb.FileVersion]string, error) {
-	header, err := durability.GetHeader(s.replica.GetReader(raftgroup.Durability))
+	header, err := keyspace.GetHeader(s.replica.GetReader(raftgroup.Durability))
 	if err != nil || !header.AreHoldsIncomplete {
 		return nil, err
 	}

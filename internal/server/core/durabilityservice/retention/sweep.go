@@ -13,7 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // maxBatchPathBytes bounds the log entry of one batch of a sweep, a release or a deletion.
@@ -23,14 +23,14 @@ const maxBatchPathBytes = 1 << 20
 const maxSweepDeferral = 24 * time.Hour
 
 func isBatchFull(pathCount, pathBytes int) bool {
-	return pathCount == durability.MaxCopyBatchSize || pathBytes >= maxBatchPathBytes
+	return pathCount == contentstate.MaxCopyBatchSize || pathBytes >= maxBatchPathBytes
 }
 
 // runSweeps sweeps the collections that are due while this core leads the durability group.
 func (s *Service) runSweeps(ctx context.Context) {
 	for range timing.Repeat(ctx, retentionInterval, timing.FixedDelay) {
 		for s.replica.IsLeader(raftgroup.Durability) {
-			collectionID, err := durability.FindDueSweep(
+			collectionID, err := contentstate.FindDueSweep(
 				s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos(), s.replica.NewSuspensionCheck())
 			if err == nil && collectionID != 0 {
 				err = s.sweepCollection(ctx, collectionID)
@@ -65,7 +65,7 @@ func (s *Service) sweepCollection(ctx context.Context, collectionID uint64) erro
 	if err != nil {
 		return err
 	}
-	state, err := durability.GetSnapshotState(s.replica.GetReader(raftgroup.Durability), collectionID)
+	state, err := contentstate.GetSnapshotState(s.replica.GetReader(raftgroup.Durability), collectionID)
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (s *Service) sweepCollection(ctx context.Context, collectionID uint64) erro
 	for start, isDone := []byte(nil), false; !isDone; {
 		batch := &pb.SweepPathsCommand{}
 		var prunedFiles []*pb.FileVersion
-		err = s.runSweeper(collectionID, finish, func(sweeper *durability.Sweeper) (err error) {
+		err = s.runSweeper(collectionID, finish, func(sweeper *contentstate.Sweeper) (err error) {
 			start, isDone, err = planSweepPage(sweeper, start, batch)
 			prunedFiles = sweeper.PrunedFiles
 			return err
@@ -90,7 +90,7 @@ func (s *Service) sweepCollection(ctx context.Context, collectionID uint64) erro
 	}
 	for start, isDone := []byte(nil), false; !isDone; isDone = start == nil {
 		var batch *pb.SweepBlobsCommand
-		err = s.runSweeper(collectionID, finish, func(sweeper *durability.Sweeper) (err error) {
+		err = s.runSweeper(collectionID, finish, func(sweeper *contentstate.Sweeper) (err error) {
 			batch, start, err = sweeper.PlanBlobSweep(start)
 			return err
 		})
@@ -128,10 +128,10 @@ func (s *Service) keepPinnedCopies(
 }
 
 // runSweeper calls plan with a sweeper of a new view, and lowers finish.NextDueNs.
-func (s *Service) runSweeper(collectionID uint64, finish *pb.FinishSweepCommand, plan func(*durability.Sweeper) error) error {
+func (s *Service) runSweeper(collectionID uint64, finish *pb.FinishSweepCommand, plan func(*contentstate.Sweeper) error) error {
 	view := s.replica.OpenView(raftgroup.Durability)
 	defer view.Close()
-	sweeper, err := durability.NewSweeper(view, collectionID, finish.BeginTimeNs)
+	sweeper, err := contentstate.NewSweeper(view, collectionID, finish.BeginTimeNs)
 	if err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (s *Service) runSweeper(collectionID uint64, finish *pb.FinishSweepCommand,
 }
 
 // planSweepPage fills batch with paths from start on.
-func planSweepPage(sweeper *durability.Sweeper, start []byte, batch *pb.SweepPathsCommand) ([]byte, bool, error) {
+func planSweepPage(sweeper *contentstate.Sweeper, start []byte, batch *pb.SweepPathsCommand) ([]byte, bool, error) {
 	pathBytes := 0
 	return local.ScanTreePage(sweeper.TreeReader, start, true, func(path []byte) (bool, error) {
 		if isBatchFull(len(batch.Paths), pathBytes) {

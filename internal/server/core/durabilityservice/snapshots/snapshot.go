@@ -11,7 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // OpenStage implements pb.SnapshotsServer.
@@ -77,7 +77,7 @@ func (s *Service) prepareCommit(ctx context.Context, collection *pb.Collection, 
 	if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
 		return err
 	}
-	state, err := durability.GetSnapshotState(s.replica.GetReader(raftgroup.Durability), collection.Id)
+	state, err := contentstate.GetSnapshotState(s.replica.GetReader(raftgroup.Durability), collection.Id)
 	stage := state.GetOpenStage()
 	if err != nil || stage.GetId() != stageID {
 		return err
@@ -95,7 +95,7 @@ func (s *Service) prepareCommit(ctx context.Context, collection *pb.Collection, 
 // confirmSnapshot returns once a majority of the voters has committed the stage, as confirmCommit does.
 func (s *Service) confirmSnapshot(ctx context.Context, collection *pb.Collection, stageID uint64, committed *pb.Snapshot) error {
 	view := s.replica.OpenView(raftgroup.Durability)
-	state, err := durability.GetSnapshotState(view, collection.Id)
+	state, err := contentstate.GetSnapshotState(view, collection.Id)
 	view.Close()
 	if err != nil {
 		return err
@@ -111,9 +111,9 @@ func (s *Service) stageMissingEntries(
 	ctx context.Context, request *pb.CommitSnapshotRequest, send func(*pb.CommitSnapshotProgress) error,
 ) error {
 	for start, isDone := []byte(nil), false; !isDone; {
-		var batch durability.EntryBatch
+		var batch contentstate.EntryBatch
 		progress := &pb.CommitSnapshotProgress{}
-		tree, err := durability.NewTreeReader(s.replica.GetReader(raftgroup.Durability), request.CollectionId)
+		tree, err := contentstate.NewTreeReader(s.replica.GetReader(raftgroup.Durability), request.CollectionId)
 		if err != nil {
 			return err
 		}
@@ -123,7 +123,7 @@ func (s *Service) stageMissingEntries(
 			}
 			entry, err := tree.FindPendingEntry(path, request.StageId)
 			if entry != nil {
-				batch.AddEntry(path, durability.AppendTreeEntry(nil, entry.GetPackedVersion(), true))
+				batch.AddEntry(path, contentstate.AppendTreeEntry(nil, entry.GetPackedVersion(), true))
 				progress.MissingPaths = append(progress.MissingPaths, bytes.Clone(path))
 			}
 			return true, err

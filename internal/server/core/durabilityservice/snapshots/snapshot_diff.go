@@ -19,7 +19,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -229,14 +229,14 @@ func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
 type diffPage struct {
 	*scanDiff
 	entries *index.EntryCursor
-	tree    *durability.TreeReader
-	blobs   *durability.BlobCursor
+	tree    *contentstate.TreeReader
+	blobs   *contentstate.BlobCursor
 	// losses is nil if every copy is readable.
-	losses *durability.LossDetector
+	losses *contentstate.LossDetector
 	// checksCopies is false if an unchanged entry is known to need nothing.
 	checksCopies bool
 
-	batch    durability.EntryBatch
+	batch    contentstate.EntryBatch
 	progress *pb.StageScanProgress
 	// savedFiles are the entries of batch that had a copy or a blob, by index.
 	savedFiles map[uint32]*pb.FileVersion
@@ -245,22 +245,22 @@ type diffPage struct {
 	// visitedCount and pathBytes bound the page.
 	visitedCount, pathBytes int
 	path                    []byte
-	entry                   durability.TreeEntry
+	entry                   contentstate.TreeEntry
 }
 
 func (d *scanDiff) openPage() (_ *diffPage, err error) {
 	p := &diffPage{scanDiff: d, progress: &pb.StageScanProgress{}, savedFiles: map[uint32]*pb.FileVersion{}}
 	reader := d.replica.GetReader(raftgroup.Durability)
-	p.blobs = durability.NewBlobCursor(reader)
+	p.blobs = contentstate.NewBlobCursor(reader)
 	p.reusedFiles = map[uint32]*pb.FileVersion{}
 	table, err := d.replica.LoadSiteTable()
 	if err != nil {
 		return nil, err
 	}
-	if durability.CanHaveUnreadableCopies(table) {
-		p.losses = &durability.LossDetector{Reader: reader, Table: table}
+	if contentstate.CanHaveUnreadableCopies(table) {
+		p.losses = &contentstate.LossDetector{Reader: reader, Table: table}
 	}
-	if p.tree, err = durability.NewTreeReader(reader, d.collection.Id); err != nil {
+	if p.tree, err = contentstate.NewTreeReader(reader, d.collection.Id); err != nil {
 		return nil, err
 	}
 	p.checksCopies = p.losses != nil || p.tree.State.LastReleaseIndex != 0 || d.request.RetainUntilNs != 0 || d.request.IsRetry
@@ -274,7 +274,7 @@ func (d *scanDiff) openPage() (_ *diffPage, err error) {
 // convertToPreview replaces the batch with its paths.
 func (p *diffPage) convertToPreview() error {
 	packed := p.batch.Packed
-	p.batch, p.progress.UnsavedFiles = durability.EntryBatch{}, nil
+	p.batch, p.progress.UnsavedFiles = contentstate.EntryBatch{}, nil
 	return index.ScanChanges(packed, nil, func(path, _ []byte) error {
 		p.progress.DifferingPaths = append(p.progress.DifferingPaths, bytes.Clone(path))
 		return nil
@@ -305,7 +305,7 @@ func seekSortedPaths(paths [][]byte, target []byte) ([]byte, bool) {
 	return nil, false
 }
 
-func (p *diffPage) addEntry(path []byte, entry durability.TreeEntry) {
+func (p *diffPage) addEntry(path []byte, entry contentstate.TreeEntry) {
 	p.batch.AddEntry(path, entry)
 	p.pathBytes += len(path)
 }
@@ -344,7 +344,7 @@ func (p *diffPage) findIndexedVersion(path []byte) []byte {
 }
 
 // findPreviousEntry also reports whether the tree has path, as an entry or in its base.
-func (p *diffPage) findPreviousEntry(path []byte) (previous durability.TreeEntry, isInTree bool, _ error) {
+func (p *diffPage) findPreviousEntry(path []byte) (previous contentstate.TreeEntry, isInTree bool, _ error) {
 	previous, stageID, err := p.tree.FindEntry(path, p.request.StageId)
 	if err != nil || stageID != 0 {
 		return previous, !previous.IsDeletion(), err
@@ -372,7 +372,7 @@ func (p *diffPage) compareAncestor(path []byte, isTraversed bool) error {
 		return p.addEmptyDirectory(file, previous)
 	}
 	// Only a scan of a missing directory itself can tell that it is complete again.
-	entry := durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), previous.IsMissing())
+	entry := contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, file), previous.IsMissing())
 	if err == nil && !bytes.Equal(previous, entry) {
 		p.addEntry(path, entry)
 	}
@@ -380,14 +380,14 @@ func (p *diffPage) compareAncestor(path []byte, isTraversed bool) error {
 }
 
 // addEmptyDirectory stages file without its entries, unless previous has entries or is missing.
-func (p *diffPage) addEmptyDirectory(file *pb.FileVersion, previous durability.TreeEntry) error {
+func (p *diffPage) addEmptyDirectory(file *pb.FileVersion, previous contentstate.TreeEntry) error {
 	previousFile := &pb.FileVersion{}
 	if _, err := previous.Decode(previousFile); err != nil || previous.IsMissing() ||
 		previousFile.Type == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY || isCovered(p.isOmittedPath, file.Path) {
 		return err
 	}
 	file.Type = pb.EntryType_ENTRY_TYPE_DIRECTORY
-	p.entry = durability.AppendTreeEntry(p.entry[:0], index.AppendVersion(nil, file), false)
+	p.entry = contentstate.AppendTreeEntry(p.entry[:0], index.AppendVersion(nil, file), false)
 	isChanged := !bytes.Equal(previous, p.entry)
 	needsClaim, err := p.checkCopy(file.Path, isChanged)
 	if isChanged || needsClaim {
@@ -416,7 +416,7 @@ func (p *diffPage) comparePath(path []byte) error {
 		p.addEntry(path, nil)
 		return nil
 	}
-	p.entry = durability.AppendTreeEntry(p.entry[:0], packed, isFailed)
+	p.entry = contentstate.AppendTreeEntry(p.entry[:0], packed, isFailed)
 	isChanged := !bytes.Equal(previous, p.entry)
 	if !isChanged && !p.checksCopies {
 		return nil
@@ -432,12 +432,12 @@ func (p *diffPage) comparePath(path []byte) error {
 }
 
 // omitContent records p.entry as missing if it has content and differs from previous.
-func (p *diffPage) omitContent(path []byte, previous durability.TreeEntry) error {
+func (p *diffPage) omitContent(path []byte, previous contentstate.TreeEntry) error {
 	needsCopy, err := p.entry.Decode(&pb.FileVersion{Path: path})
 	if err != nil || bytes.Equal(previous, p.entry) {
 		return err
 	}
-	p.addEntry(path, durability.AppendTreeEntry(nil, p.entry.GetPackedVersion(), needsCopy || p.entry.IsMissing()))
+	p.addEntry(path, contentstate.AppendTreeEntry(nil, p.entry.GetPackedVersion(), needsCopy || p.entry.IsMissing()))
 	return nil
 }
 
@@ -450,34 +450,34 @@ func (p *diffPage) checkCopy(path []byte, isChanged bool) (needsClaim bool, _ er
 	durableCopy, err := p.tree.FindCopy(file)
 	if err == nil && durableCopy == nil {
 		// Apply links the entry if the blob is usable, and otherwise reports it as pending.
-		var blob *durability.Blob
+		var blob *contentstate.Blob
 		if blob, err = p.blobs.GetBlob(file.CollectionId, file.Hash); blob != nil {
 			p.savedFiles[uint32(p.batch.Count)] = file
 			p.reusedFiles[uint32(p.batch.Count)] = file
 			return true, nil
 		}
 	}
-	health := durability.CopyReadable
+	health := contentstate.CopyReadable
 	if durableCopy != nil && p.losses != nil {
 		health, err = p.losses.GetHealth(durableCopy)
 	}
 	if err != nil {
 		return false, err
 	}
-	if durableCopy == nil || health == durability.CopyLost {
+	if durableCopy == nil || health == contentstate.CopyLost {
 		p.progress.UnsavedFiles = append(p.progress.UnsavedFiles, file)
 		return true, nil
 	}
-	if health == durability.CopyOffline {
+	if health == contentstate.CopyOffline {
 		p.progress.OfflinePath = file.Path
 	}
-	needsClaim = !durability.IsSaved(p.tree.State, durableCopy) ||
-		durability.GetRetainUntil(p.tree.State, durableCopy) < p.request.RetainUntilNs
+	needsClaim = !contentstate.IsSaved(p.tree.State, durableCopy) ||
+		contentstate.GetRetainUntil(p.tree.State, durableCopy) < p.request.RetainUntilNs
 	if isChanged || needsClaim {
 		p.savedFiles[uint32(p.batch.Count)] = file
 	}
 	// In a retry, the copy may be an upload of this stage, which the agent has counted.
-	if isChanged && !p.request.IsRetry && durableCopy.DeleteAfterNs == 0 && !durability.IsKept(p.tree.State, durableCopy) {
+	if isChanged && !p.request.IsRetry && durableCopy.DeleteAfterNs == 0 && !contentstate.IsKept(p.tree.State, durableCopy) {
 		p.reusedFiles[uint32(p.batch.Count)] = file
 	}
 	return needsClaim, nil

@@ -10,7 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // countDegradedClaims counts the files that the commit of a stage would newly report as saved, and whose stripes have
@@ -23,7 +23,7 @@ func (s *Service) countDegradedClaims(
 		return nil, err
 	}
 	defer state.Close()
-	judge, err := durability.NewReuseJudge(state, state.Table, request.CollectionId)
+	judge, err := contentstate.NewReuseJudge(state, state.Table, request.CollectionId)
 	if err != nil || !judge.CanHaveDegradedCopies() {
 		return nil, err
 	}
@@ -45,7 +45,7 @@ func (s *Service) countDegradedClaims(
 func (s *Service) waitForClaimHolders(
 	ctx context.Context, request *pb.CommitSnapshotRequest, send func(*pb.CommitSnapshotProgress) error,
 ) error {
-	state, err := durability.GetSnapshotState(s.replica.GetReader(raftgroup.Durability), request.CollectionId)
+	state, err := contentstate.GetSnapshotState(s.replica.GetReader(raftgroup.Durability), request.CollectionId)
 	if err != nil || state.OpenStage.GetSweepDueNs() == 0 {
 		return err // The stage has no entry.
 	}
@@ -63,7 +63,7 @@ func scanClaims(
 	view kv.Reader, request *pb.CommitSnapshotRequest, send func(*pb.CommitSnapshotProgress) error,
 	visit func(*pb.SnapshotState, *pb.DurableCopy) error,
 ) (err error) {
-	tree, err := durability.NewTreeReader(view, request.CollectionId)
+	tree, err := contentstate.NewTreeReader(view, request.CollectionId)
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func scanClaims(
 		}
 		copies, err := tree.ListCopies(path, nil)
 		for _, durableCopy := range copies {
-			if err == nil && durableCopy.StageId == stage.Id && !durability.IsSaved(tree.State, durableCopy) {
+			if err == nil && durableCopy.StageId == stage.Id && !contentstate.IsSaved(tree.State, durableCopy) {
 				err = visit(tree.State, durableCopy)
 			}
 		}

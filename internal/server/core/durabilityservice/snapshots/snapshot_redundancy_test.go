@@ -11,7 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/format/content"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -30,8 +30,8 @@ func TestStageWhoseUploadHasLostASiteIsSavedAgain(t *testing.T) {
 			&pb.SnapshotCommand{CollectionId: f.CollectionID, Command: opening})
 		require.NoError(t, err)
 		request.StageId = stageID
-		var batch durability.EntryBatch
-		batch.AddEntry(file.Path, durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
+		var batch contentstate.EntryBatch
+		batch.AddEntry(file.Path, contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
 		staged, _, err := f.proposeEntries(t.Context(), &pb.Collection{Id: f.CollectionID}, stageID, batch.Packed)
 		require.NoError(t, err)
 		require.Len(t, staged.PendingIndexes, 1)

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 func TestLaggingCoreDoesNotTakeAStageForEmpty(t *testing.T) {
@@ -26,7 +26,7 @@ func TestLaggingCoreDoesNotTakeAStageForEmpty(t *testing.T) {
 		close(committed)
 		<-resumed
 	})))
-	var batch durability.EntryBatch
+	var batch contentstate.EntryBatch
 	batch.AddEntry([]byte("a"), nil)
 	var staging sync.WaitGroup
 	defer staging.Wait()

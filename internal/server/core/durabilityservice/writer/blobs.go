@@ -15,7 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // maxPlanBytes keeps a reply to PlanBlobs, whose parts can be many, within the limit of a message.
@@ -65,16 +65,16 @@ func (s *Service) planFiles(
 		return nil, err
 	}
 	defer state.Close()
-	judge, err := durability.NewReuseJudge(state, state.Table, collection.Id)
+	judge, err := contentstate.NewReuseJudge(state, state.Table, collection.Id)
 	if err != nil {
 		return nil, err
 	}
-	tree, err := durability.NewTreeReader(state, collection.Id)
+	tree, err := contentstate.NewTreeReader(state, collection.Id)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, tree.Close()) }()
-	blobs := durability.NewBlobCursor(state)
+	blobs := contentstate.NewBlobCursor(state)
 	defer blobs.Close()
 	response, planBytes := &pb.PlanBlobsResponse{Plans: map[uint32]*pb.BlobPlan{}}, 0
 	for i, file := range request.Files {
@@ -101,7 +101,7 @@ func (s *Service) LinkCopies(ctx context.Context, request *pb.LinkCopiesRequest)
 		return &pb.LinkCopiesResponse{}, err
 	}
 	collection, err := s.callers.RequireAgentCollection(ctx, request.Files[0].GetCollectionId())
-	if err := cmp.Or(err, checkFiles(request.Files, durability.MaxCopyBatchSize)); err != nil {
+	if err := cmp.Or(err, checkFiles(request.Files, contentstate.MaxCopyBatchSize)); err != nil {
 		return nil, err
 	}
 	var paths [][]byte
@@ -127,7 +127,7 @@ func (s *Service) LinkCopies(ctx context.Context, request *pb.LinkCopiesRequest)
 	if err := s.callers.RecordChange(collection.Owner, "protect", collection, paths); err != nil {
 		return nil, err
 	}
-	command := durability.NewLinkCommand(collection.Id, collection.Region, request)
+	command := contentstate.NewLinkCommand(collection.Id, collection.Region, request)
 	command.PublisherId = collection.PublisherId
 	result, logIndex, err := s.replica.ProposeCommand(ctx, command)
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // ExtendRetention implements pb.DurabilityServer.
@@ -80,13 +80,13 @@ func (s *Service) newUnsavedCopyScanner(files []*pb.FileVersion) health.CopyScan
 	return func(visit func(kv.Reader, *pb.DurableCopy) error) error {
 		view := s.replica.OpenView(raftgroup.Durability)
 		defer view.Close()
-		state, err := durability.GetSnapshotState(view, files[0].CollectionId)
+		state, err := contentstate.GetSnapshotState(view, files[0].CollectionId)
 		if err != nil {
 			return err
 		}
 		for _, file := range files {
-			durableCopy, err := durability.GetCopy(view, file.CollectionId, file.Path, file.Hash)
-			if durableCopy != nil && !durability.IsSaved(state, durableCopy) {
+			durableCopy, err := contentstate.GetCopy(view, file.CollectionId, file.Path, file.Hash)
+			if durableCopy != nil && !contentstate.IsSaved(state, durableCopy) {
 				err = visit(view, durableCopy)
 			}
 			if err != nil {

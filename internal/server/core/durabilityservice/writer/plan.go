@@ -7,7 +7,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 // addCompactionSources gives the stripes of reservation the key of their sources, under which their capsules are.
@@ -15,7 +16,7 @@ func addCompactionSources(state local.Snapshot, reservation *pb.ReserveStripesCo
 	if len(sourceIDs) == 0 {
 		return errcode.New(errcode.Invalid, "the reservation of a compaction has no source_stripe_ids")
 	}
-	source, err := durability.GetStripeWithoutHashes(state, sourceIDs[0])
+	source, err := stripestate.GetStripeWithoutHashes(state, sourceIDs[0])
 	if source == nil && err == nil {
 		return errcode.New(errcode.Conflict, "stripe %d has been deleted", sourceIDs[0])
 	}
@@ -29,7 +30,7 @@ func addCompactionSources(state local.Snapshot, reservation *pb.ReserveStripesCo
 // proposePlan proposes the command that plan derives from a snapshot, and plans again while the
 // state machine finds the plan outdated. It returns the result's stripes, annotated.
 func (s *Service) proposePlan(ctx context.Context, plan func(local.Snapshot) (*pb.DurabilityCommand, error)) ([]*pb.Stripe, uint64, error) {
-	var table *durability.SiteTable
+	var table *keyspace.SiteTable
 	planLocally := func() (*pb.DurabilityCommand, error) {
 		state, err := s.replica.OpenSnapshot()
 		if err != nil {
@@ -65,7 +66,7 @@ func (s *Service) proposePlan(ctx context.Context, plan func(local.Snapshot) (*p
 
 // annotateStripes annotates stripes, which exist at logIndex. The result of a retried request may
 // name stores that table does not have yet.
-func (s *Service) annotateStripes(ctx context.Context, table *durability.SiteTable, stripes []*pb.Stripe, logIndex uint64) (err error) {
+func (s *Service) annotateStripes(ctx context.Context, table *keyspace.SiteTable, stripes []*pb.Stripe, logIndex uint64) (err error) {
 	for _, stripe := range stripes {
 		for _, group := range stripe.Groups {
 			if table.GetStore(group.Site, group.Store) != nil {

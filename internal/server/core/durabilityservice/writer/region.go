@@ -11,7 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // waitForRules admits a publisher, and waits for minLogIndex or, if that is 0, for a linearizable read.
@@ -80,7 +80,7 @@ func (s *Service) ListRegionRules(
 	if err != nil {
 		return nil, err
 	}
-	return durability.ListRegionRules(s.replica.GetReader(raftgroup.Durability), collection.Id, request.FirstPath)
+	return contentstate.ListRegionRules(s.replica.GetReader(raftgroup.Durability), collection.Id, request.FirstPath)
 }
 
 // NarrowRegion implements pb.RegionsServer.

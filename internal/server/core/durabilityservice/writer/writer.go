@@ -18,7 +18,8 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -32,8 +33,8 @@ func (s *Service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 	if err != nil {
 		return nil, err
 	}
-	if count := len(request.PayloadSizes); count == 0 || count > durability.MaxStripesPerReservation {
-		return nil, errcode.New(errcode.Invalid, "payload_sizes has %d elements; expected 1 to %d", count, durability.MaxStripesPerReservation)
+	if count := len(request.PayloadSizes); count == 0 || count > contentstate.MaxStripesPerReservation {
+		return nil, errcode.New(errcode.Invalid, "payload_sizes has %d elements; expected 1 to %d", count, contentstate.MaxStripesPerReservation)
 	}
 	paths := request.Paths
 	if err := cmp.Or(names.ValidatePrefix(paths.GetFirstPath()), names.ValidatePrefix(paths.GetLastPath())); err != nil {
@@ -83,15 +84,15 @@ func planReservation(
 		SessionId: request.SessionId, PublisherId: publisher.Id, Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: reservation},
 	}
 	// A retry needs no plan, and its first attempt may have taken the last of the pledges.
-	if stripes, err := durability.GetRequestResult(state, request.SessionId, publisher.Id, request.RequestId); err != nil || stripes != nil {
+	if stripes, err := contentstate.GetRequestResult(state, request.SessionId, publisher.Id, request.RequestId); err != nil || stripes != nil {
 		return command, err
 	}
-	if err := durability.CheckRegionVersion(state, collection.Id, request.RegionVersion); err != nil {
+	if err := contentstate.CheckRegionVersion(state, collection.Id, request.RegionVersion); err != nil {
 		return nil, err
 	}
 	if request.Purpose == pb.SessionPurpose_SESSION_PURPOSE_COMPACTION {
 		var err error // Apply checks the other conditions.
-		if state.Table.MayUseRepairRoom, err = durability.MayUseRepairRoom(state, collection.Id, activeVersion); err != nil {
+		if state.Table.MayUseRepairRoom, err = contentstate.MayUseRepairRoom(state, collection.Id, activeVersion); err != nil {
 			return nil, err
 		}
 	}
@@ -132,10 +133,10 @@ func planReassignment(state local.Snapshot, publisher *pb.Publisher, request *pb
 	command := &pb.DurabilityCommand{
 		SessionId: request.SessionId, PublisherId: publisher.Id, Command: &pb.DurabilityCommand_ReassignGroups{ReassignGroups: reassignment},
 	}
-	if stripes, err := durability.GetRequestResult(state, request.SessionId, publisher.Id, request.RequestId); err != nil || stripes != nil {
+	if stripes, err := contentstate.GetRequestResult(state, request.SessionId, publisher.Id, request.RequestId); err != nil || stripes != nil {
 		return command, err
 	}
-	stripe, err := durability.GetSessionStripe(state, request.SessionId, publisher.Id, request.StripeId)
+	stripe, err := contentstate.GetSessionStripe(state, request.SessionId, publisher.Id, request.StripeId)
 	if err != nil {
 		return nil, err
 	}
@@ -233,10 +234,10 @@ func (s *Service) proposeCommit(
 	}
 	complete := &pb.CommitStripeCommand{
 		StripeId: stripe.Id, PackCapsule: request.PackCapsule, FragmentHashes: request.FragmentHashes,
-		Items: durability.EncodeItems(stripe.CollectionId, request.Items), Acknowledgements: request.Acknowledgements,
-		LabelSalts: durability.ListLabelSalts(request.Items),
+		Items: stripestate.EncodeItems(stripe.CollectionId, request.Items), Acknowledgements: request.Acknowledgements,
+		LabelSalts: stripestate.ListLabelSalts(request.Items),
 	}
-	command, err := durability.OmitStagedHashes(s.replica.GetReader(raftgroup.Durability), stripe, complete)
+	command, err := contentstate.OmitStagedHashes(s.replica.GetReader(raftgroup.Durability), stripe, complete)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -301,7 +302,7 @@ func (s *Service) confirmCommit(ctx context.Context, stripeID, logIndex uint64) 
 		return err
 	}
 	view := s.replica.OpenView(raftgroup.Durability)
-	stripe, err := durability.GetStripeWithoutHashes(view, stripeID)
+	stripe, err := stripestate.GetStripeWithoutHashes(view, stripeID)
 	view.Close()
 	if err != nil {
 		return err
@@ -321,7 +322,7 @@ func (s *Service) verifyCommit(publisher *pb.Publisher, request *pb.CommitStripe
 		return nil, nil, err
 	}
 	defer state.Close()
-	stripe, err := durability.GetSessionStripe(state, request.SessionId, publisher.Id, request.StripeId)
+	stripe, err := contentstate.GetSessionStripe(state, request.SessionId, publisher.Id, request.StripeId)
 	if err != nil {
 		return nil, nil, err
 	}
