@@ -26,6 +26,8 @@ var unorderedMethods = map[string]string{
 		GetCachedDirectory GetReplicaExtract GetNewestBackup ListRestoreSources ReadSourceGroup ListStoredStripes CheckHistory CheckKeptGroup
 		CheckDisks SaveManifestCopy GetManifestCopy GetRepairManifest ResolveLinkChain ResolvePinnedLink
 		ListEndorsements OfferDirectory ReadLinkTargets ListStoreOutages`,
+	"it reads grants, descriptions or guests": `ListGroups GetGrants ListOwnedNames AuthorizeManager GetDescription
+		SearchProjects AuthenticateGuest GetWebEndpoint`,
 	"it names a history, and only a restore opposes it": `ConfirmSite ConfirmNames`,
 	"it reads the suspension, or passes its command on": `GetRestoreStatus DescribeCollection CheckCollection
 		ApplyRestoreRecord`,
@@ -37,7 +39,7 @@ var unorderedMethods = map[string]string{
 		ClaimEpoch SubmitKeyCommand ReturnSite ApproveRelease ConfirmDeletions FinishRepairs ReportDamage AdoptGroup
 		PlanCompaction FinishCompaction RecordExport GetStorageSites`,
 	"it needs a token or a generation that the opposite command invalidates": `JoinSite RedeemToken RegisterPublisher`,
-	"it has a request ID and no opposite":                                    `CreateProject FreezeProject BeginEpoch`,
+	"it has a request ID and no opposite":                                    `FreezeProject BeginEpoch`,
 	"the next periodic call replaces its effect":                             `ReportStore`,
 }
 
@@ -51,7 +53,7 @@ var unorderedVariants = map[string]string{
 		confirm_deletions clear_garbage_marks delete_replaced_stripes approve_release prune_items
 		fence_sweep mark_project_items change_link_targets`,
 	"it needs a token or a generation that the opposite command invalidates": `join_site redeem_token register_publisher`,
-	"it has no opposite": `create_federation create_project freeze_project begin_epoch`,
+	"it has no opposite": `create_federation freeze_project begin_epoch`,
 	"Apply checks that it is due": `complete_leave expire_grants summarize_stripes begin_sweep sweep_paths sweep_blobs
 		finish_sweep charge_trailers`,
 }

@@ -116,11 +116,11 @@ func getTransferKeys(_ Call, request *pb.ChangeNameRequest) Keys {
 	keys.Checked = slices.Concat(keys.Checked, hashObject("grant", request.Name, request.NewOwner),
 		hashObject("owner's release", request.Name))
 	keys.MarkedInDurability = keys.Marked
-	return keys
+	return addNameChecks(keys, request.Name)
 }
 
 func getGrantKeys(_ Call, request *pb.ProjectRequest) Keys {
-	return makeExclusiveKeys("grant", request.Project, request.Grant.GetUser())
+	return addNameChecks(makeExclusiveKeys("grant", request.Project, request.Grant.GetUser()), request.Project, request.Grant.GetUser())
 }
 
 func getProjectSubtrees(request *pb.ProjectRequest) subtrees {

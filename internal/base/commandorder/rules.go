@@ -68,6 +68,13 @@ var rules = map[string]*Rule{
 	pb.Catalog_StreamUpdateItems_FullMethodName:           newRule(access, 0, getItemUpdateKeys),
 	pb.Catalog_RemoveItems_FullMethodName:                 newRule(access, Forwardable|EndsAccess, getRemovalKeys),
 	pb.Catalog_StreamRemoveItems_FullMethodName:           newRule(access, Forwardable|EndsAccess, getRemovalKeys),
+	pb.Catalog_CreateProject_FullMethodName:               newRule(access, 0, getProjectCreationKeys),
+	pb.ProjectDeletion_DeleteProject_FullMethodName:       newRule(access, 0, getNameKeys),
+	pb.Groups_CreateGroup_FullMethodName:                  newRule(access, 0, getNameKeys),
+	pb.Groups_DeleteGroup_FullMethodName:                  newRule(access, 0, getNameKeys),
+	pb.Descriptions_DescribeProject_FullMethodName:        newRule(access, 0, getDescriptionKeys),
+	pb.Guests_CreateGuest_FullMethodName:                  newRule(access, 0, getGuestKeys),
+	pb.Guests_SetGuestPolicy_FullMethodName:               newRule(access, 0, getGuestPolicyKeys),
 	pb.Tags_HoldProject_FullMethodName:                    newRule(access, 0, getTagKeys),
 	pb.Tags_DeleteTag_FullMethodName:                      newRule(access, 0, getTagDeletionKeys),
 	pb.StorageMaintenance_ChangeDisk_FullMethodName:       newRule(durability, AppliedOnce, getDiskKeys),
@@ -96,7 +103,8 @@ var orderedVariants = map[protoreflect.Name]bool{
 
 	"register_collection": true, "unpublish_collection": true, "transfer_name": true, "approve_transfer": true,
 	"add_grant": true, "revoke_grant": true, "publish_stage": true, "remove_items": true, "accept_hold": true,
-	"delete_tag": true,
+	"delete_tag": true, "create_project": true, "delete_project": true, "create_group": true, "delete_group": true,
+	"describe_project": true, "add_guest": true, "set_guest_policy": true,
 
 	"change_disk": true, "update_store": true, "update_copies": true, "open_stage": true, "commit_stage": true,
 	"prune_snapshots": true, "narrow_region": true, "link_copies": true, "commit_stripe": true,

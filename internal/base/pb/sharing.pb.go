@@ -67,15 +67,66 @@ func (GrantRole) EnumDescriptor() ([]byte, []int) {
 	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{0}
 }
 
+type GuestPolicy int32
+
+const (
+	// A site allows guests. A collection allows those that its owner has created, and those of its owner's projects.
+	GuestPolicy_GUEST_POLICY_DEFAULT   GuestPolicy = 0
+	GuestPolicy_GUEST_POLICY_ALLOWED   GuestPolicy = 1
+	GuestPolicy_GUEST_POLICY_FORBIDDEN GuestPolicy = 2
+)
+
+// Enum value maps for GuestPolicy.
+var (
+	GuestPolicy_name = map[int32]string{
+		0: "GUEST_POLICY_DEFAULT",
+		1: "GUEST_POLICY_ALLOWED",
+		2: "GUEST_POLICY_FORBIDDEN",
+	}
+	GuestPolicy_value = map[string]int32{
+		"GUEST_POLICY_DEFAULT":   0,
+		"GUEST_POLICY_ALLOWED":   1,
+		"GUEST_POLICY_FORBIDDEN": 2,
+	}
+)
+
+func (x GuestPolicy) Enum() *GuestPolicy {
+	p := new(GuestPolicy)
+	*p = x
+	return p
+}
+
+func (x GuestPolicy) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GuestPolicy) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedstore_v1_sharing_proto_enumTypes[1].Descriptor()
+}
+
+func (GuestPolicy) Type() protoreflect.EnumType {
+	return &file_fedstore_v1_sharing_proto_enumTypes[1]
+}
+
+func (x GuestPolicy) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GuestPolicy.Descriptor instead.
+func (GuestPolicy) EnumDescriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{1}
+}
+
 // SharingCommand changes collections, projects or grants.
 type SharingCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// NAME@SITE of the authenticated user. Empty for expire_grants and abandon_stages.
 	User string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	// The collection or project.
+	// The collection, the project, or group:NAME.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// publish_stage and add_grant fail if a revocation of user, of the grantee or of an overlapping path
 	// came after this project version. In federation version 1, any revocation fails them.
+	// For a collection or group, the version is an index of the access log.
 	ReadVersion uint64 `protobuf:"varint,3,opt,name=read_version,json=readVersion,proto3" json:"read_version,omitempty"`
 	// Types that are valid to be assigned to Command:
 	//
@@ -94,6 +145,12 @@ type SharingCommand struct {
 	//	*SharingCommand_AcceptHold
 	//	*SharingCommand_DeleteTag
 	//	*SharingCommand_FenceSweep
+	//	*SharingCommand_CreateGroup
+	//	*SharingCommand_DeleteGroup
+	//	*SharingCommand_DescribeProject
+	//	*SharingCommand_DeleteProject
+	//	*SharingCommand_AddGuest
+	//	*SharingCommand_SetGuestPolicy
 	Command isSharingCommand_Command `protobuf_oneof:"command"`
 	// The caller, if any. The command fails if its credentials are revoked.
 	Actor *Subject `protobuf:"bytes,16,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -297,6 +354,60 @@ func (x *SharingCommand) GetFenceSweep() *SweepFence {
 	return nil
 }
 
+func (x *SharingCommand) GetCreateGroup() *Empty {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_CreateGroup); ok {
+			return x.CreateGroup
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetDeleteGroup() *Empty {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_DeleteGroup); ok {
+			return x.DeleteGroup
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetDescribeProject() *DescriptionChange {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_DescribeProject); ok {
+			return x.DescribeProject
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetDeleteProject() *Empty {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_DeleteProject); ok {
+			return x.DeleteProject
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetAddGuest() *Grant {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_AddGuest); ok {
+			return x.AddGuest
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetSetGuestPolicy() GuestPolicy {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_SetGuestPolicy); ok {
+			return x.SetGuestPolicy
+		}
+	}
+	return GuestPolicy_GUEST_POLICY_DEFAULT
+}
+
 func (x *SharingCommand) GetActor() *Subject {
 	if x != nil {
 		return x.Actor
@@ -347,7 +458,7 @@ type SharingCommand_AddGrant struct {
 }
 
 type SharingCommand_RevokeGrant struct {
-	// NAME@SITE.
+	// A Grant.user.
 	RevokeGrant string `protobuf:"bytes,10,opt,name=revoke_grant,json=revokeGrant,proto3,oneof"`
 }
 
@@ -386,6 +497,31 @@ type SharingCommand_FenceSweep struct {
 	FenceSweep *SweepFence `protobuf:"bytes,240,opt,name=fence_sweep,json=fenceSweep,proto3,oneof"`
 }
 
+type SharingCommand_CreateGroup struct {
+	CreateGroup *Empty `protobuf:"bytes,300,opt,name=create_group,json=createGroup,proto3,oneof"`
+}
+
+type SharingCommand_DeleteGroup struct {
+	DeleteGroup *Empty `protobuf:"bytes,301,opt,name=delete_group,json=deleteGroup,proto3,oneof"`
+}
+
+type SharingCommand_DescribeProject struct {
+	DescribeProject *DescriptionChange `protobuf:"bytes,302,opt,name=describe_project,json=describeProject,proto3,oneof"`
+}
+
+type SharingCommand_DeleteProject struct {
+	DeleteProject *Empty `protobuf:"bytes,303,opt,name=delete_project,json=deleteProject,proto3,oneof"`
+}
+
+type SharingCommand_AddGuest struct {
+	AddGuest *Grant `protobuf:"bytes,304,opt,name=add_guest,json=addGuest,proto3,oneof"`
+}
+
+type SharingCommand_SetGuestPolicy struct {
+	// Of a collection or, without name, of the site of the administrator in actor.
+	SetGuestPolicy GuestPolicy `protobuf:"varint,305,opt,name=set_guest_policy,json=setGuestPolicy,proto3,enum=fedstore.v1.GuestPolicy,oneof"`
+}
+
 func (*SharingCommand_RegisterCollection) isSharingCommand_Command() {}
 
 func (*SharingCommand_UnpublishCollection) isSharingCommand_Command() {}
@@ -416,6 +552,18 @@ func (*SharingCommand_DeleteTag) isSharingCommand_Command() {}
 
 func (*SharingCommand_FenceSweep) isSharingCommand_Command() {}
 
+func (*SharingCommand_CreateGroup) isSharingCommand_Command() {}
+
+func (*SharingCommand_DeleteGroup) isSharingCommand_Command() {}
+
+func (*SharingCommand_DescribeProject) isSharingCommand_Command() {}
+
+func (*SharingCommand_DeleteProject) isSharingCommand_Command() {}
+
+func (*SharingCommand_AddGuest) isSharingCommand_Command() {}
+
+func (*SharingCommand_SetGuestPolicy) isSharingCommand_Command() {}
+
 // SharingResult is the result of a SharingCommand. project omits its grants.
 type SharingResult struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -432,8 +580,13 @@ type SharingResult struct {
 	// The stage was not published, because overlapping items changed after its base_item_version.
 	IsStageOutdated bool        `protobuf:"varint,80,opt,name=is_stage_outdated,json=isStageOutdated,proto3" json:"is_stage_outdated,omitempty"`
 	ItemCounts      *ItemCounts `protobuf:"bytes,81,opt,name=item_counts,json=itemCounts,proto3" json:"item_counts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The groups that still give the user of revoke_grant or add_grant the role that the command took away.
+	RemainingGroups []string `protobuf:"bytes,300,rep,name=remaining_groups,json=remainingGroups,proto3" json:"remaining_groups,omitempty"`
+	// transfer_name has only recorded a manager's request.
+	IsTransferRequested bool                `protobuf:"varint,301,opt,name=is_transfer_requested,json=isTransferRequested,proto3" json:"is_transfer_requested,omitempty"`
+	Description         *ProjectDescription `protobuf:"bytes,302,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SharingResult) Reset() {
@@ -525,6 +678,27 @@ func (x *SharingResult) GetIsStageOutdated() bool {
 func (x *SharingResult) GetItemCounts() *ItemCounts {
 	if x != nil {
 		return x.ItemCounts
+	}
+	return nil
+}
+
+func (x *SharingResult) GetRemainingGroups() []string {
+	if x != nil {
+		return x.RemainingGroups
+	}
+	return nil
+}
+
+func (x *SharingResult) GetIsTransferRequested() bool {
+	if x != nil {
+		return x.IsTransferRequested
+	}
+	return false
+}
+
+func (x *SharingResult) GetDescription() *ProjectDescription {
+	if x != nil {
+		return x.Description
 	}
 	return nil
 }
@@ -1429,12 +1603,19 @@ func (x *Collection) GetMoveCount() uint64 {
 	return 0
 }
 
+// Grant is a role on a project or collection, or the membership of a group.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	Role  GrantRole              `protobuf:"varint,2,opt,name=role,proto3,enum=fedstore.v1.GrantRole" json:"role,omitempty"`
+	// NAME@SITE, group:NAME or guest:ID.
+	User string    `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Role GrantRole `protobuf:"varint,2,opt,name=role,proto3,enum=fedstore.v1.GrantRole" json:"role,omitempty"`
 	// 0 never expires.
-	ExpiresNs     int64 `protobuf:"varint,3,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
+	ExpiresNs int64 `protobuf:"varint,3,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
+	// Set when a grant to a group is stored. The grant is void once that group is deleted.
+	GroupId uint64 `protobuf:"varint,4,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// A reader of a collection also reads its snapshots and other durable copies.
+	WithSnapshots bool   `protobuf:"varint,5,opt,name=with_snapshots,json=withSnapshots,proto3" json:"with_snapshots,omitempty"`
+	Guest         *Guest `protobuf:"bytes,6,opt,name=guest,proto3" json:"guest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1490,6 +1671,341 @@ func (x *Grant) GetExpiresNs() int64 {
 	return 0
 }
 
+func (x *Grant) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *Grant) GetWithSnapshots() bool {
+	if x != nil {
+		return x.WithSnapshots
+	}
+	return false
+}
+
+func (x *Grant) GetGuest() *Guest {
+	if x != nil {
+		return x.Guest
+	}
+	return nil
+}
+
+// UserGroup is a flat set of users. Its members are its owner and its grants.
+type UserGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// group:NAME.
+	Name  string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Its owner has not confirmed it since a restore, so it gives no access.
+	IsSuspended   bool `protobuf:"varint,4,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserGroup) Reset() {
+	*x = UserGroup{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserGroup) ProtoMessage() {}
+
+func (x *UserGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserGroup.ProtoReflect.Descriptor instead.
+func (*UserGroup) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UserGroup) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *UserGroup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UserGroup) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *UserGroup) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
+// Guest limits a reader's grant to one tag, and to the holder of a secret.
+type Guest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// SHA-256. The guest's ID derives from it. Only the state has it.
+	SecretHash []byte `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	Tag        string `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	TagId      uint64 `protobuf:"varint,3,opt,name=tag_id,json=tagId,proto3" json:"tag_id,omitempty"`
+	Label      string `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
+	// The collections that have items in the tag.
+	CollectionIds []uint64 `protobuf:"varint,5,rep,packed,name=collection_ids,json=collectionIds,proto3" json:"collection_ids,omitempty"`
+	// These are set when the guest is stored. log_index is the generation of the guest's principal.
+	Creator       *Subject `protobuf:"bytes,6,opt,name=creator,proto3" json:"creator,omitempty"`
+	LogIndex      uint64   `protobuf:"varint,7,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guest) Reset() {
+	*x = Guest{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guest) ProtoMessage() {}
+
+func (x *Guest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guest.ProtoReflect.Descriptor instead.
+func (*Guest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Guest) GetSecretHash() []byte {
+	if x != nil {
+		return x.SecretHash
+	}
+	return nil
+}
+
+func (x *Guest) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *Guest) GetTagId() uint64 {
+	if x != nil {
+		return x.TagId
+	}
+	return 0
+}
+
+func (x *Guest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *Guest) GetCollectionIds() []uint64 {
+	if x != nil {
+		return x.CollectionIds
+	}
+	return nil
+}
+
+func (x *Guest) GetCreator() *Subject {
+	if x != nil {
+		return x.Creator
+	}
+	return nil
+}
+
+func (x *Guest) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+type ProjectDescription struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Title    string                 `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
+	Creators []string               `protobuf:"bytes,2,rep,name=creators,proto3" json:"creators,omitempty"`
+	// An SPDX identifier.
+	License  string   `protobuf:"bytes,3,opt,name=license,proto3" json:"license,omitempty"`
+	Keywords []string `protobuf:"bytes,4,rep,name=keywords,proto3" json:"keywords,omitempty"`
+	Doi      string   `protobuf:"bytes,5,opt,name=doi,proto3" json:"doi,omitempty"`
+	Abstract string   `protobuf:"bytes,6,opt,name=abstract,proto3" json:"abstract,omitempty"`
+	// Every user of the federation may read the description and the list of tags.
+	Listed        bool `protobuf:"varint,7,opt,name=listed,proto3" json:"listed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProjectDescription) Reset() {
+	*x = ProjectDescription{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProjectDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProjectDescription) ProtoMessage() {}
+
+func (x *ProjectDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProjectDescription.ProtoReflect.Descriptor instead.
+func (*ProjectDescription) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ProjectDescription) GetTitle() string {
+	if x != nil {
+		return x.Title
+	}
+	return ""
+}
+
+func (x *ProjectDescription) GetCreators() []string {
+	if x != nil {
+		return x.Creators
+	}
+	return nil
+}
+
+func (x *ProjectDescription) GetLicense() string {
+	if x != nil {
+		return x.License
+	}
+	return ""
+}
+
+func (x *ProjectDescription) GetKeywords() []string {
+	if x != nil {
+		return x.Keywords
+	}
+	return nil
+}
+
+func (x *ProjectDescription) GetDoi() string {
+	if x != nil {
+		return x.Doi
+	}
+	return ""
+}
+
+func (x *ProjectDescription) GetAbstract() string {
+	if x != nil {
+		return x.Abstract
+	}
+	return ""
+}
+
+func (x *ProjectDescription) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
+// DescriptionChange replaces the named fields of a description.
+type DescriptionChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Values        *ProjectDescription    `protobuf:"bytes,1,opt,name=values,proto3" json:"values,omitempty"`
+	FieldNames    []string               `protobuf:"bytes,2,rep,name=field_names,json=fieldNames,proto3" json:"field_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescriptionChange) Reset() {
+	*x = DescriptionChange{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescriptionChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescriptionChange) ProtoMessage() {}
+
+func (x *DescriptionChange) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescriptionChange.ProtoReflect.Descriptor instead.
+func (*DescriptionChange) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DescriptionChange) GetValues() *ProjectDescription {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *DescriptionChange) GetFieldNames() []string {
+	if x != nil {
+		return x.FieldNames
+	}
+	return nil
+}
+
 type Project struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1511,15 +2027,17 @@ type Project struct {
 	// Latest version that removed paths, from federation version 2 on.
 	RemovalVersion uint64 `protobuf:"varint,110,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"`
 	// Latest version that withdrew items or deleted a tag, after which holds may end.
-	HoldVersion   uint64 `protobuf:"varint,90,opt,name=hold_version,json=holdVersion,proto3" json:"hold_version,omitempty"`
-	TagCount      uint32 `protobuf:"varint,91,opt,name=tag_count,json=tagCount,proto3" json:"tag_count,omitempty"`
+	HoldVersion uint64 `protobuf:"varint,90,opt,name=hold_version,json=holdVersion,proto3" json:"hold_version,omitempty"`
+	TagCount    uint32 `protobuf:"varint,91,opt,name=tag_count,json=tagCount,proto3" json:"tag_count,omitempty"`
+	// No name leads to the project. Its record remains for the audits of its collections.
+	Deleted       bool `protobuf:"varint,300,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Project) Reset() {
 	*x = Project{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +2049,7 @@ func (x *Project) String() string {
 func (*Project) ProtoMessage() {}
 
 func (x *Project) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +2062,7 @@ func (x *Project) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Project.ProtoReflect.Descriptor instead.
 func (*Project) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Project) GetId() uint64 {
@@ -1638,6 +2156,13 @@ func (x *Project) GetTagCount() uint32 {
 	return 0
 }
 
+func (x *Project) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 type ProjectItemChange_Removal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -1648,7 +2173,7 @@ type ProjectItemChange_Removal struct {
 
 func (x *ProjectItemChange_Removal) Reset() {
 	*x = ProjectItemChange_Removal{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +2185,7 @@ func (x *ProjectItemChange_Removal) String() string {
 func (*ProjectItemChange_Removal) ProtoMessage() {}
 
 func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +2219,7 @@ var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/options.proto\"\xf4\b\n" +
+	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/options.proto\"\x93\f\n" +
 	"\x0eSharingCommand\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1717,12 +2242,18 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
 	"delete_tag\x18[ \x01(\tB\x04\x88\xb5\x18\x02H\x00R\tdeleteTag\x12A\n" +
 	"\vfence_sweep\x18\xf0\x01 \x01(\v2\x17.fedstore.v1.SweepFenceB\x04\x88\xb5\x18\x04H\x00R\n" +
-	"fenceSweep\x12*\n" +
+	"fenceSweep\x12>\n" +
+	"\fcreate_group\x18\xac\x02 \x01(\v2\x12.fedstore.v1.EmptyB\x04\x88\xb5\x18\x04H\x00R\vcreateGroup\x12>\n" +
+	"\fdelete_group\x18\xad\x02 \x01(\v2\x12.fedstore.v1.EmptyB\x04\x88\xb5\x18\x04H\x00R\vdeleteGroup\x12R\n" +
+	"\x10describe_project\x18\xae\x02 \x01(\v2\x1e.fedstore.v1.DescriptionChangeB\x04\x88\xb5\x18\x04H\x00R\x0fdescribeProject\x12B\n" +
+	"\x0edelete_project\x18\xaf\x02 \x01(\v2\x12.fedstore.v1.EmptyB\x04\x88\xb5\x18\x04H\x00R\rdeleteProject\x128\n" +
+	"\tadd_guest\x18\xb0\x02 \x01(\v2\x12.fedstore.v1.GrantB\x04\x88\xb5\x18\x04H\x00R\baddGuest\x12K\n" +
+	"\x10set_guest_policy\x18\xb1\x02 \x01(\x0e2\x18.fedstore.v1.GuestPolicyB\x04\x88\xb5\x18\x04H\x00R\x0esetGuestPolicy\x12*\n" +
 	"\x05actor\x18\x10 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12#\n" +
 	"\n" +
 	"keeps_role\x18n \x01(\bB\x04\x88\xb5\x18\x02R\tkeepsRole\x12'\n" +
 	"\fkeeps_expiry\x18o \x01(\bB\x04\x88\xb5\x18\x02R\vkeepsExpiryB\t\n" +
-	"\acommand\"\x9b\x03\n" +
+	"\acommand\"\xc0\x04\n" +
 	"\rSharingResult\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.fedstore.v1.CollectionR\n" +
@@ -1736,7 +2267,10 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x03tag\x18Z \x01(\v2\x10.fedstore.v1.TagR\x03tag\x12*\n" +
 	"\x11is_stage_outdated\x18P \x01(\bR\x0fisStageOutdated\x128\n" +
 	"\vitem_counts\x18Q \x01(\v2\x17.fedstore.v1.ItemCountsR\n" +
-	"itemCounts\"\x98\x01\n" +
+	"itemCounts\x12*\n" +
+	"\x10remaining_groups\x18\xac\x02 \x03(\tR\x0fremainingGroups\x123\n" +
+	"\x15is_transfer_requested\x18\xad\x02 \x01(\bR\x13isTransferRequested\x12B\n" +
+	"\vdescription\x18\xae\x02 \x01(\v2\x1f.fedstore.v1.ProjectDescriptionR\vdescription\"\x98\x01\n" +
 	"\x10TransferApproval\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
 	"\tnew_owner\x18\x02 \x01(\tR\bnewOwner\x12\x17\n" +
@@ -1822,12 +2356,41 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\vunpublished\x18\v \x01(\bR\vunpublished\x12 \n" +
 	"\vincarnation\x18\f \x01(\x04R\vincarnation\x12#\n" +
 	"\n" +
-	"move_count\x18( \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"f\n" +
+	"move_count\x18( \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"\xe4\x01\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.fedstore.v1.GrantRoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xb8\x03\n" +
+	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\x12\x1f\n" +
+	"\bgroup_id\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\agroupId\x12+\n" +
+	"\x0ewith_snapshots\x18\x05 \x01(\bB\x04\x88\xb5\x18\x04R\rwithSnapshots\x12.\n" +
+	"\x05guest\x18\x06 \x01(\v2\x12.fedstore.v1.GuestB\x04\x88\xb5\x18\x04R\x05guest\"h\n" +
+	"\tUserGroup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\x12!\n" +
+	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\"\xdb\x01\n" +
+	"\x05Guest\x12\x1f\n" +
+	"\vsecret_hash\x18\x01 \x01(\fR\n" +
+	"secretHash\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x15\n" +
+	"\x06tag_id\x18\x03 \x01(\x04R\x05tagId\x12\x14\n" +
+	"\x05label\x18\x04 \x01(\tR\x05label\x12%\n" +
+	"\x0ecollection_ids\x18\x05 \x03(\x04R\rcollectionIds\x12.\n" +
+	"\acreator\x18\x06 \x01(\v2\x14.fedstore.v1.SubjectR\acreator\x12\x1b\n" +
+	"\tlog_index\x18\a \x01(\x04R\blogIndex\"\xc2\x01\n" +
+	"\x12ProjectDescription\x12\x14\n" +
+	"\x05title\x18\x01 \x01(\tR\x05title\x12\x1a\n" +
+	"\bcreators\x18\x02 \x03(\tR\bcreators\x12\x18\n" +
+	"\alicense\x18\x03 \x01(\tR\alicense\x12\x1a\n" +
+	"\bkeywords\x18\x04 \x03(\tR\bkeywords\x12\x10\n" +
+	"\x03doi\x18\x05 \x01(\tR\x03doi\x12\x1a\n" +
+	"\babstract\x18\x06 \x01(\tR\babstract\x12\x16\n" +
+	"\x06listed\x18\a \x01(\bR\x06listed\"m\n" +
+	"\x11DescriptionChange\x127\n" +
+	"\x06values\x18\x01 \x01(\v2\x1f.fedstore.v1.ProjectDescriptionR\x06values\x12\x1f\n" +
+	"\vfield_names\x18\x02 \x03(\tR\n" +
+	"fieldNames\"\xd9\x03\n" +
 	"\aProject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1842,10 +2405,15 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	" \x01(\bR\x06frozen\x12'\n" +
 	"\x0fremoval_version\x18n \x01(\x04R\x0eremovalVersion\x12!\n" +
 	"\fhold_version\x18Z \x01(\x04R\vholdVersion\x12\x1b\n" +
-	"\ttag_count\x18[ \x01(\rR\btagCount*:\n" +
+	"\ttag_count\x18[ \x01(\rR\btagCount\x12\x1f\n" +
+	"\adeleted\x18\xac\x02 \x01(\bB\x04\x88\xb5\x18\x04R\adeleted*:\n" +
 	"\tGrantRole\x12\x15\n" +
 	"\x11GRANT_ROLE_READER\x10\x00\x12\x16\n" +
-	"\x12GRANT_ROLE_MANAGER\x10\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x12GRANT_ROLE_MANAGER\x10\x01*]\n" +
+	"\vGuestPolicy\x12\x18\n" +
+	"\x14GUEST_POLICY_DEFAULT\x10\x00\x12\x18\n" +
+	"\x14GUEST_POLICY_ALLOWED\x10\x01\x12\x1a\n" +
+	"\x16GUEST_POLICY_FORBIDDEN\x10\x02B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_sharing_proto_rawDescOnce sync.Once
@@ -1859,68 +2427,83 @@ func file_fedstore_v1_sharing_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_sharing_proto_rawDescData
 }
 
-var file_fedstore_v1_sharing_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_fedstore_v1_sharing_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(GrantRole)(0),                    // 0: fedstore.v1.GrantRole
-	(*SharingCommand)(nil),            // 1: fedstore.v1.SharingCommand
-	(*SharingResult)(nil),             // 2: fedstore.v1.SharingResult
-	(*TransferApproval)(nil),          // 3: fedstore.v1.TransferApproval
-	(*CollectionOptions)(nil),         // 4: fedstore.v1.CollectionOptions
-	(*ProjectPath)(nil),               // 5: fedstore.v1.ProjectPath
-	(*ProjectStage)(nil),              // 6: fedstore.v1.ProjectStage
-	(*SweepFence)(nil),                // 7: fedstore.v1.SweepFence
-	(*AbandonedStages)(nil),           // 8: fedstore.v1.AbandonedStages
-	(*ProjectRemoval)(nil),            // 9: fedstore.v1.ProjectRemoval
-	(*Tag)(nil),                       // 10: fedstore.v1.Tag
-	(*HeldVersion)(nil),               // 11: fedstore.v1.HeldVersion
-	(*ProjectWithdrawal)(nil),         // 12: fedstore.v1.ProjectWithdrawal
-	(*ProjectItemChange)(nil),         // 13: fedstore.v1.ProjectItemChange
-	(*Collection)(nil),                // 14: fedstore.v1.Collection
-	(*Grant)(nil),                     // 15: fedstore.v1.Grant
-	(*Project)(nil),                   // 16: fedstore.v1.Project
-	(*ProjectItemChange_Removal)(nil), // 17: fedstore.v1.ProjectItemChange.Removal
-	(*Empty)(nil),                     // 18: fedstore.v1.Empty
-	(*Subject)(nil),                   // 19: fedstore.v1.Subject
-	(*ItemCounts)(nil),                // 20: fedstore.v1.ItemCounts
-	(*Position)(nil),                  // 21: fedstore.v1.Position
-	(*StageMirroring)(nil),            // 22: fedstore.v1.StageMirroring
-	(*PathRule)(nil),                  // 23: fedstore.v1.PathRule
+	(GuestPolicy)(0),                  // 1: fedstore.v1.GuestPolicy
+	(*SharingCommand)(nil),            // 2: fedstore.v1.SharingCommand
+	(*SharingResult)(nil),             // 3: fedstore.v1.SharingResult
+	(*TransferApproval)(nil),          // 4: fedstore.v1.TransferApproval
+	(*CollectionOptions)(nil),         // 5: fedstore.v1.CollectionOptions
+	(*ProjectPath)(nil),               // 6: fedstore.v1.ProjectPath
+	(*ProjectStage)(nil),              // 7: fedstore.v1.ProjectStage
+	(*SweepFence)(nil),                // 8: fedstore.v1.SweepFence
+	(*AbandonedStages)(nil),           // 9: fedstore.v1.AbandonedStages
+	(*ProjectRemoval)(nil),            // 10: fedstore.v1.ProjectRemoval
+	(*Tag)(nil),                       // 11: fedstore.v1.Tag
+	(*HeldVersion)(nil),               // 12: fedstore.v1.HeldVersion
+	(*ProjectWithdrawal)(nil),         // 13: fedstore.v1.ProjectWithdrawal
+	(*ProjectItemChange)(nil),         // 14: fedstore.v1.ProjectItemChange
+	(*Collection)(nil),                // 15: fedstore.v1.Collection
+	(*Grant)(nil),                     // 16: fedstore.v1.Grant
+	(*UserGroup)(nil),                 // 17: fedstore.v1.UserGroup
+	(*Guest)(nil),                     // 18: fedstore.v1.Guest
+	(*ProjectDescription)(nil),        // 19: fedstore.v1.ProjectDescription
+	(*DescriptionChange)(nil),         // 20: fedstore.v1.DescriptionChange
+	(*Project)(nil),                   // 21: fedstore.v1.Project
+	(*ProjectItemChange_Removal)(nil), // 22: fedstore.v1.ProjectItemChange.Removal
+	(*Empty)(nil),                     // 23: fedstore.v1.Empty
+	(*Subject)(nil),                   // 24: fedstore.v1.Subject
+	(*ItemCounts)(nil),                // 25: fedstore.v1.ItemCounts
+	(*Position)(nil),                  // 26: fedstore.v1.Position
+	(*StageMirroring)(nil),            // 27: fedstore.v1.StageMirroring
+	(*PathRule)(nil),                  // 28: fedstore.v1.PathRule
 }
 var file_fedstore_v1_sharing_proto_depIdxs = []int32{
-	4,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
-	18, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
-	18, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
-	6,  // 3: fedstore.v1.SharingCommand.publish_stage:type_name -> fedstore.v1.ProjectStage
-	9,  // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
-	15, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
-	18, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
-	18, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
-	8,  // 8: fedstore.v1.SharingCommand.abandon_stages:type_name -> fedstore.v1.AbandonedStages
-	3,  // 9: fedstore.v1.SharingCommand.approve_transfer:type_name -> fedstore.v1.TransferApproval
-	11, // 10: fedstore.v1.SharingCommand.accept_hold:type_name -> fedstore.v1.HeldVersion
-	7,  // 11: fedstore.v1.SharingCommand.fence_sweep:type_name -> fedstore.v1.SweepFence
-	19, // 12: fedstore.v1.SharingCommand.actor:type_name -> fedstore.v1.Subject
-	14, // 13: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
-	16, // 14: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
-	15, // 15: fedstore.v1.SharingResult.grant:type_name -> fedstore.v1.Grant
-	10, // 16: fedstore.v1.SharingResult.tag:type_name -> fedstore.v1.Tag
-	20, // 17: fedstore.v1.SharingResult.item_counts:type_name -> fedstore.v1.ItemCounts
-	21, // 18: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
-	22, // 19: fedstore.v1.ProjectStage.mirroring:type_name -> fedstore.v1.StageMirroring
-	5,  // 20: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
-	10, // 21: fedstore.v1.HeldVersion.tag:type_name -> fedstore.v1.Tag
-	17, // 22: fedstore.v1.ProjectWithdrawal.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	17, // 23: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	23, // 24: fedstore.v1.ProjectItemChange.rules:type_name -> fedstore.v1.PathRule
-	0,  // 25: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
-	15, // 26: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
-	21, // 27: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	5,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
+	23, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
+	23, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
+	7,  // 3: fedstore.v1.SharingCommand.publish_stage:type_name -> fedstore.v1.ProjectStage
+	10, // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
+	16, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
+	23, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
+	23, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
+	9,  // 8: fedstore.v1.SharingCommand.abandon_stages:type_name -> fedstore.v1.AbandonedStages
+	4,  // 9: fedstore.v1.SharingCommand.approve_transfer:type_name -> fedstore.v1.TransferApproval
+	12, // 10: fedstore.v1.SharingCommand.accept_hold:type_name -> fedstore.v1.HeldVersion
+	8,  // 11: fedstore.v1.SharingCommand.fence_sweep:type_name -> fedstore.v1.SweepFence
+	23, // 12: fedstore.v1.SharingCommand.create_group:type_name -> fedstore.v1.Empty
+	23, // 13: fedstore.v1.SharingCommand.delete_group:type_name -> fedstore.v1.Empty
+	20, // 14: fedstore.v1.SharingCommand.describe_project:type_name -> fedstore.v1.DescriptionChange
+	23, // 15: fedstore.v1.SharingCommand.delete_project:type_name -> fedstore.v1.Empty
+	16, // 16: fedstore.v1.SharingCommand.add_guest:type_name -> fedstore.v1.Grant
+	1,  // 17: fedstore.v1.SharingCommand.set_guest_policy:type_name -> fedstore.v1.GuestPolicy
+	24, // 18: fedstore.v1.SharingCommand.actor:type_name -> fedstore.v1.Subject
+	15, // 19: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
+	21, // 20: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
+	16, // 21: fedstore.v1.SharingResult.grant:type_name -> fedstore.v1.Grant
+	11, // 22: fedstore.v1.SharingResult.tag:type_name -> fedstore.v1.Tag
+	25, // 23: fedstore.v1.SharingResult.item_counts:type_name -> fedstore.v1.ItemCounts
+	19, // 24: fedstore.v1.SharingResult.description:type_name -> fedstore.v1.ProjectDescription
+	26, // 25: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
+	27, // 26: fedstore.v1.ProjectStage.mirroring:type_name -> fedstore.v1.StageMirroring
+	6,  // 27: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
+	11, // 28: fedstore.v1.HeldVersion.tag:type_name -> fedstore.v1.Tag
+	22, // 29: fedstore.v1.ProjectWithdrawal.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	22, // 30: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	28, // 31: fedstore.v1.ProjectItemChange.rules:type_name -> fedstore.v1.PathRule
+	0,  // 32: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
+	18, // 33: fedstore.v1.Grant.guest:type_name -> fedstore.v1.Guest
+	24, // 34: fedstore.v1.Guest.creator:type_name -> fedstore.v1.Subject
+	19, // 35: fedstore.v1.DescriptionChange.values:type_name -> fedstore.v1.ProjectDescription
+	16, // 36: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
+	26, // 37: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_sharing_proto_init() }
@@ -1947,14 +2530,20 @@ func file_fedstore_v1_sharing_proto_init() {
 		(*SharingCommand_AcceptHold)(nil),
 		(*SharingCommand_DeleteTag)(nil),
 		(*SharingCommand_FenceSweep)(nil),
+		(*SharingCommand_CreateGroup)(nil),
+		(*SharingCommand_DeleteGroup)(nil),
+		(*SharingCommand_DescribeProject)(nil),
+		(*SharingCommand_DeleteProject)(nil),
+		(*SharingCommand_AddGuest)(nil),
+		(*SharingCommand_SetGuestPolicy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_sharing_proto_rawDesc), len(file_fedstore_v1_sharing_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   17,
+			NumEnums:      2,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

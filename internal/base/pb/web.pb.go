@@ -396,10 +396,11 @@ const file_fedstore_v1_web_proto_rawDesc = "" +
 	"\x11directory_version\x18\x14 \x01(\x04R\x10directoryVersion\x12+\n" +
 	"\x11committed_indexes\x18\x15 \x03(\x04R\x10committedIndexes\x12'\n" +
 	"\x0fabandoned_index\x18\x16 \x01(\x04R\x0eabandonedIndex\x12'\n" +
-	"\x0fcommitted_terms\x18\x17 \x03(\x04R\x0ecommittedTerms2\xa2\x01\n" +
+	"\x0fcommitted_terms\x18\x17 \x03(\x04R\x0ecommittedTerms2\xe2\x01\n" +
 	"\tWebAccess\x12S\n" +
 	"\x12IssueS3Credentials\x12!.fedstore.v1.S3CredentialsRequest\x1a\x1a.fedstore.v1.S3Credentials\x12@\n" +
-	"\x10IssueConsoleLink\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.ConsoleLink2L\n" +
+	"\x10IssueConsoleLink\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.ConsoleLink\x12>\n" +
+	"\x0eGetWebEndpoint\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.WebEndpoint2L\n" +
 	"\fNodeReporter\x12<\n" +
 	"\rGetNodeReport\x12\x12.fedstore.v1.Empty\x1a\x17.fedstore.v1.NodeReportB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
@@ -433,12 +434,14 @@ var file_fedstore_v1_web_proto_depIdxs = []int32{
 	6, // 3: fedstore.v1.NodeReport.maintenance:type_name -> fedstore.v1.MaintenanceTimes
 	1, // 4: fedstore.v1.WebAccess.IssueS3Credentials:input_type -> fedstore.v1.S3CredentialsRequest
 	7, // 5: fedstore.v1.WebAccess.IssueConsoleLink:input_type -> fedstore.v1.Empty
-	7, // 6: fedstore.v1.NodeReporter.GetNodeReport:input_type -> fedstore.v1.Empty
-	2, // 7: fedstore.v1.WebAccess.IssueS3Credentials:output_type -> fedstore.v1.S3Credentials
-	3, // 8: fedstore.v1.WebAccess.IssueConsoleLink:output_type -> fedstore.v1.ConsoleLink
-	4, // 9: fedstore.v1.NodeReporter.GetNodeReport:output_type -> fedstore.v1.NodeReport
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
+	7, // 6: fedstore.v1.WebAccess.GetWebEndpoint:input_type -> fedstore.v1.Empty
+	7, // 7: fedstore.v1.NodeReporter.GetNodeReport:input_type -> fedstore.v1.Empty
+	2, // 8: fedstore.v1.WebAccess.IssueS3Credentials:output_type -> fedstore.v1.S3Credentials
+	3, // 9: fedstore.v1.WebAccess.IssueConsoleLink:output_type -> fedstore.v1.ConsoleLink
+	0, // 10: fedstore.v1.WebAccess.GetWebEndpoint:output_type -> fedstore.v1.WebEndpoint
+	4, // 11: fedstore.v1.NodeReporter.GetNodeReport:output_type -> fedstore.v1.NodeReport
+	8, // [8:12] is the sub-list for method output_type
+	4, // [4:8] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
 	4, // [4:4] is the sub-list for extension extendee
 	0, // [0:4] is the sub-list for field type_name

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	WebAccess_IssueS3Credentials_FullMethodName = "/fedstore.v1.WebAccess/IssueS3Credentials"
 	WebAccess_IssueConsoleLink_FullMethodName   = "/fedstore.v1.WebAccess/IssueConsoleLink"
+	WebAccess_GetWebEndpoint_FullMethodName     = "/fedstore.v1.WebAccess/GetWebEndpoint"
 )
 
 // WebAccessClient is the client API for WebAccess service.
@@ -33,6 +34,8 @@ type WebAccessClient interface {
 	IssueS3Credentials(ctx context.Context, in *S3CredentialsRequest, opts ...grpc.CallOption) (*S3Credentials, error)
 	// For users and administrators.
 	IssueConsoleLink(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ConsoleLink, error)
+	// For users.
+	GetWebEndpoint(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*WebEndpoint, error)
 }
 
 type webAccessClient struct {
@@ -63,6 +66,16 @@ func (c *webAccessClient) IssueConsoleLink(ctx context.Context, in *Empty, opts 
 	return out, nil
 }
 
+func (c *webAccessClient) GetWebEndpoint(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*WebEndpoint, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WebEndpoint)
+	err := c.cc.Invoke(ctx, WebAccess_GetWebEndpoint_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // WebAccessServer is the server API for WebAccess service.
 // All implementations must embed UnimplementedWebAccessServer
 // for forward compatibility.
@@ -73,6 +86,8 @@ type WebAccessServer interface {
 	IssueS3Credentials(context.Context, *S3CredentialsRequest) (*S3Credentials, error)
 	// For users and administrators.
 	IssueConsoleLink(context.Context, *Empty) (*ConsoleLink, error)
+	// For users.
+	GetWebEndpoint(context.Context, *Empty) (*WebEndpoint, error)
 	mustEmbedUnimplementedWebAccessServer()
 }
 
@@ -88,6 +103,9 @@ func (UnimplementedWebAccessServer) IssueS3Credentials(context.Context, *S3Crede
 }
 func (UnimplementedWebAccessServer) IssueConsoleLink(context.Context, *Empty) (*ConsoleLink, error) {
 	return nil, status.Error(codes.Unimplemented, "method IssueConsoleLink not implemented")
+}
+func (UnimplementedWebAccessServer) GetWebEndpoint(context.Context, *Empty) (*WebEndpoint, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetWebEndpoint not implemented")
 }
 func (UnimplementedWebAccessServer) mustEmbedUnimplementedWebAccessServer() {}
 func (UnimplementedWebAccessServer) testEmbeddedByValue()                   {}
@@ -146,6 +164,24 @@ func _WebAccess_IssueConsoleLink_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _WebAccess_GetWebEndpoint_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WebAccessServer).GetWebEndpoint(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: WebAccess_GetWebEndpoint_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WebAccessServer).GetWebEndpoint(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // WebAccess_ServiceDesc is the grpc.ServiceDesc for WebAccess service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +196,10 @@ var WebAccess_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "IssueConsoleLink",
 			Handler:    _WebAccess_IssueConsoleLink_Handler,
+		},
+		{
+			MethodName: "GetWebEndpoint",
+			Handler:    _WebAccess_GetWebEndpoint_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
