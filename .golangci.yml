@@ -207,6 +207,36 @@ linters:
           deny:
             - {pkg: github.com/fedstore/fedstore/internal/server, desc: one role never imports another}
             - {pkg: github.com/fedstore/fedstore/internal/consensus, desc: only the core replicates}
+        store-disk:
+          list-mode: lax
+          files: ["**/internal/server/store/disk/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/store, desc: not a package of the store that this one may import}
+        store-fragment:
+          list-mode: lax
+          files: ["**/internal/server/store/fragment/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/store/disk
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/store, desc: not a package of the store that this one may import}
+        store-correction:
+          list-mode: lax
+          files: ["**/internal/server/store/correction/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/store/disk
+            - github.com/fedstore/fedstore/internal/server/store/fragment
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/store, desc: not a package of the store that this one may import}
+        store-loops:
+          list-mode: lax
+          files: ["**/internal/server/store/deletion/**", "**/internal/server/store/reconcile/**", "**/internal/server/store/repair/**", "**/internal/server/store/scrub/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/store/correction
+            - github.com/fedstore/fedstore/internal/server/store/disk
+            - github.com/fedstore/fedstore/internal/server/store/fragment
+            - github.com/fedstore/fedstore/internal/server/store/rebuild
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/store, desc: not a package of the store that this one may import}
         agent:
           list-mode: lax
           files: ["**/internal/server/agent/**", "!$test"]

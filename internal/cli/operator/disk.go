@@ -23,8 +23,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/config"
-	"github.com/fedstore/fedstore/internal/server/store"
-	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
+	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -246,9 +246,9 @@ func (s session) addDisk(ctx context.Context, path, configPath, storeName string
 // assignDisk labels the disk at path for storeName. Only with node, that store's configuration, does it
 // take over a disk with fragments. It first refuses a disk that the store could not use.
 func (s session) assignDisk(ctx context.Context, path, storeName string, node *config.Node) (uint64, error) {
-	owner := store.GetDiskOwner(s.Trust.GetDirectory(), &config.Node{Site: s.Principal.Site, Name: storeName})
+	owner := disk.GetDiskOwner(s.Trust.GetDirectory(), &config.Node{Site: s.Principal.Site, Name: storeName})
 	if node == nil {
-		return store.AssignDisk(path, owner, nil)
+		return disk.AssignDisk(path, owner, nil)
 	}
 	if !node.AllowSharedDevice {
 		if _, err := os.Stat(path); err != nil {
@@ -272,7 +272,7 @@ func (s session) assignDisk(ctx context.Context, path, storeName string, node *c
 	if err != nil {
 		return 0, err
 	}
-	return store.AssignDisk(path, owner, placement.ListDiskIDs(sites[0]))
+	return disk.AssignDisk(path, owner, placement.ListDiskIDs(sites[0]))
 }
 
 // listLabelledDisks omits exceptPath, and empty mount points, which are on the device of their parent.

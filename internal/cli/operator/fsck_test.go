@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -26,6 +27,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/storeclient"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/store"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -108,7 +110,7 @@ func newFsckFixture(t *testing.T) *fsckFixture {
 func (f *fsckFixture) startStore(stripeCount int) (stripes []*pb.Stripe) {
 	for range fragmentsPerGroup {
 		f.diskPaths = append(f.diskPaths, f.TempDir())
-		_, err := store.LabelDisk(f.diskPaths[len(f.diskPaths)-1], storeSite)
+		_, err := disk.AssignDisk(f.diskPaths[len(f.diskPaths)-1], disklabel.Owner{Site: storeSite}, nil)
 		require.NoError(f, err)
 	}
 	f.storeNode.Runtime.Config.Disks = f.diskPaths

@@ -21,7 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/identity"
-	"github.com/fedstore/fedstore/internal/server/store"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -76,7 +76,7 @@ func (f *siteFlags) planInstallation(environment *command.Environment, siteName 
 	if err := errors.Join(f.prepareDisks("--metadata-disk", f.metadataDisks), f.prepareDisks("--disk", f.disks)); err != nil {
 		return nil, err
 	}
-	if capacity, err := store.GetCapacity(f.disks); err == nil && uint64(f.pledge) > capacity {
+	if capacity, err := disk.GetCapacity(f.disks); err == nil && uint64(f.pledge) > capacity {
 		environment.PrintMessage("fedstore: warning: --pledge %s exceeds the %s of the disks; add a store, or lower it with 'fedstore site set'", &f.pledge, humanize.IBytes(capacity))
 	}
 	return plan, nil
@@ -157,9 +157,9 @@ func (i *installation) eraseState() (err error) {
 // labelDisks assigns its disks to a store. Those among siteDisks may come from another store, with their fragments.
 func labelDisks(directory *pb.Directory, node *config.Node, siteDisks map[uint64]bool) error {
 	var group errgroup.Group
-	for _, disk := range node.Disks {
+	for _, path := range node.Disks {
 		group.Go(func() error {
-			_, err := store.AssignDisk(disk, store.GetDiskOwner(directory, node), siteDisks)
+			_, err := disk.AssignDisk(path, disk.GetDiskOwner(directory, node), siteDisks)
 			return err
 		})
 	}

@@ -3,29 +3,28 @@ package store
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/store/fragment"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
 func TestAbsentDisksAreNotReportedAsDamage(t *testing.T) {
 	f := newMaintenanceFixture(t)
 	stripe := f.commitStripe(5000, false)
-	location, err := newGroupLocation(stripe, 0, stripe.Groups[0])
+	location, err := fragment.NewLocation(stripe, 0, stripe.Groups[0])
 	require.NoError(t, err)
 	isBeyondParity := func() bool {
-		reader := newGroupReader(f.server.disks, location)
-		defer reader.closeFiles()
-		_, err := reader.getCell(0, 0)
+		reader := fragment.NewGroupReader(f.server.disks, location)
+		defer reader.CloseFiles()
+		_, err := reader.GetCell(0, 0)
 		require.ErrorContains(t, err, "two unreadable cells")
-		return reader.isBeyondParity
+		return reader.IsBeyondParity
 	}
 	require.NoError(t, os.Rename(f.diskPaths[0], f.diskPaths[0]+".absent"))
 	require.NoError(t, os.Remove(f.getFragmentPath(stripe, 1)))
@@ -50,8 +49,8 @@ func (r adoptionRecorder) AdoptGroup(
 func TestReturningDiskEndsTheDamageThatItsAbsenceCaused(t *testing.T) {
 	requests := make(chan *pb.AdoptGroupRequest, 1)
 	f := &maintenanceFixture{fixture: startFixture(t, func(s *server) func(context.Context) error {
-		s.repair = adoptionRecorder{s.repair, requests}
-		s.trust = identity.NewTrust(&pb.Directory{FederationVersion: 2})
+		s.views.Repair = adoptionRecorder{s.views.Repair, requests}
+		s.views.Trust = identity.NewTrust(&pb.Directory{FederationVersion: 2})
 		return s.runWithoutMaintenance
 	})}
 	f.core.Update(func(state *storetest.State) { state.ListsStoreGroups = true })
@@ -71,32 +70,8 @@ func TestUnboundDiskIsKnownByItsQueuedDeletions(t *testing.T) {
 		state.Deletions[testSite] = []*pb.FragmentDeletion{{DiskId: queuedDiskID, StripeId: 7}}
 	})
 	for _, diskID := range []uint64{queuedDiskID, foreignDiskID} {
-		isKnown, err := f.server.hasKnownFragment(t.Context(), diskID, nil)
+		isKnown, err := f.server.views.HasKnownFragment(t.Context(), diskID, nil)
 		require.NoError(t, err)
 		require.Equal(t, diskID == queuedDiskID, isKnown)
 	}
-}
-
-func TestHungDiskIsReplacedWhileItsCallIsBlocked(t *testing.T) {
-	t.Parallel()
-	path, probeCalls := newTestDisk(t, testOwner), make(chan struct{}, 2)
-	disks := newTestDiskSet(t, probedFileSystem{path: path, probe: func() error {
-		probeCalls <- struct{}{}
-		<-t.Context().Done()
-		return nil
-	}})
-	require.NoError(t, disks.openDisks([]string{path}))
-	hung := disks.listAll()[0]
-	go (&server{disks: disks, trust: identity.NewTrust(nil)}).monitorDisk(t.Context(), hung)
-	<-probeCalls
-	disks.mutex.Lock()
-	hung.checkStart = hung.checkStart.Add(-diskCheckTimeout)
-	disks.mutex.Unlock()
-
-	require.NoError(t, os.Rename(path, filepath.Join(t.TempDir(), "unmounted")))
-	newID, err := AssignDisk(path, testOwner, nil)
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { return disks.listWritable()[newID] != nil }, waitTimeout, 10*time.Millisecond)
-	require.Empty(t, disks.listWarnings())
-	require.Error(t, disks.confirmAttached(hung, newID), "a write that resumes must not be acknowledged")
 }

@@ -34,7 +34,7 @@ func TestOnlyCopyOutlivesItsQueuedDeletion(t *testing.T) {
 				manifest.State, manifest.Groups[0] = pb.StripeState_STRIPE_STATE_COMMITTED, placed
 				change(state, placed)
 			})
-			notifyChannel(f.server.deletionsPending)
+			f.server.deleter.RequestPass()
 			f.waitUntil(func(state *storetest.State) bool { return len(state.Deletions[testSite]) == 0 })
 		}
 		deleteGroup(hideCopy)
@@ -43,22 +43,5 @@ func TestOnlyCopyOutlivesItsQueuedDeletion(t *testing.T) {
 		deleteGroup(func(*storetest.State, *pb.Group) {})
 		_, err = os.Stat(f.getFragmentPath(stripe, 0))
 		require.ErrorIs(t, err, os.ErrNotExist, name)
-	}
-}
-
-func TestPartialGroupYieldsOnlyToAFeasibleRepair(t *testing.T) {
-	for name, change := range map[string]func(*stripeView){
-		"":                 func(*stripeView) {},
-		"no repair":        func(view *stripeView) { view.pending = nil },
-		"of another group": func(view *stripeView) { view.pending.GroupIndex = 1 },
-		"too few sources":  func(view *stripeView) { view.stripe.Groups[2].Unavailable = true },
-		"after a restore":  func(view *stripeView) { view.restores = []*pb.MetadataRestore{{}} },
-	} {
-		view := &stripeView{
-			pending: &pb.GroupPlacement{},
-			stripe:  &pb.Stripe{Layout: &pb.Layout{DataGroupCount: 2}, Groups: []*pb.Group{{}, {}, {}, {Damaged: true}}},
-		}
-		change(view)
-		require.Equal(t, name == "", view.hasFeasibleRepair(0), name)
 	}
 }

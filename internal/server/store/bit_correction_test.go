@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -44,7 +45,7 @@ func testFlippedBitAndLostFragment(t *testing.T, federationVersion uint32) {
 			delete(image, f.getFragmentPath(stripe, 1))
 			f.restoreImage(image)
 			f.requireReadable(stripe, stream)
-			require.NoError(t, f.server.correctStripe(t.Context(), stripe.Id, correctAll))
+			require.NoError(t, f.server.corrector.CorrectStripe(t.Context(), stripe.Id, correction.CorrectAll))
 			require.False(t, f.hasStartedRepair())
 			require.True(t, maps.Equal(expected, f.takeImage()))
 		}

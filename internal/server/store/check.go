@@ -21,7 +21,10 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
+	"github.com/fedstore/fedstore/internal/server/store/deletion"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
+	"github.com/fedstore/fedstore/internal/server/store/fragment"
 )
 
 const (
@@ -34,25 +37,32 @@ const (
 	maxCheckedStripeCount = 1024
 )
 
+// checker implements pb.StoreMaintenanceServer.
+type checker struct {
+	pb.UnimplementedStoreMaintenanceServer
+	disks     *disk.Set
+	views     *fragment.ViewSource
+	corrector *correction.Corrector
+	deleter   *deletion.Deleter
+}
+
 // stripeCheck has the counts and problems of one stripe, and its group if the store has one.
 type stripeCheck struct {
 	pb.CheckStoreProgress
 	stripeID uint64
-	// preservedPaths has the files of PreservedCount.
-	preservedPaths []string
 }
 
-// addProblem increments counter, which is a field of c.
+// AddProblem increments counter, which is a field of c.
 func (c *stripeCheck) addProblem(counter *uint64, format string, arguments ...any) {
 	*counter++
 	problem := fmt.Sprintf("stripe %d: %s", c.stripeID, fmt.Sprintf(format, arguments...))
 	c.Problems = append(c.Problems, strings.ToValidUTF8(problem, "\uFFFD"))
 }
 
-// addGroup records the errors that verifyGroup returned for location.
-func (c *stripeCheck) addGroup(location groupLocation, failures []error) {
+// addGroup records the errors that VerifyGroup returned for location.
+func (c *stripeCheck) addGroup(location fragment.Location, failures []error) {
 	c.Groups = append(c.Groups, &pb.StoreGroup{
-		Stripe: &pb.Stripe{Id: c.stripeID}, GroupIndex: uint32(location.groupIndex), Group: location.group,
+		Stripe: &pb.Stripe{Id: c.stripeID}, GroupIndex: uint32(location.GroupIndex), Group: location.Group,
 	})
 	c.CheckedCount += uint64(len(failures))
 	for fragmentIndex, failure := range failures {
@@ -61,17 +71,17 @@ func (c *stripeCheck) addGroup(location groupLocation, failures []error) {
 			counter = &c.MissingCount
 		}
 		if failure != nil {
-			diskID := location.group.GetFragments()[fragmentIndex].GetDiskId()
+			diskID := location.Group.GetFragments()[fragmentIndex].GetDiskId()
 			c.addProblem(counter, "fragment %d on disk %d: %v", fragmentIndex, diskID, failure)
 		}
 	}
 }
 
 // stripeChecker checks one stripe. It is called concurrently.
-type stripeChecker func(context.Context, *inventoryEntry) (*stripeCheck, error)
+type stripeChecker func(context.Context, *fragment.InventoryEntry) (*stripeCheck, error)
 
 // CheckStore implements pb.StoreMaintenanceServer. It queues what it finds for correction.
-func (s *server) CheckStore(
+func (c *checker) CheckStore(
 	request *pb.CheckStoreRequest, stream grpc.ServerStreamingServer[pb.CheckStoreProgress],
 ) error {
 	if _, err := transport.RequirePeer(stream.Context(), principal.RoleAdmin); err != nil {
@@ -79,18 +89,18 @@ func (s *server) CheckStore(
 	}
 	var deletionMutex sync.Mutex
 	var skipError error
-	reader := s.newCheckReader(request.GetOptions())
-	entries := s.listInventory(stream.Context(), request.GetStartAfter(), func(err error) { skipError = err })
-	err := s.streamChecks(stream, entries, func(ctx context.Context, entry *inventoryEntry) (*stripeCheck, error) {
-		if entry.location != nil && !entry.hasUnreferencedFiles() {
-			if failures := reader.checkFragments(ctx, *entry.location); errors.Join(failures...) == nil {
-				result := &stripeCheck{stripeID: entry.stripeID}
-				result.addGroup(*entry.location, failures)
+	reader := c.newCheckReader(request.GetOptions())
+	entries := fragment.ListInventory(stream.Context(), c.disks, c.views, request.GetStartAfter(), func(err error) { skipError = err })
+	err := c.streamChecks(stream, entries, func(ctx context.Context, entry *fragment.InventoryEntry) (*stripeCheck, error) {
+		if entry.Location != nil && !entry.HasUnreferencedFiles() {
+			if failures := reader.checkFragments(ctx, *entry.Location); errors.Join(failures...) == nil {
+				result := &stripeCheck{stripeID: entry.StripeID}
+				result.addGroup(*entry.Location, failures)
 				return result, nil
 			}
 		}
-		defer s.corrections.addStripe(entry.stripeID)
-		return s.checkSuspectStripe(ctx, reader, entry, &deletionMutex)
+		defer c.corrector.AddStripe(entry.StripeID)
+		return c.checkSuspectStripe(ctx, reader, entry, &deletionMutex)
 	})
 	if err != nil {
 		return err
@@ -99,7 +109,7 @@ func (s *server) CheckStore(
 }
 
 // CheckStripes implements pb.StoreMaintenanceServer.
-func (s *server) CheckStripes(
+func (c *checker) CheckStripes(
 	request *pb.CheckStripesRequest, stream grpc.ServerStreamingServer[pb.CheckStoreProgress],
 ) error {
 	if _, err := transport.RequirePeer(stream.Context(), principal.RoleAdmin); err != nil {
@@ -111,23 +121,23 @@ func (s *server) CheckStripes(
 		return nil
 	}
 	// This empty page is linearizable, and every later view is at least as new.
-	if _, err := s.listGroups(stream.Context(), math.MaxUint64); err != nil {
+	if _, err := c.views.ListGroups(stream.Context(), math.MaxUint64); err != nil {
 		return err
 	}
-	entries := func(yield func(*inventoryEntry, error) bool) {
+	entries := func(yield func(*fragment.InventoryEntry, error) bool) {
 		for _, stripeID := range slices.Sorted(slices.Values(request.StripeIds)) {
-			if !yield(&inventoryEntry{stripeID: stripeID}, nil) {
+			if !yield(&fragment.InventoryEntry{StripeID: stripeID}, nil) {
 				return
 			}
 		}
 	}
-	reader := s.newCheckReader(request.GetOptions())
-	return s.streamChecks(stream, entries, func(ctx context.Context, entry *inventoryEntry) (*stripeCheck, error) {
-		view, err := s.getView(ctx, entry.stripeID, 0)
+	reader := c.newCheckReader(request.GetOptions())
+	return c.streamChecks(stream, entries, func(ctx context.Context, entry *fragment.InventoryEntry) (*stripeCheck, error) {
+		view, err := c.views.GetView(ctx, entry.StripeID, 0)
 		if err != nil {
 			return nil, err
 		}
-		result := &stripeCheck{stripeID: entry.stripeID}
+		result := &stripeCheck{stripeID: entry.StripeID}
 		if err := reader.checkGroup(ctx, view, result); err != nil || len(result.Problems) > 0 {
 			return &stripeCheck{}, err
 		}
@@ -136,14 +146,14 @@ func (s *server) CheckStripes(
 }
 
 // streamChecks checks entries and sends the results in their order. A slow receiver pauses it.
-func (s *server) streamChecks(
-	stream grpc.ServerStreamingServer[pb.CheckStoreProgress], entries iter.Seq2[*inventoryEntry, error],
+func (c *checker) streamChecks(
+	stream grpc.ServerStreamingServer[pb.CheckStoreProgress], entries iter.Seq2[*fragment.InventoryEntry, error],
 	check stripeChecker,
 ) error {
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	batches, done := make(chan []*stripeCheck), make(chan error, 1)
-	go func() { done <- s.checkInBatches(ctx, entries, check, batches) }()
+	go func() { done <- c.checkInBatches(ctx, entries, check, batches) }()
 	ticker := time.NewTicker(checkReportInterval)
 	defer ticker.Stop()
 	totals, problemCount := &pb.CheckStoreProgress{}, 0
@@ -175,14 +185,14 @@ func (s *server) streamChecks(
 	}
 }
 
-func (s *server) checkInBatches(
-	ctx context.Context, entries iter.Seq2[*inventoryEntry, error], check stripeChecker, batches chan<- []*stripeCheck,
+func (c *checker) checkInBatches(
+	ctx context.Context, entries iter.Seq2[*fragment.InventoryEntry, error], check stripeChecker, batches chan<- []*stripeCheck,
 ) error {
 	nextEntry, stop := iter.Pull2(entries)
 	defer stop()
 	for {
 		checking, batchContext := errgroup.WithContext(ctx)
-		checking.SetLimit(max(minConcurrentCheckCount, len(s.disks.listAll())))
+		checking.SetLimit(max(minConcurrentCheckCount, len(c.disks.ListAll())))
 		batch, count := make([]*stripeCheck, checkBatchSize), 0
 		for ; count < checkBatchSize && batchContext.Err() == nil; count++ {
 			entry, err, hasEntry := nextEntry()
@@ -210,25 +220,25 @@ func (s *server) checkInBatches(
 
 // checkSuspectStripe checks a stripe against a view that is newer than its entry. A problem counts only
 // if the store's placements are the same after the check, because a repair or a deletion also causes one.
-func (s *server) checkSuspectStripe(
-	ctx context.Context, reader *checkReader, entry *inventoryEntry, deletionMutex *sync.Mutex,
+func (c *checker) checkSuspectStripe(
+	ctx context.Context, reader *checkReader, entry *fragment.InventoryEntry, deletionMutex *sync.Mutex,
 ) (*stripeCheck, error) {
-	view, err := s.getView(ctx, entry.stripeID, 0)
+	view, err := c.views.GetView(ctx, entry.StripeID, 0)
 	for err == nil {
-		result := &stripeCheck{stripeID: entry.stripeID}
-		s.checkFileNames(entry, view, result)
+		result := &stripeCheck{stripeID: entry.StripeID}
+		c.checkFileNames(entry, view, result)
 		if len(result.Problems) > 0 {
-			s.finishQueuedDeletions(ctx, deletionMutex)
-			result = &stripeCheck{stripeID: entry.stripeID}
-			s.checkFileNames(entry, view, result)
+			c.deleter.FinishQueuedDeletions(ctx, deletionMutex)
+			result = &stripeCheck{stripeID: entry.StripeID}
+			c.checkFileNames(entry, view, result)
 		}
 		if err := reader.checkGroup(ctx, view, result); err != nil || len(result.Problems) == 0 {
 			return result, err
 		}
 		previous := view
-		view, err = s.getView(ctx, entry.stripeID, 0)
-		if err == nil && hasSameFragments(view.current, previous.current) &&
-			hasSameFragments(view.pending, previous.pending) {
+		view, err = c.views.GetView(ctx, entry.StripeID, 0)
+		if err == nil && hasSameFragments(view.Current, previous.Current) &&
+			hasSameFragments(view.Pending, previous.Pending) {
 			return result, nil
 		}
 	}
@@ -242,29 +252,17 @@ func hasSameFragments(a, b *pb.GroupPlacement) bool {
 			func(a, b *pb.Fragment) bool { return proto.Equal(a, b) })
 }
 
-// finishQueuedDeletions removes the fragments that the core has retired, so that they do not count as
-// orphans. It ignores a failure: the fragments that remain are then reported.
-func (s *server) finishQueuedDeletions(ctx context.Context, mutex *sync.Mutex) {
-	mutex.Lock()
-	defer mutex.Unlock()
-	for round := newDeletionRound(nil); ; {
-		if deletedCount, _ := s.runDeletionPass(ctx, round); deletedCount < stripestate.MaxDeletionBatchSize {
-			return
-		}
-	}
-}
-
 // checkGroup reads the store's committed group of view, if it has one.
-func (r *checkReader) checkGroup(ctx context.Context, view *stripeView, result *stripeCheck) error {
-	if view.getCommitted() == nil {
+func (r *checkReader) checkGroup(ctx context.Context, view *fragment.View, result *stripeCheck) error {
+	if view.GetCommitted() == nil {
 		return nil
 	}
-	location, err := view.getLocation(view.current)
+	location, err := view.GetLocation(view.Current)
 	if err != nil {
 		return err
 	}
 	failures := r.checkFragments(ctx, location)
-	if index := slices.IndexFunc(failures, isInconclusive); index >= 0 {
+	if index := slices.IndexFunc(failures, disk.IsInconclusive); index >= 0 {
 		return failures[index]
 	}
 	result.addGroup(location, failures)
@@ -272,33 +270,13 @@ func (r *checkReader) checkGroup(ctx context.Context, view *stripeView, result *
 }
 
 // checkFileNames counts the entry's files that still exist although view does not reference them.
-func (s *server) checkFileNames(entry *inventoryEntry, view *stripeView, result *stripeCheck) {
-	disks := s.disks.listWritable()
-	var groupIndexes []int
-	for diskID, source := range disks {
-		path := source.getFragmentPath(entry.stripeID)
-		if slices.Contains(entry.replacementDiskIDs, diskID) && s.locks.getHolder(entry.stripeID) == nil {
-			if _, err := s.disks.files.Stat(path + replacementSuffix); !errors.Is(err, fs.ErrNotExist) {
-				result.addProblem(&result.OrphanCount, "%q is an unfinished replacement", path+replacementSuffix)
-			}
-		}
-		if !slices.Contains(entry.diskIDs, diskID) {
-			continue
-		}
-		header, err := readHeaderPrefix(s.disks.files, path)
-		if err == nil && header.StripeID == entry.stripeID && !slices.Contains(groupIndexes, header.GroupIndex) {
-			groupIndexes = append(groupIndexes, header.GroupIndex)
-		}
-		switch {
-		case errors.Is(err, fs.ErrNotExist) || view.isReferenced(diskID):
-		case view.mustKeep(s.disks, header):
-			result.PreservedCount++
-			result.preservedPaths = append(result.preservedPaths, path)
-		default:
-			result.addProblem(&result.OrphanCount, "%q is neither reserved nor referenced", path)
-		}
+func (c *checker) checkFileNames(entry *fragment.InventoryEntry, view *fragment.View, result *stripeCheck) {
+	report := entry.ClassifyFiles(c.disks, view)
+	result.PreservedCount += uint64(len(report.PreservedPaths))
+	for _, orphan := range report.Orphans {
+		result.addProblem(&result.OrphanCount, "%s", orphan)
 	}
-	if len(groupIndexes) > 1 {
-		result.addProblem(&result.ViolationCount, "the store has fragments of groups %v", groupIndexes)
+	if len(report.GroupIndexes) > 1 {
+		result.addProblem(&result.ViolationCount, "the store has fragments of groups %v", report.GroupIndexes)
 	}
 }

@@ -7,41 +7,44 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
+	"github.com/fedstore/fedstore/internal/server/store/fragment"
 )
 
 // checkReader reads fragments for one call of CheckStore or CheckStripes, as its options say.
 type checkReader struct {
-	server  *server
+	disks   *disk.Set
+	views   *fragment.ViewSource
 	options *pb.CheckOptions
 	mutex   sync.Mutex
 	// nextReads has, by disk ID, the time at which the rate allows another fragment.
 	nextReads map[uint64]time.Time
 	// caches has, by disk ID, a function that loads the header cache once.
-	caches map[uint64]func() *headerCache
+	caches map[uint64]func() *fragment.HeaderCache
 }
 
-func (s *server) newCheckReader(options *pb.CheckOptions) *checkReader {
+func (c *checker) newCheckReader(options *pb.CheckOptions) *checkReader {
 	return &checkReader{
-		server: s, options: options, nextReads: map[uint64]time.Time{}, caches: map[uint64]func() *headerCache{},
+		disks: c.disks, views: c.views, options: options, nextReads: map[uint64]time.Time{}, caches: map[uint64]func() *fragment.HeaderCache{},
 	}
 }
 
 // checkFragments returns the error of each fragment of location.
-func (r *checkReader) checkFragments(ctx context.Context, location groupLocation) []error {
-	return collectFragmentErrors(location, func(fragmentIndex int) error {
-		diskID, disks := location.group.GetFragments()[fragmentIndex].GetDiskId(), r.server.disks
+func (r *checkReader) checkFragments(ctx context.Context, location fragment.Location) []error {
+	return fragment.CollectFragmentErrors(location, func(fragmentIndex int) error {
+		diskID, disks := location.Group.GetFragments()[fragmentIndex].GetDiskId(), r.disks
 		if !r.options.GetNamesOnly() {
-			delay := r.reserveRead(diskID, location.geometry.GetFileSize(r.server.getFragmentFormat()), time.Now())
+			delay := r.reserveRead(diskID, location.Geometry.GetFileSize(r.views.GetFragmentFormat()), time.Now())
 			if err := timing.Sleep(ctx, delay); err != nil {
 				return err
 			}
-			_, err := r.server.verifyFragment(ctx, location, fragmentIndex)
+			_, err := fragment.Verify(ctx, disks, location, fragmentIndex)
 			return err
 		}
-		source, err := disks.getReadable(diskID)
+		source, err := disks.GetReadable(diskID)
 		if err == nil {
-			_, err = callDisk(ctx, disks, diskID, func() (uint64, error) {
-				return r.getCache(diskID, source).checkFragment(disks.files, source, location, fragmentIndex)
+			_, err = disk.Call(ctx, disks, diskID, func() (uint64, error) {
+				return r.getCache(diskID, source).CheckFragment(disks.Files, source, location, fragmentIndex)
 			})
 		}
 		return err
@@ -61,11 +64,11 @@ func (r *checkReader) reserveRead(diskID, size uint64, now time.Time) time.Durat
 	return delay
 }
 
-func (r *checkReader) getCache(diskID uint64, source *disk) *headerCache {
+func (r *checkReader) getCache(diskID uint64, source *disk.Disk) *fragment.HeaderCache {
 	r.mutex.Lock()
 	load := r.caches[diskID]
 	if load == nil {
-		load = sync.OnceValue(func() *headerCache { return loadHeaderCache(r.server.disks.files, source) })
+		load = sync.OnceValue(func() *fragment.HeaderCache { return fragment.LoadHeaderCache(r.disks.Files, source) })
 		r.caches[diskID] = load
 	}
 	r.mutex.Unlock()

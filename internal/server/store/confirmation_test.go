@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -20,12 +21,12 @@ func (f *maintenanceFixture) runConfirmation(logIndex uint64) (areConfirmed []bo
 			state.UnconfirmedLogIndexes[disk.Id] = logIndex
 		}
 	})
-	notifyChannel(f.server.disks.changed)
+	disk.NotifyChannel(f.server.disks.Changed)
 	f.waitUntil(func(state *storetest.State) bool {
-		return f.server.disks.listConfirmationRequests()[state.Reports[testSite].Disks[0].Id] == logIndex
+		return f.server.disks.ListConfirmationRequests()[state.Reports[testSite].Disks[0].Id] == logIndex
 	})
 	require.NoError(f, f.reconcileDisks())
-	for _, report := range f.server.disks.getReports() {
+	for _, report := range f.server.disks.GetReports() {
 		areConfirmed = append(areConfirmed, report.ReconciledLogIndex == logIndex)
 	}
 	return areConfirmed
@@ -50,21 +51,21 @@ func TestDiskIsConfirmedOnlyWithoutAnUnrecordedFault(t *testing.T) {
 func TestImageThatIsMountedBetweenTwoChecksGetsANewAttachment(t *testing.T) {
 	f := newMaintenanceFixture(t)
 	disks := f.server.disks
-	before := disks.getReports()
-	directory := filepath.Join(f.diskPaths[0], fragmentDirectoryName)
+	before := disks.GetReports()
+	directory := filepath.Join(f.diskPaths[0], disk.FragmentDirectoryName)
 	require.NoError(t, os.Rename(directory, directory+".old"))
-	require.NoError(t, os.Mkdir(directory, directoryMode))
-	for _, target := range disks.listAll() {
-		require.NoError(t, disks.checkDisk(target))
+	require.NoError(t, os.Mkdir(directory, disk.DirectoryMode))
+	for _, target := range disks.ListAll() {
+		require.NoError(t, disks.CheckDisk(target))
 	}
-	for i, after := range disks.getReports() {
+	for i, after := range disks.GetReports() {
 		require.Equal(t, i != 0, before[i].AttachmentId == after.AttachmentId, "disk %d", i)
 	}
 }
 
 func TestDiskIsMarkedWhileItIsRemoved(t *testing.T) {
 	f := newFixture(t)
-	for _, removedIDs := range [][]uint64{{f.server.disks.getReports()[0].Id}, nil} {
+	for _, removedIDs := range [][]uint64{{f.server.disks.GetReports()[0].Id}, nil} {
 		f.waitUntil(func(state *storetest.State) bool {
 			state.RemovedDiskIDs = removedIDs
 			return disklabel.IsRemoved(f.diskPaths[0]) == (removedIDs != nil)

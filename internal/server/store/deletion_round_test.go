@@ -31,7 +31,7 @@ func TestDeletionOfAKeptFragmentStaysQueued(t *testing.T) {
 		}
 		manifest.State, manifest.Groups[0] = pb.StripeState_STRIPE_STATE_COMMITTED, placed
 	})
-	notifyChannel(f.server.deletionsPending)
+	f.server.deleter.RequestPass()
 	countDeletions := func(state *storetest.State) int { return len(state.Deletions[testSite]) }
 	f.waitUntil(func(state *storetest.State) bool { return countDeletions(state) <= 4 })
 	require.Equal(t, 4, storetest.Query(f.core, countDeletions))

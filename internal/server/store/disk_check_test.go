@@ -16,7 +16,7 @@ func TestDiskCheckOmitsADiskThatHasJustFailed(t *testing.T) {
 	f := newFixture(t)
 	stripe, _ := f.reserveStripe(1000)
 	request, expected := &pb.CheckDisksRequest{}, map[uint64]uint64{}
-	for _, report := range f.server.disks.getReports()[:3] {
+	for _, report := range f.server.disks.GetReports()[:3] {
 		request.DiskIds, expected[report.Id] = append(request.DiskIds, report.Id), report.AttachmentId
 	}
 	checkDisks := func(dialer *transport.Dialer) (*pb.CheckDisksResponse, error) {
@@ -35,17 +35,4 @@ func TestDiskCheckOmitsADiskThatHasJustFailed(t *testing.T) {
 		require.NoError(t, os.Rename(f.diskPaths[index], f.diskPaths[index]+"-detached"))
 		delete(expected, diskID)
 	}
-}
-
-func TestDiskCheckDoesNotWaitForASlowDisk(t *testing.T) {
-	disks := &diskSet{disks: []*disk{{id: 1}, {id: 2, latency: latencyMonitor{isSlow: true}}}}
-	var finishedIDs []uint64
-	for diskID, finished := range disks.requestProbes([]uint64{1, 2}) {
-		select {
-		case <-finished:
-			finishedIDs = append(finishedIDs, diskID)
-		default:
-		}
-	}
-	require.Equal(t, []uint64{2}, finishedIDs)
 }

@@ -16,12 +16,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
+	"github.com/fedstore/fedstore/internal/server/store/fragment"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -44,6 +48,7 @@ type fixture struct {
 	files      *faultFileSystem
 	diskPaths  []string
 	dialer     *transport.Dialer
+	runtime    *node.Runtime
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -58,7 +63,7 @@ func startFixture(t *testing.T, prepare func(*server) func(context.Context) erro
 	core.Start()
 	for range 5 {
 		f.diskPaths = append(f.diskPaths, t.TempDir())
-		_, err := LabelDisk(f.diskPaths[len(f.diskPaths)-1], testSite)
+		_, err := disk.AssignDisk(f.diskPaths[len(f.diskPaths)-1], disklabel.Owner{Site: testSite}, nil)
 		require.NoError(t, err)
 	}
 	node := f.federation.NewServer(principal.Principal{Site: testSite, Role: principal.RoleStore, Name: "store"})
@@ -67,16 +72,16 @@ func startFixture(t *testing.T, prepare func(*server) func(context.Context) erro
 	f.server, err = newServer(node.Runtime, f.files)
 	require.NoError(t, err)
 	node.Start(prepare(f.server))
-	f.listener = node.Runtime.Server
+	f.listener, f.runtime = node.Runtime.Server, node.Runtime
 	f.dialer = f.federation.NewDialer(testWriter)
-	f.waitUntil(func(*storetest.State) bool { return f.server.isReady() })
+	f.waitUntil(func(*storetest.State) bool { return f.server.views.IsReady() })
 	return f
 }
 
 func (f *fixture) activateVersion(federationVersion uint32) {
-	directory := proto.CloneOf(f.server.trust.GetDirectory())
+	directory := proto.CloneOf(f.server.views.Trust.GetDirectory())
 	directory.Version, directory.FederationVersion = directory.Version+1, federationVersion
-	f.server.trust.Update(directory)
+	f.server.views.Trust.Update(directory)
 }
 
 func (f *fixture) waitUntil(condition func(*storetest.State) bool) {
@@ -136,13 +141,13 @@ func (f *fixture) requireReadable(stripe *pb.Stripe, expected []byte) {
 }
 
 func (f *fixture) getFragmentPath(stripe *pb.Stripe, diskIndex int) string {
-	return f.server.disks.listAll()[diskIndex].getFragmentPath(stripe.Id)
+	return f.server.disks.ListAll()[diskIndex].GetFragmentPath(stripe.Id)
 }
 
 // listFragments returns the header of the stripe's file on each disk that has one.
 func (f *fixture) listFragments(stripe *pb.Stripe) (headers []*erasure.Header) {
 	for diskIndex := range f.diskPaths {
-		if header, err := readHeaderPrefix(osFileSystem{}, f.getFragmentPath(stripe, diskIndex)); !os.IsNotExist(err) {
+		if header, err := fragment.ReadHeaderPrefix(disk.OSFileSystem{}, f.getFragmentPath(stripe, diskIndex)); !os.IsNotExist(err) {
 			headers = append(headers, header)
 		}
 	}
@@ -151,7 +156,7 @@ func (f *fixture) listFragments(stripe *pb.Stripe) (headers []*erasure.Header) {
 
 // faultFileSystem fails one chosen write operation, and tracks what a power loss would discard.
 type faultFileSystem struct {
-	osFileSystem
+	disk.OSFileSystem
 	mutex sync.Mutex
 	// The operation that takes countdown from 1 to 0 returns failure.
 	countdown int
@@ -163,12 +168,12 @@ type faultFileSystem struct {
 }
 
 // cachedFile hides its descriptor from package pagecache.
-type cachedFile struct{ file }
+type cachedFile struct{ disk.File }
 
 func (cachedFile) Fd() uintptr { return ^uintptr(0) }
 
-func (s *faultFileSystem) Open(path string) (file, error) {
-	opened, err := s.osFileSystem.Open(path)
+func (s *faultFileSystem) Open(path string) (disk.File, error) {
+	opened, err := s.OSFileSystem.Open(path)
 	if err != nil || s.evictsPages.Load() {
 		return opened, err
 	}
@@ -200,9 +205,9 @@ func (s *faultFileSystem) runOperation(operation func() error, record func()) er
 	return err
 }
 
-func (s *faultFileSystem) Create(path string) (created file, err error) {
+func (s *faultFileSystem) Create(path string) (created disk.File, err error) {
 	err = s.runOperation(func() (err error) {
-		created, err = s.osFileSystem.Create(path)
+		created, err = s.OSFileSystem.Create(path)
 		return err
 	}, func() { s.unsynced[filepath.Dir(path)] = true })
 	if err != nil {
@@ -223,7 +228,7 @@ func (s *faultFileSystem) Rename(oldPath, newPath string) error {
 }
 
 func (s *faultFileSystem) MakeDirectory(path string) error {
-	return s.runOperation(func() error { return s.osFileSystem.MakeDirectory(path) }, func() { s.unsynced[filepath.Dir(path)] = true })
+	return s.runOperation(func() error { return s.OSFileSystem.MakeDirectory(path) }, func() { s.unsynced[filepath.Dir(path)] = true })
 }
 
 func (s *faultFileSystem) SyncDirectory(path string) error {
@@ -234,14 +239,14 @@ func (s *faultFileSystem) SyncDirectory(path string) error {
 }
 
 type faultFile struct {
-	file
+	disk.File
 	system *faultFileSystem
 	path   string
 }
 
 func (f *faultFile) WriteAt(data []byte, offset int64) (size int, err error) {
 	err = f.system.runOperation(func() (err error) {
-		size, err = f.file.WriteAt(data, offset)
+		size, err = f.File.WriteAt(data, offset)
 		return err
 	}, func() { f.system.unsynced[f.path] = true })
 	return size, err
@@ -254,7 +259,7 @@ func (f *faultFile) StartWrite(cells [][]byte, offset int64) (wait func() error)
 			return func() error { return err }
 		}
 	}
-	return f.file.StartWrite(cells, offset)
+	return f.File.StartWrite(cells, offset)
 }
 
 func (f *faultFile) Sync() error {

@@ -11,6 +11,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
 )
 
 // commitOldStripe commits a stripe under version 3, and activates version 4. It returns the stripe's present files,
@@ -25,7 +27,7 @@ func (f *maintenanceFixture) commitOldStripe(payloadSize uint64) (stripe *pb.Str
 		require.EqualValues(f, geometry.GetBodySize(), len(data), "version 3 has no trailers")
 		require.EqualValues(f, erasure.FragmentFormatWithoutTrailer, data[8])
 		require.NoError(f, os.Remove(path))
-		require.NoError(f, f.server.correctStripe(f.Context(), stripe.Id, correctAll))
+		require.NoError(f, f.server.corrector.CorrectStripe(f.Context(), stripe.Id, correction.CorrectAll))
 	}
 	upgraded = f.takeImage()
 	f.restoreImage(old)
@@ -37,8 +39,8 @@ func TestActivationStartsAScrubThatAddsTrailersInPlace(t *testing.T) {
 	_, old, upgraded := f.commitOldStripe(threeParitySectorsSize)
 	require.False(t, maps.Equal(old, upgraded))
 	f.system.startRecording(nil)
-	for diskID := range f.server.disks.listWritable() {
-		require.NoError(t, f.server.scrubDiskIfDue(t.Context(), diskID))
+	for diskID := range f.server.disks.ListWritable() {
+		require.NoError(t, f.server.scrubber.ScrubDiskIfDue(t.Context(), diskID))
 	}
 	require.True(t, maps.Equal(upgraded, f.takeImage()))
 	changes := map[string][]string{}
@@ -85,13 +87,13 @@ func TestEachFailureDuringAnUpgrade(t *testing.T) {
 func TestUpgradeNeedsOnlyTheSpaceOfTheTrailer(t *testing.T) {
 	f := startMaintenanceFixture(t, version.V3)
 	_, old, upgraded := f.commitOldStripe(threeRowSize)
-	f.system.usage.Store(&deviceUsage{capacityBytes: 1 << 20, freeBytes: erasure.SectorSize})
+	f.system.usage.Store(&disk.Usage{CapacityBytes: 1 << 20, FreeBytes: erasure.SectorSize})
 	require.NoError(t, f.scrubDisks())
 	require.True(t, maps.Equal(old, f.takeImage()))
 	require.Contains(t, f.listWarningKinds(time.Now()), "fragment_upgrade_failed")
 	require.False(t, f.hasStartedRepair())
 
-	f.system.usage.Store(&deviceUsage{capacityBytes: 1 << 20, freeBytes: 3 * erasure.SectorSize})
+	f.system.usage.Store(&disk.Usage{CapacityBytes: 1 << 20, FreeBytes: 3 * erasure.SectorSize})
 	require.NoError(t, f.scrubDisks())
 	require.True(t, maps.Equal(upgraded, f.takeImage()))
 }

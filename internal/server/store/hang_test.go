@@ -10,17 +10,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
 func TestHungDiskStopsNeitherDeletionsNorCorrections(t *testing.T) {
 	f := newMaintenanceFixture(t)
 	stuck, corrected, later := f.commitStripe(5000, false), f.commitStripe(5000, false), f.commitStripe(5000, true)
-	hung, release := f.server.disks.listAll()[0], make(chan struct{})
+	hung, release := f.server.disks.ListAll()[0], make(chan struct{})
 	defer close(release)
 	var blockedCount atomic.Int32
 	f.system.startRecording(func(current operation) error {
-		if strings.HasPrefix(current.path, hung.path+"/") {
+		if strings.HasPrefix(current.path, hung.Path+"/") {
 			blockedCount.Add(1)
 			<-release
 		}
@@ -35,13 +37,13 @@ func TestHungDiskStopsNeitherDeletionsNorCorrections(t *testing.T) {
 	retireStripe(stuck)
 	f.waitUntil(func(*storetest.State) bool { return blockedCount.Load() == 1 })
 	correctionResult := make(chan error, 1)
-	go func() { correctionResult <- f.server.correctStripe(t.Context(), corrected.Id, correctAll) }()
+	go func() {
+		correctionResult <- f.server.corrector.CorrectStripe(t.Context(), corrected.Id, correction.CorrectAll)
+	}()
 	f.waitUntil(func(*storetest.State) bool { return blockedCount.Load() > 1 })
-	f.server.disks.mutex.Lock()
-	hung.checkStart = time.Now().Add(-2 * diskCheckTimeout)
-	f.server.disks.mutex.Unlock()
+	f.server.disks.InjectHang(hung)
 	require.ErrorContains(t, <-correctionResult, "has stopped responding")
-	require.Eventually(t, func() bool { return f.server.locks.getHolder(corrected.Id) == nil },
+	require.Eventually(t, func() bool { return f.server.disks.Locks.GetHolder(corrected.Id) == nil },
 		waitTimeout, 5*time.Millisecond, "a correction that has only read releases its lock")
 
 	retireStripe(later)
@@ -53,11 +55,11 @@ func TestHungDiskStopsNeitherDeletionsNorCorrections(t *testing.T) {
 
 // hangDisk blocks each operation of kind on the first disk until resume is called. It starts hold, and returns once
 // that is blocked and the disk counts as hung.
-func (f *maintenanceFixture) hangDisk(kind string, hold func()) (hung *disk, resume func()) {
-	hung, resumed := f.server.disks.listAll()[0], make(chan struct{})
+func (f *maintenanceFixture) hangDisk(kind string, hold func()) (hung *disk.Disk, resume func()) {
+	hung, resumed := f.server.disks.ListAll()[0], make(chan struct{})
 	var isBlocked atomic.Bool
 	f.system.startRecording(func(current operation) error {
-		if current.kind == kind && strings.HasPrefix(current.path, hung.path+"/") {
+		if current.kind == kind && strings.HasPrefix(current.path, hung.Path+"/") {
 			isBlocked.Store(true)
 			<-resumed
 		}
@@ -67,9 +69,7 @@ func (f *maintenanceFixture) hangDisk(kind string, hold func()) (hung *disk, res
 	f.Cleanup(resume)
 	hold()
 	f.waitUntil(func(*storetest.State) bool { return isBlocked.Load() })
-	f.server.disks.mutex.Lock()
-	defer f.server.disks.mutex.Unlock()
-	hung.checkStart = time.Now().Add(-2 * diskCheckTimeout)
+	f.server.disks.InjectHang(hung)
 	return hung, resume
 }
 
@@ -112,16 +112,16 @@ func TestDiskIsUnusableUntilARevokedRemovalReturns(t *testing.T) {
 		})
 	})
 	diskID := stripe.Groups[0].Fragments[0].DiskId
-	release, err := f.server.locks.acquireLock(t.Context(), stripe.Id, &stripeLock{logIndex: 1})
+	release, err := f.server.disks.Locks.AcquireLock(t.Context(), stripe.Id, &disk.StripeLock{LogIndex: 1})
 	require.NoError(t, err)
 	defer release()
 
-	f.server.disks.runTimed(hung, func() {})
-	_, err = f.server.disks.getReadable(diskID)
+	f.server.disks.RunTimed(hung, func() {})
+	_, err = f.server.disks.GetReadable(diskID)
 	require.Error(t, err, "the blocked removal can still delete a file that a later holder relies on")
 	resume()
 	require.Eventually(t, func() bool {
-		_, err := f.server.disks.getWritable(diskID)
+		_, err := f.server.disks.GetWritable(diskID)
 		return err == nil
 	}, waitTimeout, 5*time.Millisecond)
 	require.FileExists(t, f.getFragmentPath(stripe, 1), "the revoked holder removes nothing more")

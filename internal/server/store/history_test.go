@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -28,17 +29,11 @@ func TestStoreRefusesAHistoryThatRepeatsStripeIDs(t *testing.T) {
 	_, err := f.uploadGroup(repeated, 0, stream)
 	require.ErrorContains(t, err, "--after-index")
 	f.core.Update(func(state *storetest.State) { clear(state.Stripes) })
-	require.Error(t, f.server.correctStripe(t.Context(), earlier.Id, removeOrphans))
+	require.Error(t, f.server.corrector.CorrectStripe(t.Context(), earlier.Id, correction.RemoveOrphans))
 	require.Equal(t, expected, f.listFragments(earlier))
-
-	restarted := loadHistoryGuard(f.server.state, f.server.logger)
-	restarted.updateWarning(firstIndex + 1)
-	require.Len(t, restarted.listWarnings(), 1)
-	require.Error(t, restarted.followHistory(0, firstIndex+20))
-	require.NoError(t, restarted.followHistory(firstIndex, firstIndex+20))
 
 	restore(2*firstIndex, 2*firstIndex)
 	f.reserveAndUpload(5000)
-	require.NoError(t, f.server.correctStripe(t.Context(), earlier.Id, removeOrphans))
+	require.NoError(t, f.server.corrector.CorrectStripe(t.Context(), earlier.Id, correction.RemoveOrphans))
 	require.Equal(t, expected, f.listFragments(earlier))
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -21,6 +22,11 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
+	"github.com/fedstore/fedstore/internal/server/store/fragment"
+	"github.com/fedstore/fedstore/internal/server/store/reconcile"
+	"github.com/fedstore/fedstore/internal/server/store/scrub"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -56,8 +62,8 @@ func startMaintenanceFixture(t *testing.T, federationVersion uint32) *maintenanc
 	t.Parallel()
 	f := &maintenanceFixture{system: &operationFileSystem{}, damage: &damageCounter{}}
 	f.fixture = startFixture(t, func(s *server) func(context.Context) error {
-		f.system.fileSystem, f.damage.RepairClient = s.disks.files, s.repair
-		s.disks.files, s.repair = f.system, f.damage
+		f.system.FileSystem, f.damage.RepairClient = s.disks.Files, s.views.Repair
+		s.disks.Files, s.views.Repair = f.system, f.damage
 		return s.runWithoutMaintenance
 	})
 	f.activateVersion(federationVersion)
@@ -82,8 +88,8 @@ func (f *maintenanceFixture) commitStripe(payloadSize uint64, usesLastDisk bool)
 }
 
 func (f *maintenanceFixture) waitUntilUnlocked(stripe *pb.Stripe) {
-	if holder := f.server.locks.getHolder(stripe.Id); holder != nil {
-		<-holder.released
+	if holder := f.server.disks.Locks.GetHolder(stripe.Id); holder != nil {
+		<-holder.Released
 	}
 }
 
@@ -93,7 +99,7 @@ type diskImage map[string]string
 func (f *maintenanceFixture) takeImage() diskImage {
 	image := diskImage{}
 	for _, diskPath := range f.diskPaths {
-		paths, err := filepath.Glob(filepath.Join(diskPath, fragmentDirectoryName, "*", "*"))
+		paths, err := filepath.Glob(filepath.Join(diskPath, disk.FragmentDirectoryName, "*", "*"))
 		require.NoError(f, err)
 		for _, path := range paths {
 			data, err := os.ReadFile(path)
@@ -107,33 +113,37 @@ func (f *maintenanceFixture) takeImage() diskImage {
 // restoreImage also makes the store forget its failures and its header caches.
 func (f *maintenanceFixture) restoreImage(image diskImage) {
 	s := f.server
-	for _, target := range s.disks.listAll() {
-		paths, _ := filepath.Glob(filepath.Join(target.path, fragmentDirectoryName, "*"))
-		for _, path := range append(paths, filepath.Join(target.path, headerCacheName)) {
+	for _, target := range s.disks.ListAll() {
+		paths, _ := filepath.Glob(filepath.Join(target.Path, disk.FragmentDirectoryName, "*"))
+		for _, path := range append(paths, filepath.Join(target.Path, fragment.HeaderCacheName)) {
 			require.NoError(f, os.RemoveAll(path))
 		}
-		s.disks.mutex.Lock()
-		target.writeFailure, target.syncedDirectory = nil, ""
-		s.disks.mutex.Unlock()
 	}
 	for path, data := range image {
-		require.NoError(f, os.MkdirAll(filepath.Dir(path), directoryMode))
-		require.NoError(f, os.WriteFile(path, []byte(data), fileMode))
+		require.NoError(f, os.MkdirAll(filepath.Dir(path), disk.DirectoryMode))
+		require.NoError(f, os.WriteFile(path, []byte(data), disk.FileMode))
 	}
-	s.corrections.retries, s.disks.problems.byKind = nil, nil
+	s.disks.ResetFailures()
+	f.removeRetries()
 	f.damage.reportCount.Store(0)
 }
 
+func (f *maintenanceFixture) removeRetries() {
+	for stripeID := range f.server.corrector.GetPending() {
+		f.server.corrector.RemoveRetry(stripeID)
+	}
+}
+
 func (f *maintenanceFixture) reconcileDisks() error {
-	_, err := f.server.reconcileDisks(f.Context())
+	_, err := f.server.reconciler.ReconcileDisks(f.Context())
 	return err
 }
 
 // scrubDisks runs one pass over each disk in turn.
 func (f *maintenanceFixture) scrubDisks() (err error) {
-	for _, report := range f.server.disks.getReports() {
-		f.server.scrubs.setState(report.Id, scrubState{})
-		err = errors.Join(err, f.server.scrubDiskIfDue(f.Context(), report.Id))
+	for _, report := range f.server.disks.GetReports() {
+		f.server.scrubber.SetState(report.Id, scrub.State{})
+		err = errors.Join(err, f.server.scrubber.ScrubDiskIfDue(f.Context(), report.Id))
 	}
 	return err
 }
@@ -147,13 +157,13 @@ func (f *maintenanceFixture) listWarningKinds(now time.Time) (kinds []string) {
 
 // hasStartedRepair reports whether the store has told the core of a failed disk or a damaged group.
 func (f *maintenanceFixture) hasStartedRepair() bool {
-	return len(f.server.disks.listWritable()) < len(f.diskPaths) || f.damage.reportCount.Load() > 0
+	return len(f.server.disks.ListWritable()) < len(f.diskPaths) || f.damage.reportCount.Load() > 0
 }
 
 // failEachOperation runs work from the image initial, once for each operation and error. The result must be
 // the fault-free one, which is expected, or a reported error. A file that is right at the start stays so.
 func (f *maintenanceFixture) failEachOperation(initial, expected diskImage, expectedKinds []string, work func() error) {
-	f.server.reconciliations.recordPass(time.Now(), time.Hour)
+	f.server.reconciler.RecordPass(time.Now(), time.Hour)
 	f.restoreImage(initial)
 	f.system.startRecording(nil)
 	require.NoError(f, work())
@@ -259,10 +269,10 @@ func TestReconciliationReadsOnlyChangedHeaders(t *testing.T) {
 		f.system.startRecording(nil)
 		require.NoError(t, f.reconcileDisks())
 		for _, performed := range f.system.startRecording(nil) {
-			isCacheRead := performed.kind != "create" && strings.HasSuffix(performed.path, headerCacheName)
+			isCacheRead := performed.kind != "create" && strings.HasSuffix(performed.path, fragment.HeaderCacheName)
 			require.True(t, performed.kind == "list" || performed.kind == "stat" || isCacheRead, "%v", performed)
 		}
-		require.NoError(t, os.WriteFile(path+".restored", []byte(data), fileMode))
+		require.NoError(t, os.WriteFile(path+".restored", []byte(data), disk.FileMode))
 		require.NoError(t, os.Rename(path+".restored", path))
 		require.NoError(t, f.reconcileDisks())
 		require.True(t, maps.Equal(expected, f.takeImage()), "%s fragment was not corrected", name)
@@ -298,7 +308,7 @@ func TestOnlyDamageStartsARepair(t *testing.T) {
 	f := newMaintenanceFixture(t)
 	stripe := f.commitStripe(5000, false)
 	image := f.takeImage()
-	f.server.reconciliations.recordPass(time.Now(), time.Hour)
+	f.server.reconciler.RecordPass(time.Now(), time.Hour)
 	for number, isDamage := range map[syscall.Errno]bool{
 		syscall.EIO: true, syscall.EBADMSG: true, syscall.Errno(117): true, // EUCLEAN on Linux
 		syscall.ENOTDIR: true, syscall.EACCES: false, syscall.EPERM: false, syscall.EMFILE: false, syscall.ENOMEM: false,
@@ -324,7 +334,7 @@ func TestFailedCorrectionIsRetried(t *testing.T) {
 	f := newMaintenanceFixture(t)
 	path := f.getFragmentPath(f.commitStripe(5000, false), 0)
 	expected := f.takeImage()
-	require.NoError(t, os.WriteFile(path, []byte(flipLastBit(expected[path])), fileMode))
+	require.NoError(t, os.WriteFile(path, []byte(flipLastBit(expected[path])), disk.FileMode))
 	f.system.startRecording(func(operation) error { return syscall.EMFILE })
 	require.NoError(t, f.scrubDisks())
 	require.Contains(t, f.listWarningKinds(time.Now()), "correction_failed")
@@ -332,8 +342,8 @@ func TestFailedCorrectionIsRetried(t *testing.T) {
 	f.system.startRecording(nil)
 	var retrying sync.WaitGroup
 	t.Cleanup(retrying.Wait)
-	retrying.Go(func() { f.server.runCorrectionRetries(t.Context()) })
-	f.waitUntil(func(*storetest.State) bool { return len(f.server.corrections.listWarnings()) == 0 })
+	retrying.Go(func() { f.server.corrector.RunCorrectionRetries(t.Context()) })
+	f.waitUntil(func(*storetest.State) bool { return len(f.server.corrector.ListWarnings()) == 0 })
 	require.True(t, maps.Equal(expected, f.takeImage()))
 }
 
@@ -341,7 +351,7 @@ func TestDisksAreScrubbedIndependently(t *testing.T) {
 	f := newMaintenanceFixture(t)
 	first, last := f.commitStripe(5000, false), f.commitStripe(5000, true)
 	expected, blockedPath, path := f.takeImage(), f.getFragmentPath(first, 0), f.getFragmentPath(last, 4)
-	require.NoError(t, os.WriteFile(path, []byte(flipLastBit(expected[path])), fileMode))
+	require.NoError(t, os.WriteFile(path, []byte(flipLastBit(expected[path])), disk.FileMode))
 	unblocked := make(chan struct{})
 	f.system.startRecording(func(current operation) error {
 		if current.path == blockedPath {
@@ -351,7 +361,7 @@ func TestDisksAreScrubbedIndependently(t *testing.T) {
 	})
 	var scrubbing sync.WaitGroup
 	t.Cleanup(scrubbing.Wait)
-	scrubbing.Go(func() { f.server.runScrubs(t.Context()) })
+	scrubbing.Go(func() { f.server.scrubber.RunScrubs(t.Context()) })
 	f.waitUntil(func(*storetest.State) bool {
 		data, _ := os.ReadFile(path)
 		return string(data) == expected[path]
@@ -360,18 +370,20 @@ func TestDisksAreScrubbedIndependently(t *testing.T) {
 	close(unblocked)
 	f.waitUntil(func(*storetest.State) bool { return f.server.getMaintenanceTimes().ScrubEndNs > 0 })
 	f.waitUntil(func(*storetest.State) bool {
-		return !f.server.loadScrubStates()[first.Groups[0].Fragments[0].DiskId].LastEnd.IsZero()
+		var saved map[uint64]scrub.State
+		encoded, _ := f.runtime.State.Read("disk-scrubs")
+		return json.Unmarshal(encoded, &saved) == nil && !saved[first.Groups[0].Fragments[0].DiskId].LastEnd.IsZero()
 	})
 }
 
 func TestOverduePassesRaiseWarnings(t *testing.T) {
 	f := newMaintenanceFixture(t)
-	require.Equal(t, []string{"reconciliation_overdue"}, f.listWarningKinds(time.Now().Add(2*minReconciliationInterval)))
+	require.Equal(t, []string{"reconciliation_overdue"}, f.listWarningKinds(time.Now().Add(2*reconcile.MinInterval)))
 	require.NoError(t, f.scrubDisks())
-	f.server.reconciliations.recordPass(time.Now(), maxReconciliationInterval)
-	require.Empty(t, f.listWarningKinds(time.Now().Add(maxReconciliationInterval)))
+	f.server.reconciler.RecordPass(time.Now(), reconcile.MaxInterval)
+	require.Empty(t, f.listWarningKinds(time.Now().Add(reconcile.MaxInterval)))
 	require.Equal(t, []string{"reconciliation_overdue", "scrub_overdue"},
-		f.listWarningKinds(time.Now().Add(f.server.scrubs.interval+scrubGracePeriod)))
+		f.listWarningKinds(time.Now().Add(f.runtime.Config.GetScrubInterval()+scrub.GracePeriod)))
 }
 
 func TestDamagedDirectoryCostsOnlyItsOwnFragments(t *testing.T) {
@@ -381,7 +393,6 @@ func TestDamagedDirectoryCostsOnlyItsOwnFragments(t *testing.T) {
 	directory := filepath.Dir(unlistedPath)
 	for name, work := range map[string]func() error{"scrub": f.scrubDisks, "reconciliation": f.reconcileDisks} {
 		f.restoreImage(image)
-		f.server.disks.listAll()[0].replacements.lastDirectory = ""
 		// The damage follows the directory through its renaming.
 		damaged, err := os.Stat(directory)
 		require.NoError(t, err)
@@ -400,7 +411,7 @@ func TestDamagedDirectoryCostsOnlyItsOwnFragments(t *testing.T) {
 		require.NoError(t, errors.Join(work(), f.reconcileDisks(), f.reconcileDisks()), name)
 		require.False(t, f.hasStartedRepair(), name)
 		actual := f.takeImage()
-		delete(actual, filepath.Join(directory+damagedSuffix, fmt.Sprint(unreachable.Id)))
+		delete(actual, filepath.Join(directory+disk.DamagedSuffix, fmt.Sprint(unreachable.Id)))
 		require.True(t, maps.Equal(image, actual), name)
 		after, err := os.Stat(unlistedPath)
 		require.NoError(t, err)
@@ -410,7 +421,7 @@ func TestDamagedDirectoryCostsOnlyItsOwnFragments(t *testing.T) {
 }
 
 func TestCheckIsPacedForEachDisk(t *testing.T) {
-	reader, now := (&server{}).newCheckReader(&pb.CheckOptions{DiskBytesPerSecond: 1000}), time.Now()
+	reader, now := (&checker{}).newCheckReader(&pb.CheckOptions{DiskBytesPerSecond: 1000}), time.Now()
 	require.Zero(t, reader.reserveRead(1, 2000, now))
 	require.Zero(t, reader.reserveRead(2, 500, now))
 	require.Equal(t, 2*time.Second, reader.reserveRead(1, 1000, now))
@@ -435,7 +446,7 @@ func TestReadErrorDoesNotDeleteTheOnlyCopy(t *testing.T) {
 		}
 		return nil
 	})
-	_ = f.server.correctStripe(t.Context(), stripe.Id, removeOrphans)
+	_ = f.server.corrector.CorrectStripe(t.Context(), stripe.Id, correction.RemoveOrphans)
 	require.FileExists(t, path)
 	require.Contains(t, f.listWarningKinds(time.Now()), "unreadable_file_kept")
 }

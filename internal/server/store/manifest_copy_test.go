@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
+	"github.com/fedstore/fedstore/internal/server/store/fragment"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -25,7 +27,7 @@ func TestRepairCopiesTheManifestToTheDisksOfTheNewGroup(t *testing.T) {
 	f := newMaintenanceFixture(t)
 	f.damage.RepairClient = manifestSource{f.damage.RepairClient}
 	for flags, expectedCount := range map[*pb.Stripe]int{
-		{}: 0, {IsCompacted: true}: manifestDiskCount, {SupersedesStripes: true}: manifestDiskCount,
+		{}: 0, {IsCompacted: true}: disk.ManifestDiskCount, {SupersedesStripes: true}: disk.ManifestDiskCount,
 	} {
 		stripe := f.updateStripe(f.commitStripe(5000, false).Id, func(state *storetest.State, stripe *pb.Stripe) {
 			proto.Merge(stripe, flags)
@@ -36,13 +38,13 @@ func TestRepairCopiesTheManifestToTheDisksOfTheNewGroup(t *testing.T) {
 			}
 		})
 		outcome := &pb.RepairOutcome{StripeId: stripe.Id, LogIndex: stripe.PendingGroups[0].LogIndex}
-		require.NoError(t, f.server.executeRepair(t.Context(), nil, false, []*pb.RepairOutcome{outcome}))
+		require.NoError(t, f.server.executor.ExecuteRepair(t.Context(), nil, false, []*pb.RepairOutcome{outcome}))
 		require.NotNil(t, outcome.Acknowledgement)
 
 		copyCount := 0
-		for diskID, source := range f.server.disks.listWritable() {
-			if _, err := readManifestCopy(osFileSystem{}, source.getManifestPath(stripe.Id)); err == nil {
-				require.True(t, hasDisk(stripe.PendingGroups[0].Group, diskID), "the former disk has a copy")
+		for diskID, source := range f.server.disks.ListWritable() {
+			if _, err := disk.ReadManifestCopy(disk.OSFileSystem{}, source.GetManifestPath(stripe.Id)); err == nil {
+				require.True(t, fragment.HasDisk(stripe.PendingGroups[0].Group, diskID), "the former disk has a copy")
 				copyCount++
 			}
 		}

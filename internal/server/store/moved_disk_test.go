@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/store/reconcile"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -19,10 +20,10 @@ func TestGroupOfAnotherStoreIsExaminedAgainBeforeThePeriodicPass(t *testing.T) {
 	})
 	var reconciling sync.WaitGroup
 	t.Cleanup(reconciling.Wait)
-	reconciling.Go(func() { f.server.runReconciliations(t.Context()) })
-	f.waitUntil(func(*storetest.State) bool { return !f.server.reconciliations.getLastEnd().IsZero() })
+	reconciling.Go(func() { f.server.reconciler.RunReconciliations(t.Context()) })
+	f.waitUntil(func(*storetest.State) bool { return !f.server.reconciler.GetLastEnd().IsZero() })
 	getReadCount := func(state *storetest.State) int { return state.StripeReadCounts[stripe.Id] }
 	firstCount := storetest.Query(f.core, getReadCount)
 	require.Eventually(t, func() bool { return storetest.Query(f.core, getReadCount) > firstCount },
-		minReconciliationInterval/2, 10*time.Millisecond)
+		reconcile.MinInterval/2, 10*time.Millisecond)
 }

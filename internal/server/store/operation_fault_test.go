@@ -8,6 +8,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/fedstore/fedstore/internal/server/store/disk"
+	"github.com/fedstore/fedstore/internal/server/store/fragment"
 )
 
 // operation is one call of the file system: the occurrence-th of its kind on its path.
@@ -19,9 +22,9 @@ type operation struct {
 // operationFileSystem records the operations on fragments and header caches, and fails the chosen ones.
 // Concurrent calls do not change which ones those are.
 type operationFileSystem struct {
-	fileSystem
+	disk.FileSystem
 	// usage, if set, replaces that of every disk.
-	usage      atomic.Pointer[deviceUsage]
+	usage      atomic.Pointer[disk.Usage]
 	mutex      sync.Mutex
 	operations []operation
 	getFailure func(operation) error
@@ -37,8 +40,8 @@ func (s *operationFileSystem) startRecording(getFailure func(operation) error) [
 }
 
 func (s *operationFileSystem) runOperation(kind, path string, run func() error) error {
-	if !strings.Contains(path, string(filepath.Separator)+fragmentDirectoryName) &&
-		!strings.Contains(path, headerCacheName) {
+	if !strings.Contains(path, string(filepath.Separator)+disk.FragmentDirectoryName) &&
+		!strings.Contains(path, fragment.HeaderCacheName) {
 		return run()
 	}
 	s.mutex.Lock()
@@ -66,7 +69,7 @@ func runWithResult[T any](
 	return result, err
 }
 
-func (s *operationFileSystem) openFile(kind, path string, open func(string) (file, error)) (file, error) {
+func (s *operationFileSystem) openFile(kind, path string, open func(string) (disk.File, error)) (disk.File, error) {
 	opened, err := runWithResult(s, kind, path, open)
 	if err != nil {
 		return nil, err
@@ -74,85 +77,85 @@ func (s *operationFileSystem) openFile(kind, path string, open func(string) (fil
 	return &operationFile{opened, s, path}, nil
 }
 
-func (s *operationFileSystem) Create(path string) (file, error) {
-	return s.openFile("create", path, s.fileSystem.Create)
+func (s *operationFileSystem) Create(path string) (disk.File, error) {
+	return s.openFile("create", path, s.FileSystem.Create)
 }
 
-func (s *operationFileSystem) Open(path string) (file, error) {
-	return s.openFile("open", path, s.fileSystem.Open)
+func (s *operationFileSystem) Open(path string) (disk.File, error) {
+	return s.openFile("open", path, s.FileSystem.Open)
 }
 
-func (s *operationFileSystem) OpenForUpdate(path string) (file, error) {
-	return s.openFile("open for update", path, s.fileSystem.OpenForUpdate)
+func (s *operationFileSystem) OpenForUpdate(path string) (disk.File, error) {
+	return s.openFile("open for update", path, s.FileSystem.OpenForUpdate)
 }
 
-func (s *operationFileSystem) GetUsage(path string) (deviceUsage, error) {
+func (s *operationFileSystem) GetUsage(path string) (disk.Usage, error) {
 	if usage := s.usage.Load(); usage != nil {
 		return *usage, nil
 	}
-	return s.fileSystem.GetUsage(path)
+	return s.FileSystem.GetUsage(path)
 }
 
 func (s *operationFileSystem) ListNames(path string) ([]string, error) {
-	return runWithResult(s, "list", path, s.fileSystem.ListNames)
+	return runWithResult(s, "list", path, s.FileSystem.ListNames)
 }
 
 func (s *operationFileSystem) Stat(path string) (fs.FileInfo, error) {
-	return runWithResult(s, "stat", path, s.fileSystem.Stat)
+	return runWithResult(s, "stat", path, s.FileSystem.Stat)
 }
 
 func (s *operationFileSystem) Remove(path string) error {
-	return s.runOperation("remove", path, func() error { return s.fileSystem.Remove(path) })
+	return s.runOperation("remove", path, func() error { return s.FileSystem.Remove(path) })
 }
 
 func (s *operationFileSystem) Rename(oldPath, newPath string) error {
-	return s.runOperation("rename", oldPath, func() error { return s.fileSystem.Rename(oldPath, newPath) })
+	return s.runOperation("rename", oldPath, func() error { return s.FileSystem.Rename(oldPath, newPath) })
 }
 
 func (s *operationFileSystem) Link(oldPath, newPath string) error {
-	return s.runOperation("link", oldPath, func() error { return s.fileSystem.Link(oldPath, newPath) })
+	return s.runOperation("link", oldPath, func() error { return s.FileSystem.Link(oldPath, newPath) })
 }
 
 func (s *operationFileSystem) MakeDirectory(path string) error {
-	return s.runOperation("mkdir", path, func() error { return s.fileSystem.MakeDirectory(path) })
+	return s.runOperation("mkdir", path, func() error { return s.FileSystem.MakeDirectory(path) })
 }
 
 func (s *operationFileSystem) SyncDirectory(path string) error {
-	return s.runOperation("sync directory", path, func() error { return s.fileSystem.SyncDirectory(path) })
+	return s.runOperation("sync directory", path, func() error { return s.FileSystem.SyncDirectory(path) })
 }
 
 type operationFile struct {
-	file
+	disk.File
 	system *operationFileSystem
 	path   string
 }
 
 func (f *operationFile) ReadAt(data []byte, offset int64) (int, error) {
-	return runWithResult(f.system, "read", f.path, func(string) (int, error) { return f.file.ReadAt(data, offset) })
+	return runWithResult(f.system, "read", f.path, func(string) (int, error) { return f.File.ReadAt(data, offset) })
 }
 
 func (f *operationFile) WriteAt(data []byte, offset int64) (int, error) {
-	return runWithResult(f.system, "write", f.path, func(string) (int, error) { return f.file.WriteAt(data, offset) })
+	return runWithResult(f.system, "write", f.path, func(string) (int, error) { return f.File.WriteAt(data, offset) })
 }
 
 func (f *operationFile) StartWrite(cells [][]byte, offset int64) (wait func() error) {
-	err := f.system.runOperation("write", f.path, func() error { return f.file.StartWrite(cells, offset)() })
+	err := f.system.runOperation("write", f.path, func() error { return f.File.StartWrite(cells, offset)() })
 	return func() error { return err }
 }
 
-func (f *operationFile) Sync() error { return f.system.runOperation("sync", f.path, f.file.Sync) }
+func (f *operationFile) Sync() error { return f.system.runOperation("sync", f.path, f.File.Sync) }
 
 // Close releases the descriptor even if it fails, as the system call does.
 func (f *operationFile) Close() error {
-	err := f.file.Close()
+	err := f.File.Close()
 	return f.system.runOperation("close", f.path, func() error { return err })
 }
 
 // runWithoutMaintenance runs the loops that make a store ready.
 func (s *server) runWithoutMaintenance(ctx context.Context) error {
 	var loops sync.WaitGroup
-	loops.Go(func() { s.runReports(ctx) })
-	s.runDeletions(ctx)
+	loops.Go(func() { s.reporter.runReports(ctx) })
+	s.deleter.RunDeletions(ctx)
 	loops.Wait()
 	return nil
 }

@@ -15,13 +15,14 @@ import (
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/store/fragment"
 )
 
 // gatherSize is below a cell, so whole cells bypass the buffer.
 const gatherSize = 32 << 10
 
 // handleRead serves ranges of a group stream.
-func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Request) error {
+func (h *groupHandler) handleRead(writer http.ResponseWriter, httpRequest *http.Request) error {
 	ctx := httpRequest.Context()
 	peer, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAgent, principal.RoleGateway, principal.RoleStore)
 	if err != nil {
@@ -31,53 +32,53 @@ func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Reques
 	if err := storeclient.ReadRequest(writer, httpRequest, request); err != nil {
 		return err
 	}
-	stripe, err := s.authorizeRead(ctx, peer, request)
+	stripe, err := h.authorizeRead(ctx, peer, request)
 	if err != nil {
 		return err
 	}
 	groupIndex := int(request.GetGroupIndex())
-	if groupIndex >= len(stripe.GetGroups()) || !isStoreOf(s.principal, stripe.GetGroups()[groupIndex]) {
-		return errcode.New(errcode.Unavailable, "group %d of stripe %d is not placed at store %s", groupIndex, stripe.GetId(), s.principal.GetAddress())
+	if groupIndex >= len(stripe.GetGroups()) || !fragment.IsStoreOf(h.views.Principal, stripe.GetGroups()[groupIndex]) {
+		return errcode.New(errcode.Unavailable, "group %d of stripe %d is not placed at store %s", groupIndex, stripe.GetId(), h.views.Principal.GetAddress())
 	}
-	location, err := newGroupLocation(stripe, groupIndex, stripe.GetGroups()[groupIndex])
+	location, err := fragment.NewLocation(stripe, groupIndex, stripe.GetGroups()[groupIndex])
 	if err != nil {
 		return err
 	}
-	totalSize, err := validateRanges(request.GetRanges(), location.geometry.GetGroupSize())
+	totalSize, err := validateRanges(request.GetRanges(), location.Geometry.GetGroupSize())
 	if err != nil {
 		return err
 	}
 	var pacer *bandwidth.Pacer
 	if peer.Role == principal.RoleStore || peer.Role == principal.RoleAgent && request.GetIsRepairTraffic() {
-		pacer = bandwidth.NewPacer(s.limiter.WaitToSend, totalSize)
+		pacer = bandwidth.NewPacer(h.limiter.WaitToSend, totalSize)
 	}
 	writer.Header().Set("Content-Length", strconv.FormatUint(totalSize, 10))
-	return s.sendRanges(ctx, writer, location, request.GetRanges(), pacer)
+	return h.sendRanges(ctx, writer, location, request.GetRanges(), pacer)
 }
 
 // authorizeRepairRead returns the manifest if peer is the target of one of its pending groups.
-func (s *server) authorizeRepairRead(ctx context.Context, peer principal.Principal, stripeID, logIndex uint64) (*pb.Stripe, error) {
-	view, err := s.getView(ctx, stripeID, logIndex)
+func (h *groupHandler) authorizeRepairRead(ctx context.Context, peer principal.Principal, stripeID, logIndex uint64) (*pb.Stripe, error) {
+	view, err := h.views.GetView(ctx, stripeID, logIndex)
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(view.stripe.GetPendingGroups(), func(pending *pb.GroupPlacement) bool { return isStoreOf(peer, pending.GetGroup()) }) {
+	if !slices.ContainsFunc(view.Stripe.GetPendingGroups(), func(pending *pb.GroupPlacement) bool { return fragment.IsStoreOf(peer, pending.GetGroup()) }) {
 		return nil, errcode.New(errcode.Denied, "store %s is not repairing stripe %d", peer.GetAddress(), stripeID)
 	}
-	return view.stripe, nil
+	return view.Stripe, nil
 }
 
 // authorizeRead returns the manifest if a core confirms, linearizably, that peer may read a file in it.
-func (s *server) authorizeRead(ctx context.Context, peer principal.Principal, request *pb.ReadGroupRequest) (*pb.Stripe, error) {
+func (h *groupHandler) authorizeRead(ctx context.Context, peer principal.Principal, request *pb.ReadGroupRequest) (*pb.Stripe, error) {
 	if peer.Role == principal.RoleStore {
-		return s.authorizeRepairRead(ctx, peer, request.GetStripeId(), request.GetRepairLogIndex())
+		return h.authorizeRepairRead(ctx, peer, request.GetStripeId(), request.GetRepairLogIndex())
 	}
 	if request.GetFile() == nil {
 		return nil, errcode.New(errcode.Invalid, "read of stripe %d names no file", request.GetStripeId())
 	}
-	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	ctx, cancel := context.WithTimeout(ctx, fragment.CoreTimeout)
 	defer cancel()
-	response, err := s.catalog.Authorize(ctx, &pb.AuthorizeRequest{
+	response, err := h.catalog.Authorize(ctx, &pb.AuthorizeRequest{
 		Subject: transport.ToSubject(peer), Name: request.GetName(), Purpose: pb.ReadPurpose_READ_PURPOSE_FRAGMENTS,
 		Files: []*pb.FileVersion{request.GetFile()}, StripeIds: []uint64{request.GetStripeId()},
 	})
@@ -95,15 +96,15 @@ func (s *server) authorizeRead(ctx context.Context, peer principal.Principal, re
 	return nil, errcode.New(errcode.Denied, "stripe %d holds no part of %q in %q", request.GetStripeId(), request.GetFile().GetPath(), request.GetName())
 }
 
-func (s *server) sendRanges(ctx context.Context, writer io.Writer, location groupLocation, ranges []*pb.ByteRange, pacer *bandwidth.Pacer) error {
-	reader := newGroupReader(s.disks, location)
-	defer reader.closeFiles()
-	defer s.queueCorrectionIfDamaged(reader)
+func (h *groupHandler) sendRanges(ctx context.Context, writer io.Writer, location fragment.Location, ranges []*pb.ByteRange, pacer *bandwidth.Pacer) error {
+	reader := fragment.NewGroupReader(h.disks, location)
+	defer reader.CloseFiles()
+	defer h.corrector.QueueCorrectionIfDamaged(reader)
 	// Each write is a system call, so short ranges are gathered.
 	output := bufio.NewWriterSize(writer, gatherSize)
 	for _, byteRange := range ranges {
 		for offset, end := byteRange.GetOffset(), byteRange.GetOffset()+byteRange.GetLength(); offset < end; {
-			data, err := reader.readRange(offset, end)
+			data, err := reader.ReadRange(offset, end)
 			if err == nil {
 				err = pacer.WaitForBytes(ctx, len(data))
 			}
@@ -111,7 +112,7 @@ func (s *server) sendRanges(ctx context.Context, writer io.Writer, location grou
 				return err
 			}
 			if _, err := output.Write(data); err != nil {
-				return fmt.Errorf("send offset %d of group %d of stripe %d: %w", offset, location.groupIndex, location.stripeID, err)
+				return fmt.Errorf("send offset %d of group %d of stripe %d: %w", offset, location.GroupIndex, location.StripeID, err)
 			}
 			offset += uint64(len(data))
 		}

@@ -30,7 +30,7 @@ func (r *budgetRecorder) Invoke(_ context.Context, _ string, request, _ any, _ .
 func TestReadForARegenerationTakesTheRepairBudget(t *testing.T) {
 	recorder := &budgetRecorder{}
 	f := startFixture(t, func(s *server) func(context.Context) error {
-		s.limiter = bandwidth.NewLimiter(recorder)
+		s.groups.limiter = bandwidth.NewLimiter(recorder)
 		return s.runLoops
 	})
 	stripe, stream := f.reserveAndUpload(100_000)

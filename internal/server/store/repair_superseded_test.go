@@ -47,7 +47,9 @@ func startBlockedDecode(t *testing.T) *blockedDecode {
 		manifest.PendingGroups = []*pb.GroupPlacement{{Group: target, LogIndex: state.LogIndex, Method: pb.RepairMethod_REPAIR_METHOD_REGENERATE}}
 		state.Stripes[manifest.Id], d.outcome = manifest, &pb.RepairOutcome{StripeId: manifest.Id, LogIndex: state.LogIndex}
 	})
-	go func() { d.result <- d.server.executeRepair(t.Context(), nil, true, []*pb.RepairOutcome{d.outcome}) }()
+	go func() {
+		d.result <- d.server.executor.ExecuteRepair(t.Context(), nil, true, []*pb.RepairOutcome{d.outcome})
+	}()
 	d.waitForStripeReads(1)
 	return d
 }
@@ -108,7 +110,7 @@ func TestSupersededDecodeIsCancelledWithoutAnError(t *testing.T) {
 	})
 	require.Nil(t, d.waitForAcknowledgement())
 	require.Empty(t, d.listFragments(stripe))
-	require.Nil(t, d.server.locks.getHolder(stripe.Id))
+	require.Nil(t, d.server.disks.Locks.GetHolder(stripe.Id))
 }
 
 func TestCurrentDecodeContinuesAfterAnotherGroupIsReserved(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -29,7 +30,7 @@ func TestWriteReconcilesItsStripeOnEveryDisk(t *testing.T) {
 			_, err = f.uploadGroup(moveGroup(0, 1), 1, stream)
 			require.NoError(t, err)
 
-			require.NoError(t, os.MkdirAll(filepath.Dir(oldPath), directoryMode))
+			require.NoError(t, os.MkdirAll(filepath.Dir(oldPath), disk.DirectoryMode))
 			require.NoError(t, os.WriteFile(oldPath, backup, 0o600))
 			current := moveGroup(1, 2)
 			_, err = f.uploadGroup(current, 2, stream)

@@ -16,6 +16,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -30,17 +32,17 @@ type badRange struct {
 
 // badSectorFileSystem fails each read that overlaps the bad range with EIO, until the file is replaced.
 type badSectorFileSystem struct {
-	fileSystem
+	disk.FileSystem
 	bad atomic.Pointer[badRange]
 }
 
 type badSectorFile struct {
-	file
+	disk.File
 	*badRange
 }
 
-func (s *badSectorFileSystem) Open(path string) (file, error) {
-	opened, err := s.fileSystem.Open(path)
+func (s *badSectorFileSystem) Open(path string) (disk.File, error) {
+	opened, err := s.FileSystem.Open(path)
 	info, _ := os.Stat(path)
 	if bad := s.bad.Load(); err == nil && bad != nil && os.SameFile(info, bad.info) {
 		return badSectorFile{opened, bad}, nil
@@ -52,7 +54,7 @@ func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if len(buffer) > 0 && offset < f.end && offset+int64(len(buffer)) > f.start {
 		return 0, &fs.PathError{Op: "read", Err: syscall.EIO}
 	}
-	return f.file.ReadAt(buffer, offset)
+	return f.File.ReadAt(buffer, offset)
 }
 
 func (f *fixture) readGroup(stripe *pb.Stripe) (erasure.Geometry, []byte) {
@@ -80,8 +82,8 @@ func TestBadSectorsAndLostFragmentAreCorrectedLocally(t *testing.T) {
 				t.Parallel()
 				f, system := &maintenanceFixture{damage: &damageCounter{}}, &badSectorFileSystem{}
 				f.fixture = startFixture(t, func(s *server) func(context.Context) error {
-					system.fileSystem, f.damage.RepairClient = s.disks.files, s.repair
-					s.disks.files, s.repair = system, f.damage
+					system.FileSystem, f.damage.RepairClient = s.disks.Files, s.views.Repair
+					s.disks.Files, s.views.Repair = system, f.damage
 					return s.runWithoutMaintenance
 				})
 				f.activateVersion(version.V4)
@@ -104,7 +106,7 @@ func TestBadSectorsAndLostFragmentAreCorrectedLocally(t *testing.T) {
 						system.bad.Store(&badRange{info, int64(start), int64(start + geometry.GetParitySize())})
 					}
 					f.requireReadable(stripe, stream)
-					require.NoError(t, f.server.correctStripe(t.Context(), stripe.Id, correctAll), "sector %d", sectorIndex)
+					require.NoError(t, f.server.corrector.CorrectStripe(t.Context(), stripe.Id, correction.CorrectAll), "sector %d", sectorIndex)
 					require.False(t, f.hasStartedRepair(), "sector %d", sectorIndex)
 					require.True(t, maps.Equal(expected, f.takeImage()), "sector %d", sectorIndex)
 				}
@@ -142,7 +144,7 @@ func TestDamageBeyondTheTrailerIsReportedAndNotServed(t *testing.T) {
 	actual, err := f.readRanges(stripe, storetest.ReadableName, &pb.ByteRange{Length: 8})
 	require.ErrorContains(t, err, "two unreadable cells")
 	require.Empty(t, actual)
-	require.ErrorIs(t, f.server.correctStripe(t.Context(), stripe.Id, correctAll), errDamageReported)
+	require.ErrorIs(t, f.server.corrector.CorrectStripe(t.Context(), stripe.Id, correction.CorrectAll), correction.ErrDamageReported)
 }
 
 func TestMisplacedOnlyCopyWithBadFirstSectorIsAdoptable(t *testing.T) {
@@ -154,6 +156,6 @@ func TestMisplacedOnlyCopyWithBadFirstSectorIsAdoptable(t *testing.T) {
 	delete(image, f.getFragmentPath(stripe, 1))
 	f.restoreImage(image)
 	// The test's core does not implement the call, so its error shows that the store has made it.
-	require.ErrorContains(t, f.server.correctStripe(t.Context(), stripe.Id, removeOrphans), "AdoptGroup")
+	require.ErrorContains(t, f.server.corrector.CorrectStripe(t.Context(), stripe.Id, correction.RemoveOrphans), "AdoptGroup")
 	require.FileExists(t, path)
 }

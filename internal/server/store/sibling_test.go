@@ -25,6 +25,6 @@ func TestStoreRefusesAGroupWhileItsSiblingKeepsAnother(t *testing.T) {
 	})
 	// The fixture's store acts as its own sibling.
 	siblings := stripe.Groups[:1]
-	require.NoError(t, f.server.refuseSiblingGroups(t.Context(), siblings, stripe.Id, 0))
-	require.ErrorContains(t, f.server.refuseSiblingGroups(t.Context(), siblings, stripe.Id, 1), "of group 0 of stripe")
+	require.NoError(t, f.server.views.RefuseSiblingGroups(t.Context(), siblings, stripe.Id, 0))
+	require.ErrorContains(t, f.server.views.RefuseSiblingGroups(t.Context(), siblings, stripe.Id, 1), "of group 0 of stripe")
 }

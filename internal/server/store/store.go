@@ -11,243 +11,118 @@ package store
 
 import (
 	"context"
-	"io/fs"
-	"log/slog"
-	"os"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/principal"
-	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
-	"github.com/fedstore/fedstore/internal/network/config"
-	"github.com/fedstore/fedstore/internal/network/identity"
-	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/node"
-	"github.com/fedstore/fedstore/internal/server/store/rebuild"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
+	"github.com/fedstore/fedstore/internal/server/store/deletion"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
+	"github.com/fedstore/fedstore/internal/server/store/fragment"
+	"github.com/fedstore/fedstore/internal/server/store/reconcile"
+	"github.com/fedstore/fedstore/internal/server/store/repair"
+	"github.com/fedstore/fedstore/internal/server/store/scrub"
 )
 
-const (
-	// reportInterval is a fifth of the silence after which the core considers a store down.
-	reportInterval = 2 * time.Second
-	// coreTimeout bounds a call to the cores, with its retries. It covers an election.
-	coreTimeout = 20 * time.Second
-)
-
-// server is the state of a running store.
+// server has the parts of a running store.
 type server struct {
-	pb.UnimplementedStoreMaintenanceServer
-	principal   principal.Principal
-	credentials *identity.Credentials
-	address     string
-	trust       *identity.Trust
-	dialer      *transport.Dialer
-	durability  pb.DurabilityClient
-	catalog     pb.CatalogClient
-	repair      pb.RepairClient
-	limiter     *bandwidth.Limiter
-	fetcher     *rebuild.Fetcher
-	state       *statedir.Store
-	logger      *slog.Logger
-	disks       *diskSet
-	locks       stripeLocks
-	metrics     metrics
-	// configInfo identifies the version of the file at configPath that was last applied.
-	configPath string
-	configInfo fs.FileInfo
-
-	// minLogIndex is the newest durability log index that any change to the disks has relied on, in
-	// this run or an earlier one. Every view is at least that new. It is valid once ready is closed.
-	minLogIndex atomic.Uint64
-	ready       chan struct{}
-	markReady   func()
-	// instanceEpoch is that of the last report.
-	instanceEpoch atomic.Uint64
-	// removedDiskIDs is from the response to the last report, and nil before the first.
-	removedDiskIDs atomic.Pointer[[]uint64]
-	// reportRefusal is set while a core refuses the heartbeats.
-	reportRefusal atomic.Pointer[pb.Warning]
-	// deletionsPending receives a value when the core may have fragments to delete.
-	deletionsPending chan struct{}
-	corrections      correctionQueue
-	reconciliations  reconciliationSchedule
-	lastPreserved    atomic.Pointer[preservedFiles]
-	scrubs           scrubSchedule
-	adoption         adoptionTrigger
-	history          *historyGuard
+	disks      *disk.Set
+	monitor    *disk.Monitor
+	views      *fragment.ViewSource
+	corrector  *correction.Corrector
+	scrubber   *scrub.Scrubber
+	reconciler *reconcile.Reconciler
+	deleter    *deletion.Deleter
+	executor   *repair.Executor
+	reporter   *reporter
+	groups     *groupHandler
+	checker    *checker
 }
 
 // New opens the configured disks and registers the store's handlers.
 func New(runtime *node.Runtime) (node.Service, error) {
-	s, err := newServer(runtime, osFileSystem{})
+	s, err := newServer(runtime, disk.OSFileSystem{})
 	if err != nil {
 		return nil, err
 	}
 	return s.runLoops, nil
 }
 
-func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
-	owner := GetDiskOwner(runtime.Trust.GetDirectory(), runtime.Config)
-	s := &server{
-		principal: runtime.Principal, credentials: runtime.Credentials, address: runtime.Config.AdvertiseAddress,
-		durability: pb.NewDurabilityClient(runtime.Core), catalog: pb.NewCatalogClient(runtime.Core), logger: runtime.Logger,
-		disks: &diskSet{
-			files: files, owner: owner, allowSharedDevice: runtime.Config.AllowSharedDevice, logger: runtime.Logger,
-		},
-		locks: stripeLocks{holders: map[uint64]*stripeLock{}},
-		ready: make(chan struct{}), deletionsPending: make(chan struct{}, 1),
-		repair: pb.NewRepairClient(runtime.Core), limiter: bandwidth.NewLimiter(runtime.Core), state: runtime.State,
-		corrections: correctionQueue{stripeIDs: make(chan uint64, maxQueuedCorrectionCount)},
-		configPath:  runtime.Config.Path, metrics: newMetrics(runtime.Metrics),
-	}
-	s.trust, s.dialer = runtime.Trust, runtime.Dialer
-	s.fetcher = rebuild.NewFetcher(runtime.Principal.Site, runtime.Dialer, runtime.Trust, s.limiter)
-	s.history = loadHistoryGuard(runtime.State, runtime.Logger)
-	if runtime.Trust.IsAbandoned(s.history.state.FirstIndex) {
-		s.history.state = historyState{}
-	}
-	s.trust.ObserveLogIndex(s.history.state.FirstIndex)
-	runtime.AddWarnings(s.history.listWarnings)
-	s.locks.disks = s.disks
-	s.markReady = sync.OnceFunc(func() { close(s.ready) })
-	if err := s.disks.openDisks(runtime.Config.Disks); err != nil {
+func newServer(runtime *node.Runtime, files disk.FileSystem) (*server, error) {
+	owner := disk.GetDiskOwner(runtime.Trust.GetDirectory(), runtime.Config)
+	disks, views := disk.NewSet(files, owner, runtime.Config.AllowSharedDevice, runtime.Logger), fragment.NewViewSource(runtime)
+	if err := disks.OpenDisks(runtime.Config.Disks); err != nil {
 		return nil, err
 	}
-	runtime.Server.HandleBulk("PUT /v1/groups/{stripe}/{group}/{generation}/{log_index}", s.handleUpload)
-	runtime.Server.HandleBulk("GET /v1/uploads/{stripe}", s.handleUploadStatus)
-	runtime.Server.HandleBulk("POST /v1/read", s.handleRead)
-	runtime.Server.HandleBulk("GET /v1/probes/{stripe}", s.handleProbe)
-	pb.RegisterStoreMaintenanceServer(runtime.Server, s)
-	pb.RegisterDiskChecksServer(runtime.Server, diskChecker{disks: s.disks})
-	pb.RegisterStripeWitnessServer(runtime.Server, stripeWitness{server: s})
-	s.initializeMaintenance(runtime)
-	runtime.ServeReports(nil)
-	runtime.AddWarnings(s.disks.listWarnings)
-	runtime.AddWarnings(s.listReportWarnings)
+	corrector, limiter := correction.NewCorrector(runtime, disks, views), bandwidth.NewLimiter(runtime.Core)
+	s := &server{
+		disks: disks, views: views, corrector: corrector,
+		monitor:    disk.NewMonitor(disks, runtime.Trust, views),
+		scrubber:   scrub.NewScrubber(runtime, disks, views, corrector),
+		reconciler: reconcile.NewReconciler(disks, views, corrector, runtime.Logger),
+		deleter:    deletion.NewDeleter(disks, views, corrector, runtime.Logger),
+		executor:   repair.NewExecutor(runtime, disks, views, corrector, limiter),
+		groups: &groupHandler{
+			disks: disks, views: views, corrector: corrector, acknowledger: fragment.NewAcknowledger(runtime, disks, views),
+			catalog: pb.NewCatalogClient(runtime.Core), limiter: limiter,
+		},
+	}
+	s.checker = &checker{disks: disks, views: views, corrector: corrector, deleter: s.deleter}
+	s.reporter = &reporter{
+		disks: disks, monitor: s.monitor, views: views, corrector: corrector, deleter: s.deleter, logger: runtime.Logger,
+		address: runtime.Config.AdvertiseAddress, credentials: runtime.Credentials, configPath: runtime.Config.Path,
+	}
+	s.registerHandlers(runtime)
 	return s, nil
+}
+
+func (s *server) registerHandlers(runtime *node.Runtime) {
+	runtime.Server.HandleBulk("PUT /v1/groups/{stripe}/{group}/{generation}/{log_index}", s.groups.handleUpload)
+	runtime.Server.HandleBulk("GET /v1/uploads/{stripe}", s.groups.handleUploadStatus)
+	runtime.Server.HandleBulk("POST /v1/read", s.groups.handleRead)
+	runtime.Server.HandleBulk("GET /v1/probes/{stripe}", s.groups.handleProbe)
+	pb.RegisterStoreMaintenanceServer(runtime.Server, s.checker)
+	pb.RegisterDiskChecksServer(runtime.Server, disk.NewCheckServer(s.disks))
+	pb.RegisterStripeWitnessServer(runtime.Server, stripeWitness{disks: s.disks, views: s.views, reconciler: s.reconciler})
+	runtime.AddWarnings(func() []*pb.Warning { return s.listMaintenanceWarnings(time.Now()) })
+	runtime.GetMaintenanceTimes = s.getMaintenanceTimes
+	runtime.ServeReports(nil)
+	runtime.AddWarnings(s.disks.ListWarnings)
+	runtime.AddWarnings(s.reporter.listReportWarnings)
 }
 
 func (s *server) runLoops(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, target := range s.disks.listAll() {
+	for _, target := range s.disks.ListAll() {
 		// A check of a hung disk must not block shutdown, so these are not awaited.
-		go s.monitorDisk(ctx, target)
+		go s.monitor.MonitorDisk(ctx, target)
 	}
-	for _, loop := range []func(context.Context){s.runReports, s.runDeletions, s.runRepairs, s.runMaintenance} {
+	for _, loop := range []func(context.Context){
+		s.reporter.runReports, s.deleter.RunDeletions, s.executor.RunRepairs, s.corrector.RunCorrections,
+		s.corrector.RunCorrectionRetries, s.reconciler.RunReconciliations, s.scrubber.RunScrubs,
+	} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()
 	return nil
 }
 
-// runReports sends the heartbeat, and sends it early when a disk changes.
-func (s *server) runReports(ctx context.Context) {
-	s.disks.waitForBindings(ctx)
-	ticker := time.NewTicker(reportInterval)
-	defer ticker.Stop()
-	for wasFailing := false; ; {
-		s.reloadDisks(ctx)
-		err := s.sendReport(ctx)
-		if err != nil && !wasFailing && ctx.Err() == nil {
-			s.logger.Warn("reporting to the core failed; retrying", "error", err)
-		}
-		wasFailing = err != nil
-		var refusal *pb.Warning
-		if errcode.Get(err) == errcode.Conflict {
-			message := "the store counts as down: " + err.Error()
-			refusal = &pb.Warning{Kind: "store_refused", Message: message, IsCritical: true}
-		}
-		s.reportRefusal.Store(refusal)
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		case <-s.disks.changed:
-		}
-	}
+func (s *server) listMaintenanceWarnings(now time.Time) []*pb.Warning {
+	return slices.Concat(s.reconciler.ListWarnings(now), s.scrubber.ListWarnings(now), s.corrector.ListWarnings(),
+		s.disks.Problems.ListWarnings())
 }
 
-func (s *server) listReportWarnings() []*pb.Warning {
-	if refusal := s.reportRefusal.Load(); refusal != nil {
-		return []*pb.Warning{refusal}
+func (s *server) getMaintenanceTimes() *pb.MaintenanceTimes {
+	times := &pb.MaintenanceTimes{Store: s.views.Principal.Name}
+	if end := s.reconciler.GetLastEnd(); !end.IsZero() {
+		times.ReconciliationEndNs = end.UnixNano()
 	}
-	return nil
-}
-
-// reloadDisks applies changes to the list of disks in the configuration file. It keeps the present
-// list while the file is unreadable or invalid.
-func (s *server) reloadDisks(ctx context.Context) {
-	info, err := os.Stat(s.configPath)
-	if err != nil || s.configInfo != nil && os.SameFile(info, s.configInfo) && info.ModTime().Equal(s.configInfo.ModTime()) && info.Size() == s.configInfo.Size() {
-		return
+	if end := s.scrubber.GetLastEnd(); !end.IsZero() {
+		times.ScrubEndNs = end.UnixNano()
 	}
-	s.configInfo = info
-	configuration, err := config.LoadNode(s.configPath)
-	if err != nil {
-		s.logger.Error("the changed configuration is ignored", "error", err)
-		return
-	}
-	if configuration.GetPrincipal() == s.principal {
-		for _, added := range s.disks.setPaths(configuration.Disks) {
-			go s.monitorDisk(ctx, added)
-		}
-	}
-}
-
-func (s *server) sendReport(ctx context.Context) error {
-	// A short timeout keeps retries from delivering an old state of the disks.
-	ctx, cancel := context.WithTimeout(ctx, 2*reportInterval)
-	defer cancel()
-	response, err := s.durability.ReportStore(ctx, &pb.ReportStoreRequest{
-		Address: s.address, PublicKey: s.credentials.GetPublicKey(), Disks: s.disks.getReports(),
-	})
-	if err == nil && s.instanceEpoch.Swap(response.InstanceEpoch) != response.InstanceEpoch && s.isReady() {
-		notifyChannel(s.disks.attached) // Another instance may have taken groups meanwhile.
-	}
-	if err == nil {
-		s.disks.updateConfirmationRequests(response.GetUnconfirmedLogIndexes())
-		s.removedDiskIDs.Store(&response.RemovedDiskIds)
-	}
-	if err == nil && (response.GetHasDeletions() || !s.isReady()) {
-		notifyChannel(s.deletionsPending)
-	}
-	if err == nil {
-		s.history.updateWarning(response.GetRestoreLogIndex())
-	}
-	if err == nil && s.adoption.needsReconciliation(response) {
-		notifyChannel(s.disks.attached)
-	}
-	return err
-}
-
-func (s *server) isReady() bool {
-	select {
-	case <-s.ready:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s *server) runDeletions(ctx context.Context) {
-	for round := newDeletionRound(nil); ; round = newDeletionRound(round.checkTimes) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.deletionsPending:
-		}
-		for {
-			postponedCount := len(round.checkTimes)
-			deletedCount, err := s.runDeletionPass(ctx, round)
-			if err != nil && ctx.Err() == nil {
-				s.logger.Warn("deleting retired fragments failed", "error", err)
-			}
-			if err != nil || deletedCount == 0 && len(round.checkTimes) == postponedCount {
-				break
-			}
-		}
-	}
+	times.PreservedCount, times.PreservedBytes = s.reconciler.GetPreservedFiles()
+	return times
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -20,6 +21,8 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -38,7 +41,7 @@ func TestAcknowledgementCoversSyncedFiles(t *testing.T) {
 		require.NoError(t, err)
 		_, unsyncedCount := f.files.getState()
 		require.Zero(t, unsyncedCount)
-		require.True(t, ed25519.Verify(f.server.credentials.GetPublicKey(), erasure.EncodeAcknowledgement(acknowledgement), acknowledgement.Signature))
+		require.True(t, ed25519.Verify(f.server.reporter.credentials.GetPublicKey(), erasure.EncodeAcknowledgement(acknowledgement), acknowledgement.Signature))
 
 		geometry, _ := erasure.GetStripeGeometry(stripe)
 		require.Len(t, acknowledgement.Fragments, 4)
@@ -159,7 +162,7 @@ func TestFailureOfEveryWriteOperation(t *testing.T) {
 			return
 		}
 		requireCode(t, errcode.Unavailable, err)
-		f.waitUntil(func(*storetest.State) bool { return f.server.locks.getHolder(stripe.Id) == nil })
+		f.waitUntil(func(*storetest.State) bool { return f.server.disks.Locks.GetHolder(stripe.Id) == nil })
 		require.Empty(t, f.listFragments(stripe), "operation %d", number)
 
 		// A full disk refuses the write but has not failed.
@@ -180,7 +183,7 @@ func TestFailureOfEveryBatchIsReported(t *testing.T) {
 		f.files.failOperation(number, syscall.ENOSPC)
 		_, err := f.uploadGroup(stripe, 0, stream)
 		requireCode(t, errcode.Unavailable, err)
-		f.waitUntil(func(*storetest.State) bool { return f.server.locks.getHolder(stripe.Id) == nil })
+		f.waitUntil(func(*storetest.State) bool { return f.server.disks.Locks.GetHolder(stripe.Id) == nil })
 		require.Empty(t, f.listFragments(stripe), "operation %d", number)
 	}
 }
@@ -214,7 +217,7 @@ func TestDiskErasedDuringUploadIsNotAcknowledged(t *testing.T) {
 	stripe, stream := f.reserveStripe(threeRowSize)
 	finish := f.startUpload(stripe, stream)
 	require.NoError(t, os.RemoveAll(f.diskPaths[1]))
-	require.NoError(t, os.Mkdir(f.diskPaths[1], directoryMode))
+	require.NoError(t, os.Mkdir(f.diskPaths[1], disk.DirectoryMode))
 	requireCode(t, errcode.Unavailable, finish())
 	f.waitUntil(func(state *storetest.State) bool { return countFailedDisks(state) == 1 })
 	f.requireReadable(saved, savedStream)
@@ -222,7 +225,7 @@ func TestDiskErasedDuringUploadIsNotAcknowledged(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, entries, "an unlabelled directory must stay untouched")
 
-	replacementID, err := LabelDisk(f.diskPaths[1], testSite)
+	replacementID, err := disk.AssignDisk(f.diskPaths[1], disklabel.Owner{Site: testSite}, nil)
 	require.NoError(t, err)
 	f.waitUntil(func(state *storetest.State) bool {
 		return countFailedDisks(state) == 0 && state.Reports[testSite].Disks[1].Id == replacementID
@@ -244,7 +247,7 @@ func TestDamagedReadsAreRightOrFail(t *testing.T) {
 		damagedIndexes := rapid.SliceOfNDistinct(rapid.IntRange(0, 3), 1, 2, rapid.ID).Draw(t, "fragments")
 		for _, fragmentIndex := range damagedIndexes {
 			path, damaged := f.getFragmentPath(stripe, fragmentIndex), slices.Clone(originals[fragmentIndex])
-			defer func() { require.NoError(t, os.WriteFile(path, originals[fragmentIndex], fileMode)) }()
+			defer func() { require.NoError(t, os.WriteFile(path, originals[fragmentIndex], disk.FileMode)) }()
 			require.NoError(t, os.Remove(path))
 			switch offset := rapid.IntRange(0, len(damaged)-1).Draw(t, "offset"); rapid.SampledFrom([]string{"remove", "flip", "truncate", "swap"}).Draw(t, "damage") {
 			case "remove":
@@ -256,7 +259,7 @@ func TestDamagedReadsAreRightOrFail(t *testing.T) {
 			case "swap":
 				damaged = originals[(fragmentIndex+4)%5]
 			}
-			require.NoError(t, os.WriteFile(path, damaged, fileMode))
+			require.NoError(t, os.WriteFile(path, damaged, disk.FileMode))
 		}
 		bounds := rapid.SliceOfN(rapid.IntRange(0, len(stream)), 2, 12).Draw(t, "bounds")
 		slices.Sort(bounds)
@@ -338,8 +341,8 @@ func TestOnlyTrueOrphansAreRemoved(t *testing.T) {
 		state.Stripes[moved.Id].Groups[0].Store = "former"
 	})
 	for stripe, expectedCount := range map[*pb.Stripe]int{lost: 4, orphan: 0, live: 4, moved: 4} {
-		f.waitUntil(func(*storetest.State) bool { return f.server.locks.getHolder(stripe.Id) == nil })
-		require.NoError(t, f.server.correctStripe(t.Context(), stripe.Id, correctAll))
+		f.waitUntil(func(*storetest.State) bool { return f.server.disks.Locks.GetHolder(stripe.Id) == nil })
+		require.NoError(t, f.server.corrector.CorrectStripe(t.Context(), stripe.Id, correction.CorrectAll))
 		require.Len(t, f.listFragments(stripe), expectedCount)
 	}
 }

@@ -28,7 +28,7 @@ func TestOnlyTheUploadOfACompactionHasNoStallTimeout(t *testing.T) {
 	// This pattern is more specific than the store's own.
 	f.listener.HandleBulk("PUT /v1/groups/{stripe}/0/{generation}/{log_index}", func(writer http.ResponseWriter, request *http.Request) error {
 		request.SetPathValue("group", "0")
-		return f.server.handleUpload(deadlineRecorder{writer, &isCleared}, request)
+		return f.server.groups.handleUpload(deadlineRecorder{writer, &isCleared}, request)
 	})
 	for _, isCompacted := range []bool{false, true} {
 		stripe, stream := f.reserveStripe(5000)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/dev/disktest"
+	"github.com/fedstore/fedstore/internal/server/store/fragment"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -30,9 +31,9 @@ func TestVerificationFindsDamageBeneathThePageCache(t *testing.T) {
 	require.True(t, bytes.Equal(expected, disktest.ReadFromDisk(t, path)), "the scrub left the damage")
 
 	image.DamageCachedBlock(t, path, 25)
-	location, err := newGroupLocation(stripe, 0, stripe.Groups[0])
+	location, err := fragment.NewLocation(stripe, 0, stripe.Groups[0])
 	require.NoError(t, err)
-	requireCode(t, errcode.Corrupt, f.server.newCheckReader(nil).checkFragments(t.Context(), location)[0])
+	requireCode(t, errcode.Corrupt, f.server.checker.newCheckReader(nil).checkFragments(t.Context(), location)[0])
 
 	reserved, stream := f.reserveAndUpload(threeRowSize)
 	path = f.getFragmentPath(reserved, 0)

@@ -11,18 +11,19 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
 )
 
 func TestStoredStripesOmitOneWithOnlyUnfinishedFragments(t *testing.T) {
 	f := newMaintenanceFixture(t)
-	f.server.reconciliations.recordPass(time.Now(), time.Hour)
+	f.server.reconciler.RecordPass(time.Now(), time.Hour)
 	damaged, deleted := f.commitStripe(5000, false), f.commitStripe(5000, false)
 	f.damage.blockedReports = make(chan struct{})
 	for stripe, deletedCount := range map[*pb.Stripe]int{damaged: 2, deleted: 4} {
 		for diskIndex := range deletedCount {
 			require.NoError(t, os.Remove(f.getFragmentPath(stripe, diskIndex)))
 		}
-		go func() { _ = f.server.correctStripe(t.Context(), stripe.Id, correctAll) }()
+		go func() { _ = f.server.corrector.CorrectStripe(t.Context(), stripe.Id, correction.CorrectAll) }()
 		<-f.damage.blockedReports
 		t.Cleanup(func() { f.waitUntilUnlocked(stripe) })
 		require.FileExists(t, f.getFragmentPath(stripe, 0))
@@ -39,14 +40,14 @@ func TestStoredStripesOmitUnfinishedFragmentsFromBeforeARestart(t *testing.T) {
 		require.NoError(t, os.Remove(f.getFragmentPath(deleted, diskIndex)))
 	}
 	ctx, cancel := context.WithCancel(t.Context())
-	go func() { _ = f.server.correctStripe(ctx, deleted.Id, correctAll) }()
+	go func() { _ = f.server.corrector.CorrectStripe(ctx, deleted.Id, correction.CorrectAll) }()
 	<-f.damage.blockedReports
 	unfinished, err := os.ReadFile(f.getFragmentPath(deleted, 0))
 	cancel()
 	require.NoError(t, err)
 	f.waitUntilUnlocked(deleted)
 	require.NoError(t, os.WriteFile(f.getFragmentPath(deleted, 0), unfinished, 0o600))
-	f.server.reconciliations.recordPass(time.Time{}, time.Hour)
+	f.server.reconciler.RecordPass(time.Time{}, time.Hour)
 
 	require.Equal(t, []uint64{intact.Id}, listStoredStripeIDs(t, f, intact.Groups[0]))
 }

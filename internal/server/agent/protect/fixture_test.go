@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
@@ -26,6 +27,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/storeclient"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/server/store"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -64,7 +66,7 @@ func newFixture(t testing.TB, siteCount int, dataGroupCount, dataFragmentCount u
 		server.Runtime.Config.AllowSharedDevice = true
 		for range dataFragmentCount + 1 {
 			path := t.TempDir()
-			_, err := store.LabelDisk(path, site)
+			_, err := disk.AssignDisk(path, disklabel.Owner{Site: site}, nil)
 			require.NoError(t, err)
 			server.Runtime.Config.Disks = append(server.Runtime.Config.Disks, path)
 		}

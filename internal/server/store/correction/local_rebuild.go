@@ -1,0 +1,54 @@
+package correction
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
+	"github.com/fedstore/fedstore/internal/server/store/fragment"
+)
+
+var ErrDamageReported = errors.New("the group was reported as damaged")
+
+// RebuildLocally writes some fragments of target from the store's committed group. If that has lost
+// too much, it reports the damage, so that the group is rebuilt from other sites.
+func (c *Corrector) RebuildLocally(ctx context.Context, view *fragment.View, target fragment.Location, fragmentIndexes []int) (*pb.GroupAcknowledgement, error) {
+	if view.GetCommitted() == nil {
+		return nil, errcode.New(errcode.Conflict, "stripe %d has no committed group at store %s", view.StripeID, c.views.Principal.GetAddress())
+	}
+	source, err := view.GetLocation(view.Current)
+	if err != nil {
+		return nil, err
+	}
+	group, err := fragment.NewGroupWriter(ctx, c.disks, view, target, fragmentIndexes)
+	if err != nil {
+		return nil, err
+	}
+	defer group.CloseFiles()
+	reader := fragment.NewGroupReader(c.disks, source)
+	defer reader.CloseFiles()
+	geometry := source.Geometry
+	for rowIndex := 0; rowIndex < geometry.GetRowCount() && err == nil; rowIndex++ {
+		var cells []byte
+		if cells, err = reader.ReadRange(geometry.GetRow(rowIndex).GroupOffset, geometry.GetGroupSize()); err == nil {
+			err = cmp.Or(context.Cause(ctx), group.WriteRow(rowIndex, cells))
+		}
+	}
+	var acknowledgement *pb.GroupAcknowledgement
+	if err == nil {
+		acknowledgement, err = c.acknowledger.AcknowledgeGroup(ctx, view, group)
+	}
+	if reader.IsBeyondParity || errcode.Get(err) == errcode.Corrupt {
+		return nil, errors.Join(err, cmp.Or(c.views.ReportDamage(ctx, view), ErrDamageReported))
+	}
+	for fragmentIndex, damage := range reader.Damage {
+		if err == nil && disk.IsDamage(damage) && !slices.Contains(fragmentIndexes, fragmentIndex) {
+			c.AddRetry(view.StripeID, nil) // The caller still holds the stripe's lock.
+		}
+	}
+	return acknowledgement, err
+}

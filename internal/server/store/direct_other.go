@@ -1,9 +1,0 @@
-//go:build !linux
-
-package store
-
-const openDirect = 0
-
-func (osFile) startDirectWrite([][]byte, int64) (wait func() (cellCount int, err error)) { return nil }
-
-func (osFile) Preallocate(int64) {}

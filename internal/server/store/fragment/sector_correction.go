@@ -1,0 +1,162 @@
+package fragment
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pagecache"
+	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
+)
+
+// parityReadSize is the size in bytes of the reads that compute the parity of a whole file.
+const parityReadSize = 1 << 20
+
+// patchedFile reads patch in place of the file's bytes at patchOffset, which may be unreadable.
+type patchedFile struct {
+	disk.File
+	patch       []byte
+	patchOffset int64
+}
+
+func (f patchedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	getIndex := func(fileOffset int64) int { return int(min(max(fileOffset-offset, 0), int64(len(buffer)))) }
+	start, end := getIndex(f.patchOffset), getIndex(f.patchOffset+int64(len(f.patch)))
+	if start == end {
+		return f.File.ReadAt(buffer, offset)
+	}
+	if size, err := f.File.ReadAt(buffer[:start], offset); size < start {
+		return size, err
+	}
+	copy(buffer[start:end], f.patch[offset+int64(start)-f.patchOffset:])
+	size, err := f.File.ReadAt(buffer[end:], offset+int64(end))
+	return end + size, err
+}
+
+// readSyndrome reads a file with a trailer, whose damage lies in the sectors from offset start up to end. It returns
+// those sectors, with zeros for unreadable ones, and the parity of the file as it was read.
+func readSyndrome(source disk.File, fileSize int64, paritySize int, start, end int64) ([]byte, erasure.FileParity, error) {
+	_ = pagecache.EvictPages(source) // A failed write of other pages does not prevent a correction.
+	pagecache.DisableReadAhead(source)
+	sectors, unreadableSize := make([]byte, min(end, fileSize)-start), 0
+	for index := 0; index < len(sectors); index += erasure.SectorSize {
+		sector := sectors[index:][:erasure.SectorSize]
+		if err := readFull(source, sector, start+int64(index)); err != nil {
+			// A failed read can take seconds, so none follows once a correction is impossible.
+			if unreadableSize += len(sector); !disk.IsMediaError(err) || unreadableSize > paritySize {
+				return nil, nil, err
+			}
+			clear(sector)
+		}
+	}
+	syndrome, buffer := make(erasure.FileParity, paritySize), make([]byte, min(fileSize, parityReadSize))
+	for offset := int64(0); offset < fileSize; offset += parityReadSize {
+		chunk := buffer[:min(fileSize-offset, parityReadSize)]
+		if err := readFull(patchedFile{source, sectors, start}, chunk, offset); err != nil {
+			return nil, nil, err
+		}
+		syndrome.AddBytes(chunk, offset)
+	}
+	return sectors, syndrome, nil
+}
+
+// recoverHeaderPrefix computes the header prefix of a file of fileSize bytes from its other sectors.
+func recoverHeaderPrefix(source disk.File, fileSize int64) (*erasure.Header, error) {
+	paritySize, mayHaveTrailer := erasure.InferParitySize(fileSize)
+	if !mayHaveTrailer {
+		return nil, errcode.New(errcode.Corrupt, "a fragment file of %d bytes has no trailer", fileSize)
+	}
+	sectors, syndrome, err := readSyndrome(source, fileSize, paritySize, 0, int64(paritySize))
+	if err != nil {
+		return nil, err
+	}
+	syndrome.CorrectBytes(sectors, 0)
+	return erasure.ParseHeaderPrefix(sectors)
+}
+
+// damagedSection is the header or a cell, from file offset start up to end.
+type damagedSection struct {
+	start, end int64
+	// verify reads the section from source.
+	verify func(source disk.File) error
+}
+
+// findDamagedSection returns the first section of a fragment file that is unreadable or has a wrong checksum. It
+// returns an empty section if there is none.
+func findDamagedSection(source disk.File, location Location, fragmentIndex int) (damagedSection, error) {
+	geometry := location.Geometry
+	var header *erasure.Header
+	section := damagedSection{0, int64(geometry.GetHeaderSize()), func(source disk.File) (err error) {
+		header, err = readMatchingHeader(source, location, fragmentIndex)
+		return err
+	}}
+	buffer := make([]byte, geometry.GetRow(0).CellSize)
+	err := section.verify(source)
+	for rowIndex := 0; rowIndex < geometry.GetRowCount() && err == nil; rowIndex++ {
+		cell, offset := buffer[:geometry.GetRow(rowIndex).CellSize], geometry.GetCellOffset(rowIndex)
+		section = damagedSection{offset, offset + int64(len(cell)), func(source disk.File) error {
+			return (&fragmentReader{source, header}).readCell(rowIndex, cell)
+		}}
+		err = section.verify(source)
+	}
+	if !disk.IsDamage(err) {
+		return damagedSection{}, err
+	}
+	return section, nil
+}
+
+// correctSectors returns a verified reader of a file with one run of bad sectors that is no longer than its parity.
+func correctSectors(source disk.File, location Location, fragmentIndex int) (*fragmentReader, error) {
+	section, err := findDamagedSection(source, location, fragmentIndex)
+	if err != nil {
+		return nil, err
+	}
+	geometry := location.Geometry
+	fileSize, paritySize := int64(geometry.GetFileSize(erasure.FragmentFormatWithTrailer)), geometry.GetParitySize()
+	getSectorOffset := func(offset int64) int64 { return offset - offset%erasure.SectorSize }
+	firstOffset, lastOffset := getSectorOffset(section.start), getSectorOffset(section.end-1)
+	sectors, syndrome, err := readSyndrome(source, fileSize, paritySize, firstOffset, lastOffset+int64(paritySize))
+	if err != nil {
+		return nil, err
+	}
+	// The run starts in the section. A range that starts later leaves its first sector wrong.
+	for offset := lastOffset; offset >= firstOffset && section.verify != nil; offset -= erasure.SectorSize {
+		patched := patchedFile{source, slices.Clone(sectors), firstOffset}
+		run := patched.patch[offset-firstOffset:]
+		syndrome.CorrectBytes(run[:min(len(run), paritySize)], offset)
+		if section.verify(patched) == nil {
+			return verifyCorrectedFile(patched, location, fragmentIndex)
+		}
+	}
+	return nil, errcode.New(errcode.Corrupt, "the trailer does not correct the damage at offset %d", section.start)
+}
+
+// verifyCorrectedFile reads all cells, because only the fragment's hash proves that a correction is right.
+func verifyCorrectedFile(corrected disk.File, location Location, fragmentIndex int) (*fragmentReader, error) {
+	header, err := readMatchingHeader(corrected, location, fragmentIndex)
+	if err != nil {
+		return nil, err
+	}
+	reader := &fragmentReader{corrected, header}
+	return reader, reader.verifyCells(context.Background(), nil)
+}
+
+// openCorrectedFragment is openFragment for a file with damage that correctSectors or correctBits corrects.
+func openCorrectedFragment(
+	files disk.FileSystem, source *disk.Disk, location Location, fragmentIndex int,
+) (*fragmentReader, error) {
+	opened, err := files.Open(source.GetFragmentPath(location.StripeID))
+	if err != nil {
+		return nil, err
+	}
+	reader, err := correctSectors(opened, location, fragmentIndex)
+	if disk.IsDamage(err) {
+		reader, err = correctBits(opened, location, fragmentIndex)
+	}
+	if err != nil {
+		_ = opened.Close()
+		return nil, err
+	}
+	return reader, nil
+}

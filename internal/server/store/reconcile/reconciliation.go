@@ -1,0 +1,324 @@
+// Package reconcile compares the files on the disks with the manifests, and confirms the disks that match.
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
+	"github.com/fedstore/fedstore/internal/server/store/fragment"
+)
+
+const (
+	// The pause between reconciliations grows with the number of stripes, and never depends on how long
+	// the last one took.
+	MinInterval                     = time.Minute
+	MaxInterval                     = 30 * time.Minute
+	reconciliationIntervalPerStripe = 5 * time.Millisecond
+	// minConfirmationDelay follows the first pass that leaves a disk unconfirmed, and doubles with each further one.
+	minConfirmationDelay = time.Second
+	// reconciliationBatchSize stripes are checked on all disks in parallel.
+	reconciliationBatchSize      = 1024
+	maxConcurrentCorrectionCount = 8
+)
+
+// Reconciler compares the disks with the manifests, and records when it last did.
+type Reconciler struct {
+	disks         *disk.Set
+	views         *fragment.ViewSource
+	corrector     *correction.Corrector
+	logger        *slog.Logger
+	lastPreserved atomic.Pointer[preservedFiles]
+
+	mutex sync.Mutex
+	// lastEnd is that of the last complete pass, and zero if there was none since the store started.
+	lastEnd time.Time
+	// overdueTime is when the next complete pass is overdue.
+	overdueTime time.Time
+}
+
+// NewReconciler returns a reconciler that has completed no pass.
+func NewReconciler(disks *disk.Set, views *fragment.ViewSource, corrector *correction.Corrector, logger *slog.Logger) *Reconciler {
+	r := &Reconciler{disks: disks, views: views, corrector: corrector, logger: logger}
+	r.RecordPass(time.Time{}, MinInterval)
+	return r
+}
+
+// RecordPass records a complete pass that ended at end, after which the next one is due in interval.
+func (r *Reconciler) RecordPass(end time.Time, interval time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastEnd, r.overdueTime = end, time.Now().Add(2*interval)
+}
+
+func (r *Reconciler) GetLastEnd() time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.lastEnd
+}
+
+func (r *Reconciler) ListWarnings(now time.Time) []*pb.Warning {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if now.Before(r.overdueTime) {
+		return nil
+	}
+	period := "since the store started"
+	if !r.lastEnd.IsZero() {
+		period = fmt.Sprint("for ", now.Sub(r.lastEnd).Round(time.Second))
+	}
+	return []*pb.Warning{{Kind: "reconciliation_overdue", Message: fmt.Sprintf(
+		"the disks have not been reconciled with the manifests %s, so missing fragments may count as saved", period)}}
+}
+
+// RunReconciliations reconciles the disks at start, whenever r.disks.attached receives a value, and periodically.
+func (r *Reconciler) RunReconciliations(ctx context.Context) {
+	confirmationDelay := minConfirmationDelay
+	for interval := time.Duration(0); r.views.WaitUntilReady(ctx) == nil; {
+		select {
+		case <-r.disks.Attached:
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case <-r.disks.Attached: // this pass covers it
+		default:
+		}
+		start := time.Now()
+		stripeCount, err := r.ReconcileDisks(ctx)
+		// The pass has met every lasting problem again, and a brief one has been shown for long enough.
+		r.disks.Problems.RemoveBefore(start.Add(-MinInterval))
+		interval = MinInterval
+		if err == nil {
+			interval = max(interval, time.Duration(stripeCount)*reconciliationIntervalPerStripe)
+			interval = min(interval, MaxInterval)
+			r.RecordPass(time.Now(), interval)
+		} else if ctx.Err() == nil {
+			r.logger.Warn("the reconciliation is incomplete", "error", err)
+		}
+		if !r.corrector.Adoption.NeedsAnotherPass.Swap(false) && len(r.disks.ListConfirmationRequests()) == 0 {
+			confirmationDelay = minConfirmationDelay
+		} else if confirmationDelay < interval {
+			interval, confirmationDelay = confirmationDelay, 2*confirmationDelay
+		}
+	}
+}
+
+// reconciliation is one pass over the working disks.
+type reconciliation struct {
+	*Reconciler
+	// targets and caches are by disk ID.
+	targets    map[uint64]*disk.Disk
+	caches     map[uint64]*fragment.HeaderCache
+	correcting errgroup.Group
+	// skipError is the last reason why a file or a directory was not checked.
+	skipError error
+	// requests is the result of ListConfirmationRequests at the start. faultyDisks has the IDs of the disks with
+	// a fragment that was not checked, or is still not intact.
+	requests    map[uint64]uint64
+	faultyDisks sync.Map
+	preserved   *preservedFiles
+	// isCountIncomplete is set if preserved may lack a file.
+	isCountIncomplete atomic.Bool
+}
+
+// ReconcileDisks corrects the stripes with a file that is unreferenced, missing, incomplete, or not the one
+// that the manifest names. It waits out a loss of the cores. An error means that something was not checked.
+func (r *Reconciler) ReconcileDisks(ctx context.Context) (stripeCount int, err error) {
+	pass := &reconciliation{Reconciler: r, targets: r.disks.ListWritable(), caches: map[uint64]*fragment.HeaderCache{}}
+	pass.requests, pass.preserved = r.disks.ListConfirmationRequests(), &preservedFiles{}
+	pass.correcting.SetLimit(maxConcurrentCorrectionCount)
+	for diskID, source := range pass.targets {
+		cache, err := disk.Call(ctx, r.disks, diskID, func() (*fragment.HeaderCache, error) {
+			return fragment.LoadHeaderCache(r.disks.Files, source), nil
+		})
+		if err == nil {
+			pass.caches[diskID] = cache
+		}
+	}
+	for lastStripeID, isListed := uint64(0), false; !isListed && ctx.Err() == nil; {
+		var batch []*fragment.InventoryEntry
+		isListed = true
+		for entry, err := range fragment.ListInventory(ctx, r.disks, r.views, lastStripeID, pass.recordInventorySkip) {
+			if err != nil {
+				isListed = false
+				break
+			}
+			batch, lastStripeID, stripeCount = append(batch, entry), entry.StripeID, stripeCount+1
+			if len(batch) == reconciliationBatchSize {
+				pass.reconcileBatch(ctx, batch)
+				batch = nil
+			}
+		}
+		pass.reconcileBatch(ctx, batch)
+		if !isListed {
+			_ = timing.Sleep(ctx, correction.RetryDelay)
+		}
+	}
+	_ = pass.correcting.Wait() // a correction that fails is retried
+	if ctx.Err() != nil {
+		return stripeCount, context.Cause(ctx)
+	}
+	pass.saveCaches(ctx)
+	pass.confirmDisks()
+	if !pass.isCountIncomplete.Load() {
+		r.lastPreserved.Store(pass.preserved)
+	}
+	return stripeCount, pass.skipError
+}
+
+// recordInventorySkip takes the error of a directory, whose fragments are still checked by name, or of a manifest.
+func (r *reconciliation) recordInventorySkip(err error) {
+	r.recordSkip(err)
+	if _, isFileError := errors.AsType[syscall.Errno](err); !isFileError {
+		for diskID := range r.targets {
+			r.faultyDisks.Store(diskID, true)
+		}
+	}
+}
+
+func (r *reconciliation) recordSkip(err error) {
+	r.skipError = err
+	if disk.IsResourceError(err) {
+		r.disks.Problems.AddIfResourceError(err)
+	} else {
+		r.disks.Problems.AddProblem("reconciliation_incomplete",
+			"a reconciliation skipped a directory or a stripe: "+errcode.FormatLine(err))
+	}
+}
+
+func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*fragment.InventoryEntry) {
+	damagedDiskIDs := map[uint64][]uint64{} // by stripe ID
+	var mutex sync.Mutex
+	var checking sync.WaitGroup
+	for diskID, cache := range maps.Clone(r.caches) {
+		checking.Go(func() {
+			failures, err := disk.Call(ctx, r.disks, diskID, func() (map[uint64]error, error) {
+				return r.checkHeaders(ctx, diskID, cache, batch), nil
+			})
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				delete(r.caches, diskID) // its return starts another pass
+			}
+			for stripeID, failure := range failures {
+				if disk.IsDamage(failure) {
+					damagedDiskIDs[stripeID] = append(damagedDiskIDs[stripeID], diskID)
+				} else {
+					r.faultyDisks.Store(diskID, true)
+					r.recordSkip(failure)
+					if errors.Is(failure, fs.ErrPermission) {
+						r.disks.WithdrawConfirmations(diskID)
+					}
+				}
+			}
+		})
+	}
+	checking.Wait()
+	for _, entry := range batch {
+		scope := correction.RemoveOrphans
+		if damagedDiskIDs[entry.StripeID] != nil {
+			scope = correction.CorrectAll
+		} else if !entry.HasUnreferencedFiles() && !r.mayHaveRecovered(entry) {
+			continue
+		}
+		r.correcting.Go(func() error {
+			defer r.countPreservedFiles(ctx, entry)
+			defer r.recheckStripe(ctx, entry.StripeID, damagedDiskIDs[entry.StripeID])
+			return r.corrector.CorrectStripe(ctx, entry.StripeID, scope)
+		})
+	}
+}
+
+// mayHaveRecovered reports whether the entry's group is marked as damaged, and one of its disks has returned.
+func (r *reconciliation) mayHaveRecovered(entry *fragment.InventoryEntry) bool {
+	hasReturned := func(placed *pb.Fragment) bool { return r.requests[placed.GetDiskId()] != 0 }
+	return entry.Location != nil && entry.Location.Group.GetDamaged() &&
+		slices.ContainsFunc(entry.Location.Group.GetFragments(), hasReturned)
+}
+
+// checkHeaders returns, by stripe ID, the errors of the fragments that batch places on one disk.
+func (r *reconciliation) checkHeaders(
+	ctx context.Context, diskID uint64, cache *fragment.HeaderCache, batch []*fragment.InventoryEntry,
+) map[uint64]error {
+	failures := map[uint64]error{}
+	for _, entry := range batch {
+		if entry.Location == nil || ctx.Err() != nil {
+			continue
+		}
+		if fragmentIndex := fragment.FindIndex(entry.Location.Group, diskID); fragmentIndex >= 0 {
+			fingerprint, err := cache.CheckFragment(r.disks.Files, r.targets[diskID], *entry.Location, fragmentIndex)
+			if err == nil {
+				cache.Current = append(cache.Current, fingerprint)
+			} else {
+				failures[entry.StripeID] = err
+			}
+		}
+	}
+	return failures
+}
+
+func (r *reconciliation) saveCaches(ctx context.Context) {
+	for diskID, cache := range r.caches {
+		_, err := disk.Call(ctx, r.disks, diskID, func() (any, error) {
+			if err := r.disks.ConfirmAttached(r.targets[diskID], diskID); err != nil {
+				return nil, err
+			}
+			return nil, cache.SaveChanges(r.disks.Files)
+		})
+		if err != nil && errcode.Get(err) != errcode.Unavailable && !errors.Is(err, context.Canceled) {
+			r.logger.Warn("saving the header cache failed; the next reconciliation is slower", "error", err)
+		}
+	}
+}
+
+// confirmDisks answers the requests of the disks on which the pass has checked every fragment and left no fault.
+func (r *reconciliation) confirmDisks() {
+	for diskID, logIndex := range r.requests {
+		_, isFaulty := r.faultyDisks.Load(diskID)
+		if !isFaulty && r.caches[diskID] != nil && !r.corrector.IsDiskFaulty(diskID) {
+			r.disks.ConfirmDisk(r.targets[diskID], logIndex)
+		}
+	}
+}
+
+// recheckStripe follows the correction of a stripe that had a fault on each of diskIDs. The fault stands
+// unless the fragment is now intact, or the log no longer counts on it.
+func (r *reconciliation) recheckStripe(ctx context.Context, stripeID uint64, diskIDs []uint64) {
+	diskIDs = slices.DeleteFunc(diskIDs, func(diskID uint64) bool { return r.requests[diskID] == 0 })
+	if len(diskIDs) == 0 {
+		return
+	}
+	location, err := r.views.GetUndamagedLocation(ctx, stripeID)
+	if err == nil && location == nil {
+		return
+	}
+	for _, diskID := range diskIDs {
+		failure := err
+		if failure == nil && fragment.HasDisk(location.Group, diskID) {
+			_, failure = disk.Call(ctx, r.disks, diskID, func() (uint64, error) {
+				fragmentIndex := fragment.FindIndex(location.Group, diskID)
+				return new(fragment.HeaderCache).CheckFragment(r.disks.Files, r.targets[diskID], *location, fragmentIndex)
+			})
+		}
+		if failure != nil {
+			r.faultyDisks.Store(diskID, true)
+		}
+	}
+}
