@@ -28,6 +28,8 @@ var unorderedMethods = map[string]string{
 		ListEndorsements OfferDirectory ReadLinkTargets ListStoreOutages`,
 	"it reads grants, descriptions or guests": `ListGroups GetGrants ListOwnedNames AuthorizeManager GetDescription
 		SearchProjects AuthenticateGuest GetWebEndpoint`,
+	"it reports on stored data, and logs at most what the state implies": `GetTotals CheckArchive BackUpArchive
+		ConfirmArchive CheckArchivedPaths InspectPath GetUsage`,
 	"it names a history, and only a restore opposes it": `ConfirmSite ConfirmNames`,
 	"it reads the suspension, or passes its command on": `GetRestoreStatus DescribeCollection CheckCollection
 		ApplyRestoreRecord`,
@@ -51,7 +53,7 @@ var unorderedVariants = map[string]string{
 	"it names the epoch, generation, version or index that it has read": `apply_changes clear_collection key claim_epoch
 		set_site_state set_voters sync_sites activate_version reserve_repairs finish_repairs report_damage adopt_group
 		confirm_deletions clear_garbage_marks delete_replaced_stripes approve_release prune_items
-		fence_sweep mark_project_items change_link_targets`,
+		sync_usage fence_sweep mark_project_items change_link_targets`,
 	"it needs a token or a generation that the opposite command invalidates": `join_site redeem_token register_publisher`,
 	"it has no opposite": `create_federation freeze_project begin_epoch`,
 	"Apply checks that it is due": `complete_leave expire_grants summarize_stripes begin_sweep sweep_paths sweep_blobs

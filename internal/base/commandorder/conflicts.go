@@ -280,6 +280,7 @@ func getPruneKeys(call Call, request *pb.PruneSnapshotsRequest) Keys {
 		Marked: hashObject("prune", call.CollectionID),
 		Checked: slices.Concat(
 			hashObject("snapshots", call.CollectionID), undoKeys, listAuthorityKeys(call, request.Collection)),
+		Opposed: hashObject("undo prunes", call.CollectionID),
 	}, request.Collection)
 }
 

@@ -87,6 +87,9 @@ var rules = map[string]*Rule{
 	pb.Snapshots_OpenStage_FullMethodName:                 newRule(durability, 0, getStageKeys),
 	pb.Snapshots_CommitSnapshot_FullMethodName:            newRule(durability, 0, getSnapshotKeys),
 	pb.Snapshots_PruneSnapshots_FullMethodName:            newRule(durability, 0, getPruneKeys),
+	pb.Snapshots_UndoPrunes_FullMethodName:                newRule(durability, AppliedOnce, getPruneUndoKeys),
+	pb.Archives_HoldArchive_FullMethodName:                newRule(durability, 0, getArchiveKeys),
+	pb.Quotas_SetQuota_FullMethodName:                     newRule(durability, AppliedOnce, getQuotaKeys),
 	pb.Regions_NarrowRegion_FullMethodName:                newRule(durability, SeparateCommand, getNarrowingKeys),
 }
 
@@ -108,6 +111,7 @@ var orderedVariants = map[protoreflect.Name]bool{
 
 	"change_disk": true, "update_store": true, "update_copies": true, "open_stage": true, "commit_stage": true,
 	"prune_snapshots": true, "narrow_region": true, "link_copies": true, "commit_stripe": true,
+	"archive_versions": true, "undo_prunes": true, "set_quota": true,
 }
 
 // IsOrderedVariant reports whether the log command message, which may be nil, is one of orderedVariants.

@@ -7,12 +7,11 @@
 package pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -177,7 +176,7 @@ func (x *StoredBlob) GetRangeCount() uint64 {
 // LinkCopiesCommand belongs to a session.
 type LinkCopiesCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Output of stripestate.EncodeItems; only the files are read.
+	// Output of durability.EncodeItems; only the files are read.
 	Items            []byte         `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
 	RetainUntilNs    int64          `protobuf:"varint,2,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	Purpose          SessionPurpose `protobuf:"varint,3,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`

@@ -164,7 +164,11 @@ type Entry struct {
 	// Only with include_link_targets, for a symbolic link whose target the index has.
 	LinkTarget *LinkTarget `protobuf:"bytes,200,opt,name=link_target,json=linkTarget,proto3" json:"link_target,omitempty"`
 	// With is_withdrawn: the reason for sharing the item is unknown, and its owner can add it by name.
-	IsWithheld    bool `protobuf:"varint,201,opt,name=is_withheld,json=isWithheld,proto3" json:"is_withheld,omitempty"`
+	IsWithheld bool `protobuf:"varint,201,opt,name=is_withheld,json=isWithheld,proto3" json:"is_withheld,omitempty"`
+	// An archive holds the version's copy.
+	IsArchived bool `protobuf:"varint,300,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	// The index lacks the version, and the collection has it only through its archive.
+	IsArchiveOnly bool `protobuf:"varint,301,opt,name=is_archive_only,json=isArchiveOnly,proto3" json:"is_archive_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +346,20 @@ func (x *Entry) GetLinkTarget() *LinkTarget {
 func (x *Entry) GetIsWithheld() bool {
 	if x != nil {
 		return x.IsWithheld
+	}
+	return false
+}
+
+func (x *Entry) GetIsArchived() bool {
+	if x != nil {
+		return x.IsArchived
+	}
+	return false
+}
+
+func (x *Entry) GetIsArchiveOnly() bool {
+	if x != nil {
+		return x.IsArchiveOnly
 	}
 	return false
 }
@@ -1319,6 +1337,264 @@ func (x *FetchPage) GetVersion() *ListingVersion {
 	return nil
 }
 
+// TotalsRequest selects files or subtrees of a name, as ListRequest does.
+type TotalsRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Paths       [][]byte               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	Consistency *Consistency           `protobuf:"bytes,3,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	AtNs        int64                  `protobuf:"varint,4,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
+	SnapshotId  *uint64                `protobuf:"varint,5,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
+	Version     *ListingVersion        `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
+	// Sets Totals.stored_bytes, which needs the totals of the whole collection too.
+	IncludesStoredBytes bool `protobuf:"varint,7,opt,name=includes_stored_bytes,json=includesStoredBytes,proto3" json:"includes_stored_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *TotalsRequest) Reset() {
+	*x = TotalsRequest{}
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TotalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TotalsRequest) ProtoMessage() {}
+
+func (x *TotalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TotalsRequest.ProtoReflect.Descriptor instead.
+func (*TotalsRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TotalsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TotalsRequest) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *TotalsRequest) GetConsistency() *Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
+func (x *TotalsRequest) GetAtNs() int64 {
+	if x != nil {
+		return x.AtNs
+	}
+	return 0
+}
+
+func (x *TotalsRequest) GetSnapshotId() uint64 {
+	if x != nil && x.SnapshotId != nil {
+		return *x.SnapshotId
+	}
+	return 0
+}
+
+func (x *TotalsRequest) GetVersion() *ListingVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *TotalsRequest) GetIncludesStoredBytes() bool {
+	if x != nil {
+		return x.IncludesStoredBytes
+	}
+	return false
+}
+
+// Totals counts files and symbolic links.
+type Totals struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	FileCount         uint64                 `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	TotalBytes        uint64                 `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	DurableFileCount  uint64                 `protobuf:"varint,3,opt,name=durable_file_count,json=durableFileCount,proto3" json:"durable_file_count,omitempty"`
+	DurableBytes      uint64                 `protobuf:"varint,4,opt,name=durable_bytes,json=durableBytes,proto3" json:"durable_bytes,omitempty"`
+	ArchivedFileCount uint64                 `protobuf:"varint,5,opt,name=archived_file_count,json=archivedFileCount,proto3" json:"archived_file_count,omitempty"`
+	ArchivedBytes     uint64                 `protobuf:"varint,6,opt,name=archived_bytes,json=archivedBytes,proto3" json:"archived_bytes,omitempty"`
+	// For a collection's current files, and only for its owner: the sizes of all other versions that have a copy.
+	HistoryBytes uint64 `protobuf:"varint,7,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	// Likewise: the allocated bytes of its fragments. A subtree gets a share in proportion to the sizes of its copies.
+	StoredBytes   *uint64 `protobuf:"varint,8,opt,name=stored_bytes,json=storedBytes,proto3,oneof" json:"stored_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Totals) Reset() {
+	*x = Totals{}
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Totals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Totals) ProtoMessage() {}
+
+func (x *Totals) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Totals.ProtoReflect.Descriptor instead.
+func (*Totals) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Totals) GetFileCount() uint64 {
+	if x != nil {
+		return x.FileCount
+	}
+	return 0
+}
+
+func (x *Totals) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *Totals) GetDurableFileCount() uint64 {
+	if x != nil {
+		return x.DurableFileCount
+	}
+	return 0
+}
+
+func (x *Totals) GetDurableBytes() uint64 {
+	if x != nil {
+		return x.DurableBytes
+	}
+	return 0
+}
+
+func (x *Totals) GetArchivedFileCount() uint64 {
+	if x != nil {
+		return x.ArchivedFileCount
+	}
+	return 0
+}
+
+func (x *Totals) GetArchivedBytes() uint64 {
+	if x != nil {
+		return x.ArchivedBytes
+	}
+	return 0
+}
+
+func (x *Totals) GetHistoryBytes() uint64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
+}
+
+func (x *Totals) GetStoredBytes() uint64 {
+	if x != nil && x.StoredBytes != nil {
+		return *x.StoredBytes
+	}
+	return 0
+}
+
+// TotalsPage has the totals of the next paths of the request. Without any, it only shows progress.
+type TotalsPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Totals        []*Totals              `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`
+	StalenessNs   int64                  `protobuf:"varint,2,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
+	Version       *ListingVersion        `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TotalsPage) Reset() {
+	*x = TotalsPage{}
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TotalsPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TotalsPage) ProtoMessage() {}
+
+func (x *TotalsPage) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TotalsPage.ProtoReflect.Descriptor instead.
+func (*TotalsPage) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TotalsPage) GetTotals() []*Totals {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+func (x *TotalsPage) GetStalenessNs() int64 {
+	if x != nil {
+		return x.StalenessNs
+	}
+	return 0
+}
+
+func (x *TotalsPage) GetVersion() *ListingVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 // AuthorizeRequest is sent by an agent, store or gateway after a reader's request has arrived.
 type AuthorizeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1339,7 +1615,7 @@ type AuthorizeRequest struct {
 
 func (x *AuthorizeRequest) Reset() {
 	*x = AuthorizeRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1627,7 @@ func (x *AuthorizeRequest) String() string {
 func (*AuthorizeRequest) ProtoMessage() {}
 
 func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1640,7 @@ func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeRequest.ProtoReflect.Descriptor instead.
 func (*AuthorizeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuthorizeRequest) GetSubject() *Subject {
@@ -1426,7 +1702,7 @@ type AuthorizeResponse struct {
 
 func (x *AuthorizeResponse) Reset() {
 	*x = AuthorizeResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1714,7 @@ func (x *AuthorizeResponse) String() string {
 func (*AuthorizeResponse) ProtoMessage() {}
 
 func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1727,7 @@ func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeResponse.ProtoReflect.Descriptor instead.
 func (*AuthorizeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AuthorizeResponse) GetRefusedFiles() map[uint32]*Failure {
@@ -1510,7 +1786,7 @@ type ProjectRequest struct {
 
 func (x *ProjectRequest) Reset() {
 	*x = ProjectRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1798,7 @@ func (x *ProjectRequest) String() string {
 func (*ProjectRequest) ProtoMessage() {}
 
 func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1811,7 @@ func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRequest.ProtoReflect.Descriptor instead.
 func (*ProjectRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProjectRequest) GetProject() string {
@@ -1645,7 +1921,7 @@ type ProjectResponse struct {
 
 func (x *ProjectResponse) Reset() {
 	*x = ProjectResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1933,7 @@ func (x *ProjectResponse) String() string {
 func (*ProjectResponse) ProtoMessage() {}
 
 func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1946,7 @@ func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectResponse.ProtoReflect.Descriptor instead.
 func (*ProjectResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProjectResponse) GetProject() *Project {
@@ -1770,7 +2046,7 @@ type ChangeNameRequest struct {
 
 func (x *ChangeNameRequest) Reset() {
 	*x = ChangeNameRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +2058,7 @@ func (x *ChangeNameRequest) String() string {
 func (*ChangeNameRequest) ProtoMessage() {}
 
 func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +2071,7 @@ func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNameRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeNameRequest) GetName() string {
@@ -1828,7 +2104,7 @@ type ChangeNameResponse struct {
 
 func (x *ChangeNameResponse) Reset() {
 	*x = ChangeNameResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +2116,7 @@ func (x *ChangeNameResponse) String() string {
 func (*ChangeNameResponse) ProtoMessage() {}
 
 func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +2129,7 @@ func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNameResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeNameResponse) GetPositions() []*Position {
@@ -1870,7 +2146,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x16fedstore/v1/link.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x1afedstore/v1/scanning.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\x98\x06\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xe3\x06\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x18\n" +
@@ -1899,7 +2175,10 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vlink_target\x18\xc8\x01 \x01(\v2\x17.fedstore.v1.LinkTargetR\n" +
 	"linkTarget\x12 \n" +
 	"\vis_withheld\x18\xc9\x01 \x01(\bR\n" +
-	"isWithheld\"\x88\x01\n" +
+	"isWithheld\x12 \n" +
+	"\vis_archived\x18\xac\x02 \x01(\bR\n" +
+	"isArchived\x12'\n" +
+	"\x0fis_archive_only\x18\xad\x02 \x01(\bR\risArchiveOnly\"\x88\x01\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\x12&\n" +
@@ -1981,7 +2260,34 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\astripes\x18\x03 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x122\n" +
 	"\tkey_epoch\x18\x04 \x01(\v2\x15.fedstore.v1.KeyEpochR\bkeyEpoch\x12?\n" +
 	"\x10other_key_epochs\x18\x05 \x03(\v2\x15.fedstore.v1.KeyEpochR\x0eotherKeyEpochs\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\x86\x02\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xab\x02\n" +
+	"\rTotalsRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\fR\x05paths\x12:\n" +
+	"\vconsistency\x18\x03 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\x12\x13\n" +
+	"\x05at_ns\x18\x04 \x01(\x03R\x04atNs\x12$\n" +
+	"\vsnapshot_id\x18\x05 \x01(\x04H\x00R\n" +
+	"snapshotId\x88\x01\x01\x125\n" +
+	"\aversion\x18\x06 \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x122\n" +
+	"\x15includes_stored_bytes\x18\a \x01(\bR\x13includesStoredBytesB\x0e\n" +
+	"\f_snapshot_id\"\xd0\x02\n" +
+	"\x06Totals\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
+	"\vtotal_bytes\x18\x02 \x01(\x04R\n" +
+	"totalBytes\x12,\n" +
+	"\x12durable_file_count\x18\x03 \x01(\x04R\x10durableFileCount\x12#\n" +
+	"\rdurable_bytes\x18\x04 \x01(\x04R\fdurableBytes\x12.\n" +
+	"\x13archived_file_count\x18\x05 \x01(\x04R\x11archivedFileCount\x12%\n" +
+	"\x0earchived_bytes\x18\x06 \x01(\x04R\rarchivedBytes\x12#\n" +
+	"\rhistory_bytes\x18\a \x01(\x04R\fhistoryBytes\x12&\n" +
+	"\fstored_bytes\x18\b \x01(\x04H\x00R\vstoredBytes\x88\x01\x01B\x0f\n" +
+	"\r_stored_bytes\"\x93\x01\n" +
+	"\n" +
+	"TotalsPage\x12+\n" +
+	"\x06totals\x18\x01 \x03(\v2\x13.fedstore.v1.TotalsR\x06totals\x12!\n" +
+	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x125\n" +
+	"\aversion\x18\x03 \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\x86\x02\n" +
 	"\x10AuthorizeRequest\x12.\n" +
 	"\asubject\x18\x01 \x01(\v2\x14.fedstore.v1.SubjectR\asubject\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -2041,12 +2347,13 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vReadPurpose\x12\x17\n" +
 	"\x13READ_PURPOSE_ORIGIN\x10\x00\x12\x1a\n" +
 	"\x16READ_PURPOSE_FRAGMENTS\x10\x01\x12\x15\n" +
-	"\x11READ_PURPOSE_KEYS\x10\x022\xf9\f\n" +
+	"\x11READ_PURPOSE_KEYS\x10\x022\xbd\r\n" +
 	"\aCatalog\x12=\n" +
 	"\aGetName\x12\x1b.fedstore.v1.GetNameRequest\x1a\x15.fedstore.v1.NameInfo\x12E\n" +
 	"\tListNames\x12\x18.fedstore.v1.Consistency\x1a\x1e.fedstore.v1.ListNamesResponse\x12;\n" +
 	"\x04Stat\x12\x18.fedstore.v1.StatRequest\x1a\x19.fedstore.v1.StatResponse\x129\n" +
-	"\x04List\x12\x18.fedstore.v1.ListRequest\x1a\x15.fedstore.v1.ListPage0\x01\x12S\n" +
+	"\x04List\x12\x18.fedstore.v1.ListRequest\x1a\x15.fedstore.v1.ListPage0\x01\x12B\n" +
+	"\tGetTotals\x12\x1a.fedstore.v1.TotalsRequest\x1a\x17.fedstore.v1.TotalsPage0\x01\x12S\n" +
 	"\x10ResolveLinkChain\x12$.fedstore.v1.ResolveLinkChainRequest\x1a\x19.fedstore.v1.ResolvedLink\x12J\n" +
 	"\fResolveFetch\x12 .fedstore.v1.ResolveFetchRequest\x1a\x16.fedstore.v1.FetchPage0\x01\x12S\n" +
 	"\fLocateRanges\x12 .fedstore.v1.LocateRangesRequest\x1a!.fedstore.v1.LocateRangesResponse\x12J\n" +
@@ -2079,7 +2386,7 @@ func file_fedstore_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(ReadPurpose)(0),                // 0: fedstore.v1.ReadPurpose
 	(*Consistency)(nil),             // 1: fedstore.v1.Consistency
@@ -2097,135 +2404,144 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*ListPage)(nil),                // 13: fedstore.v1.ListPage
 	(*ResolveFetchRequest)(nil),     // 14: fedstore.v1.ResolveFetchRequest
 	(*FetchPage)(nil),               // 15: fedstore.v1.FetchPage
-	(*AuthorizeRequest)(nil),        // 16: fedstore.v1.AuthorizeRequest
-	(*AuthorizeResponse)(nil),       // 17: fedstore.v1.AuthorizeResponse
-	(*ProjectRequest)(nil),          // 18: fedstore.v1.ProjectRequest
-	(*ProjectResponse)(nil),         // 19: fedstore.v1.ProjectResponse
-	(*ChangeNameRequest)(nil),       // 20: fedstore.v1.ChangeNameRequest
-	(*ChangeNameResponse)(nil),      // 21: fedstore.v1.ChangeNameResponse
-	nil,                             // 22: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	(*Position)(nil),                // 23: fedstore.v1.Position
-	(*FileVersion)(nil),             // 24: fedstore.v1.FileVersion
-	(*Extent)(nil),                  // 25: fedstore.v1.Extent
-	(*Failure)(nil),                 // 26: fedstore.v1.Failure
-	(PinKind)(0),                    // 27: fedstore.v1.PinKind
-	(*Blob)(nil),                    // 28: fedstore.v1.Blob
-	(*LinkTarget)(nil),              // 29: fedstore.v1.LinkTarget
-	(*Project)(nil),                 // 30: fedstore.v1.Project
-	(*Collection)(nil),              // 31: fedstore.v1.Collection
-	(*PinnedLink)(nil),              // 32: fedstore.v1.PinnedLink
-	(*Stripe)(nil),                  // 33: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),                // 34: fedstore.v1.KeyEpoch
-	(*Subject)(nil),                 // 35: fedstore.v1.Subject
-	(*ProjectPath)(nil),             // 36: fedstore.v1.ProjectPath
-	(*Grant)(nil),                   // 37: fedstore.v1.Grant
-	(*MirroringOptions)(nil),        // 38: fedstore.v1.MirroringOptions
-	(*FileFailure)(nil),             // 39: fedstore.v1.FileFailure
-	(*ItemCounts)(nil),              // 40: fedstore.v1.ItemCounts
-	(*LocateRangesRequest)(nil),     // 41: fedstore.v1.LocateRangesRequest
-	(*ReadAuditRequest)(nil),        // 42: fedstore.v1.ReadAuditRequest
-	(*ResolvedLink)(nil),            // 43: fedstore.v1.ResolvedLink
-	(*LocateRangesResponse)(nil),    // 44: fedstore.v1.LocateRangesResponse
-	(*AuditPage)(nil),               // 45: fedstore.v1.AuditPage
+	(*TotalsRequest)(nil),           // 16: fedstore.v1.TotalsRequest
+	(*Totals)(nil),                  // 17: fedstore.v1.Totals
+	(*TotalsPage)(nil),              // 18: fedstore.v1.TotalsPage
+	(*AuthorizeRequest)(nil),        // 19: fedstore.v1.AuthorizeRequest
+	(*AuthorizeResponse)(nil),       // 20: fedstore.v1.AuthorizeResponse
+	(*ProjectRequest)(nil),          // 21: fedstore.v1.ProjectRequest
+	(*ProjectResponse)(nil),         // 22: fedstore.v1.ProjectResponse
+	(*ChangeNameRequest)(nil),       // 23: fedstore.v1.ChangeNameRequest
+	(*ChangeNameResponse)(nil),      // 24: fedstore.v1.ChangeNameResponse
+	nil,                             // 25: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	(*Position)(nil),                // 26: fedstore.v1.Position
+	(*FileVersion)(nil),             // 27: fedstore.v1.FileVersion
+	(*Extent)(nil),                  // 28: fedstore.v1.Extent
+	(*Failure)(nil),                 // 29: fedstore.v1.Failure
+	(PinKind)(0),                    // 30: fedstore.v1.PinKind
+	(*Blob)(nil),                    // 31: fedstore.v1.Blob
+	(*LinkTarget)(nil),              // 32: fedstore.v1.LinkTarget
+	(*Project)(nil),                 // 33: fedstore.v1.Project
+	(*Collection)(nil),              // 34: fedstore.v1.Collection
+	(*PinnedLink)(nil),              // 35: fedstore.v1.PinnedLink
+	(*Stripe)(nil),                  // 36: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),                // 37: fedstore.v1.KeyEpoch
+	(*Subject)(nil),                 // 38: fedstore.v1.Subject
+	(*ProjectPath)(nil),             // 39: fedstore.v1.ProjectPath
+	(*Grant)(nil),                   // 40: fedstore.v1.Grant
+	(*MirroringOptions)(nil),        // 41: fedstore.v1.MirroringOptions
+	(*FileFailure)(nil),             // 42: fedstore.v1.FileFailure
+	(*ItemCounts)(nil),              // 43: fedstore.v1.ItemCounts
+	(*LocateRangesRequest)(nil),     // 44: fedstore.v1.LocateRangesRequest
+	(*ReadAuditRequest)(nil),        // 45: fedstore.v1.ReadAuditRequest
+	(*ResolvedLink)(nil),            // 46: fedstore.v1.ResolvedLink
+	(*LocateRangesResponse)(nil),    // 47: fedstore.v1.LocateRangesResponse
+	(*AuditPage)(nil),               // 48: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
-	23, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
-	24, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
-	25, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
-	26, // 3: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
-	27, // 4: fedstore.v1.Entry.pin_kind:type_name -> fedstore.v1.PinKind
-	28, // 5: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
-	29, // 6: fedstore.v1.Entry.link_target:type_name -> fedstore.v1.LinkTarget
+	26, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
+	27, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
+	28, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
+	29, // 3: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
+	30, // 4: fedstore.v1.Entry.pin_kind:type_name -> fedstore.v1.PinKind
+	31, // 5: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
+	32, // 6: fedstore.v1.Entry.link_target:type_name -> fedstore.v1.LinkTarget
 	1,  // 7: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	30, // 8: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	31, // 9: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	31, // 10: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	30, // 11: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
-	32, // 12: fedstore.v1.ResolveLinkChainRequest.links:type_name -> fedstore.v1.PinnedLink
+	33, // 8: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	34, // 9: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	34, // 10: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	33, // 11: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	35, // 12: fedstore.v1.ResolveLinkChainRequest.links:type_name -> fedstore.v1.PinnedLink
 	1,  // 13: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
 	2,  // 14: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
 	8,  // 15: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
-	26, // 16: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
+	29, // 16: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
 	1,  // 17: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
 	10, // 18: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
-	26, // 19: fedstore.v1.RegionCheck.failure:type_name -> fedstore.v1.Failure
+	29, // 19: fedstore.v1.RegionCheck.failure:type_name -> fedstore.v1.Failure
 	2,  // 20: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
 	12, // 21: fedstore.v1.ListPage.region_check:type_name -> fedstore.v1.RegionCheck
 	10, // 22: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
 	10, // 23: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
 	2,  // 24: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	31, // 25: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	33, // 26: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	34, // 27: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	34, // 28: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
+	34, // 25: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	36, // 26: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	37, // 27: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	37, // 28: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
 	10, // 29: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
-	35, // 30: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	0,  // 31: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	24, // 32: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	22, // 33: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	33, // 34: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	31, // 35: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
-	36, // 36: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	37, // 37: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	38, // 38: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
-	30, // 39: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	23, // 40: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	39, // 41: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	37, // 42: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	39, // 43: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
-	40, // 44: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
-	31, // 45: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
-	23, // 46: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	26, // 47: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 48: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 49: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	7,  // 50: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	11, // 51: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	6,  // 52: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
-	14, // 53: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	41, // 54: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
-	16, // 55: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	18, // 56: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	18, // 57: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	18, // 58: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	18, // 59: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	18, // 60: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
-	18, // 61: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
-	18, // 62: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
-	18, // 63: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	18, // 64: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	18, // 65: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	20, // 66: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	20, // 67: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	42, // 68: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	42, // 69: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 70: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 71: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	8,  // 72: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	13, // 73: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	43, // 74: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
-	15, // 75: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	44, // 76: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
-	17, // 77: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	19, // 78: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	19, // 79: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	19, // 80: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	19, // 81: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	19, // 82: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
-	19, // 83: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
-	19, // 84: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
-	19, // 85: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	19, // 86: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	19, // 87: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	21, // 88: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	21, // 89: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	45, // 90: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	45, // 91: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	70, // [70:92] is the sub-list for method output_type
-	48, // [48:70] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	1,  // 30: fedstore.v1.TotalsRequest.consistency:type_name -> fedstore.v1.Consistency
+	10, // 31: fedstore.v1.TotalsRequest.version:type_name -> fedstore.v1.ListingVersion
+	17, // 32: fedstore.v1.TotalsPage.totals:type_name -> fedstore.v1.Totals
+	10, // 33: fedstore.v1.TotalsPage.version:type_name -> fedstore.v1.ListingVersion
+	38, // 34: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	0,  // 35: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	27, // 36: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	25, // 37: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	36, // 38: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	34, // 39: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
+	39, // 40: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	40, // 41: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	41, // 42: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
+	33, // 43: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	26, // 44: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	42, // 45: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	40, // 46: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	42, // 47: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
+	43, // 48: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
+	34, // 49: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
+	26, // 50: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	29, // 51: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 52: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 53: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	7,  // 54: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	11, // 55: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	16, // 56: fedstore.v1.Catalog.GetTotals:input_type -> fedstore.v1.TotalsRequest
+	6,  // 57: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
+	14, // 58: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	44, // 59: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
+	19, // 60: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	21, // 61: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	21, // 62: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	21, // 63: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	21, // 64: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	21, // 65: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
+	21, // 66: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
+	21, // 67: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
+	21, // 68: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	21, // 69: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	21, // 70: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	23, // 71: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	23, // 72: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	45, // 73: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	45, // 74: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 75: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 76: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	8,  // 77: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	13, // 78: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	18, // 79: fedstore.v1.Catalog.GetTotals:output_type -> fedstore.v1.TotalsPage
+	46, // 80: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
+	15, // 81: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	47, // 82: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
+	20, // 83: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	22, // 84: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	22, // 85: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	22, // 86: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	22, // 87: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	22, // 88: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
+	22, // 89: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
+	22, // 90: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
+	22, // 91: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	22, // 92: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	22, // 93: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	24, // 94: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	24, // 95: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	48, // 96: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	48, // 97: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	75, // [75:98] is the sub-list for method output_type
+	52, // [52:75] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -2245,15 +2561,17 @@ func file_fedstore_v1_catalog_proto_init() {
 	file_fedstore_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[10].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[13].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[17].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[18].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[16].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[20].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_catalog_proto_rawDesc), len(file_fedstore_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Catalog_ListNames_FullMethodName           = "/fedstore.v1.Catalog/ListNames"
 	Catalog_Stat_FullMethodName                = "/fedstore.v1.Catalog/Stat"
 	Catalog_List_FullMethodName                = "/fedstore.v1.Catalog/List"
+	Catalog_GetTotals_FullMethodName           = "/fedstore.v1.Catalog/GetTotals"
 	Catalog_ResolveLinkChain_FullMethodName    = "/fedstore.v1.Catalog/ResolveLinkChain"
 	Catalog_ResolveFetch_FullMethodName        = "/fedstore.v1.Catalog/ResolveFetch"
 	Catalog_LocateRanges_FullMethodName        = "/fedstore.v1.Catalog/LocateRanges"
@@ -53,6 +54,8 @@ type CatalogClient interface {
 	ListNames(ctx context.Context, in *Consistency, opts ...grpc.CallOption) (*ListNamesResponse, error)
 	Stat(ctx context.Context, in *StatRequest, opts ...grpc.CallOption) (*StatResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListPage], error)
+	// GetTotals has the consistency of List. An absent path has zero totals.
+	GetTotals(ctx context.Context, in *TotalsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TotalsPage], error)
 	// ResolveLinkChain is linearizable. It asks the agent for targets that the index lacks.
 	ResolveLinkChain(ctx context.Context, in *ResolveLinkChainRequest, opts ...grpc.CallOption) (*ResolvedLink, error)
 	// ResolveFetch is linearizable, recursive and audited.
@@ -139,6 +142,25 @@ func (c *catalogClient) List(ctx context.Context, in *ListRequest, opts ...grpc.
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Catalog_ListClient = grpc.ServerStreamingClient[ListPage]
 
+func (c *catalogClient) GetTotals(ctx context.Context, in *TotalsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TotalsPage], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[1], Catalog_GetTotals_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[TotalsRequest, TotalsPage]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_GetTotalsClient = grpc.ServerStreamingClient[TotalsPage]
+
 func (c *catalogClient) ResolveLinkChain(ctx context.Context, in *ResolveLinkChainRequest, opts ...grpc.CallOption) (*ResolvedLink, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ResolvedLink)
@@ -151,7 +173,7 @@ func (c *catalogClient) ResolveLinkChain(ctx context.Context, in *ResolveLinkCha
 
 func (c *catalogClient) ResolveFetch(ctx context.Context, in *ResolveFetchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FetchPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[1], Catalog_ResolveFetch_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[2], Catalog_ResolveFetch_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -230,7 +252,7 @@ func (c *catalogClient) UpdateItems(ctx context.Context, in *ProjectRequest, opt
 
 func (c *catalogClient) StreamAddItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProjectResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[2], Catalog_StreamAddItems_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[3], Catalog_StreamAddItems_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -249,7 +271,7 @@ type Catalog_StreamAddItemsClient = grpc.ServerStreamingClient[ProjectResponse]
 
 func (c *catalogClient) StreamRemoveItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProjectResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[3], Catalog_StreamRemoveItems_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[4], Catalog_StreamRemoveItems_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -268,7 +290,7 @@ type Catalog_StreamRemoveItemsClient = grpc.ServerStreamingClient[ProjectRespons
 
 func (c *catalogClient) StreamUpdateItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProjectResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[4], Catalog_StreamUpdateItems_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[5], Catalog_StreamUpdateItems_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -337,7 +359,7 @@ func (c *catalogClient) TransferName(ctx context.Context, in *ChangeNameRequest,
 
 func (c *catalogClient) ReadAudit(ctx context.Context, in *ReadAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AuditPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[5], Catalog_ReadAudit_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[6], Catalog_ReadAudit_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -356,7 +378,7 @@ type Catalog_ReadAuditClient = grpc.ServerStreamingClient[AuditPage]
 
 func (c *catalogClient) ReadSiteAudit(ctx context.Context, in *ReadAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AuditPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[6], Catalog_ReadSiteAudit_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[7], Catalog_ReadSiteAudit_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -383,6 +405,8 @@ type CatalogServer interface {
 	ListNames(context.Context, *Consistency) (*ListNamesResponse, error)
 	Stat(context.Context, *StatRequest) (*StatResponse, error)
 	List(*ListRequest, grpc.ServerStreamingServer[ListPage]) error
+	// GetTotals has the consistency of List. An absent path has zero totals.
+	GetTotals(*TotalsRequest, grpc.ServerStreamingServer[TotalsPage]) error
 	// ResolveLinkChain is linearizable. It asks the agent for targets that the index lacks.
 	ResolveLinkChain(context.Context, *ResolveLinkChainRequest) (*ResolvedLink, error)
 	// ResolveFetch is linearizable, recursive and audited.
@@ -431,6 +455,9 @@ func (UnimplementedCatalogServer) Stat(context.Context, *StatRequest) (*StatResp
 }
 func (UnimplementedCatalogServer) List(*ListRequest, grpc.ServerStreamingServer[ListPage]) error {
 	return status.Error(codes.Unimplemented, "method List not implemented")
+}
+func (UnimplementedCatalogServer) GetTotals(*TotalsRequest, grpc.ServerStreamingServer[TotalsPage]) error {
+	return status.Error(codes.Unimplemented, "method GetTotals not implemented")
 }
 func (UnimplementedCatalogServer) ResolveLinkChain(context.Context, *ResolveLinkChainRequest) (*ResolvedLink, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveLinkChain not implemented")
@@ -571,6 +598,17 @@ func _Catalog_List_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Catalog_ListServer = grpc.ServerStreamingServer[ListPage]
+
+func _Catalog_GetTotals_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(TotalsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(CatalogServer).GetTotals(m, &grpc.GenericServerStream[TotalsRequest, TotalsPage]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_GetTotalsServer = grpc.ServerStreamingServer[TotalsPage]
 
 func _Catalog_ResolveLinkChain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ResolveLinkChainRequest)
@@ -926,6 +964,11 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "List",
 			Handler:       _Catalog_List_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "GetTotals",
+			Handler:       _Catalog_GetTotals_Handler,
 			ServerStreams: true,
 		},
 		{

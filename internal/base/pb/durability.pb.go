@@ -7,12 +7,11 @@
 package pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1306,7 +1305,7 @@ type GetStripeResponse struct {
 	Items    []*PackItem `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
 	// The agent that may upload the stripe's groups.
 	Writer *Subject `protobuf:"bytes,4,opt,name=writer,proto3" json:"writer,omitempty"`
-	// Set also when stripe is absent. See stripestate.IsPreserved.
+	// Set also when stripe is absent. See durability.IsPreserved.
 	Restores []*MetadataRestore `protobuf:"bytes,5,rep,name=restores,proto3" json:"restores,omitempty"`
 	// After a restore, for the target of a repair: the stores of its site to ask with CheckKeptGroup. No fragments.
 	SiblingStores []*Group `protobuf:"bytes,70,rep,name=sibling_stores,json=siblingStores,proto3" json:"sibling_stores,omitempty"`

@@ -7,12 +7,11 @@
 package pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1474,11 +1473,14 @@ type ReserveStripesCommand struct {
 	Alternatives []*GroupAlternatives `protobuf:"bytes,4,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
 	Purpose      SessionPurpose       `protobuf:"varint,50,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
 	// As in ReserveStripesRequest.
-	RegionVersion   uint64     `protobuf:"varint,100,opt,name=region_version,json=regionVersion,proto3" json:"region_version,omitempty"`
-	Paths           *PathRange `protobuf:"bytes,101,opt,name=paths,proto3" json:"paths,omitempty"`
-	SourceStripeIds []uint64   `protobuf:"varint,160,rep,packed,name=source_stripe_ids,json=sourceStripeIds,proto3" json:"source_stripe_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RegionVersion   uint64           `protobuf:"varint,100,opt,name=region_version,json=regionVersion,proto3" json:"region_version,omitempty"`
+	Paths           *PathRange       `protobuf:"bytes,101,opt,name=paths,proto3" json:"paths,omitempty"`
+	SourceStripeIds []uint64         `protobuf:"varint,160,rep,packed,name=source_stripe_ids,json=sourceStripeIds,proto3" json:"source_stripe_ids,omitempty"`
+	Owner           *CollectionOwner `protobuf:"bytes,300,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The stripes may exceed a quota. Those that do commit only with content that the collection has saved before.
+	MayExceedQuota bool `protobuf:"varint,301,opt,name=may_exceed_quota,json=mayExceedQuota,proto3" json:"may_exceed_quota,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReserveStripesCommand) Reset() {
@@ -1565,6 +1567,20 @@ func (x *ReserveStripesCommand) GetSourceStripeIds() []uint64 {
 		return x.SourceStripeIds
 	}
 	return nil
+}
+
+func (x *ReserveStripesCommand) GetOwner() *CollectionOwner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *ReserveStripesCommand) GetMayExceedQuota() bool {
+	if x != nil {
+		return x.MayExceedQuota
+	}
+	return false
 }
 
 // GroupAlternatives are placements at other sites, each of which may replace any group of a stripe.
@@ -1677,7 +1693,7 @@ type CommitStripeCommand struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	StripeId    uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
 	PackCapsule []byte                 `protobuf:"bytes,2,opt,name=pack_capsule,json=packCapsule,proto3" json:"pack_capsule,omitempty"`
-	// Output of stripestate.EncodeItems.
+	// Output of durability.EncodeItems.
 	Items          []byte   `protobuf:"bytes,3,opt,name=items,proto3" json:"items,omitempty"`
 	FragmentHashes [][]byte `protobuf:"bytes,4,rep,name=fragment_hashes,json=fragmentHashes,proto3" json:"fragment_hashes,omitempty"`
 	// The proposer has verified and removed the signatures.
@@ -1685,7 +1701,7 @@ type CommitStripeCommand struct {
 	// Only for record format 2. If set, a hash of zeros in items stands for that of the last tree entry of its
 	// path, and this is the SHA-256 of items with those hashes restored.
 	ItemsDigest []byte `protobuf:"bytes,6,opt,name=items_digest,json=itemsDigest,proto3" json:"items_digest,omitempty"`
-	// Output of stripestate.ListLabelSalts. Unlike items, it is not stored with the stripe.
+	// Output of durability.ListLabelSalts. Unlike items, it is not stored with the stripe.
 	LabelSalts    [][]byte `protobuf:"bytes,7,rep,name=label_salts,json=labelSalts,proto3" json:"label_salts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2000,7 +2016,7 @@ type RepairResult struct {
 	StripeId   uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
 	GroupIndex uint32                 `protobuf:"varint,2,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
 	LogIndex   uint64                 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	// Output of stripestate.DigestAcknowledgement; empty if the repair failed.
+	// Output of durability.DigestAcknowledgement; empty if the repair failed.
 	AcknowledgementDigest []byte `protobuf:"bytes,4,opt,name=acknowledgement_digest,json=acknowledgementDigest,proto3" json:"acknowledgement_digest,omitempty"`
 	RequestsSharedDecode  bool   `protobuf:"varint,5,opt,name=requests_shared_decode,json=requestsSharedDecode,proto3" json:"requests_shared_decode,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -2308,6 +2324,67 @@ func (x *ApprovalRule) GetAdminRevocationIndexes() map[string]uint64 {
 }
 
 // ApproveReleaseCommand adds the approval of site to the last restore, which must be that at restore_log_index.
+// SetQuotaCommand is the request of the administrator of actor_site.
+type SetQuotaCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       *SetQuotaRequest       `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	ActorSite     string                 `protobuf:"bytes,2,opt,name=actor_site,json=actorSite,proto3" json:"actor_site,omitempty"`
+	Rule          *ApprovalRule          `protobuf:"bytes,3,opt,name=rule,proto3" json:"rule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQuotaCommand) Reset() {
+	*x = SetQuotaCommand{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuotaCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuotaCommand) ProtoMessage() {}
+
+func (x *SetQuotaCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuotaCommand.ProtoReflect.Descriptor instead.
+func (*SetQuotaCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *SetQuotaCommand) GetRequest() *SetQuotaRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *SetQuotaCommand) GetActorSite() string {
+	if x != nil {
+		return x.ActorSite
+	}
+	return ""
+}
+
+func (x *SetQuotaCommand) GetRule() *ApprovalRule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
 type ApproveReleaseCommand struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RestoreLogIndex uint64                 `protobuf:"varint,1,opt,name=restore_log_index,json=restoreLogIndex,proto3" json:"restore_log_index,omitempty"`
@@ -2319,7 +2396,7 @@ type ApproveReleaseCommand struct {
 
 func (x *ApproveReleaseCommand) Reset() {
 	*x = ApproveReleaseCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2408,7 @@ func (x *ApproveReleaseCommand) String() string {
 func (*ApproveReleaseCommand) ProtoMessage() {}
 
 func (x *ApproveReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2421,7 @@ func (x *ApproveReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ApproveReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{28}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ApproveReleaseCommand) GetRestoreLogIndex() uint64 {
@@ -2381,7 +2458,7 @@ type ChangeDiskCommand struct {
 
 func (x *ChangeDiskCommand) Reset() {
 	*x = ChangeDiskCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2470,7 @@ func (x *ChangeDiskCommand) String() string {
 func (*ChangeDiskCommand) ProtoMessage() {}
 
 func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2483,7 @@ func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDiskCommand.ProtoReflect.Descriptor instead.
 func (*ChangeDiskCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{29}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeDiskCommand) GetSite() string {
@@ -2460,13 +2537,15 @@ type UpdateCopiesCommand struct {
 	// With COPY_ACTION_DELETE: after a SweepFence with this index, no project had an item of those copies that a sweep
 	// has released. A copy with a higher sweep_index stays.
 	FencedSweepIndex uint64 `protobuf:"varint,240,opt,name=fenced_sweep_index,json=fencedSweepIndex,proto3" json:"fenced_sweep_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With COPY_ACTION_RELEASE: also releases archived copies.
+	EndsArchive   bool `protobuf:"varint,300,opt,name=ends_archive,json=endsArchive,proto3" json:"ends_archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateCopiesCommand) Reset() {
 	*x = UpdateCopiesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2557,7 @@ func (x *UpdateCopiesCommand) String() string {
 func (*UpdateCopiesCommand) ProtoMessage() {}
 
 func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[30]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2570,7 @@ func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopiesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateCopiesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{30}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateCopiesCommand) GetAction() CopyAction {
@@ -2571,6 +2650,13 @@ func (x *UpdateCopiesCommand) GetFencedSweepIndex() uint64 {
 	return 0
 }
 
+func (x *UpdateCopiesCommand) GetEndsArchive() bool {
+	if x != nil {
+		return x.EndsArchive
+	}
+	return false
+}
+
 // DurabilityCommand is one entry of the durability group.
 type DurabilityCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2608,6 +2694,8 @@ type DurabilityCommand struct {
 	//	*DurabilityCommand_SwitchStripes
 	//	*DurabilityCommand_ClearGarbageMarks
 	//	*DurabilityCommand_DeleteReplacedStripes
+	//	*DurabilityCommand_SyncUsage
+	//	*DurabilityCommand_SetQuota
 	Command       isDurabilityCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2615,7 +2703,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[31]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2715,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[31]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2728,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{31}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -2903,6 +2991,24 @@ func (x *DurabilityCommand) GetDeleteReplacedStripes() *DeleteReplacedStripesCom
 	return nil
 }
 
+func (x *DurabilityCommand) GetSyncUsage() *SyncUsageCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_SyncUsage); ok {
+			return x.SyncUsage
+		}
+	}
+	return nil
+}
+
+func (x *DurabilityCommand) GetSetQuota() *SetQuotaCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_SetQuota); ok {
+			return x.SetQuota
+		}
+	}
+	return nil
+}
+
 type isDurabilityCommand_Command interface {
 	isDurabilityCommand_Command()
 }
@@ -3007,6 +3113,14 @@ type DurabilityCommand_DeleteReplacedStripes struct {
 	DeleteReplacedStripes *DeleteReplacedStripesCommand `protobuf:"bytes,162,opt,name=delete_replaced_stripes,json=deleteReplacedStripes,proto3,oneof"`
 }
 
+type DurabilityCommand_SyncUsage struct {
+	SyncUsage *SyncUsageCommand `protobuf:"bytes,300,opt,name=sync_usage,json=syncUsage,proto3,oneof"`
+}
+
+type DurabilityCommand_SetQuota struct {
+	SetQuota *SetQuotaCommand `protobuf:"bytes,301,opt,name=set_quota,json=setQuota,proto3,oneof"`
+}
+
 func (*DurabilityCommand_SyncSites) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_UpdateStore) isDurabilityCommand_Command() {}
@@ -3057,6 +3171,10 @@ func (*DurabilityCommand_ClearGarbageMarks) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_DeleteReplacedStripes) isDurabilityCommand_Command() {}
 
+func (*DurabilityCommand_SyncUsage) isDurabilityCommand_Command() {}
+
+func (*DurabilityCommand_SetQuota) isDurabilityCommand_Command() {}
+
 // DurabilityResult is the result of a DurabilityCommand.
 type DurabilityResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3081,13 +3199,15 @@ type DurabilityResult struct {
 	SupersedesStripes bool `protobuf:"varint,132,opt,name=supersedes_stripes,json=supersedesStripes,proto3" json:"supersedes_stripes,omitempty"`
 	// The other stripes for which the command has set Stripe.supersedes_stripes.
 	SupersedingStripeIds []uint64 `protobuf:"varint,240,rep,packed,name=superseding_stripe_ids,json=supersedingStripeIds,proto3" json:"superseding_stripe_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The copies that were not released because they are archived, by index in the command's files.
+	ArchivedIndexes []uint32 `protobuf:"varint,300,rep,packed,name=archived_indexes,json=archivedIndexes,proto3" json:"archived_indexes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[32]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3219,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[32]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3232,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{32}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -3199,11 +3319,18 @@ func (x *DurabilityResult) GetSupersedingStripeIds() []uint64 {
 	return nil
 }
 
+func (x *DurabilityResult) GetArchivedIndexes() []uint32 {
+	if x != nil {
+		return x.ArchivedIndexes
+	}
+	return nil
+}
+
 var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\x82\b\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x17fedstore/v1/quota.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\x82\b\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -3334,7 +3461,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x17ConfirmDeletionsCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x12;\n" +
-	"\tdeletions\x18\x03 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\"\xa2\x03\n" +
+	"\tdeletions\x18\x03 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\"\x8e\x04\n" +
 	"\x15ReserveStripesCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12&\n" +
@@ -3344,7 +3471,9 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeB\x04\x88\xb5\x18\x02R\apurpose\x12+\n" +
 	"\x0eregion_version\x18d \x01(\x04B\x04\x88\xb5\x18\x02R\rregionVersion\x122\n" +
 	"\x05paths\x18e \x01(\v2\x16.fedstore.v1.PathRangeB\x04\x88\xb5\x18\x02R\x05paths\x121\n" +
-	"\x11source_stripe_ids\x18\xa0\x01 \x03(\x04B\x04\x88\xb5\x18\x02R\x0fsourceStripeIds\"?\n" +
+	"\x11source_stripe_ids\x18\xa0\x01 \x03(\x04B\x04\x88\xb5\x18\x02R\x0fsourceStripeIds\x129\n" +
+	"\x05owner\x18\xac\x02 \x01(\v2\x1c.fedstore.v1.CollectionOwnerB\x04\x88\xb5\x18\x04R\x05owner\x12/\n" +
+	"\x10may_exceed_quota\x18\xad\x02 \x01(\bB\x04\x88\xb5\x18\x04R\x0emayExceedQuota\"?\n" +
 	"\x11GroupAlternatives\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.fedstore.v1.GroupR\x06groups\"\x90\x01\n" +
 	"\x15ReassignGroupsCommand\x12\x1d\n" +
@@ -3400,7 +3529,12 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x18admin_revocation_indexes\x18\x04 \x03(\v25.fedstore.v1.ApprovalRule.AdminRevocationIndexesEntryB\x04\x88\xb5\x18\x03R\x16adminRevocationIndexes\x1aI\n" +
 	"\x1bAdminRevocationIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x86\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x97\x01\n" +
+	"\x0fSetQuotaCommand\x126\n" +
+	"\arequest\x18\x01 \x01(\v2\x1c.fedstore.v1.SetQuotaRequestR\arequest\x12\x1d\n" +
+	"\n" +
+	"actor_site\x18\x02 \x01(\tR\tactorSite\x12-\n" +
+	"\x04rule\x18\x03 \x01(\v2\x19.fedstore.v1.ApprovalRuleR\x04rule\"\x86\x01\n" +
 	"\x15ApproveReleaseCommand\x12*\n" +
 	"\x11restore_log_index\x18\x01 \x01(\x04R\x0frestoreLogIndex\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12-\n" +
@@ -3409,7 +3543,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
 	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\x12\"\n" +
-	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\xbd\x04\n" +
+	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\xe7\x04\n" +
 	"\x13UpdateCopiesCommand\x12/\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12.\n" +
@@ -3422,7 +3556,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\rbegun_release\x183 \x01(\v2\x18.fedstore.v1.PathReleaseB\x04\x88\xb5\x18\x02R\fbegunRelease\x12)\n" +
 	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\x12;\n" +
 	"\x17elapsed_delete_after_ns\x187 \x01(\x03B\x04\x88\xb5\x18\x03R\x14elapsedDeleteAfterNs\x123\n" +
-	"\x12fenced_sweep_index\x18\xf0\x01 \x01(\x04B\x04\x88\xb5\x18\x04R\x10fencedSweepIndex\"\xc6\x10\n" +
+	"\x12fenced_sweep_index\x18\xf0\x01 \x01(\x04B\x04\x88\xb5\x18\x04R\x10fencedSweepIndex\x12(\n" +
+	"\fends_archive\x18\xac\x02 \x01(\bB\x04\x88\xb5\x18\x04R\vendsArchive\"\xd1\x11\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3459,8 +3594,11 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"linkCopies\x12Q\n" +
 	"\x0eswitch_stripes\x18\xa0\x01 \x01(\v2!.fedstore.v1.SwitchStripesCommandB\x04\x88\xb5\x18\x02H\x00R\rswitchStripes\x12^\n" +
 	"\x13clear_garbage_marks\x18\xa1\x01 \x01(\v2%.fedstore.v1.ClearGarbageMarksCommandB\x04\x88\xb5\x18\x02H\x00R\x11clearGarbageMarks\x12j\n" +
-	"\x17delete_replaced_stripes\x18\xa2\x01 \x01(\v2).fedstore.v1.DeleteReplacedStripesCommandB\x04\x88\xb5\x18\x02H\x00R\x15deleteReplacedStripesB\t\n" +
-	"\acommand\"\xad\x06\n" +
+	"\x17delete_replaced_stripes\x18\xa2\x01 \x01(\v2).fedstore.v1.DeleteReplacedStripesCommandB\x04\x88\xb5\x18\x02H\x00R\x15deleteReplacedStripes\x12E\n" +
+	"\n" +
+	"sync_usage\x18\xac\x02 \x01(\v2\x1d.fedstore.v1.SyncUsageCommandB\x04\x88\xb5\x18\x04H\x00R\tsyncUsage\x12B\n" +
+	"\tset_quota\x18\xad\x02 \x01(\v2\x1c.fedstore.v1.SetQuotaCommandB\x04\x88\xb5\x18\x04H\x00R\bsetQuotaB\t\n" +
+	"\acommand\"\xd9\x06\n" +
 	"\x10DurabilityResult\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x12%\n" +
@@ -3473,7 +3611,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\bhold_set\x18[ \x01(\v2\x14.fedstore.v1.HoldSetR\aholdSet\x12(\n" +
 	"\x0frefused_indexes\x18\x83\x01 \x03(\rR\x0erefusedIndexes\x124\n" +
 	"\x12supersedes_stripes\x18\x84\x01 \x01(\bB\x04\x88\xb5\x18\x03R\x11supersedesStripes\x12;\n" +
-	"\x16superseding_stripe_ids\x18\xf0\x01 \x03(\x04B\x04\x88\xb5\x18\x04R\x14supersedingStripeIds\x1a@\n" +
+	"\x16superseding_stripe_ids\x18\xf0\x01 \x03(\x04B\x04\x88\xb5\x18\x04R\x14supersedingStripeIds\x12*\n" +
+	"\x10archived_indexes\x18\xac\x02 \x03(\rR\x0farchivedIndexes\x1a@\n" +
 	"\x12RetainUntilNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +
@@ -3505,7 +3644,7 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                      // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                      // 1: fedstore.v1.CopyAction
@@ -3537,113 +3676,122 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*ReportDamageCommand)(nil),          // 27: fedstore.v1.ReportDamageCommand
 	(*AdoptGroupCommand)(nil),            // 28: fedstore.v1.AdoptGroupCommand
 	(*ApprovalRule)(nil),                 // 29: fedstore.v1.ApprovalRule
-	(*ApproveReleaseCommand)(nil),        // 30: fedstore.v1.ApproveReleaseCommand
-	(*ChangeDiskCommand)(nil),            // 31: fedstore.v1.ChangeDiskCommand
-	(*UpdateCopiesCommand)(nil),          // 32: fedstore.v1.UpdateCopiesCommand
-	(*DurabilityCommand)(nil),            // 33: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),             // 34: fedstore.v1.DurabilityResult
-	nil,                                  // 35: fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
-	nil,                                  // 36: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	nil,                                  // 37: fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	(*MetadataRestore)(nil),              // 38: fedstore.v1.MetadataRestore
-	(*Outage)(nil),                       // 39: fedstore.v1.Outage
-	(SiteState)(0),                       // 40: fedstore.v1.SiteState
-	(*Stripe)(nil),                       // 41: fedstore.v1.Stripe
-	(SessionPurpose)(0),                  // 42: fedstore.v1.SessionPurpose
-	(*FragmentDeletion)(nil),             // 43: fedstore.v1.FragmentDeletion
-	(*PathRange)(nil),                    // 44: fedstore.v1.PathRange
-	(*Group)(nil),                        // 45: fedstore.v1.Group
-	(*GroupPlacement)(nil),               // 46: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),         // 47: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),                 // 48: fedstore.v1.DamagedGroup
-	(*AdoptGroupRequest)(nil),            // 49: fedstore.v1.AdoptGroupRequest
-	(*FileVersion)(nil),                  // 50: fedstore.v1.FileVersion
-	(PinKind)(0),                         // 51: fedstore.v1.PinKind
-	(*PathRelease)(nil),                  // 52: fedstore.v1.PathRelease
-	(*SnapshotCommand)(nil),              // 53: fedstore.v1.SnapshotCommand
-	(*NarrowRegionCommand)(nil),          // 54: fedstore.v1.NarrowRegionCommand
-	(*SummarizeStripesCommand)(nil),      // 55: fedstore.v1.SummarizeStripesCommand
-	(*HoldCommand)(nil),                  // 56: fedstore.v1.HoldCommand
-	(*LinkCopiesCommand)(nil),            // 57: fedstore.v1.LinkCopiesCommand
-	(*SwitchStripesCommand)(nil),         // 58: fedstore.v1.SwitchStripesCommand
-	(*ClearGarbageMarksCommand)(nil),     // 59: fedstore.v1.ClearGarbageMarksCommand
-	(*DeleteReplacedStripesCommand)(nil), // 60: fedstore.v1.DeleteReplacedStripesCommand
-	(*SnapshotResult)(nil),               // 61: fedstore.v1.SnapshotResult
-	(*HoldSet)(nil),                      // 62: fedstore.v1.HoldSet
+	(*SetQuotaCommand)(nil),              // 30: fedstore.v1.SetQuotaCommand
+	(*ApproveReleaseCommand)(nil),        // 31: fedstore.v1.ApproveReleaseCommand
+	(*ChangeDiskCommand)(nil),            // 32: fedstore.v1.ChangeDiskCommand
+	(*UpdateCopiesCommand)(nil),          // 33: fedstore.v1.UpdateCopiesCommand
+	(*DurabilityCommand)(nil),            // 34: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),             // 35: fedstore.v1.DurabilityResult
+	nil,                                  // 36: fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	nil,                                  // 37: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	nil,                                  // 38: fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	(*MetadataRestore)(nil),              // 39: fedstore.v1.MetadataRestore
+	(*Outage)(nil),                       // 40: fedstore.v1.Outage
+	(SiteState)(0),                       // 41: fedstore.v1.SiteState
+	(*Stripe)(nil),                       // 42: fedstore.v1.Stripe
+	(SessionPurpose)(0),                  // 43: fedstore.v1.SessionPurpose
+	(*FragmentDeletion)(nil),             // 44: fedstore.v1.FragmentDeletion
+	(*PathRange)(nil),                    // 45: fedstore.v1.PathRange
+	(*CollectionOwner)(nil),              // 46: fedstore.v1.CollectionOwner
+	(*Group)(nil),                        // 47: fedstore.v1.Group
+	(*GroupPlacement)(nil),               // 48: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),         // 49: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),                 // 50: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),            // 51: fedstore.v1.AdoptGroupRequest
+	(*SetQuotaRequest)(nil),              // 52: fedstore.v1.SetQuotaRequest
+	(*FileVersion)(nil),                  // 53: fedstore.v1.FileVersion
+	(PinKind)(0),                         // 54: fedstore.v1.PinKind
+	(*PathRelease)(nil),                  // 55: fedstore.v1.PathRelease
+	(*SnapshotCommand)(nil),              // 56: fedstore.v1.SnapshotCommand
+	(*NarrowRegionCommand)(nil),          // 57: fedstore.v1.NarrowRegionCommand
+	(*SummarizeStripesCommand)(nil),      // 58: fedstore.v1.SummarizeStripesCommand
+	(*HoldCommand)(nil),                  // 59: fedstore.v1.HoldCommand
+	(*LinkCopiesCommand)(nil),            // 60: fedstore.v1.LinkCopiesCommand
+	(*SwitchStripesCommand)(nil),         // 61: fedstore.v1.SwitchStripesCommand
+	(*ClearGarbageMarksCommand)(nil),     // 62: fedstore.v1.ClearGarbageMarksCommand
+	(*DeleteReplacedStripesCommand)(nil), // 63: fedstore.v1.DeleteReplacedStripesCommand
+	(*SyncUsageCommand)(nil),             // 64: fedstore.v1.SyncUsageCommand
+	(*SnapshotResult)(nil),               // 65: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                      // 66: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	38, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	39, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
 	5,  // 1: fedstore.v1.DurabilityHeader.key_usages:type_name -> fedstore.v1.KeyUsage
 	4,  // 2: fedstore.v1.DurabilityHeader.layout_usages:type_name -> fedstore.v1.LayoutUsage
 	6,  // 3: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
 	6,  // 4: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
 	8,  // 5: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
 	8,  // 6: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	39, // 7: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
-	39, // 8: fedstore.v1.StorageStore.urgent_outages:type_name -> fedstore.v1.Outage
-	40, // 9: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	40, // 7: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
+	40, // 8: fedstore.v1.StorageStore.urgent_outages:type_name -> fedstore.v1.Outage
+	41, // 9: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
 	7,  // 10: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
 	10, // 11: fedstore.v1.StorageSite.region_exclusions:type_name -> fedstore.v1.RegionExclusion
-	39, // 12: fedstore.v1.StorageSite.urgent_outages:type_name -> fedstore.v1.Outage
-	41, // 13: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
-	42, // 14: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
+	40, // 12: fedstore.v1.StorageSite.urgent_outages:type_name -> fedstore.v1.Outage
+	42, // 13: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	43, // 14: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
 	9,  // 15: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
 	7,  // 16: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	43, // 17: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	41, // 18: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	44, // 17: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	42, // 18: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
 	17, // 19: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	42, // 20: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
-	44, // 21: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
-	45, // 22: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	46, // 23: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	47, // 24: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	46, // 25: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	23, // 26: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	25, // 27: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	48, // 28: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	49, // 29: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
-	35, // 30: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
-	29, // 31: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
-	0,  // 32: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 33: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	50, // 34: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	51, // 35: fedstore.v1.UpdateCopiesCommand.pin_kind:type_name -> fedstore.v1.PinKind
-	52, // 36: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
-	13, // 37: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	14, // 38: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	15, // 39: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	16, // 40: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	18, // 41: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	19, // 42: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	20, // 43: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	21, // 44: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	22, // 45: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	24, // 46: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	26, // 47: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	27, // 48: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	31, // 49: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	32, // 50: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	28, // 51: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	30, // 52: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
-	53, // 53: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
-	54, // 54: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
-	55, // 55: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
-	3,  // 56: fedstore.v1.DurabilityCommand.charge_trailers:type_name -> fedstore.v1.ChargeTrailersCommand
-	56, // 57: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
-	57, // 58: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
-	58, // 59: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
-	59, // 60: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
-	60, // 61: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
-	41, // 62: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	36, // 63: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	61, // 64: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	37, // 65: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	62, // 66: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	43, // 20: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
+	45, // 21: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
+	46, // 22: fedstore.v1.ReserveStripesCommand.owner:type_name -> fedstore.v1.CollectionOwner
+	47, // 23: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	48, // 24: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	49, // 25: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	48, // 26: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	23, // 27: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	25, // 28: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	50, // 29: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	51, // 30: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	36, // 31: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	52, // 32: fedstore.v1.SetQuotaCommand.request:type_name -> fedstore.v1.SetQuotaRequest
+	29, // 33: fedstore.v1.SetQuotaCommand.rule:type_name -> fedstore.v1.ApprovalRule
+	29, // 34: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
+	0,  // 35: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 36: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	53, // 37: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	54, // 38: fedstore.v1.UpdateCopiesCommand.pin_kind:type_name -> fedstore.v1.PinKind
+	55, // 39: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
+	13, // 40: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	14, // 41: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	15, // 42: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	16, // 43: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	18, // 44: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	19, // 45: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	20, // 46: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	21, // 47: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	22, // 48: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	24, // 49: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	26, // 50: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	27, // 51: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	32, // 52: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	33, // 53: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	28, // 54: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	31, // 55: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
+	56, // 56: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
+	57, // 57: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
+	58, // 58: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
+	3,  // 59: fedstore.v1.DurabilityCommand.charge_trailers:type_name -> fedstore.v1.ChargeTrailersCommand
+	59, // 60: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
+	60, // 61: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
+	61, // 62: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
+	62, // 63: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
+	63, // 64: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
+	64, // 65: fedstore.v1.DurabilityCommand.sync_usage:type_name -> fedstore.v1.SyncUsageCommand
+	30, // 66: fedstore.v1.DurabilityCommand.set_quota:type_name -> fedstore.v1.SetQuotaCommand
+	42, // 67: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	37, // 68: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	65, // 69: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	38, // 70: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	66, // 71: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -3659,11 +3807,12 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_holds_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_options_proto_init()
+	file_fedstore_v1_quota_proto_init()
 	file_fedstore_v1_region_proto_init()
 	file_fedstore_v1_repair_proto_init()
 	file_fedstore_v1_snapshot_proto_init()
 	file_fedstore_v1_durability_state_proto_msgTypes[12].OneofWrappers = []any{}
-	file_fedstore_v1_durability_state_proto_msgTypes[31].OneofWrappers = []any{
+	file_fedstore_v1_durability_state_proto_msgTypes[32].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -3689,6 +3838,8 @@ func file_fedstore_v1_durability_state_proto_init() {
 		(*DurabilityCommand_SwitchStripes)(nil),
 		(*DurabilityCommand_ClearGarbageMarks)(nil),
 		(*DurabilityCommand_DeleteReplacedStripes)(nil),
+		(*DurabilityCommand_SyncUsage)(nil),
+		(*DurabilityCommand_SetQuota)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3696,7 +3847,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

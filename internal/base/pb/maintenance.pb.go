@@ -133,7 +133,9 @@ type UpdateCopiesRequest struct {
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	Path       []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	// COPY_ACTION_RELEASE or COPY_ACTION_RESTORE.
-	Action        CopyAction `protobuf:"varint,3,opt,name=action,proto3,enum=fedstore.v1.CopyAction" json:"action,omitempty"`
+	Action CopyAction `protobuf:"varint,3,opt,name=action,proto3,enum=fedstore.v1.CopyAction" json:"action,omitempty"`
+	// With COPY_ACTION_RELEASE: also releases archived versions.
+	EndsArchive   bool `protobuf:"varint,300,opt,name=ends_archive,json=endsArchive,proto3" json:"ends_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *UpdateCopiesRequest) GetAction() CopyAction {
 		return x.Action
 	}
 	return CopyAction_COPY_ACTION_RESTORE
+}
+
+func (x *UpdateCopiesRequest) GetEndsArchive() bool {
+	if x != nil {
+		return x.EndsArchive
+	}
+	return false
 }
 
 // UpdateCopiesProgress has cumulative counts. failures are new since the last message.
@@ -421,13 +430,14 @@ const file_fedstore_v1_maintenance_proto_rawDesc = "" +
 	"\x16CheckManifestsProgress\x12!\n" +
 	"\fstripe_count\x18\x01 \x01(\x04R\vstripeCount\x12'\n" +
 	"\x0fviolation_count\x18\x02 \x01(\x04R\x0eviolationCount\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems\"z\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\"\x9e\x01\n" +
 	"\x13UpdateCopiesRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12/\n" +
-	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\"\x82\x02\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12\"\n" +
+	"\fends_archive\x18\xac\x02 \x01(\bR\vendsArchive\"\x82\x02\n" +
 	"\x14UpdateCopiesProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +

@@ -1333,8 +1333,12 @@ type DurableCopy struct {
 	HadProjectItem bool `protobuf:"varint,242,opt,name=had_project_item,json=hadProjectItem,proto3" json:"had_project_item,omitempty"`
 	// An unprotect of federation version 4 or later has released it, so no release of it is from an earlier version's sweep.
 	WasUnprotected bool `protobuf:"varint,243,opt,name=was_unprotected,json=wasUnprotected,proto3" json:"was_unprotected,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An archive holds it, so only an unprotect with ends_archive releases it.
+	IsArchived bool `protobuf:"varint,300,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	// While such an unprotect has released it: its archive record, which an undo stores again.
+	ReleasedArchiveRecord []byte `protobuf:"bytes,301,opt,name=released_archive_record,json=releasedArchiveRecord,proto3" json:"released_archive_record,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DurableCopy) Reset() {
@@ -1526,6 +1530,20 @@ func (x *DurableCopy) GetWasUnprotected() bool {
 		return x.WasUnprotected
 	}
 	return false
+}
+
+func (x *DurableCopy) GetIsArchived() bool {
+	if x != nil {
+		return x.IsArchived
+	}
+	return false
+}
+
+func (x *DurableCopy) GetReleasedArchiveRecord() []byte {
+	if x != nil {
+		return x.ReleasedArchiveRecord
+	}
+	return nil
 }
 
 // GroupAcknowledgement is a store's statement that a group's fragments are synced.
@@ -1783,7 +1801,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x06ranges\x18\x05 \x03(\v2\x16.fedstore.v1.BlobRangeR\x06ranges\x12&\n" +
 	"\x0fhas_more_ranges\x18\x06 \x01(\bR\rhasMoreRanges\x12\x1d\n" +
 	"\n" +
-	"label_salt\x18\a \x01(\fR\tlabelSalt\"\x8e\a\n" +
+	"label_salt\x18\a \x01(\fR\tlabelSalt\"\xe9\a\n" +
 	"\vDurableCopy\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12-\n" +
 	"\aextents\x18\x02 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +
@@ -1809,7 +1827,10 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\vsweep_index\x18\xf1\x01 \x01(\x04R\n" +
 	"sweepIndex\x12)\n" +
 	"\x10had_project_item\x18\xf2\x01 \x01(\bR\x0ehadProjectItem\x12(\n" +
-	"\x0fwas_unprotected\x18\xf3\x01 \x01(\bR\x0ewasUnprotected\"\xc7\x01\n" +
+	"\x0fwas_unprotected\x18\xf3\x01 \x01(\bR\x0ewasUnprotected\x12 \n" +
+	"\vis_archived\x18\xac\x02 \x01(\bR\n" +
+	"isArchived\x127\n" +
+	"\x17released_archive_record\x18\xad\x02 \x01(\fR\x15releasedArchiveRecord\"\xc7\x01\n" +
 	"\x14GroupAcknowledgement\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +

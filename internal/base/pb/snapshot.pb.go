@@ -7,12 +7,11 @@
 package pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -385,8 +384,10 @@ type SnapshotState struct {
 	LastSweepIndex uint64 `protobuf:"varint,240,opt,name=last_sweep_index,json=lastSweepIndex,proto3" json:"last_sweep_index,omitempty"`
 	// Log index of the last entry that set DurableCopy.has_project_item.
 	LastProjectMarkIndex uint64 `protobuf:"varint,241,opt,name=last_project_mark_index,json=lastProjectMarkIndex,proto3" json:"last_project_mark_index,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Log index of the last entry that archived a version.
+	LastArchiveIndex uint64 `protobuf:"varint,300,opt,name=last_archive_index,json=lastArchiveIndex,proto3" json:"last_archive_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotState) Reset() {
@@ -492,6 +493,13 @@ func (x *SnapshotState) GetLastSweepIndex() uint64 {
 func (x *SnapshotState) GetLastProjectMarkIndex() uint64 {
 	if x != nil {
 		return x.LastProjectMarkIndex
+	}
+	return 0
+}
+
+func (x *SnapshotState) GetLastArchiveIndex() uint64 {
+	if x != nil {
+		return x.LastArchiveIndex
 	}
 	return 0
 }
@@ -693,7 +701,7 @@ func (x *OpenStageResponse) GetReleasedPaths() [][]byte {
 type StageEntriesCommand struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StageId uint64                 `protobuf:"varint,1,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
-	// Changes in ascending order of path; see contentstate.EntryBatch.
+	// Changes in ascending order of path; see durability.EntryBatch.
 	PackedEntries []byte `protobuf:"bytes,2,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
 	// No entry is linked to a blob outside it. It may be empty.
 	CollectionRegion string `protobuf:"bytes,131,opt,name=collection_region,json=collectionRegion,proto3" json:"collection_region,omitempty"`
@@ -1054,6 +1062,61 @@ func (x *MarkProjectItemsCommand) GetRetentionPeriodNs() int64 {
 	return 0
 }
 
+// ArchiveVersionsCommand holds the copies of entries. DurabilityResult.absent_indexes has those that are not saved.
+type ArchiveVersionsCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without collection_id. An entry of type PARENT_DIRECTORY records the mode and mtime of an ancestor.
+	Files []*FileVersion `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	// The snapshot that has the entries. Of conflicting archived entries, that of the later snapshot is shown.
+	SnapshotId    uint64 `protobuf:"varint,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveVersionsCommand) Reset() {
+	*x = ArchiveVersionsCommand{}
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveVersionsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveVersionsCommand) ProtoMessage() {}
+
+func (x *ArchiveVersionsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveVersionsCommand.ProtoReflect.Descriptor instead.
+func (*ArchiveVersionsCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ArchiveVersionsCommand) GetFiles() []*FileVersion {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *ArchiveVersionsCommand) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
 type FinishSweepCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sweep began at this log index and time, and covers what was scheduled before both.
@@ -1068,7 +1131,7 @@ type FinishSweepCommand struct {
 
 func (x *FinishSweepCommand) Reset() {
 	*x = FinishSweepCommand{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[13]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1143,7 @@ func (x *FinishSweepCommand) String() string {
 func (*FinishSweepCommand) ProtoMessage() {}
 
 func (x *FinishSweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[13]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1156,7 @@ func (x *FinishSweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSweepCommand.ProtoReflect.Descriptor instead.
 func (*FinishSweepCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishSweepCommand) GetBeginIndex() uint64 {
@@ -1138,6 +1201,8 @@ type SnapshotCommand struct {
 	//	*SnapshotCommand_FinishSweep
 	//	*SnapshotCommand_SweepBlobs
 	//	*SnapshotCommand_MarkProjectItems
+	//	*SnapshotCommand_ArchiveVersions
+	//	*SnapshotCommand_UndoPrunes
 	Command       isSnapshotCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1145,7 +1210,7 @@ type SnapshotCommand struct {
 
 func (x *SnapshotCommand) Reset() {
 	*x = SnapshotCommand{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[14]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1222,7 @@ func (x *SnapshotCommand) String() string {
 func (*SnapshotCommand) ProtoMessage() {}
 
 func (x *SnapshotCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[14]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1235,7 @@ func (x *SnapshotCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotCommand.ProtoReflect.Descriptor instead.
 func (*SnapshotCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotCommand) GetCollectionId() uint64 {
@@ -1268,6 +1333,24 @@ func (x *SnapshotCommand) GetMarkProjectItems() *MarkProjectItemsCommand {
 	return nil
 }
 
+func (x *SnapshotCommand) GetArchiveVersions() *ArchiveVersionsCommand {
+	if x != nil {
+		if x, ok := x.Command.(*SnapshotCommand_ArchiveVersions); ok {
+			return x.ArchiveVersions
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotCommand) GetUndoPrunes() *Empty {
+	if x != nil {
+		if x, ok := x.Command.(*SnapshotCommand_UndoPrunes); ok {
+			return x.UndoPrunes
+		}
+	}
+	return nil
+}
+
 type isSnapshotCommand_Command interface {
 	isSnapshotCommand_Command()
 }
@@ -1310,6 +1393,15 @@ type SnapshotCommand_MarkProjectItems struct {
 	MarkProjectItems *MarkProjectItemsCommand `protobuf:"bytes,240,opt,name=mark_project_items,json=markProjectItems,proto3,oneof"`
 }
 
+type SnapshotCommand_ArchiveVersions struct {
+	ArchiveVersions *ArchiveVersionsCommand `protobuf:"bytes,300,opt,name=archive_versions,json=archiveVersions,proto3,oneof"`
+}
+
+type SnapshotCommand_UndoPrunes struct {
+	// Keeps the pruned snapshots that have not been deleted.
+	UndoPrunes *Empty `protobuf:"bytes,301,opt,name=undo_prunes,json=undoPrunes,proto3,oneof"`
+}
+
 func (*SnapshotCommand_OpenStage) isSnapshotCommand_Command() {}
 
 func (*SnapshotCommand_StageEntries) isSnapshotCommand_Command() {}
@@ -1328,6 +1420,10 @@ func (*SnapshotCommand_SweepBlobs) isSnapshotCommand_Command() {}
 
 func (*SnapshotCommand_MarkProjectItems) isSnapshotCommand_Command() {}
 
+func (*SnapshotCommand_ArchiveVersions) isSnapshotCommand_Command() {}
+
+func (*SnapshotCommand_UndoPrunes) isSnapshotCommand_Command() {}
+
 type SnapshotResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Opened *OpenStageResponse     `protobuf:"bytes,1,opt,name=opened,proto3" json:"opened,omitempty"`
@@ -1345,7 +1441,7 @@ type SnapshotResult struct {
 
 func (x *SnapshotResult) Reset() {
 	*x = SnapshotResult{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[15]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1453,7 @@ func (x *SnapshotResult) String() string {
 func (*SnapshotResult) ProtoMessage() {}
 
 func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[15]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1466,7 @@ func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResult.ProtoReflect.Descriptor instead.
 func (*SnapshotResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotResult) GetOpened() *OpenStageResponse {
@@ -1437,7 +1533,7 @@ type StageScanRequest struct {
 
 func (x *StageScanRequest) Reset() {
 	*x = StageScanRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1545,7 @@ func (x *StageScanRequest) String() string {
 func (*StageScanRequest) ProtoMessage() {}
 
 func (x *StageScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1558,7 @@ func (x *StageScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageScanRequest.ProtoReflect.Descriptor instead.
 func (*StageScanRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StageScanRequest) GetCollectionId() uint64 {
@@ -1552,7 +1648,7 @@ type PathList struct {
 
 func (x *PathList) Reset() {
 	*x = PathList{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1660,7 @@ func (x *PathList) String() string {
 func (*PathList) ProtoMessage() {}
 
 func (x *PathList) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1673,7 @@ func (x *PathList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathList.ProtoReflect.Descriptor instead.
 func (*PathList) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PathList) GetPaths() [][]byte {
@@ -1608,7 +1704,7 @@ type StageScanProgress struct {
 
 func (x *StageScanProgress) Reset() {
 	*x = StageScanProgress{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1716,7 @@ func (x *StageScanProgress) String() string {
 func (*StageScanProgress) ProtoMessage() {}
 
 func (x *StageScanProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1729,7 @@ func (x *StageScanProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageScanProgress.ProtoReflect.Descriptor instead.
 func (*StageScanProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StageScanProgress) GetUnsavedFiles() []*FileVersion {
@@ -1695,7 +1791,7 @@ type CommitSnapshotRequest struct {
 
 func (x *CommitSnapshotRequest) Reset() {
 	*x = CommitSnapshotRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1803,7 @@ func (x *CommitSnapshotRequest) String() string {
 func (*CommitSnapshotRequest) ProtoMessage() {}
 
 func (x *CommitSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1816,7 @@ func (x *CommitSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CommitSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitSnapshotRequest) GetCollectionId() uint64 {
@@ -1753,7 +1849,7 @@ type CommitSnapshotProgress struct {
 
 func (x *CommitSnapshotProgress) Reset() {
 	*x = CommitSnapshotProgress{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1861,7 @@ func (x *CommitSnapshotProgress) String() string {
 func (*CommitSnapshotProgress) ProtoMessage() {}
 
 func (x *CommitSnapshotProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1874,7 @@ func (x *CommitSnapshotProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSnapshotProgress.ProtoReflect.Descriptor instead.
 func (*CommitSnapshotProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitSnapshotProgress) GetSnapshot() *Snapshot {
@@ -1825,7 +1921,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1933,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1946,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListSnapshotsRequest) GetCollection() string {
@@ -1873,7 +1969,7 @@ type PruneSnapshotsRequest struct {
 
 func (x *PruneSnapshotsRequest) Reset() {
 	*x = PruneSnapshotsRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[22]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1981,7 @@ func (x *PruneSnapshotsRequest) String() string {
 func (*PruneSnapshotsRequest) ProtoMessage() {}
 
 func (x *PruneSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[22]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1994,7 @@ func (x *PruneSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*PruneSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PruneSnapshotsRequest) GetCollection() string {
@@ -1929,6 +2025,50 @@ func (x *PruneSnapshotsRequest) GetRequestId() []byte {
 	return nil
 }
 
+type UndoPrunesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoPrunesRequest) Reset() {
+	*x = UndoPrunesRequest{}
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoPrunesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoPrunesRequest) ProtoMessage() {}
+
+func (x *UndoPrunesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoPrunesRequest.ProtoReflect.Descriptor instead.
+func (*UndoPrunesRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *UndoPrunesRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
 // PruneEffect describes the files that only pruned snapshots have, under the last of those that has each.
 type PruneEffect struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1943,7 +2083,7 @@ type PruneEffect struct {
 
 func (x *PruneEffect) Reset() {
 	*x = PruneEffect{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[23]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2095,7 @@ func (x *PruneEffect) String() string {
 func (*PruneEffect) ProtoMessage() {}
 
 func (x *PruneEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[23]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2108,7 @@ func (x *PruneEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneEffect.ProtoReflect.Descriptor instead.
 func (*PruneEffect) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PruneEffect) GetSnapshotId() uint64 {
@@ -2005,7 +2145,7 @@ type SnapshotPage struct {
 
 func (x *SnapshotPage) Reset() {
 	*x = SnapshotPage{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[24]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2157,7 @@ func (x *SnapshotPage) String() string {
 func (*SnapshotPage) ProtoMessage() {}
 
 func (x *SnapshotPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[24]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2170,7 @@ func (x *SnapshotPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPage.ProtoReflect.Descriptor instead.
 func (*SnapshotPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{24}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotPage) GetSnapshots() []*Snapshot {
@@ -2087,7 +2227,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"sweepDueNs\x12(\n" +
 	"\x10last_activity_ns\x18\b \x01(\x03R\x0elastActivityNs\x12,\n" +
 	"\x12first_claimed_path\x18\x14 \x01(\fR\x10firstClaimedPath\x12*\n" +
-	"\x11last_claimed_path\x18\x15 \x01(\fR\x0flastClaimedPath\"\x87\x04\n" +
+	"\x11last_claimed_path\x18\x15 \x01(\fR\x0flastClaimedPath\"\xb6\x04\n" +
 	"\rSnapshotState\x12(\n" +
 	"\x10last_snapshot_id\x18\x01 \x01(\x04R\x0elastSnapshotId\x12\"\n" +
 	"\rlast_stage_id\x18\x02 \x01(\x04R\vlastStageId\x129\n" +
@@ -2100,7 +2240,8 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x17last_committed_stage_id\x18\b \x01(\x04R\x14lastCommittedStageId\x12*\n" +
 	"\x11first_snapshot_ns\x18\t \x01(\x03R\x0ffirstSnapshotNs\x12)\n" +
 	"\x10last_sweep_index\x18\xf0\x01 \x01(\x04R\x0elastSweepIndex\x126\n" +
-	"\x17last_project_mark_index\x18\xf1\x01 \x01(\x04R\x14lastProjectMarkIndex\"n\n" +
+	"\x17last_project_mark_index\x18\xf1\x01 \x01(\x04R\x14lastProjectMarkIndex\x12-\n" +
+	"\x12last_archive_index\x18\xac\x02 \x01(\x04R\x10lastArchiveIndex\"n\n" +
 	"\vPathRelease\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\fis_overtaken\x18\x02 \x01(\bR\visOvertaken\x12(\n" +
@@ -2139,13 +2280,17 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x17MarkProjectItemsCommand\x12.\n" +
 	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12(\n" +
 	"\x10has_project_item\x18\x02 \x01(\bR\x0ehasProjectItem\x12.\n" +
-	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\"\xa5\x01\n" +
+	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\"i\n" +
+	"\x16ArchiveVersionsCommand\x12.\n" +
+	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12\x1f\n" +
+	"\vsnapshot_id\x18\x02 \x01(\x04R\n" +
+	"snapshotId\"\xa5\x01\n" +
 	"\x12FinishSweepCommand\x12\x1f\n" +
 	"\vbegin_index\x18\x01 \x01(\x04R\n" +
 	"beginIndex\x12\"\n" +
 	"\rbegin_time_ns\x18\x02 \x01(\x03R\vbeginTimeNs\x12*\n" +
 	"\x11aborted_stage_ids\x18\x03 \x03(\x04R\x0fabortedStageIds\x12\x1e\n" +
-	"\vnext_due_ns\x18\x04 \x01(\x03R\tnextDueNs\"\x9f\x05\n" +
+	"\vnext_due_ns\x18\x04 \x01(\x03R\tnextDueNs\"\xb6\x06\n" +
 	"\x0fSnapshotCommand\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12>\n" +
 	"\n" +
@@ -2160,7 +2305,10 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\ffinish_sweep\x18\b \x01(\v2\x1f.fedstore.v1.FinishSweepCommandH\x00R\vfinishSweep\x12B\n" +
 	"\vsweep_blobs\x18\x83\x01 \x01(\v2\x1e.fedstore.v1.SweepBlobsCommandH\x00R\n" +
 	"sweepBlobs\x12[\n" +
-	"\x12mark_project_items\x18\xf0\x01 \x01(\v2$.fedstore.v1.MarkProjectItemsCommandB\x04\x88\xb5\x18\x04H\x00R\x10markProjectItemsB\t\n" +
+	"\x12mark_project_items\x18\xf0\x01 \x01(\v2$.fedstore.v1.MarkProjectItemsCommandB\x04\x88\xb5\x18\x04H\x00R\x10markProjectItems\x12W\n" +
+	"\x10archive_versions\x18\xac\x02 \x01(\v2#.fedstore.v1.ArchiveVersionsCommandB\x04\x88\xb5\x18\x04H\x00R\x0farchiveVersions\x12<\n" +
+	"\vundo_prunes\x18\xad\x02 \x01(\v2\x12.fedstore.v1.EmptyB\x04\x88\xb5\x18\x04H\x00R\n" +
+	"undoPrunesB\t\n" +
 	"\acommand\"\xde\x01\n" +
 	"\x0eSnapshotResult\x126\n" +
 	"\x06opened\x18\x01 \x01(\v2\x1e.fedstore.v1.OpenStageResponseR\x06opened\x12\x1d\n" +
@@ -2218,7 +2366,11 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x05rules\x18\x02 \x01(\v2\x17.fedstore.v1.PruneRulesR\x05rules\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\fR\trequestId\"\xf9\x01\n" +
+	"request_id\x18\x04 \x01(\fR\trequestId\"3\n" +
+	"\x11UndoPrunesRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\"\xf9\x01\n" +
 	"\vPruneEffect\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x04R\n" +
 	"snapshotId\x12&\n" +
@@ -2235,13 +2387,15 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x14SESSION_PURPOSE_BASE\x10\x00\x12\x1c\n" +
 	"\x18SESSION_PURPOSE_SNAPSHOT\x10\x01\x12\x1b\n" +
 	"\x17SESSION_PURPOSE_PROJECT\x10\x02\x12\x1f\n" +
-	"\x1aSESSION_PURPOSE_COMPACTION\x10\xa0\x012\xa6\x03\n" +
+	"\x1aSESSION_PURPOSE_COMPACTION\x10\xa0\x012\xf1\x03\n" +
 	"\tSnapshots\x12J\n" +
 	"\tOpenStage\x12\x1d.fedstore.v1.OpenStageRequest\x1a\x1e.fedstore.v1.OpenStageResponse\x12L\n" +
 	"\tStageScan\x12\x1d.fedstore.v1.StageScanRequest\x1a\x1e.fedstore.v1.StageScanProgress0\x01\x12[\n" +
 	"\x0eCommitSnapshot\x12\".fedstore.v1.CommitSnapshotRequest\x1a#.fedstore.v1.CommitSnapshotProgress0\x01\x12O\n" +
 	"\rListSnapshots\x12!.fedstore.v1.ListSnapshotsRequest\x1a\x19.fedstore.v1.SnapshotPage0\x01\x12Q\n" +
-	"\x0ePruneSnapshots\x12\".fedstore.v1.PruneSnapshotsRequest\x1a\x19.fedstore.v1.SnapshotPage0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x0ePruneSnapshots\x12\".fedstore.v1.PruneSnapshotsRequest\x1a\x19.fedstore.v1.SnapshotPage0\x01\x12I\n" +
+	"\n" +
+	"UndoPrunes\x12\x1e.fedstore.v1.UndoPrunesRequest\x1a\x19.fedstore.v1.SnapshotPage0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_snapshot_proto_rawDescOnce sync.Once
@@ -2256,7 +2410,7 @@ func file_fedstore_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_fedstore_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_fedstore_v1_snapshot_proto_goTypes = []any{
 	(SessionPurpose)(0),             // 0: fedstore.v1.SessionPurpose
 	(*TreeCounts)(nil),              // 1: fedstore.v1.TreeCounts
@@ -2272,65 +2426,72 @@ var file_fedstore_v1_snapshot_proto_goTypes = []any{
 	(*SweepPathsCommand)(nil),       // 11: fedstore.v1.SweepPathsCommand
 	(*SweepBlobsCommand)(nil),       // 12: fedstore.v1.SweepBlobsCommand
 	(*MarkProjectItemsCommand)(nil), // 13: fedstore.v1.MarkProjectItemsCommand
-	(*FinishSweepCommand)(nil),      // 14: fedstore.v1.FinishSweepCommand
-	(*SnapshotCommand)(nil),         // 15: fedstore.v1.SnapshotCommand
-	(*SnapshotResult)(nil),          // 16: fedstore.v1.SnapshotResult
-	(*StageScanRequest)(nil),        // 17: fedstore.v1.StageScanRequest
-	(*PathList)(nil),                // 18: fedstore.v1.PathList
-	(*StageScanProgress)(nil),       // 19: fedstore.v1.StageScanProgress
-	(*CommitSnapshotRequest)(nil),   // 20: fedstore.v1.CommitSnapshotRequest
-	(*CommitSnapshotProgress)(nil),  // 21: fedstore.v1.CommitSnapshotProgress
-	(*ListSnapshotsRequest)(nil),    // 22: fedstore.v1.ListSnapshotsRequest
-	(*PruneSnapshotsRequest)(nil),   // 23: fedstore.v1.PruneSnapshotsRequest
-	(*PruneEffect)(nil),             // 24: fedstore.v1.PruneEffect
-	(*SnapshotPage)(nil),            // 25: fedstore.v1.SnapshotPage
-	nil,                             // 26: fedstore.v1.PruneEffect.PinnedFileCountsEntry
-	(*FileVersion)(nil),             // 27: fedstore.v1.FileVersion
-	(*Empty)(nil),                   // 28: fedstore.v1.Empty
-	(*Position)(nil),                // 29: fedstore.v1.Position
+	(*ArchiveVersionsCommand)(nil),  // 14: fedstore.v1.ArchiveVersionsCommand
+	(*FinishSweepCommand)(nil),      // 15: fedstore.v1.FinishSweepCommand
+	(*SnapshotCommand)(nil),         // 16: fedstore.v1.SnapshotCommand
+	(*SnapshotResult)(nil),          // 17: fedstore.v1.SnapshotResult
+	(*StageScanRequest)(nil),        // 18: fedstore.v1.StageScanRequest
+	(*PathList)(nil),                // 19: fedstore.v1.PathList
+	(*StageScanProgress)(nil),       // 20: fedstore.v1.StageScanProgress
+	(*CommitSnapshotRequest)(nil),   // 21: fedstore.v1.CommitSnapshotRequest
+	(*CommitSnapshotProgress)(nil),  // 22: fedstore.v1.CommitSnapshotProgress
+	(*ListSnapshotsRequest)(nil),    // 23: fedstore.v1.ListSnapshotsRequest
+	(*PruneSnapshotsRequest)(nil),   // 24: fedstore.v1.PruneSnapshotsRequest
+	(*UndoPrunesRequest)(nil),       // 25: fedstore.v1.UndoPrunesRequest
+	(*PruneEffect)(nil),             // 26: fedstore.v1.PruneEffect
+	(*SnapshotPage)(nil),            // 27: fedstore.v1.SnapshotPage
+	nil,                             // 28: fedstore.v1.PruneEffect.PinnedFileCountsEntry
+	(*FileVersion)(nil),             // 29: fedstore.v1.FileVersion
+	(*Empty)(nil),                   // 30: fedstore.v1.Empty
+	(*Position)(nil),                // 31: fedstore.v1.Position
 }
 var file_fedstore_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: fedstore.v1.Snapshot.counts:type_name -> fedstore.v1.TreeCounts
 	1,  // 1: fedstore.v1.SnapshotStage.counts:type_name -> fedstore.v1.TreeCounts
 	3,  // 2: fedstore.v1.SnapshotState.open_stage:type_name -> fedstore.v1.SnapshotStage
 	9,  // 3: fedstore.v1.PruneSnapshotsCommand.rules:type_name -> fedstore.v1.PruneRules
-	27, // 4: fedstore.v1.MarkProjectItemsCommand.files:type_name -> fedstore.v1.FileVersion
-	6,  // 5: fedstore.v1.SnapshotCommand.open_stage:type_name -> fedstore.v1.OpenStageRequest
-	8,  // 6: fedstore.v1.SnapshotCommand.stage_entries:type_name -> fedstore.v1.StageEntriesCommand
-	10, // 7: fedstore.v1.SnapshotCommand.prune_snapshots:type_name -> fedstore.v1.PruneSnapshotsCommand
-	28, // 8: fedstore.v1.SnapshotCommand.begin_sweep:type_name -> fedstore.v1.Empty
-	11, // 9: fedstore.v1.SnapshotCommand.sweep_paths:type_name -> fedstore.v1.SweepPathsCommand
-	14, // 10: fedstore.v1.SnapshotCommand.finish_sweep:type_name -> fedstore.v1.FinishSweepCommand
-	12, // 11: fedstore.v1.SnapshotCommand.sweep_blobs:type_name -> fedstore.v1.SweepBlobsCommand
-	13, // 12: fedstore.v1.SnapshotCommand.mark_project_items:type_name -> fedstore.v1.MarkProjectItemsCommand
-	7,  // 13: fedstore.v1.SnapshotResult.opened:type_name -> fedstore.v1.OpenStageResponse
-	2,  // 14: fedstore.v1.SnapshotResult.snapshots:type_name -> fedstore.v1.Snapshot
-	29, // 15: fedstore.v1.StageScanRequest.index_position:type_name -> fedstore.v1.Position
-	18, // 16: fedstore.v1.StageScanRequest.candidates:type_name -> fedstore.v1.PathList
-	27, // 17: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
-	2,  // 18: fedstore.v1.CommitSnapshotProgress.snapshot:type_name -> fedstore.v1.Snapshot
-	29, // 19: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
-	1,  // 20: fedstore.v1.CommitSnapshotProgress.degraded:type_name -> fedstore.v1.TreeCounts
-	9,  // 21: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
-	26, // 22: fedstore.v1.PruneEffect.pinned_file_counts:type_name -> fedstore.v1.PruneEffect.PinnedFileCountsEntry
-	2,  // 23: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
-	29, // 24: fedstore.v1.SnapshotPage.position:type_name -> fedstore.v1.Position
-	24, // 25: fedstore.v1.SnapshotPage.prune_effects:type_name -> fedstore.v1.PruneEffect
-	6,  // 26: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
-	17, // 27: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
-	20, // 28: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
-	22, // 29: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
-	23, // 30: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
-	7,  // 31: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
-	19, // 32: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
-	21, // 33: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
-	25, // 34: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
-	25, // 35: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
-	31, // [31:36] is the sub-list for method output_type
-	26, // [26:31] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	29, // 4: fedstore.v1.MarkProjectItemsCommand.files:type_name -> fedstore.v1.FileVersion
+	29, // 5: fedstore.v1.ArchiveVersionsCommand.files:type_name -> fedstore.v1.FileVersion
+	6,  // 6: fedstore.v1.SnapshotCommand.open_stage:type_name -> fedstore.v1.OpenStageRequest
+	8,  // 7: fedstore.v1.SnapshotCommand.stage_entries:type_name -> fedstore.v1.StageEntriesCommand
+	10, // 8: fedstore.v1.SnapshotCommand.prune_snapshots:type_name -> fedstore.v1.PruneSnapshotsCommand
+	30, // 9: fedstore.v1.SnapshotCommand.begin_sweep:type_name -> fedstore.v1.Empty
+	11, // 10: fedstore.v1.SnapshotCommand.sweep_paths:type_name -> fedstore.v1.SweepPathsCommand
+	15, // 11: fedstore.v1.SnapshotCommand.finish_sweep:type_name -> fedstore.v1.FinishSweepCommand
+	12, // 12: fedstore.v1.SnapshotCommand.sweep_blobs:type_name -> fedstore.v1.SweepBlobsCommand
+	13, // 13: fedstore.v1.SnapshotCommand.mark_project_items:type_name -> fedstore.v1.MarkProjectItemsCommand
+	14, // 14: fedstore.v1.SnapshotCommand.archive_versions:type_name -> fedstore.v1.ArchiveVersionsCommand
+	30, // 15: fedstore.v1.SnapshotCommand.undo_prunes:type_name -> fedstore.v1.Empty
+	7,  // 16: fedstore.v1.SnapshotResult.opened:type_name -> fedstore.v1.OpenStageResponse
+	2,  // 17: fedstore.v1.SnapshotResult.snapshots:type_name -> fedstore.v1.Snapshot
+	31, // 18: fedstore.v1.StageScanRequest.index_position:type_name -> fedstore.v1.Position
+	19, // 19: fedstore.v1.StageScanRequest.candidates:type_name -> fedstore.v1.PathList
+	29, // 20: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
+	2,  // 21: fedstore.v1.CommitSnapshotProgress.snapshot:type_name -> fedstore.v1.Snapshot
+	31, // 22: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
+	1,  // 23: fedstore.v1.CommitSnapshotProgress.degraded:type_name -> fedstore.v1.TreeCounts
+	9,  // 24: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
+	28, // 25: fedstore.v1.PruneEffect.pinned_file_counts:type_name -> fedstore.v1.PruneEffect.PinnedFileCountsEntry
+	2,  // 26: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
+	31, // 27: fedstore.v1.SnapshotPage.position:type_name -> fedstore.v1.Position
+	26, // 28: fedstore.v1.SnapshotPage.prune_effects:type_name -> fedstore.v1.PruneEffect
+	6,  // 29: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
+	18, // 30: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
+	21, // 31: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
+	23, // 32: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
+	24, // 33: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
+	25, // 34: fedstore.v1.Snapshots.UndoPrunes:input_type -> fedstore.v1.UndoPrunesRequest
+	7,  // 35: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
+	20, // 36: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
+	22, // 37: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
+	27, // 38: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
+	27, // 39: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
+	27, // 40: fedstore.v1.Snapshots.UndoPrunes:output_type -> fedstore.v1.SnapshotPage
+	35, // [35:41] is the sub-list for method output_type
+	29, // [29:35] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_snapshot_proto_init() }
@@ -2340,7 +2501,7 @@ func file_fedstore_v1_snapshot_proto_init() {
 	}
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_options_proto_init()
-	file_fedstore_v1_snapshot_proto_msgTypes[14].OneofWrappers = []any{
+	file_fedstore_v1_snapshot_proto_msgTypes[15].OneofWrappers = []any{
 		(*SnapshotCommand_OpenStage)(nil),
 		(*SnapshotCommand_StageEntries)(nil),
 		(*SnapshotCommand_CommitStage)(nil),
@@ -2350,6 +2511,8 @@ func file_fedstore_v1_snapshot_proto_init() {
 		(*SnapshotCommand_FinishSweep)(nil),
 		(*SnapshotCommand_SweepBlobs)(nil),
 		(*SnapshotCommand_MarkProjectItems)(nil),
+		(*SnapshotCommand_ArchiveVersions)(nil),
+		(*SnapshotCommand_UndoPrunes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2357,7 +2520,7 @@ func file_fedstore_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_snapshot_proto_rawDesc), len(file_fedstore_v1_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Snapshots_CommitSnapshot_FullMethodName = "/fedstore.v1.Snapshots/CommitSnapshot"
 	Snapshots_ListSnapshots_FullMethodName  = "/fedstore.v1.Snapshots/ListSnapshots"
 	Snapshots_PruneSnapshots_FullMethodName = "/fedstore.v1.Snapshots/PruneSnapshots"
+	Snapshots_UndoPrunes_FullMethodName     = "/fedstore.v1.Snapshots/UndoPrunes"
 )
 
 // SnapshotsClient is the client API for Snapshots service.
@@ -40,6 +41,8 @@ type SnapshotsClient interface {
 	// For the collection's owner. Both are linearizable, and list by ascending ID.
 	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotPage], error)
 	PruneSnapshots(ctx context.Context, in *PruneSnapshotsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotPage], error)
+	// UndoPrunes returns the snapshots that it has kept.
+	UndoPrunes(ctx context.Context, in *UndoPrunesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotPage], error)
 }
 
 type snapshotsClient struct {
@@ -136,6 +139,25 @@ func (c *snapshotsClient) PruneSnapshots(ctx context.Context, in *PruneSnapshots
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Snapshots_PruneSnapshotsClient = grpc.ServerStreamingClient[SnapshotPage]
 
+func (c *snapshotsClient) UndoPrunes(ctx context.Context, in *UndoPrunesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotPage], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Snapshots_ServiceDesc.Streams[4], Snapshots_UndoPrunes_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[UndoPrunesRequest, SnapshotPage]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Snapshots_UndoPrunesClient = grpc.ServerStreamingClient[SnapshotPage]
+
 // SnapshotsServer is the server API for Snapshots service.
 // All implementations must embed UnimplementedSnapshotsServer
 // for forward compatibility.
@@ -150,6 +172,8 @@ type SnapshotsServer interface {
 	// For the collection's owner. Both are linearizable, and list by ascending ID.
 	ListSnapshots(*ListSnapshotsRequest, grpc.ServerStreamingServer[SnapshotPage]) error
 	PruneSnapshots(*PruneSnapshotsRequest, grpc.ServerStreamingServer[SnapshotPage]) error
+	// UndoPrunes returns the snapshots that it has kept.
+	UndoPrunes(*UndoPrunesRequest, grpc.ServerStreamingServer[SnapshotPage]) error
 	mustEmbedUnimplementedSnapshotsServer()
 }
 
@@ -174,6 +198,9 @@ func (UnimplementedSnapshotsServer) ListSnapshots(*ListSnapshotsRequest, grpc.Se
 }
 func (UnimplementedSnapshotsServer) PruneSnapshots(*PruneSnapshotsRequest, grpc.ServerStreamingServer[SnapshotPage]) error {
 	return status.Error(codes.Unimplemented, "method PruneSnapshots not implemented")
+}
+func (UnimplementedSnapshotsServer) UndoPrunes(*UndoPrunesRequest, grpc.ServerStreamingServer[SnapshotPage]) error {
+	return status.Error(codes.Unimplemented, "method UndoPrunes not implemented")
 }
 func (UnimplementedSnapshotsServer) mustEmbedUnimplementedSnapshotsServer() {}
 func (UnimplementedSnapshotsServer) testEmbeddedByValue()                   {}
@@ -258,6 +285,17 @@ func _Snapshots_PruneSnapshots_Handler(srv interface{}, stream grpc.ServerStream
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Snapshots_PruneSnapshotsServer = grpc.ServerStreamingServer[SnapshotPage]
 
+func _Snapshots_UndoPrunes_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(UndoPrunesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SnapshotsServer).UndoPrunes(m, &grpc.GenericServerStream[UndoPrunesRequest, SnapshotPage]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Snapshots_UndoPrunesServer = grpc.ServerStreamingServer[SnapshotPage]
+
 // Snapshots_ServiceDesc is the grpc.ServiceDesc for Snapshots service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -289,6 +327,11 @@ var Snapshots_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "PruneSnapshots",
 			Handler:       _Snapshots_PruneSnapshots_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "UndoPrunes",
+			Handler:       _Snapshots_UndoPrunes_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -105,6 +105,9 @@ var opposedCalls = [][2]call{
 	{{"RemoveItems", makeItemRequest("a")}, {"UpdateItems", &pb.ProjectRequest{Project: "study"}}},
 	{{"RemoveItems", makeItemRequest("a")}, {"StreamUpdateItems", &pb.ProjectRequest{Project: "study"}}},
 	{prune, {"CommitSnapshot", &pb.CommitSnapshotRequest{}}}, {prune, undo}, {undo, prune},
+	{prune, {"UndoPrunes", &pb.UndoPrunesRequest{}}}, {{"UndoPrunes", &pb.UndoPrunesRequest{}}, prune},
+	{unprotect, {"HoldArchive", &pb.ArchiveRequest{}}}, {{"HoldArchive", &pb.ArchiveRequest{}}, unprotect},
+	{{"SetQuota", &pb.SetQuotaRequest{}}, {"SetQuota", &pb.SetQuotaRequest{}}},
 	{makeNarrowing("south", ""), makeNarrowing("north", "")},
 	{makeNarrowing("south", "run1"), makeNarrowing("north", "run1/a")},
 	{

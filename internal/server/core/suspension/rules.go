@@ -66,11 +66,13 @@ var exemptionsByMethod = map[string]exemptions{
 	pb.Catalog_UnpublishCollection_FullMethodName:   ignoresNames,
 	pb.Publishing_RegisterCollection_FullMethodName: ignoresNames,
 	pb.Regions_NarrowRegion_FullMethodName:          servesOwner,
+	pb.Snapshots_UndoPrunes_FullMethodName:          servesOwner,
 	pb.Tags_DeleteTag_FullMethodName:                servesOwner | ignoresItems,
 
 	// These only read.
 	pb.Catalog_Authorize_FullMethodName:             servesOwner,
 	pb.Catalog_GetName_FullMethodName:               servesOwner | ignoresItems,
+	pb.Catalog_GetTotals_FullMethodName:             servesOwner,
 	pb.Catalog_List_FullMethodName:                  servesOwner,
 	pb.Catalog_LocateRanges_FullMethodName:          servesOwner,
 	pb.Catalog_ReadAudit_FullMethodName:             servesOwner,
