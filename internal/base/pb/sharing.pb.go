@@ -1774,8 +1774,10 @@ type Guest struct {
 	// The collections that have items in the tag.
 	CollectionIds []uint64 `protobuf:"varint,5,rep,packed,name=collection_ids,json=collectionIds,proto3" json:"collection_ids,omitempty"`
 	// These are set when the guest is stored. log_index is the generation of the guest's principal.
-	Creator       *Subject `protobuf:"bytes,6,opt,name=creator,proto3" json:"creator,omitempty"`
-	LogIndex      uint64   `protobuf:"varint,7,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	Creator  *Subject `protobuf:"bytes,6,opt,name=creator,proto3" json:"creator,omitempty"`
+	LogIndex uint64   `protobuf:"varint,7,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// SHA-256 of the certificate of the authority that the creator's site had.
+	AuthorityHash []byte `protobuf:"bytes,8,opt,name=authority_hash,json=authorityHash,proto3" json:"authority_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1857,6 +1859,13 @@ func (x *Guest) GetLogIndex() uint64 {
 		return x.LogIndex
 	}
 	return 0
+}
+
+func (x *Guest) GetAuthorityHash() []byte {
+	if x != nil {
+		return x.AuthorityHash
+	}
+	return nil
 }
 
 type ProjectDescription struct {
@@ -2369,7 +2378,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12!\n" +
-	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\"\xdb\x01\n" +
+	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\"\x82\x02\n" +
 	"\x05Guest\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12\x10\n" +
@@ -2378,7 +2387,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x05label\x18\x04 \x01(\tR\x05label\x12%\n" +
 	"\x0ecollection_ids\x18\x05 \x03(\x04R\rcollectionIds\x12.\n" +
 	"\acreator\x18\x06 \x01(\v2\x14.fedstore.v1.SubjectR\acreator\x12\x1b\n" +
-	"\tlog_index\x18\a \x01(\x04R\blogIndex\"\xc2\x01\n" +
+	"\tlog_index\x18\a \x01(\x04R\blogIndex\x12%\n" +
+	"\x0eauthority_hash\x18\b \x01(\fR\rauthorityHash\"\xc2\x01\n" +
 	"\x12ProjectDescription\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x12\x1a\n" +
 	"\bcreators\x18\x02 \x03(\tR\bcreators\x12\x18\n" +

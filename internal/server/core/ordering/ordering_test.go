@@ -109,6 +109,13 @@ var opposedCalls = [][2]call{
 	{unprotect, {"HoldArchive", &pb.ArchiveRequest{}}}, {{"HoldArchive", &pb.ArchiveRequest{}}, unprotect},
 	{{"SetQuota", &pb.SetQuotaRequest{}}, {"SetQuota", &pb.SetQuotaRequest{}}},
 	{makeNarrowing("south", ""), makeNarrowing("north", "")},
+	{{"CreateProject", &pb.ProjectRequest{Project: "study"}}, {"DeleteProject", &pb.ChangeNameRequest{Name: "study"}}},
+	{{"DeleteProject", &pb.ChangeNameRequest{Name: "study"}}, {"CreateProject", &pb.ProjectRequest{Project: "study"}}},
+	{{"CreateGroup", &pb.ChangeNameRequest{Name: "group:lab"}}, {"DeleteGroup", &pb.ChangeNameRequest{Name: "group:lab"}}},
+	{{"AddGrant", &pb.ProjectRequest{Grant: &pb.Grant{User: "group:lab"}}}, {"CreateGroup", &pb.ChangeNameRequest{Name: "group:lab"}}},
+	{{"DescribeProject", &pb.DescribeProjectRequest{Project: "study"}}, {"DescribeProject", &pb.DescribeProjectRequest{Project: "study"}}},
+	{{"CreateGuest", &pb.CreateGuestRequest{}}, {"SetUserDisabled", &pb.SetUserDisabledRequest{Name: "user"}}},
+	{{"SetGuestPolicy", &pb.SetGuestPolicyRequest{Name: "survey"}}, {"SetGuestPolicy", &pb.SetGuestPolicyRequest{Name: "survey"}}},
 	{makeNarrowing("south", "run1"), makeNarrowing("north", "run1/a")},
 	{
 		{"NarrowRegion", &pb.NarrowRegionRequest{Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, Paths: [][]byte{nil}}},
