@@ -20,7 +20,8 @@ type CommandResult struct {
 
 // NewCommand returns an unstarted fedstore command that acts as profile.
 func (f *Federation) NewCommand(ctx context.Context, profile string, arguments ...string) *exec.Cmd {
-	return exec.CommandContext(ctx, f.Executable, append([]string{"--profile", profile}, arguments...)...)
+	line := f.getCommandLine(filepath.Base(profile), append([]string{"--profile", profile}, arguments...))
+	return exec.CommandContext(ctx, line[0], line[1:]...)
 }
 
 // RunCommand runs fedstore as profile. The result is set also when the exit code is not 0, which

@@ -1,6 +1,6 @@
 // Package sim runs a federation on one Linux machine, without root. Every node is its own process,
 // set up with the commands that a deployment uses. Each site has its own loopback address, and
-// reaches the others through its proxy in package wan.
+// reaches the others through its proxy in package wan. With root, package packetnet can carry the traffic instead.
 package sim
 
 import (
@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/dev/sim/packetnet"
 	"github.com/fedstore/fedstore/internal/dev/sim/wan"
 )
 
@@ -80,7 +81,11 @@ func (f *Federation) GetAdminProfile(site string) string { return f.getPath("pro
 func GetUser(site string) string { return userName + "@" + site }
 
 func (s *state) getHost(site string) string {
-	return fmt.Sprintf("%s.%d", s.Subnet, s.Topology.findSite(site)+1)
+	subnet := s.Subnet
+	if s.Topology.Packets != nil {
+		subnet = packetnet.Subnet
+	}
+	return fmt.Sprintf("%s.%d", subnet, s.Topology.findSite(site)+1)
 }
 
 func (s *state) requireSite(site string) error {

@@ -18,11 +18,17 @@ func (f *Federation) GetCoreMetrics(ctx context.Context, site string) (string, e
 	if err != nil {
 		return "", err
 	}
-	client := controlClient
-	if f.Backend != nil {
-		dial := func(ctx context.Context, _, address string) (net.Conn, error) { return f.Backend.Dial(ctx, address) }
-		client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial}, Timeout: client.Timeout}
+	machine, err := f.OpenHost(site)
+	if err != nil {
+		return "", err
 	}
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+		if f.Backend != nil {
+			return f.Backend.Dial(ctx, address)
+		}
+		return machine.Dial(ctx, address)
+	}
+	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial}, Timeout: controlClient.Timeout}
 	response, err := client.Do(request)
 	if err != nil {
 		return "", err

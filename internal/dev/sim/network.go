@@ -7,9 +7,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/dev/sim/packetnet"
 	"github.com/fedstore/fedstore/internal/dev/sim/wan"
 )
 
@@ -34,6 +36,13 @@ func (s *state) getConditions() wan.Conditions {
 	return conditions
 }
 
+// networkCounters is the reply of a network process with packet-level links. The proxies, also those of
+// earlier releases, reply with Traffic alone.
+type networkCounters struct {
+	Traffic map[string]wan.Traffic
+	Packets *packetnet.Counters
+}
+
 // ServeNetwork is the network process. On each request it applies the stored state and replies
 // with the traffic counters.
 func (f *Federation) ServeNetwork(ctx context.Context) error {
@@ -42,19 +51,38 @@ func (f *Federation) ServeNetwork(ctx context.Context) error {
 		return err
 	}
 	var network wan.Network
+	applyConditions := func(conditions wan.Conditions) (any, error) {
+		err := network.SetConditions(ctx, conditions)
+		return network.GetTraffic(), err
+	}
+	if options := initial.Topology.Packets; options != nil {
+		if err := os.RemoveAll(f.getPath("namespaces")); err != nil {
+			return err
+		}
+		packets := packetnet.New(*options)
+		defer packets.Close()
+		applyConditions = func(conditions wan.Conditions) (any, error) {
+			err := f.applyPacketConditions(packets, conditions)
+			return networkCounters{Traffic: packets.GetTraffic(), Packets: new(packets.GetCounters())}, err
+		}
+		if _, err := applyConditions(initial.getConditions()); err != nil {
+			return err
+		}
+	}
 	var reloading sync.Mutex
 	handler := func(response http.ResponseWriter, _ *http.Request) {
 		reloading.Lock()
 		defer reloading.Unlock()
+		var counters any
 		current, err := f.loadState()
 		if err == nil {
-			err = network.SetConditions(ctx, current.getConditions())
+			counters, err = applyConditions(current.getConditions())
 		}
 		if err != nil {
 			http.Error(response, err.Error(), http.StatusInternalServerError)
 			return
 		}
-		_ = json.NewEncoder(response).Encode(network.GetTraffic())
+		_ = json.NewEncoder(response).Encode(counters)
 	}
 	server := &http.Server{Addr: initial.getControlAddress(), Handler: http.HandlerFunc(handler), ReadHeaderTimeout: time.Minute}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
@@ -62,22 +90,26 @@ func (f *Federation) ServeNetwork(ctx context.Context) error {
 }
 
 // syncNetwork makes the network process apply the stored state, and returns its counters.
-func (f *Federation) syncNetwork(current *state) (map[string]wan.Traffic, error) {
+func (f *Federation) syncNetwork(current *state) (counters networkCounters, _ error) {
 	if f.Backend != nil {
 		f.Backend.SetConditions(current.getConditions())
-		return f.Backend.GetTraffic(), nil
+		return networkCounters{Traffic: f.Backend.GetTraffic()}, nil
 	}
 	response, err := controlClient.Get("http://" + current.getControlAddress())
 	if err != nil {
-		return nil, fmt.Errorf("reach the simulation's network process: %w", err)
+		return counters, fmt.Errorf("reach the simulation's network process: %w", err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(response.Body)
-		return nil, fmt.Errorf("network process: %s", message)
+		return counters, fmt.Errorf("network process: %s", message)
 	}
-	var traffic map[string]wan.Traffic
-	return traffic, json.NewDecoder(response.Body).Decode(&traffic)
+	var reply any = &counters
+	if current.Topology.Packets == nil {
+		reply = &counters.Traffic
+	}
+	err = json.NewDecoder(response.Body).Decode(reply)
+	return counters, err
 }
 
 // updateNetwork stores a change and returns once open connections obey it.

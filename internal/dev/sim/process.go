@@ -66,7 +66,8 @@ func (f *Federation) startProcess(name string, arguments ...string) error {
 		return os.WriteFile(f.getPath("run", name+".pid"), nil, 0o600) // For listProcesses.
 	}
 	defer log.Close()
-	process := exec.Command(f.Executable, arguments...)
+	line := f.getCommandLine(name, arguments)
+	process := exec.Command(line[0], line[1:]...)
 	process.Dir, process.Stdout, process.Stderr = f.Directory, log, log
 	process.SysProcAttr = f.getProcessAttributes()
 	if err := process.Start(); err != nil {

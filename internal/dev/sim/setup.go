@@ -49,7 +49,7 @@ type admission struct {
 }
 
 func (f *Federation) getProxyFlags(current *state, site string) []string {
-	if f.Backend != nil {
+	if f.Backend != nil || current.Topology.Packets != nil {
 		return nil
 	}
 	host := current.getHost(site)

@@ -88,6 +88,9 @@ func (f *Federation) createState(topology Topology, publishRoot string) (*state,
 	if err := topology.validateSettings(); err != nil {
 		return nil, errcode.New(errcode.Invalid, "topology: %w", err)
 	}
+	if topology.Packets != nil && os.Geteuid() != 0 {
+		return nil, errcode.New(errcode.Invalid, "topology: packet-level links need root")
+	}
 	publishRoot, err := filepath.Abs(publishRoot)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/dev/sim/packetnet"
 	"github.com/fedstore/fedstore/internal/dev/sim/wan"
 )
 
@@ -19,6 +20,8 @@ const metadataDiskCount = 2
 type Status struct {
 	PublishRoot string       `json:"publish_root"`
 	Sites       []SiteStatus `json:"sites"`
+	// Packets is set while packet-level links run.
+	Packets *packetnet.Counters `json:"packets,omitempty"`
 }
 
 // SiteStatus describes one site. Traffic counts from the last start of the simulation.
@@ -69,19 +72,19 @@ func (f *Federation) GetStatus() (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	var traffic map[string]wan.Traffic
+	var counters networkCounters
 	if f.Backend != nil || f.isRunning(networkProcess) {
-		if traffic, err = f.syncNetwork(current); err != nil {
+		if counters, err = f.syncNetwork(current); err != nil {
 			return Status{}, err
 		}
 	}
-	status := Status{PublishRoot: current.PublishRoot}
+	status := Status{PublishRoot: current.PublishRoot, Packets: counters.Packets}
 	for _, site := range current.Topology.Sites {
 		siteStatus := SiteStatus{
 			Name: site.Name, Host: current.getHost(site.Name), Regions: site.getRegions(), User: GetUser(site.Name),
 			UserProfile: f.GetUserProfile(site.Name), AdminProfile: f.GetAdminProfile(site.Name),
 			Destroyed: slices.Contains(current.Destroyed, site.Name),
-			Disks:     f.getDisks(current, site.Name), Traffic: traffic[site.Name],
+			Disks:     f.getDisks(current, site.Name), Traffic: counters.Traffic[site.Name],
 		}
 		for _, role := range nodeRoles {
 			name := getProcessName(site.Name, role)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/quantity"
+	"github.com/fedstore/fedstore/internal/dev/sim/packetnet"
 	"github.com/fedstore/fedstore/internal/dev/sim/wan"
 	"github.com/fedstore/fedstore/internal/network/config"
 )
@@ -34,9 +35,11 @@ type Topology struct {
 	// ScrubInterval is the scrub_interval of every store.
 	ScrubInterval string `toml:"scrub_interval"`
 	// HideLinkRates sets up the sites without --link-mbit, so that writers must discover slow links.
-	HideLinkRates bool           `toml:"hide_link_rates"`
-	Sites         []SiteTopology `toml:"site"`
-	Links         []LinkTopology `toml:"link"`
+	HideLinkRates bool `toml:"hide_link_rates"`
+	// Packets, if set, replaces the proxies with packet-level links.
+	Packets *packetnet.Options `toml:"packets"`
+	Sites   []SiteTopology     `toml:"site"`
+	Links   []LinkTopology     `toml:"link"`
 }
 
 // SiteTopology describes one site.
@@ -87,6 +90,12 @@ func (t *Topology) validateSettings() error {
 	problems := []error{validateAmount("round_trip_ms", t.RoundTripMS), validateAmount("link_mbit", t.LinkMbit)}
 	if _, err := quantity.ParseDuration(cmp.Or(t.RepairGracePeriod, "24h")); err != nil {
 		problems = append(problems, fmt.Errorf("repair_grace_period %q: %w", t.RepairGracePeriod, err))
+	}
+	if t.Packets != nil {
+		if loss := t.Packets.LossPercent; !(loss >= 0 && loss < 100) {
+			return fmt.Errorf("loss_percent is %v, expected at least 0 and less than 100", loss)
+		}
+		problems = append(problems, validateAmount("queue_ms", &t.Packets.QueueMS))
 	}
 	for index, site := range t.Sites {
 		if site.Name == "" || strings.Trim(site.Name, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {

@@ -41,6 +41,7 @@ type Shape struct {
 var shapes = map[string]Shape{
 	"large":  {LargeFileCount: 16, LargeBytes: 4 << 30},
 	"single": {LargeFileCount: 1, LargeBytes: 4 << 30},
+	"eight":  {LargeFileCount: 8, LargeBytes: 200_000_000},
 	"small":  {SmallFileCount: 200_000},
 	"mixed":  {LargeFileCount: 8, LargeBytes: 2 << 30, SmallFileCount: 50_000},
 	"job":    {LargeFileCount: 20, LargeBytes: 6_000_000},

@@ -18,6 +18,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/host"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/dev/bench/traffic"
 	"github.com/fedstore/fedstore/internal/dev/sim"
@@ -76,15 +77,19 @@ func Prepare(ctx context.Context, federation *sim.Federation, options Options) (
 		return nil, err
 	}
 	var directories []string
+	hosts := map[string]host.Host{}
 	for _, site := range status.Sites {
 		if site.Processes[0].PID != 0 {
 			directories = append(directories, site.UserProfile)
+			if hosts[site.UserProfile], err = federation.OpenHost(site.Name); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if len(directories) == 0 {
 		return nil, errcode.New(errcode.Unavailable, "no site of the simulation in %q is running", federation.Directory)
 	}
-	load, err := PrepareProfiles(ctx, directories, options)
+	load, err := prepareOnHosts(ctx, directories, hosts, options)
 	if err == nil {
 		load.federation = federation
 	}
@@ -94,12 +99,17 @@ func Prepare(ctx context.Context, federation *sim.Federation, options Options) (
 // PrepareProfiles is Prepare for any federation. Each profile is a user whose site takes an equal
 // share of the load.
 func PrepareProfiles(ctx context.Context, profileDirectories []string, options Options) (*Load, error) {
+	return prepareOnHosts(ctx, profileDirectories, nil, options)
+}
+
+// prepareOnHosts opens each profile on the host that hosts has for its directory, if any.
+func prepareOnHosts(ctx context.Context, profileDirectories []string, hosts map[string]host.Host, options Options) (*Load, error) {
 	options.AgentCount = max(options.AgentCount, len(profileDirectories))
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, defaultRequestTimeout)
 	load := &Load{options: options, namePrefix: fmt.Sprintf("load-%08x-", rand.Uint32())}
 	load.sessionCtx, load.stopSessions = context.WithCancel(ctx)
 	for _, directory := range profileDirectories {
-		user, err := profile.Open(directory)
+		user, err := profile.OpenOnHost(hosts[directory], directory)
 		if err != nil {
 			return nil, errors.Join(err, load.Close())
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/dev/bench/indexload"
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/packetnet"
 )
 
 // Phase is the cost of one timed step. CPU time covers the commands and all nodes, not the proxies.
@@ -35,6 +36,8 @@ type Result struct {
 	SecondRound      *SecondRound `json:"second_round,omitempty"`
 	// Load is set if background load ran; the phases then include its traffic and the cores' CPU time for it.
 	Load *indexload.Result `json:"load,omitempty"`
+	// Packets is set on packet-level links, and includes the set-up.
+	Packets *packetnet.Counters `json:"packets,omitempty"`
 }
 
 func (p *Phase) addUsage(before, after sim.Status) {
@@ -80,6 +83,9 @@ func (r Result) String() string {
 	}
 	if r.Load != nil {
 		text += "\nbackground load: " + r.Load.String()
+	}
+	if r.Packets != nil {
+		text += "\n" + r.Packets.String()
 	}
 	if r.TurnaroundRatio > 0 {
 		text += fmt.Sprintf("\nturnaround ratio %.3f (link limit %.2f s)", r.TurnaroundRatio, r.LinkLimitSeconds)

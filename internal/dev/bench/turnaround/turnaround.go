@@ -184,6 +184,7 @@ func (j *Job) measurePhase(ctx context.Context, name, profile string, output any
 		return Phase{}, err
 	}
 	phase.addUsage(before, after)
+	j.result.Packets = after.Packets
 	j.ReportPhase(phase)
 	return phase, nil
 }
