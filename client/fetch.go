@@ -54,13 +54,17 @@ type FetchOptions struct {
 	// Overwrite replaces existing entries that differ, and corrects modes and modification times. It never
 	// replaces a directory that holds files.
 	Overwrite bool
+	// Mirror keeps the output directory equal to the target: it also replaces and deletes the unmodified entries that
+	// earlier calls with it wrote, and transfers only what changed. It excludes Paths and MatchesPath.
+	Mirror bool
 	// PreserveModes ignores the umask, which otherwise applies to the entries of a project.
 	PreserveModes bool
 	// ReportRecheck, if set, is called when an update overtakes the fetch of a project, or stale partial
 	// files have been removed from a full disk. Every entry is then checked again, and the earlier failures and leftovers are void.
 	ReportRecheck func(error)
 	// ReportLeftover, if set, is called, concurrently, for each entry in a fetched directory of a project
-	// that the version lacks and that this call did not write.
+	// that the version lacks and that this call did not write. A mirror calls it only for its own entries that the
+	// source has dropped, but that the reader has changed.
 	ReportLeftover func(path string)
 	// ReportProgress, if set, is called periodically with the totals so far.
 	ReportProgress func(FetchResult)
@@ -80,6 +84,8 @@ type FetchResult struct {
 	// that already were.
 	FileCount, TotalBytes     uint64
 	SkippedCount, FailedCount uint64
+	// DeletedCount is 0 without FetchOptions.Mirror.
+	DeletedCount uint64
 	// The verified bytes by where they came from. PresentBytes were already in the output directory,
 	// and DuplicateBytes were copied from another file of the fetch.
 	OriginBytes, DurableBytes, PresentBytes, DuplicateBytes uint64
@@ -91,7 +97,8 @@ func toFetchResult(counters *fetch.Counters) FetchResult {
 	return FetchResult{
 		FileCount: counters.FileCount.Load(), TotalBytes: counters.TotalBytes.Load(),
 		SkippedCount: counters.SkippedCount.Load(), FailedCount: counters.FailedCount.Load(),
-		OriginBytes: counters.OriginBytes.Load(), DurableBytes: counters.DurableBytes.Load(),
+		DeletedCount: counters.DeletedCount.Load(),
+		OriginBytes:  counters.OriginBytes.Load(), DurableBytes: counters.DurableBytes.Load(),
 		PresentBytes: counters.PresentBytes.Load(), DuplicateBytes: counters.DuplicateBytes.Load(),
 		PlannedFileCount: counters.PlannedFileCount.Load(), PlannedBytes: counters.PlannedBytes.Load(),
 	}
@@ -106,6 +113,37 @@ func toFetchResult(counters *fetch.Counters) FetchResult {
 // If some entries fail, the others are completed. The error then has the kind that the failures
 // share, or KindOther. The result is valid even with an error.
 func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory string, options FetchOptions) (FetchResult, error) {
+	return c.runFetch(ctx, target, outputDirectory, options, c.engine.FetchDirectory)
+}
+
+// MirrorChange is a file or symbolic link that a mirror would write or delete.
+type MirrorChange struct {
+	Path    string
+	Deleted bool
+	// TransferBytes omits the blocks and files that the output directory has already.
+	TransferBytes uint64
+}
+
+// PlanMirror passes what Fetch with FetchOptions.Mirror would change to visit, and returns the counts that it would. It
+// writes nothing and transfers no content.
+func (c *Client) PlanMirror(
+	ctx context.Context, target Target, outputDirectory string, options FetchOptions, visit func(MirrorChange) error,
+) (FetchResult, error) {
+	options.Mirror = true
+	return c.runFetch(ctx, target, outputDirectory, options, func(ctx context.Context, request fetch.DirectoryRequest) error {
+		return c.engine.PlanMirror(ctx, request, func(change fetch.MirrorChange) error {
+			return visit(MirrorChange{string(change.Path), change.IsDeleted, change.TransferBytes})
+		})
+	})
+}
+
+func (c *Client) runFetch(
+	ctx context.Context, target Target, outputDirectory string, options FetchOptions,
+	run func(context.Context, fetch.DirectoryRequest) error,
+) (FetchResult, error) {
+	if options.Mirror && (len(options.Paths) > 0 || options.MatchesPath != nil) {
+		return FetchResult{}, errcode.New(errcode.Invalid, "a mirror has a whole subtree, and takes no list or pattern of files")
+	}
 	source, err := options.Source.parseSource()
 	if err == nil {
 		err = c.checkReadTarget(ctx, target)
@@ -124,7 +162,7 @@ func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory strin
 	if options.ReportProgress != nil {
 		defer timing.RepeatInBackground(progressInterval, func() { options.ReportProgress(toFetchResult(counters)) })()
 	}
-	err = c.engine.FetchDirectory(ctx, fetch.DirectoryRequest{
+	err = run(ctx, fetch.DirectoryRequest{
 		Query:  newFetchQuery(target, options.At, options.SnapshotID),
 		Source: source, OutputDirectory: outputDirectory, Overwrite: options.Overwrite, Counters: counters,
 		ReportFailure: failures.addFailure, ReportFallback: options.ReportFallback,
@@ -133,7 +171,7 @@ func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory strin
 				options.ReportWarning(FileFailure{Path: string(path), Err: err})
 			}
 		},
-		Subset: subset, PreserveModes: options.PreserveModes,
+		Mirror: options.Mirror, Subset: subset, PreserveModes: options.PreserveModes,
 		ReportRecheck: func(cause error) {
 			failures.count = 0
 			if options.ReportRecheck != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
@@ -40,7 +41,9 @@ type DirectoryRequest struct {
 	Source          Source
 	OutputDirectory string
 	Overwrite       bool
-	Subset          Subset
+	// Mirror also replaces and deletes the unmodified entries that earlier requests with it wrote. It needs the zero Subset.
+	Mirror bool
+	Subset Subset
 	// PreserveModes ignores the umask, which otherwise applies to the entries of a project.
 	PreserveModes bool
 	Counters      *Counters
@@ -76,6 +79,8 @@ type directoryFetch struct {
 	// originals is used only by the goroutine that reads the listing.
 	originals    originalTable
 	hasBaseEntry bool
+	// hasFailedTransfer is set once an entry has failed for another cause than what the reader has at its path.
+	hasFailedTransfer atomic.Bool
 }
 
 // FetchDirectory writes each entry of the query beneath the output directory, which it creates
@@ -123,15 +128,19 @@ func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) (
 	return err
 }
 
+func (t *transfer) newVersionPin() *VersionPin {
+	name := t.query.GetName()
+	return &VersionPin{Name: name, GetName: func(ctx context.Context) (*pb.NameInfo, error) {
+		return t.federation.GetName(ctx, name)
+	}}
+}
+
 // fetchVersion lists the query once, and writes its entries.
 func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 	ctx, d.abort = context.WithCancelCause(ctx)
 	defer d.abort(nil)
 	d.isAborted = func() bool { return ctx.Err() != nil }
-	name := d.query.GetName()
-	d.pin = &VersionPin{Name: name, GetName: func(ctx context.Context) (*pb.NameInfo, error) {
-		return d.federation.GetName(ctx, name)
-	}}
+	d.pin = d.newVersionPin()
 	d.next = d.newJob(nil)
 	err := d.listPages(ctx, d.timeout, &pb.ResolveFetchRequest{IncludeParentDirectories: true},
 		func(page *pb.FetchPage) error { return d.addPage(ctx, page) })
@@ -154,6 +163,9 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 	if d.tree != nil {
 		d.tree.Close()
 	}
+	if err == nil && ctx.Err() == nil {
+		err = d.removeUnlisted()
+	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
@@ -172,10 +184,14 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 func (d *directoryFetch) openTree(ctx context.Context) (err error) {
 	isProject := d.pin.IsProject()
 	if d.output == nil {
-		d.output, err = destination.Open(d.request.OutputDirectory, destination.Options{
+		options := destination.Options{
 			Overwrite: d.request.Overwrite, AppliesUmask: isProject && !d.request.PreserveModes, RecordsWrites: isProject,
 			LockTimeout: d.timeout, Progress: d.progress,
-		})
+		}
+		if d.request.Mirror {
+			options.MirroredName = getSourceName(d.query)
+		}
+		d.output, err = destination.Open(d.request.OutputDirectory, options)
 		if err == nil && d.source == SourceDurable {
 			d.output.LoadReceipts(getQueryID(d.query))
 		}

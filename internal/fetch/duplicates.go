@@ -72,8 +72,13 @@ func (d *directoryFetch) copyDuplicate(ctx context.Context, f *file) bool {
 	if f.output.IsPresent {
 		return !f.original.hasFailed && f.original.copyID == getCopyID(f.entry)
 	}
-	// The transfer that follows a failure reports any cause that persists.
-	if err := f.output.CopyFrom(ctx, f.original.parent, f.original.path); errors.Is(err, destination.ErrNoSource) {
+	return d.countCopy(f, f.output.CopyFrom(ctx, f.original.parent, f.original.path))
+}
+
+// countCopy reports whether a local copy, whose result is err, has completed f. The transfer that follows a failure
+// reports any cause that persists.
+func (d *directoryFetch) countCopy(f *file, err error) bool {
+	if errors.Is(err, destination.ErrNoSource) {
 		return false
 	} else if err != nil {
 		f.output.Discard()

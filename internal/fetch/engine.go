@@ -112,6 +112,8 @@ type Counters struct {
 	// FileCount and TotalBytes cover the files that are complete, whether written or skipped.
 	FileCount, TotalBytes     atomic.Uint64
 	SkippedCount, FailedCount atomic.Uint64
+	// DeletedCount counts the files that a mirror has removed.
+	DeletedCount atomic.Uint64
 	// The verified bytes by where they came from. PresentBytes were already in the output directory,
 	// and DuplicateBytes were copied from another file of the fetch.
 	OriginBytes, DurableBytes, PresentBytes, DuplicateBytes atomic.Uint64

@@ -49,10 +49,15 @@ func (d *directoryFetch) writeFiles(ctx context.Context, j *job, files []*file) 
 				pending = d.prepareFiles(ctx, pending)
 			}
 		}
-		j.files = slices.DeleteFunc(pending, func(f *file) bool {
+		if len(pending) > 0 {
+			if err := d.tree.Mirror.Sync(); err != nil {
+				d.abort(err)
+			}
+		}
+		j.files = d.reuseLocalContent(ctx, slices.DeleteFunc(pending, func(f *file) bool {
 			d.counters.PresentBytes.Add(f.presentSize)
 			return f.original != nil && d.copyDuplicate(ctx, f)
-		})
+		}))
 		if len(j.files) > 0 {
 			j.fetchFiles(ctx)
 		}
@@ -178,6 +183,9 @@ func (d *directoryFetch) reportFailure(f *file, err error) {
 func (d *directoryFetch) reportPathFailure(path []byte, err error) {
 	if destination.IsFatal(err) {
 		d.abort(err)
+	}
+	if errcode.Get(err) != errcode.Conflict {
+		d.hasFailedTransfer.Store(true)
 	}
 	if !d.isAborted() {
 		d.counters.FailedCount.Add(1)

@@ -611,8 +611,10 @@ type ReadOriginRequest struct {
 	Runs  []*BlockRun            `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
 	// If set, a read of the agent's file system that takes this long ends the response with a stall segment.
 	StallTimeoutMs uint32 `protobuf:"varint,60,opt,name=stall_timeout_ms,json=stallTimeoutMs,proto3" json:"stall_timeout_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The response has the chaining value of each block of the only run, instead of its content. 6960906 ignores this.
+	ListsChainingValues bool `protobuf:"varint,70,opt,name=lists_chaining_values,json=listsChainingValues,proto3" json:"lists_chaining_values,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReadOriginRequest) Reset() {
@@ -664,6 +666,13 @@ func (x *ReadOriginRequest) GetStallTimeoutMs() uint32 {
 		return x.StallTimeoutMs
 	}
 	return 0
+}
+
+func (x *ReadOriginRequest) GetListsChainingValues() bool {
+	if x != nil {
+		return x.ListsChainingValues
+	}
+	return false
 }
 
 type BlockedReadRequest struct {
@@ -828,11 +837,12 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
 	"firstBlock\x12\x1f\n" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
-	"blockCount\"|\n" +
+	"blockCount\"\xb0\x01\n" +
 	"\x11ReadOriginRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04runs\x18\x02 \x03(\v2\x15.fedstore.v1.BlockRunR\x04runs\x12(\n" +
-	"\x10stall_timeout_ms\x18< \x01(\rR\x0estallTimeoutMs\"(\n" +
+	"\x10stall_timeout_ms\x18< \x01(\rR\x0estallTimeoutMs\x122\n" +
+	"\x15lists_chaining_values\x18F \x01(\bR\x13listsChainingValues\"(\n" +
 	"\x12BlockedReadRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
 	"\vBlockedRead\x12 \n" +

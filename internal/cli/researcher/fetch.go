@@ -40,7 +40,9 @@ func (c commands) newFetchCommand() *cobra.Command {
 					return conditions.namePattern != "" && conditions.matchesEntry(client.Entry{Path: path})
 				}
 			}
-			if isDryRun {
+			if isDryRun && options.Mirror {
+				return c.printMirrorPlan(ctx, user, target, rest[0], options)
+			} else if isDryRun {
 				return c.printFetchPlan(ctx, user, target, options)
 			}
 			progress := c.startProgress("fetch")
@@ -54,8 +56,11 @@ func (c commands) newFetchCommand() *cobra.Command {
 			var leftoverCount atomic.Uint64
 			options.ReportLeftover = func(path string) {
 				leftoverCount.Add(1)
-				progress.messages.PrintMessage(
-					"fedstore: warning: %q: left in place, but not in this version of the project", path)
+				reason := "not in this version of the project"
+				if options.Mirror {
+					reason = "no longer in the source; the mirror did not write all of it"
+				}
+				progress.messages.PrintMessage("fedstore: warning: %q: left in place, but %s", path, reason)
 			}
 			options.ReportRecheck = func(cause error) {
 				leftoverCount.Store(0)
@@ -66,13 +71,15 @@ func (c commands) newFetchCommand() *cobra.Command {
 			return c.printOutcome(err, result.PlannedFileCount+result.FailedCount > 0, map[string]any{
 				"file_count": result.FileCount, "total_bytes": result.TotalBytes, "failed_count": result.FailedCount,
 				"skipped_count": result.SkippedCount, "origin_bytes": result.OriginBytes, "durable_bytes": result.DurableBytes,
-				"leftover_count": leftoverCount.Load(),
+				"leftover_count": leftoverCount.Load(), "deleted_count": result.DeletedCount,
 			}, formatFetchResult(result))
 		})
 	addSourceFlags(fetch, &options.Source)
 	addSnapshotFlags(fetch, &options.At, &options.SnapshotID)
 	fetch.Flags().BoolVar(&options.Overwrite, "overwrite", false,
 		"replace existing entries that differ, but no directory that holds a file")
+	fetch.Flags().BoolVar(&options.Mirror, "mirror", false,
+		"also replace and delete the unmodified files that earlier mirrors wrote, and transfer only changes")
 	fetch.Flags().BoolVar(&options.PreserveModes, "preserve-modes", false,
 		"ignore the umask, which otherwise applies to a project's files")
 	fetch.Flags().StringVar(&conditions.namePattern, "name", "", "only files that match `GLOB`, as for find")
@@ -87,7 +94,38 @@ func formatFetchResult(result client.FetchResult) string {
 	if result.DuplicateBytes > 0 {
 		text += fmt.Sprintf(", %s copied from files with equal content", humanize.IBytes(result.DuplicateBytes))
 	}
+	if result.DeletedCount > 0 {
+		text += "; deleted " + formatCount(result.DeletedCount, "file")
+	}
 	return text
+}
+
+// printMirrorPlan prints one line for each change, or with --json only their totals.
+func (c commands) printMirrorPlan(
+	ctx context.Context, user *client.Client, target client.Target, outputDirectory string, options client.FetchOptions,
+) error {
+	options.ReportFailure = c.printFailure
+	output := bufio.NewWriter(c.Stdout)
+	var transferBytes uint64
+	result, err := user.PlanMirror(ctx, target, outputDirectory, options, func(change client.MirrorChange) (err error) {
+		transferBytes += change.TransferBytes
+		if action := map[bool]string{false: "write", true: "delete"}[change.Deleted]; !c.JSON {
+			_, err = fmt.Fprintf(output, "%-6s %s\n", action, command.QuotePath(change.Path))
+		}
+		return err
+	})
+	err = cmp.Or(err, output.Flush())
+	if c.JSON {
+		return c.printOutcome(err, result.FailedCount > 0, map[string]any{
+			"file_count": result.FileCount, "total_bytes": result.TotalBytes, "failed_count": result.FailedCount,
+			"skipped_count": result.SkippedCount, "deleted_count": result.DeletedCount, "transfer_bytes": transferBytes,
+		}, "")
+	}
+	if err == nil {
+		c.PrintMessage("Would write %s, transfer %s and delete %s", formatCount(result.FileCount-result.SkippedCount, "file"),
+			humanize.IBytes(transferBytes), formatCount(result.DeletedCount, "file"))
+	}
+	return err
 }
 
 // printFetchPlan prints the selected paths, or with --json only their totals.

@@ -25,25 +25,33 @@ var ErrNoSource = errors.New("the source of a local copy cannot be opened")
 // unless the error is ErrNoSource.
 func (f *File) CopyFrom(ctx context.Context, sourceParent *Directory, sourcePath []byte) error {
 	var source *os.File
-	copyStep := f.copyRange
 	err := sourceParent.withOpen(openReadOnly, func(parent *openDirectory) error {
 		info, err := parent.root.Lstat(path.Base(string(sourcePath)))
-		if err != nil {
-			return err
+		if err == nil && !info.Mode().IsRegular() {
+			err = errcode.New(errcode.Corrupt, "%q is not a regular file", sourcePath)
 		}
-		if !info.Mode().IsRegular() || uint64(info.Size()) != f.version.GetSize() {
-			return errcode.New(errcode.Corrupt, "%q is not a file of %d bytes", sourcePath, f.version.GetSize())
+		if err == nil {
+			source, err = parent.openRegular(info, os.O_RDONLY)
 		}
-		if isSparse(info) {
-			copyStep = f.copySparseRange
-		}
-		source, err = parent.openRegular(info, os.O_RDONLY)
 		return err
 	})
 	if err != nil {
 		return errors.Join(ErrNoSource, err)
 	}
+	return f.copyFile(ctx, source)
+}
+
+// copyFile closes source.
+func (f *File) copyFile(ctx context.Context, source *os.File) error {
 	defer source.Close()
+	info, err := source.Stat()
+	if err != nil || uint64(info.Size()) != f.version.GetSize() {
+		return errors.Join(ErrNoSource, err)
+	}
+	copyStep := f.copyRange
+	if isSparse(info) {
+		copyStep = f.copySparseRange
+	}
 	if f.hasManyBlocks() {
 		err = f.copyToPartial(ctx, source, copyStep)
 	} else {

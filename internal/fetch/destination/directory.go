@@ -106,7 +106,8 @@ func (d *Directory) openInParent(parent *openDirectory, mode openMode) (*openDir
 	if err != nil || d.isRestricted {
 		return open, err
 	}
-	d.isCreated = d.isCreated || d.tree.writeLog.hasEntry(createdDirectory, d.path, 0, time.Time{})
+	d.isCreated = d.isCreated || d.tree.writeLog.hasEntry(createdDirectory, d.path, 0, time.Time{}) ||
+		d.tree.Mirror.ownsDirectory(d.path)
 	allowedBits := fs.FileMode(d.version.GetMode()) &^ d.parent.clearedChildBits
 	if d.isCreated {
 		allowedBits = d.getIndexedMode()
@@ -132,6 +133,7 @@ func (d *Directory) findOrCreate(parent *openDirectory, mode openMode) (fs.FileI
 		if err := parent.root.Mkdir(name, creationMode); err == nil {
 			d.isCreated = true
 			d.tree.writeLog.addEntry(createdDirectory, d.path, 0, time.Time{})
+			d.tree.Mirror.recordDirectory(d.path)
 		} else if !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
@@ -142,6 +144,9 @@ func (d *Directory) findOrCreate(parent *openDirectory, mode openMode) (fs.FileI
 // removeObstruction removes the file or link at the directory's name, if it may. Until an entry is
 // written, it keeps a file that this fetch did not write, and reports the directory as absent.
 func (d *Directory) removeObstruction(parent *openDirectory, info fs.FileInfo, mode openMode) error {
+	if d.tree.Mirror != nil && mode != openOrCreate {
+		return fs.ErrNotExist // It may be the source of a local copy.
+	}
 	if isRemoved, err := d.tree.removeOwnEntry(parent, d.path, nil); isRemoved || err != nil {
 		return err
 	}

@@ -41,6 +41,7 @@ type File struct {
 	replace, replacesDirectory bool
 	// IsPresent is set if Prepare found the version in place, and IsOwn if an earlier Tree wrote it.
 	IsPresent, IsOwn bool
+	mirroredFile
 	// syncErr is valid once syncs is zero.
 	syncs   sync.WaitGroup
 	syncErr error
@@ -55,6 +56,7 @@ type File struct {
 	isPrivate bool
 	// isResumed is set if the partial file may hold bytes that were not written through partial.
 	isResumed         bool
+	hasReusedBlocks   bool
 	writtenBlockCount int
 	// preallocatedRegions has the index of each region with a written block. It is false if the first was a hole.
 	preallocatedRegions map[uint64]bool
@@ -214,7 +216,7 @@ func (f *File) Commit(ctx context.Context) error {
 	if err := f.extendPartial(); err != nil {
 		return f.classifyError(err)
 	}
-	if f.isResumed {
+	if f.isResumed || f.hasReusedBlocks {
 		if err := f.openPartial(); err != nil {
 			return err
 		}
@@ -264,6 +266,9 @@ func (f *File) finishFile(err error) {
 	}
 	if !f.IsPresent || f.IsOwn {
 		f.tree.writeLog.addEntry(writtenFile, f.path, f.version.GetSize(), f.getModificationTime())
+	}
+	if f.tree.Mirror != nil {
+		f.recordInMirror()
 	}
 	f.reportDurable(f)
 }

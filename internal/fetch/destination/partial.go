@@ -137,6 +137,9 @@ func (f *File) renameToFinalName(parent *openDirectory, name string) error {
 	if !f.replace {
 		return parent.renameExclusive(name, f.getName())
 	}
+	if err := f.checkReplaced(parent); err != nil {
+		return err
+	}
 	if err := parent.root.Rename(name, f.getName()); err == nil || !f.replacesDirectory {
 		return err
 	}
@@ -176,7 +179,7 @@ func (f *File) Discard() {
 	f.Suspend()
 	f.removePartial(f.partialName)
 	f.removeMarkers()
-	f.partialName, f.isResumed, f.preallocatedRegions, f.hasHoles = "", false, nil, false
+	f.partialName, f.isResumed, f.preallocatedRegions, f.hasHoles, f.hasReusedBlocks = "", false, nil, false, false
 }
 
 // Abandon ends a file that is not complete. It keeps a partial file that a later fetch can resume.

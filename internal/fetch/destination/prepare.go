@@ -32,6 +32,7 @@ func (d *Directory) Prepare(ctx context.Context, request Request) (*File, error)
 	f := &File{tree: d.tree, parent: d, path: string(request.Path), version: request.Version}
 	f.reportDurable, f.isPrivate = request.ReportDurable, request.IsPrivate || !f.hasManyBlocks()
 	if d.tree.isExclusive.Load() {
+		f.recordIntent()
 		return f, nil
 	}
 	err := d.withOpen(openExisting, func(parent *openDirectory) error {
@@ -47,6 +48,7 @@ func (d *Directory) Prepare(ctx context.Context, request Request) (*File, error)
 	if ignoreError(err, fs.ErrNotExist) != nil {
 		return nil, f.classifyError(err)
 	}
+	f.recordIntent()
 	return f, nil
 }
 
@@ -64,7 +66,13 @@ func (f *File) inspectExisting(ctx context.Context, parent *openDirectory) error
 		return err
 	}
 	f.IsOwn = f.tree.writeLog.hasFile(f.path, info)
+	if f.tree.Mirror != nil {
+		if isDecided, err := f.inspectMirrored(ctx, parent, info); isDecided {
+			return err
+		}
+	}
 	switch entryType := f.version.GetType(); {
+	case f.known != nil && !hasEqualContent(f.known.Version, f.version):
 	case info.Mode().Type() == fs.ModeSymlink && entryType == pb.EntryType_ENTRY_TYPE_SYMLINK:
 		err = f.inspectSymlink(parent, info)
 	case info.Mode().IsRegular() && entryType == pb.EntryType_ENTRY_TYPE_FILE && uint64(info.Size()) == f.version.GetSize():
@@ -74,6 +82,10 @@ func (f *File) inspectExisting(ctx context.Context, parent *openDirectory) error
 	ignoresError := f.tree.options.Overwrite && ctx.Err() == nil && errcode.Get(err) != errcode.Conflict
 	if f.IsPresent || err != nil && !ignoresError {
 		return err
+	}
+	if f.known.GetIsOwn() {
+		f.replace = true
+		return nil
 	}
 	if isRemoved, err := f.tree.removeOwnEntry(parent, f.path, nil); isRemoved || err != nil {
 		return err
@@ -87,14 +99,24 @@ func (f *File) inspectExisting(ctx context.Context, parent *openDirectory) error
 				return err
 			}
 		}
-		return errcode.New(errcode.Conflict,
-			"%s with other content is at this path of the output directory; --overwrite replaces it", describeType(info))
+		return newConflictError(info)
 	}
 	f.replace, f.replacesDirectory = true, info.IsDir()
 	return nil
 }
 
-func (f *File) correctsAttributes() bool { return f.tree.options.Overwrite || f.IsOwn }
+func newConflictError(existing fs.FileInfo) error {
+	return errcode.New(errcode.Conflict,
+		"%s with other content is at this path of the output directory; --overwrite replaces it", describeType(existing))
+}
+
+func (f *File) correctsAttributes() bool {
+	return f.tree.options.Overwrite || f.IsOwn || f.hasChangedAttributes()
+}
+
+func (f *File) hasAttributes(info fs.FileInfo) bool {
+	return (info.Mode().Perm() == f.getMode() || !info.Mode().IsRegular()) && info.ModTime().Equal(f.getModificationTime())
+}
 
 func (f *File) inspectSymlink(parent *openDirectory, info fs.FileInfo) error {
 	target, err := parent.root.Readlink(f.getName())
@@ -120,8 +142,7 @@ func (f *File) inspectContent(ctx context.Context, parent *openDirectory, info f
 		return err
 	}
 	isCorrect, err := f.matchesStoredHash(ctx, existing)
-	hasAttributes := info.Mode().Perm() == f.getMode() && info.ModTime().Equal(f.getModificationTime())
-	if isCorrect && !hasAttributes && f.correctsAttributes() {
+	if isCorrect && !f.hasAttributes(info) && f.correctsAttributes() {
 		if isHardLinked(info) {
 			isCorrect = false // A new inode replaces it, so that its other names keep their attributes.
 		} else if err = f.parent.checkStoredName(parent, f.getName()); err == nil {

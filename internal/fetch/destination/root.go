@@ -8,6 +8,7 @@
 package destination
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,8 @@ type Options struct {
 	AppliesUmask bool
 	// RecordsWrites lets a Tree replace and remove what an earlier Tree wrote, for 8 bytes an entry.
 	RecordsWrites bool
+	// MirroredName, if set, is the collection or project that the output directory mirrors. It replaces RecordsWrites.
+	MirroredName string
 	// LockTimeout bounds the wait for another process that makes no progress.
 	LockTimeout time.Duration
 	// Progress is advanced by local reads and syncs.
@@ -42,6 +45,8 @@ type Options struct {
 
 // Root is an open output directory. It is safe for concurrent use.
 type Root struct {
+	// Mirror is nil without Options.MirroredName.
+	Mirror  *Mirror
 	options Options
 	path    string
 	top     *openDirectory
@@ -86,7 +91,12 @@ func Open(outputDirectory string, options Options) (*Root, error) {
 	if options.AppliesUmask {
 		r.umask = getUmask()
 	}
-	if options.RecordsWrites {
+	if options.MirroredName != "" {
+		if r.Mirror, err = openMirror(r.top, options.MirroredName, false, options.Progress); err != nil {
+			r.top.closeDirectory()
+			return nil, fmt.Errorf("output directory %q: %w", outputDirectory, err)
+		}
+	} else if options.RecordsWrites {
 		r.writeLog = &writeLog{}
 	}
 	r.syncer = startSyncer(r.top, options.Progress)
@@ -96,7 +106,7 @@ func Open(outputDirectory string, options Options) (*Root, error) {
 // Close closes the directories. Every Tree must have been closed. Unless it returns nil, the files
 // that were reported as durable may lack their names after a power loss.
 func (r *Root) Close() error {
-	err := r.syncer.stopSyncer()
+	err := cmp.Or(r.syncer.stopSyncer(), r.Mirror.closeState())
 	for _, open := range r.directories {
 		open.closeDirectory()
 	}

@@ -114,7 +114,7 @@ func (d *Directory) sweepDirectory(open *openDirectory) error {
 		}
 		entryPath := path.Join(d.path, name)
 		d.hasUnlistedEntries = true
-		if !removesOwnEntries {
+		if !removesOwnEntries || d.tree.Mirror != nil { // A mirror removes its entries after the last transfer.
 			return nil
 		}
 		if isTop && !d.tree.writeLog.hasEntry(openedDirectory, entryPath, 0, time.Time{}) {
@@ -148,24 +148,27 @@ func (d *openDirectory) removeStaleFile(name string, isObsolete bool) error {
 type removal struct {
 	// isEntered selects the directories whose entries are considered.
 	isEntered func(entryPath string) bool
-	isRemoved func(entryPath string, info fs.FileInfo) bool
+	isRemoved func(parent *openDirectory, entryPath string, info fs.FileInfo) bool
 	// reportKept, if set, is called for each remaining entry that is not entered.
 	reportKept func(path []byte)
 }
 
 // removeOwnEntry removes the unmodified entries at and beneath entryPath that an earlier Tree wrote.
-func (r *Root) removeOwnEntry(parent *openDirectory, entryPath string, reportKept func([]byte)) (isRemoved bool, _ error) {
-	if !r.writeLog.hasEarlierEntries() && reportKept == nil {
+func (t *Tree) removeOwnEntry(parent *openDirectory, entryPath string, reportKept func([]byte)) (isRemoved bool, _ error) {
+	if t.Mirror != nil {
+		return parent.removeEntry(entryPath, t.Mirror.newRemoval(t.ctx))
+	}
+	if !t.writeLog.hasEarlierEntries() && reportKept == nil {
 		return false, nil
 	}
 	return parent.removeEntry(entryPath, &removal{
-		isEntered: func(entryPath string) bool { return r.writeLog.hasEntry(openedDirectory, entryPath, 0, time.Time{}) },
-		isRemoved: func(entryPath string, info fs.FileInfo) bool {
+		isEntered: func(entryPath string) bool { return t.writeLog.hasEntry(openedDirectory, entryPath, 0, time.Time{}) },
+		isRemoved: func(_ *openDirectory, entryPath string, info fs.FileInfo) bool {
 			if info.IsDir() {
-				return r.writeLog.hasEntry(createdDirectory, entryPath, 0, time.Time{})
+				return t.writeLog.hasEntry(createdDirectory, entryPath, 0, time.Time{})
 			}
 			_, isTemporary := parseTemporaryName(info.Name())
-			return isTemporary || r.writeLog.hasFile(entryPath, info)
+			return isTemporary || t.writeLog.hasFile(entryPath, info)
 		},
 		reportKept: reportKept,
 	})
@@ -177,7 +180,7 @@ func (d *openDirectory) removeEmptySubtree(entryPath string) error {
 	keptPath := ""
 	_, err := d.removeEntry(entryPath, &removal{
 		isEntered: func(string) bool { return keptPath == "" },
-		isRemoved: func(path string, info fs.FileInfo) bool {
+		isRemoved: func(_ *openDirectory, path string, info fs.FileInfo) bool {
 			// Another fetch may have replaced the directory already.
 			if !info.IsDir() && path != entryPath {
 				keptPath = path
@@ -222,7 +225,7 @@ func (d *openDirectory) removeEntry(entryPath string, selected *removal) (isRemo
 	if err != nil {
 		return errors.Is(err, fs.ErrNotExist), ignoreError(err, fs.ErrNotExist)
 	}
-	isRemoved = selected.isRemoved(entryPath, info)
+	isRemoved = selected.isRemoved(d, entryPath, info)
 	keptCount := 0
 	if info.IsDir() && selected.isEntered(entryPath) {
 		if getDevice(info) != getDevice(d.info) {

@@ -3,6 +3,7 @@
 package destination
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -64,4 +66,12 @@ func getUmask() fs.FileMode {
 		unix.Umask(mask)
 	}
 	return fs.FileMode(mask)
+}
+
+func hashAttributes(info fs.FileInfo, inode uint64, ctimeNanos int64) uint64 {
+	var encoded [32]byte
+	for i, value := range [...]uint64{uint64(info.Size()), uint64(info.ModTime().UnixNano()), uint64(ctimeNanos), inode} {
+		binary.LittleEndian.PutUint64(encoded[8*i:], value)
+	}
+	return xxhash.Sum64(encoded[:])
 }

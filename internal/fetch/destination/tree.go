@@ -55,6 +55,9 @@ func (r *Root) NewTree(ctx context.Context, options TreeOptions) *Tree {
 	r.isExclusive.Store(r.wasEmpty && !r.hasTree)
 	r.hasTree, r.receipts.isRetained = true, false
 	r.writeLog.beginListing()
+	if r.Mirror != nil {
+		r.Mirror.state.BeginListing()
+	}
 	t := &Tree{Root: r, ctx: ctx, treeOptions: options, failedDirectories: map[string]*pb.FileVersion{}}
 	t.topNode = &Directory{tree: t, path: ".", isCreated: r.wasAbsent}
 	t.topNode.referenceCount.Store(1)
@@ -77,6 +80,9 @@ func (t *Tree) AddEntry(entryPath []byte, version *pb.FileVersion) (*Directory, 
 		return t.topNode, nil
 	}
 	if err := validatePath(entryPath); err != nil {
+		return nil, err
+	}
+	if err := t.Mirror.MarkListed(entryPath); err != nil {
 		return nil, err
 	}
 	text := string(entryPath)
@@ -128,6 +134,7 @@ func (t *Tree) findDirectory(directoryPath string, version *pb.FileVersion) *Dir
 	}
 	parent := t.findDirectory(path.Dir(directoryPath), nil)
 	parent.addListedName(path.Base(directoryPath))
+	_ = t.Mirror.MarkListed([]byte(directoryPath)) // AddEntry has accepted a path beneath it.
 	parent.referenceCount.Add(1)
 	directory := &Directory{tree: t, parent: parent, path: directoryPath, version: version}
 	directory.referenceCount.Store(1)

@@ -78,6 +78,9 @@ func validateRequest(request *pb.ReadOriginRequest) error {
 	if len(request.GetRuns()) > MaxRunCount {
 		return errcode.New(errcode.Invalid, "origin request has %d runs; the maximum is %d", len(request.GetRuns()), MaxRunCount)
 	}
+	if request.ListsChainingValues && len(request.Runs) != 1 {
+		return errcode.New(errcode.Invalid, "a request for chaining values has %d runs, expected 1", len(request.Runs))
+	}
 	for runIndex, run := range request.GetRuns() {
 		file := run.GetFile()
 		if len(file.GetHash()) != content.HashSize {

@@ -33,6 +33,9 @@ var helperSlots = make(chan struct{}, max(16, 2*runtime.GOMAXPROCS(0)))
 // the reader may not have; source is never asked for them. An error means that the response is
 // incomplete.
 func WriteResponse(ctx context.Context, output io.Writer, request *pb.ReadOriginRequest, source content.Source, refusals map[uint32]*pb.Failure) error {
+	if request.ListsChainingValues {
+		return writeChainingValues(ctx, output, request.Runs[0], source, refusals[0])
+	}
 	if _, err := output.Write([]byte{formatVersion}); err != nil {
 		return err
 	}

@@ -1,0 +1,314 @@
+package destination
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch/mirrorstate"
+	"github.com/fedstore/fedstore/internal/format/content"
+)
+
+// mirrorDirectoryName is the directory, directly in the output directory, that holds a mirror's state.
+const mirrorDirectoryName = ".fedstore-mirror"
+
+// Mirror knows which entries of an output directory the earlier runs of `fetch --mirror` wrote. An entry is its own
+// while it has the content that was written. A nil Mirror owns nothing.
+type Mirror struct {
+	state *mirrorstate.State
+	// top is nil if a read-only Mirror has no output directory.
+	top *openDirectory
+	// directory holds the state, and may be nil like top. Its handle has the lock.
+	directory    *openDirectory
+	progress     *watchdog.Clock
+	deletedCount atomic.Uint64
+}
+
+func openMirror(top *openDirectory, sourceName string, isReadOnly bool, progress *watchdog.Clock) (_ *Mirror, err error) {
+	m := &Mirror{top: top, progress: progress}
+	if !isReadOnly {
+		err = ignoreError(top.root.Mkdir(mirrorDirectoryName, 0o700), fs.ErrExist)
+	}
+	var stateRoot *os.Root
+	if err == nil && top != nil {
+		if m.directory, err = top.openDescendant(mirrorDirectoryName); err == nil {
+			stateRoot = m.directory.root
+		} else if isReadOnly {
+			err = ignoreError(err, fs.ErrNotExist)
+		}
+	}
+	if err == nil && !isReadOnly && tryLock(m.directory.handle, exclusiveLock) == lockBusy {
+		err = errcode.New(errcode.Unavailable, "another fetch --mirror is writing it")
+	}
+	if err == nil {
+		m.state, err = mirrorstate.Open(stateRoot, sourceName, isReadOnly)
+	}
+	if err != nil {
+		if m.directory != nil {
+			m.directory.closeDirectory()
+		}
+		return nil, fmt.Errorf("%s: %w", mirrorDirectoryName, err)
+	}
+	return m, nil
+}
+
+func (m *Mirror) closeState() error {
+	if m == nil {
+		return nil
+	}
+	err := m.state.Close()
+	if m.directory != nil {
+		m.directory.closeDirectory()
+	}
+	return err
+}
+
+// openDescendant opens the directory at directoryPath beneath d, which is "." for d itself. A path through a link or
+// a file does not exist.
+func (d *openDirectory) openDescendant(directoryPath string) (*openDirectory, error) {
+	name, rest, hasRest := strings.Cut(directoryPath, "/")
+	info, err := d.root.Lstat(name)
+	if err == nil && !info.IsDir() {
+		err = fmt.Errorf("%q is %s: %w", name, describeType(info), fs.ErrNotExist)
+	}
+	if err != nil {
+		return nil, err
+	}
+	child, err := d.openChild(info)
+	if err != nil || !hasRest {
+		return child, err
+	}
+	defer child.closeDirectory()
+	return child.openDescendant(rest)
+}
+
+// withEntry calls use with the directory that holds entryPath, and with that entry.
+func (m *Mirror) withEntry(entryPath string, use func(parent *openDirectory, info fs.FileInfo) error) error {
+	if m.top == nil {
+		return fs.ErrNotExist
+	}
+	parent, err := m.top.openDescendant(path.Dir(entryPath))
+	if err != nil {
+		return err
+	}
+	defer parent.closeDirectory()
+	info, err := parent.root.Lstat(path.Base(entryPath))
+	if err != nil {
+		return err
+	}
+	return use(parent, info)
+}
+
+// OpenFile opens the regular file at entryPath for reading. Nothing has verified its content.
+func (m *Mirror) OpenFile(entryPath string) (file *os.File, err error) {
+	err = m.withEntry(entryPath, func(parent *openDirectory, info fs.FileInfo) (err error) {
+		if !info.Mode().IsRegular() {
+			return fs.ErrNotExist
+		}
+		file, err = parent.openRegular(info, os.O_RDONLY)
+		return err
+	})
+	return file, err
+}
+
+// FindContent returns a path that may hold the content of version, or "".
+func (m *Mirror) FindContent(version *pb.FileVersion) string {
+	if m == nil || version.GetType() != pb.EntryType_ENTRY_TYPE_FILE {
+		return ""
+	}
+	return m.state.FindPath(version.GetHash())
+}
+
+// MarkListed records that the source has entryPath, and refuses the path of the state.
+func (m *Mirror) MarkListed(entryPath []byte) error {
+	if m == nil {
+		return nil
+	}
+	if name, _, _ := bytes.Cut(entryPath, []byte("/")); bytes.EqualFold(name, []byte(mirrorDirectoryName)) {
+		return errcode.New(errcode.Conflict, "a mirror keeps its state in %s; exclude that from the collection", mirrorDirectoryName)
+	}
+	m.state.MarkListed(entryPath)
+	return nil
+}
+
+// Sync precedes the writes of the files that have been prepared, so that the next run knows them after a crash.
+func (m *Mirror) Sync() error {
+	if m == nil {
+		return nil
+	}
+	return m.state.Sync()
+}
+
+func (m *Mirror) ownsDirectory(directoryPath string) bool {
+	return m != nil && IsDirectory(m.state.GetRecord(directoryPath).GetVersion())
+}
+
+func (m *Mirror) recordDirectory(directoryPath string) {
+	if m != nil {
+		version := &pb.FileVersion{Type: pb.EntryType_ENTRY_TYPE_DIRECTORY}
+		m.state.SetRecord(&pb.MirrorRecord{Path: []byte(directoryPath), Version: version, IsOwn: true})
+	}
+}
+
+func hasEqualContent(a, b *pb.FileVersion) bool {
+	return a != nil && a.Type == b.Type && a.Size == b.Size && bytes.Equal(a.Hash, b.Hash)
+}
+
+func matchesTypeAndSize(version *pb.FileVersion, info fs.FileInfo) bool {
+	isFile := version.GetType() == pb.EntryType_ENTRY_TYPE_FILE && info.Mode().IsRegular() && uint64(info.Size()) == version.GetSize()
+	return version != nil && (isFile || version.Type == pb.EntryType_ENTRY_TYPE_SYMLINK && info.Mode().Type() == fs.ModeSymlink)
+}
+
+// identifyEntry returns a record of what the entry of parent with info holds, or nil if that is no version that its
+// record names. The result has a stamp only if it did not take a read.
+func (m *Mirror) identifyEntry(ctx context.Context, parent *openDirectory, entryPath string, info fs.FileInfo) (*pb.MirrorRecord, error) {
+	record := m.state.GetRecord(entryPath)
+	if record.GetStamp() != 0 && record.Stamp == getStamp(info) {
+		return record, nil
+	}
+	if !matchesTypeAndSize(record.GetPending(), info) && !(record.GetIsOwn() && matchesTypeAndSize(record.Version, info)) {
+		return nil, nil
+	}
+	hash, err := parent.hashEntry(ctx, info, m.progress)
+	for _, version := range []*pb.FileVersion{record.Pending, record.Version} {
+		if err == nil && matchesTypeAndSize(version, info) && bytes.Equal(version.Hash, hash[:]) {
+			return &pb.MirrorRecord{Path: record.Path, Version: version, IsOwn: record.IsOwn || version == record.Pending}, nil
+		}
+	}
+	return nil, err
+}
+
+// hashEntry returns the hash of the file or symbolic link of d with info.
+func (d *openDirectory) hashEntry(ctx context.Context, info fs.FileInfo, progress *watchdog.Clock) (content.Hash, error) {
+	if info.Mode().Type() == fs.ModeSymlink {
+		target, err := d.root.Readlink(info.Name())
+		return content.Sum([]byte(target)), err
+	}
+	file, err := d.openRegular(info, os.O_RDONLY)
+	if err != nil {
+		return content.Hash{}, err
+	}
+	defer file.Close()
+	return content.HashFile(ctx, file, uint64(info.Size()), content.HashOptions{ReportProgress: func(int) { progress.ReportProgress() }})
+}
+
+// ownsEntry reports whether the mirror may remove the entry of parent with info, or an empty directory there.
+func (m *Mirror) ownsEntry(ctx context.Context, parent *openDirectory, entryPath string, info fs.FileInfo) (bool, error) {
+	if info.IsDir() {
+		return m.ownsDirectory(entryPath), nil
+	}
+	record, err := m.identifyEntry(ctx, parent, entryPath, info)
+	return record.GetIsOwn() && parent.isUnchanged(info), err
+}
+
+// isUnchanged reports whether the entry of d still has info.
+func (d *openDirectory) isUnchanged(info fs.FileInfo) bool {
+	current, err := d.root.Lstat(info.Name())
+	return err == nil && getStamp(current) == getStamp(info) && current.Size() == info.Size() && current.ModTime().Equal(info.ModTime())
+}
+
+// mirroredFile is the part of a File that concerns a Mirror.
+type mirroredFile struct {
+	// known describes what Prepare found at the path, and is nil if the mirror does not know that.
+	known *pb.MirrorRecord
+	// existing is what Prepare found, if anything.
+	existing fs.FileInfo
+}
+
+// inspectMirrored reports whether the mirror's record decides what becomes of the existing entry with info.
+func (f *File) inspectMirrored(ctx context.Context, parent *openDirectory, info fs.FileInfo) (isDecided bool, err error) {
+	f.existing = info
+	if f.known, err = f.tree.Mirror.identifyEntry(ctx, parent, f.path, info); err != nil && (!f.tree.options.Overwrite || ctx.Err() != nil) {
+		return true, err
+	}
+	if f.known.GetStamp() != 0 && hasEqualContent(f.known.Version, f.version) && (!f.correctsAttributes() || f.hasAttributes(info)) {
+		f.IsPresent = true
+		if f.hasChangedAttributes() {
+			f.recordInMirror()
+		}
+		f.reportDurable(f)
+		return true, nil
+	}
+	// A file system that folds case must not pass a file that the mirror will delete for its renamed self.
+	err = f.parent.checkStoredName(parent, f.getName())
+	return err != nil, err
+}
+
+// hasChangedAttributes reports whether the source has changed the mode or mtime of a file that the mirror owns.
+func (f *File) hasChangedAttributes() bool {
+	return f.known.GetIsOwn() && (f.known.Version.Mode != f.version.Mode || f.known.Version.MtimeNs != f.version.MtimeNs)
+}
+
+// HasEarlierVersion reports whether f replaces a regular file, which may have some of its blocks.
+func (f *File) HasEarlierVersion() bool {
+	return f.replace && f.existing != nil && f.existing.Mode().IsRegular()
+}
+
+func (f *File) getRecordedVersion() *pb.FileVersion {
+	v := f.version
+	return &pb.FileVersion{Hash: v.Hash, Size: v.Size, Type: v.Type, Mode: v.Mode, MtimeNs: v.MtimeNs}
+}
+
+// recordIntent follows the decision to write f.
+func (f *File) recordIntent() {
+	if m := f.tree.Mirror; m != nil && !f.IsPresent {
+		m.state.SetRecord(&pb.MirrorRecord{
+			Path: []byte(f.path), Version: f.known.GetVersion(), IsOwn: f.known.GetIsOwn(), Stamp: f.known.GetStamp(),
+			Pending: f.getRecordedVersion(),
+		})
+	}
+}
+
+// checkReplaced precedes the replacement of a file that only the mirror's ownership permits.
+func (f *File) checkReplaced(parent *openDirectory) error {
+	if f.known.GetIsOwn() && !f.tree.options.Overwrite && !parent.isUnchanged(f.existing) {
+		return ErrContended
+	}
+	return nil
+}
+
+// minStampAge exceeds the resolution of every file system's times.
+const minStampAge = 3 * time.Second
+
+// recordInMirror follows the verification of f under its final name.
+func (f *File) recordInMirror() {
+	record := &pb.MirrorRecord{Path: []byte(f.path), Version: f.getRecordedVersion(), IsOwn: !f.IsPresent || f.known.GetIsOwn()}
+	_ = f.parent.withOpen(openReadOnly, func(parent *openDirectory) error {
+		info, err := parent.root.Lstat(f.getName())
+		if err != nil || !matchesTypeAndSize(f.version, info) {
+			return err
+		}
+		// The stamp must not be that of a write since the verification, and a later write must change it.
+		if f.IsPresent && getStamp(info) == getStamp(f.existing) && time.Since(info.ModTime()) > minStampAge ||
+			(!f.IsPresent || f.correctsAttributes()) && info.ModTime().Equal(f.getModificationTime()) {
+			record.Stamp = getStamp(info)
+		}
+		return nil
+	})
+	f.tree.Mirror.state.SetRecord(record)
+}
+
+// CopyFromMirror is CopyFrom for a result of Mirror.FindContent.
+func (f *File) CopyFromMirror(ctx context.Context, sourcePath string) error {
+	source, err := f.tree.Mirror.OpenFile(sourcePath)
+	if err != nil {
+		return errors.Join(ErrNoSource, err)
+	}
+	return f.copyFile(ctx, source)
+}
+
+// ReuseBlock is WriteBlock for a block of the earlier version. Commit then verifies the whole file.
+func (f *File) ReuseBlock(blockIndex uint64, data []byte) error {
+	f.hasReusedBlocks = true
+	return f.WriteBlock(blockIndex, data)
+}

@@ -1,0 +1,125 @@
+package destination
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+)
+
+// MirrorPlan tells what a mirror would do, and changes nothing.
+type MirrorPlan struct{ *Mirror }
+
+// OpenMirrorPlan accepts an outputDirectory that is absent.
+func OpenMirrorPlan(outputDirectory, sourceName string, progress *watchdog.Clock) (plan MirrorPlan, _ error) {
+	var top *openDirectory
+	root, err := os.OpenRoot(outputDirectory)
+	if err == nil {
+		top, err = newOpenDirectory(root)
+	}
+	if err = ignoreError(err, fs.ErrNotExist); err == nil {
+		plan.Mirror, err = openMirror(top, sourceName, true, progress)
+	}
+	if err != nil {
+		if top != nil {
+			top.closeDirectory()
+		}
+		return plan, fmt.Errorf("output directory %q: %w", outputDirectory, err)
+	}
+	return plan, nil
+}
+
+// Close releases the directories.
+func (p MirrorPlan) Close() {
+	_ = p.closeState() // Nothing was written.
+	if p.top != nil {
+		p.top.closeDirectory()
+	}
+}
+
+// Presence says what the output directory has at the path of a file version.
+type Presence int
+
+const (
+	// Absent also stands for a replaceable entry that is not a regular file.
+	Absent Presence = iota
+	Present
+	// Outdated is a regular file that the mirror would replace.
+	Outdated
+)
+
+// InspectEntry returns errcode.Conflict where the mirror would, for a file or symbolic link.
+func (p MirrorPlan) InspectEntry(ctx context.Context, entryPath string, version *pb.FileVersion, overwrites bool) (presence Presence, _ error) {
+	err := p.withEntry(entryPath, func(parent *openDirectory, info fs.FileInfo) error {
+		known, err := p.identifyEntry(ctx, parent, entryPath, info)
+		isCorrect := hasEqualContent(known.GetVersion(), version)
+		if err == nil && known == nil && matchesTypeAndSize(version, info) {
+			hash, hashErr := parent.hashEntry(ctx, info, p.progress)
+			isCorrect, err = bytes.Equal(hash[:], version.Hash), hashErr
+		}
+		switch {
+		case err != nil && !overwrites:
+			return err
+		case isCorrect:
+			presence = Present
+		case !known.GetIsOwn() && !overwrites && !p.ownsDirectory(entryPath):
+			return newConflictError(info)
+		case info.Mode().IsRegular():
+			presence = Outdated
+		}
+		return nil
+	})
+	if !errors.Is(err, fs.ErrNotExist) || overwrites {
+		return presence, ignoreError(err, fs.ErrNotExist)
+	}
+	return Absent, p.checkAncestors(ctx, entryPath)
+}
+
+// checkAncestors refuses an entry of the reader that is at the path of a directory above entryPath.
+func (p MirrorPlan) checkAncestors(ctx context.Context, entryPath string) error {
+	err := fs.ErrNotExist
+	for ancestor := path.Dir(entryPath); ancestor != "." && errors.Is(err, fs.ErrNotExist); ancestor = path.Dir(ancestor) {
+		err = p.withEntry(ancestor, func(parent *openDirectory, info fs.FileInfo) error {
+			if isOwn, err := p.ownsEntry(ctx, parent, ancestor, info); isOwn || info.IsDir() || err != nil {
+				return err
+			}
+			return errcode.New(errcode.Conflict, "%q in the output directory is %s, not a directory", ancestor, describeType(info))
+		})
+	}
+	return ignoreError(err, fs.ErrNotExist)
+}
+
+// HasContent reports whether the output directory has the content of version at another path.
+func (p MirrorPlan) HasContent(ctx context.Context, version *pb.FileVersion) (hasContent bool) {
+	if sourcePath := p.FindContent(version); sourcePath != "" {
+		_ = p.withEntry(sourcePath, func(parent *openDirectory, info fs.FileInfo) error {
+			known, err := p.identifyEntry(ctx, parent, sourcePath, info)
+			hasContent = hasEqualContent(known.GetVersion(), version)
+			return err
+		})
+	}
+	return hasContent
+}
+
+// ScanRemovals visits the unlisted files and symbolic links beneath listedPath that the mirror would delete.
+func (p MirrorPlan) ScanRemovals(ctx context.Context, listedPath []byte, visit func(path []byte) error) error {
+	return p.state.ScanUnlisted(func(record *pb.MirrorRecord) error {
+		if !names.IsWithin(record.Path, listedPath) {
+			return nil
+		}
+		return ignoreError(p.withEntry(string(record.Path), func(parent *openDirectory, info fs.FileInfo) error {
+			if isOwn, _ := p.ownsEntry(ctx, parent, string(record.Path), info); isOwn && !info.IsDir() {
+				return visit(record.Path)
+			}
+			return context.Cause(ctx)
+		}), fs.ErrNotExist)
+	})
+}

@@ -1,0 +1,121 @@
+package destination
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// GetDeletedCount returns the number of files and symbolic links that m has removed.
+func (m *Mirror) GetDeletedCount() uint64 { return m.deletedCount.Load() }
+
+// newRemoval selects the mirror's own entries, and the temporary files in its own directories.
+func (m *Mirror) newRemoval(ctx context.Context) *removal {
+	return &removal{
+		isEntered: m.ownsDirectory,
+		isRemoved: func(parent *openDirectory, entryPath string, info fs.FileInfo) bool {
+			if _, isTemporary := parseTemporaryName(info.Name()); isTemporary && m.state.GetRecord(entryPath) == nil {
+				return true
+			}
+			isOwn, _ := m.ownsEntry(ctx, parent, entryPath, info) // An entry that cannot be read stays.
+			if isOwn && !info.IsDir() {
+				m.deletedCount.Add(1)
+			}
+			return isOwn
+		},
+	}
+}
+
+// unlistedRemover removes entries of one directory at a time.
+type unlistedRemover struct {
+	*Tree
+	parentPath string
+	// parent is nil if it is absent or cannot be opened, and then parentErr is set.
+	parent    *openDirectory
+	parentErr error
+	// endedPaths are the entries of parent whose records end once it has been synced.
+	endedPaths []string
+}
+
+// RemoveUnlisted removes the mirror's own entries beneath the listed path that the listing lacks, and calls reportKept
+// for those that the reader has changed. It follows Close.
+func (t *Tree) RemoveUnlisted(reportKept func(path []byte)) error {
+	r := &unlistedRemover{Tree: t}
+	defer r.leaveParent()
+	var directories []string
+	err := t.Mirror.state.ScanUnlisted(func(record *pb.MirrorRecord) error {
+		if !names.IsWithin(record.Path, t.treeOptions.Path) {
+			return nil
+		} else if IsDirectory(record.Version) {
+			directories = append(directories, string(record.Path))
+			return nil
+		}
+		return r.removePath(string(record.Path), reportKept)
+	})
+	slices.Sort(directories)
+	for _, directory := range slices.Backward(directories) {
+		if err == nil {
+			err = r.removePath(directory, reportKept)
+		}
+	}
+	return err
+}
+
+func (r *unlistedRemover) removePath(entryPath string, reportKept func(path []byte)) error {
+	if path.Dir(entryPath) != r.parentPath {
+		r.leaveParent()
+		r.parentPath = path.Dir(entryPath)
+		r.parent, r.parentErr = r.top.openDescendant(r.parentPath)
+	}
+	r.options.Progress.ReportProgress()
+	isRemoved, err := true, ignoreError(r.parentErr, fs.ErrNotExist)
+	if r.parent != nil {
+		selected := r.Mirror.newRemoval(r.ctx)
+		selected.isEntered = func(entered string) bool { return entered == entryPath && r.Mirror.ownsDirectory(entered) }
+		isOwnEntry := selected.isRemoved
+		selected.isRemoved = func(parent *openDirectory, candidate string, info fs.FileInfo) bool {
+			_, isTemporary := parseTemporaryName(info.Name())
+			// On a file system that folds case, a listed entry may be in a directory whose former name is unlisted.
+			return (candidate == entryPath || isTemporary) && isOwnEntry(parent, candidate, info)
+		}
+		_ = r.parent.changeMode(addOwnerBits) // The removal reports a directory that stays read-only.
+		isRemoved, err = r.parent.removeEntry(entryPath, selected)
+	}
+	if r.ctx.Err() != nil {
+		return context.Cause(r.ctx)
+	} else if err != nil {
+		r.treeOptions.ReportFailure([]byte(entryPath), err)
+		return nil
+	}
+	if !isRemoved {
+		reportKept([]byte(entryPath))
+	}
+	if isRemoved || !r.Mirror.ownsDirectory(entryPath) {
+		r.endedPaths = append(r.endedPaths, entryPath)
+	}
+	return nil
+}
+
+// leaveParent gives the directory its mode and mtime back, since the listing has set those.
+func (r *unlistedRemover) leaveParent() {
+	var err error
+	if parent := r.parent; parent != nil {
+		err = errors.Join(parent.changeMode(func(fs.FileMode) fs.FileMode { return parent.info.Mode().Perm() }),
+			ignoreError(parent.setTime(parent.info.ModTime()), fs.ErrPermission, errors.ErrUnsupported),
+			syncDescriptor(parent.handle, true))
+		parent.closeDirectory()
+	}
+	if err != nil {
+		r.treeOptions.ReportFailure([]byte(r.parentPath), err)
+	} else {
+		for _, ended := range r.endedPaths {
+			r.Mirror.state.SetRecord(&pb.MirrorRecord{Path: []byte(ended)})
+		}
+	}
+	r.parent, r.endedPaths = nil, nil
+}

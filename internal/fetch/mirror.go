@@ -1,0 +1,125 @@
+package fetch
+
+import (
+	"context"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/base/bufferpool"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch/destination"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/network/origin"
+)
+
+const (
+	// minComparedSize is the size in bytes from which a comparison of blocks is worth its request.
+	minComparedSize = 4 * content.BlockSize
+	// maxReuseWorkerCount bounds the files of one job that are copied or compared at once.
+	maxReuseWorkerCount = 8
+)
+
+// reuseLocalContent takes what it can of files from the mirror's other files and earlier versions. It returns
+// those that are not complete.
+func (d *directoryFetch) reuseLocalContent(ctx context.Context, files []*file) (incomplete []*file) {
+	if d.tree.Mirror == nil || d.source == SourceDurable {
+		return files
+	}
+	var workers errgroup.Group
+	workers.SetLimit(maxReuseWorkerCount)
+	isCopied := make([]bool, len(files))
+	for i, f := range files {
+		hasSource := f.originErr == nil || f.durableErr == nil
+		if sourcePath := d.tree.Mirror.FindContent(f.entry.GetFile()); hasSource && (sourcePath != "" || f.output.HasEarlierVersion()) {
+			workers.Go(func() error {
+				if isCopied[i] = sourcePath != "" && d.countCopy(f, f.output.CopyFromMirror(ctx, sourcePath)); !isCopied[i] {
+					d.reuseBlocks(ctx, f)
+				}
+				return nil
+			})
+		}
+	}
+	_ = workers.Wait() // No worker fails.
+	for i, f := range files {
+		if !isCopied[i] {
+			incomplete = append(incomplete, f)
+		}
+	}
+	return incomplete
+}
+
+// reuseBlocks leaves the blocks that it cannot reuse to the transfer, which reports any failure that persists.
+func (d *directoryFetch) reuseBlocks(ctx context.Context, f *file) {
+	if !f.output.HasEarlierVersion() {
+		return
+	}
+	defer f.output.Suspend()
+	d.visitUnchangedBlocks(ctx, d.tree.Mirror, f, func(blockIndex uint64, data []byte) error {
+		if _, missingCount := f.findMissingRun(blockIndex, blockIndex+1); missingCount == 0 {
+			return nil
+		}
+		err := f.output.ReuseBlock(blockIndex, data)
+		if err == nil {
+			f.markReceived(blockIndex)
+			d.counters.PresentBytes.Add(uint64(len(data)))
+		}
+		return err
+	})
+}
+
+// visitUnchangedBlocks visits the blocks of the mirror's file at the path of f that the origin has at the same offsets.
+// It omits the last block, so that a write completes every file, and stops at any error.
+func (t *transfer) visitUnchangedBlocks(
+	ctx context.Context, mirror *destination.Mirror, f *file, visit func(blockIndex uint64, data []byte) error,
+) {
+	if f.originErr != nil || f.getSize() < minComparedSize || t.isAvoided(f.getAgentID()) {
+		return
+	}
+	earlier, err := mirror.OpenFile(string(f.entry.GetPath()))
+	if err != nil {
+		return
+	}
+	defer earlier.Close()
+	var clock watchdog.Clock
+	ctx, stop := clock.Watch(ctx, t.getIdleTimeout())
+	defer stop()
+	request := &pb.ReadOriginRequest{
+		Name: t.query.GetName(), ListsChainingValues: true,
+		Runs: []*pb.BlockRun{{File: f.entry.GetFile(), BlockCount: f.endBlock - 1}},
+	}
+	body, err := t.federation.OpenOrigin(ctx, f.collection, int(t.getAgent(f.getAgentID()).failureCount.Load()), request)
+	if err != nil {
+		return
+	}
+	defer body.Close()
+	data := bufferpool.Get(content.BlockSize)
+	defer bufferpool.Put(data)
+	_ = origin.ReadChainingValues(body, request, func(blockIndex uint64, expected content.Hash) error {
+		defer clock.ReportProgress()
+		defer t.progress.ReportProgress()
+		if _, err := io.ReadFull(earlier, data); err != nil || content.HashBlock(blockIndex, data) != expected {
+			return err
+		}
+		return visit(blockIndex, data)
+	})
+}
+
+// removeUnlisted ends a run of a mirror. After a failed transfer it deletes nothing, since an unlisted file may be
+// the only local copy of a renamed one, or beneath a directory that the source could not list.
+func (d *directoryFetch) removeUnlisted() error {
+	mirror := d.tree.Mirror
+	if mirror == nil {
+		return nil
+	}
+	defer func() { d.counters.DeletedCount.Store(mirror.GetDeletedCount()) }()
+	if d.hasFailedTransfer.Load() {
+		return nil
+	}
+	return d.tree.RemoveUnlisted(func(path []byte) {
+		if d.request.ReportLeftover != nil {
+			d.request.ReportLeftover(path)
+		}
+	})
+}

@@ -1,0 +1,93 @@
+package fetch
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch/destination"
+	"github.com/fedstore/fedstore/internal/format/content"
+)
+
+// MirrorChange is a file or symbolic link that a mirror would write or delete.
+type MirrorChange struct {
+	Path      []byte
+	IsDeleted bool
+	// TransferBytes omits what the output directory has already.
+	TransferBytes uint64
+}
+
+// getSourceName returns the collection or project of query, without its tag.
+func getSourceName(query *pb.ResolveFetchRequest) string {
+	name, _, _ := names.ParseTaggedName(query.GetName()) // The core validates it.
+	return name
+}
+
+// PlanMirror visits what FetchDirectory would change for request, which has Mirror set. It writes nothing, and reads
+// only hashes from the federation.
+func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit func(MirrorChange) error) error {
+	t := &transfer{Engine: e, query: request.Query, source: request.Source, counters: request.Counters, progress: &watchdog.Clock{}}
+	t.pin = t.newVersionPin()
+	plan, err := destination.OpenMirrorPlan(request.OutputDirectory, getSourceName(t.query), t.progress)
+	if err != nil {
+		return err
+	}
+	defer plan.Close()
+	var originals originalTable
+	hasFailedEntry := false
+	planEntry := func(entry *pb.Entry, collection *pb.Collection) error {
+		version, presence := entry.GetFile(), destination.Present
+		var err error
+		if !destination.IsDirectory(version) { // A file at the path of a directory is deleted.
+			err = plan.MarkListed(entry.Path)
+		}
+		if entry.Failure != nil {
+			err, hasFailedEntry = errcode.FromFailure(entry.Failure), true
+		} else if err == nil && !destination.IsDirectory(version) {
+			presence, err = plan.InspectEntry(ctx, string(entry.Path), version, request.Overwrite)
+		}
+		if err != nil {
+			t.counters.FailedCount.Add(1)
+			request.ReportFailure(entry.Path, err)
+		}
+		if err != nil || destination.IsDirectory(version) {
+			return context.Cause(ctx)
+		}
+		t.counters.FileCount.Add(1)
+		t.counters.TotalBytes.Add(version.Size)
+		f := newFile(entry, collection, t.source, 0, content.GetBlockCount(version.Size))
+		isDuplicate := originals.findOriginal(f, nil) != nil
+		change := MirrorChange{Path: entry.Path, TransferBytes: version.Size}
+		switch {
+		case presence == destination.Present:
+			t.counters.SkippedCount.Add(1)
+			return nil
+		case isDuplicate || t.source != SourceDurable && plan.HasContent(ctx, version):
+			change.TransferBytes = 0
+		case presence == destination.Outdated:
+			t.visitUnchangedBlocks(ctx, plan.Mirror, f, func(_ uint64, data []byte) error {
+				change.TransferBytes -= uint64(len(data))
+				return nil
+			})
+		}
+		return visit(change)
+	}
+	err = t.listPages(ctx, t.timeout, &pb.ResolveFetchRequest{}, func(page *pb.FetchPage) (err error) {
+		collections, _ := indexPage(page)
+		for _, entry := range page.GetEntries() {
+			if err == nil {
+				err = planEntry(entry, collections[entry.GetFile().GetCollectionId()])
+			}
+		}
+		return err
+	})
+	if err != nil || hasFailedEntry {
+		return err
+	}
+	return plan.ScanRemovals(ctx, t.query.GetPath(), func(path []byte) error {
+		t.counters.DeletedCount.Add(1)
+		return visit(MirrorChange{Path: path, IsDeleted: true})
+	})
+}
