@@ -690,9 +690,11 @@ type IndexPruning struct {
 	Mark  *IndexPruneMark        `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	Items []*IndexPruning_Item   `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
 	// Also deletes the mark, unless it has been set again.
-	IsLast        bool `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLast bool `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// The items are invisible from this version of the project on.
+	ProjectVersion uint64 `protobuf:"varint,4,opt,name=project_version,json=projectVersion,proto3" json:"project_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IndexPruning) Reset() {
@@ -744,6 +746,13 @@ func (x *IndexPruning) GetIsLast() bool {
 		return x.IsLast
 	}
 	return false
+}
+
+func (x *IndexPruning) GetProjectVersion() uint64 {
+	if x != nil {
+		return x.ProjectVersion
+	}
+	return 0
 }
 
 // IndexLinkTargets stores targets that no batch has brought, and deletes unreferenced ones.
@@ -1071,11 +1080,12 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"project_id\x18\x01 \x01(\x04R\tprojectId\x12#\n" +
 	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12\x1b\n" +
 	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x12\x17\n" +
-	"\atime_ns\x18\x04 \x01(\x03R\x06timeNs\"\xc5\x01\n" +
+	"\atime_ns\x18\x04 \x01(\x03R\x06timeNs\"\xf4\x01\n" +
 	"\fIndexPruning\x12/\n" +
 	"\x04mark\x18\x01 \x01(\v2\x1b.fedstore.v1.IndexPruneMarkR\x04mark\x124\n" +
 	"\x05items\x18\x02 \x03(\v2\x1e.fedstore.v1.IndexPruning.ItemR\x05items\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\x1a5\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12-\n" +
+	"\x0fproject_version\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\x0eprojectVersion\x1a5\n" +
 	"\x04Item\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\"\xb0\x01\n" +

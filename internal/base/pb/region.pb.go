@@ -136,9 +136,12 @@ type RegionRule struct {
 	// The region of a narrowing that is not confirmed yet.
 	PendingRegion string `protobuf:"bytes,2,opt,name=pending_region,json=pendingRegion,proto3" json:"pending_region,omitempty"`
 	// Later stripes were reserved under pending_region.
-	LastStripeId  uint64 `protobuf:"varint,3,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastStripeId uint64 `protobuf:"varint,3,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
+	// The region of a confirmed narrowing that a restore has lost. It binds until a narrowing inside it is confirmed, and
+	// is the pending_region whenever no other narrowing is pending.
+	RepeatedRegion string `protobuf:"bytes,4,opt,name=repeated_region,json=repeatedRegion,proto3" json:"repeated_region,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegionRule) Reset() {
@@ -190,6 +193,13 @@ func (x *RegionRule) GetLastStripeId() uint64 {
 		return x.LastStripeId
 	}
 	return 0
+}
+
+func (x *RegionRule) GetRepeatedRegion() string {
+	if x != nil {
+		return x.RepeatedRegion
+	}
+	return ""
 }
 
 // PathRange includes both paths, in byte order. Without first_path it covers every path.
@@ -317,7 +327,9 @@ type NarrowRegionCommand struct {
 	// To confirm: the proposer found no wider stripe up to this ID, and no fragment of one.
 	LastStripeId uint64 `protobuf:"varint,5,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
 	// To begin: drops the confirmed rule of each path. The collection must have no stripe.
-	ReplacesRule  bool `protobuf:"varint,6,opt,name=replaces_rule,json=replacesRule,proto3" json:"replaces_rule,omitempty"`
+	ReplacesRule bool `protobuf:"varint,6,opt,name=replaces_rule,json=replacesRule,proto3" json:"replaces_rule,omitempty"`
+	// To begin: also sets RegionRule.repeated_region.
+	IsRepeated    bool `protobuf:"varint,7,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +406,13 @@ func (x *NarrowRegionCommand) GetReplacesRule() bool {
 	return false
 }
 
+func (x *NarrowRegionCommand) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
+}
+
 // SummarizeStripesCommand writes the summaries of the next stripes that version 1 stored.
 type SummarizeStripesCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -442,8 +461,12 @@ type NarrowRegionRequest struct {
 	IsForPublish bool `protobuf:"varint,5,opt,name=is_for_publish,json=isForPublish,proto3" json:"is_for_publish,omitempty"`
 	// The caller handles NarrowRegionResponse.shared_files.
 	CanSaveSharedFiles bool `protobuf:"varint,6,opt,name=can_save_shared_files,json=canSaveSharedFiles,proto3" json:"can_save_shared_files,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// To begin: the agent has recorded this narrowing in another history.
+	IsRepeated bool `protobuf:"varint,7,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	// With is_repeated: the new owner of a suspended collection, for whom its former agent calls.
+	Subject       *Subject `protobuf:"bytes,8,opt,name=subject,proto3" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NarrowRegionRequest) Reset() {
@@ -516,6 +539,20 @@ func (x *NarrowRegionRequest) GetCanSaveSharedFiles() bool {
 		return x.CanSaveSharedFiles
 	}
 	return false
+}
+
+func (x *NarrowRegionRequest) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
+}
+
+func (x *NarrowRegionRequest) GetSubject() *Subject {
+	if x != nil {
+		return x.Subject
+	}
+	return nil
 }
 
 type NarrowRegionResponse struct {
@@ -991,15 +1028,16 @@ var File_fedstore_v1_region_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\n" +
-	"\x18fedstore/v1/region.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"G\n" +
+	"\x18fedstore/v1/region.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\"G\n" +
 	"\x11CollectionRegions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
-	"\aregions\x18\x02 \x03(\tR\aregions\"q\n" +
+	"\aregions\x18\x02 \x03(\tR\aregions\"\x9a\x01\n" +
 	"\n" +
 	"RegionRule\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12%\n" +
 	"\x0epending_region\x18\x02 \x01(\tR\rpendingRegion\x12$\n" +
-	"\x0elast_stripe_id\x18\x03 \x01(\x04R\flastStripeId\"G\n" +
+	"\x0elast_stripe_id\x18\x03 \x01(\x04R\flastStripeId\x12'\n" +
+	"\x0frepeated_region\x18\x04 \x01(\tR\x0erepeatedRegion\"G\n" +
 	"\tPathRange\x12\x1d\n" +
 	"\n" +
 	"first_path\x18\x01 \x01(\fR\tfirstPath\x12\x1b\n" +
@@ -1007,22 +1045,27 @@ const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\rStripeSummary\x12,\n" +
 	"\x05paths\x18\x01 \x01(\v2\x16.fedstore.v1.PathRangeR\x05paths\x12+\n" +
 	"\x11collection_region\x18\x02 \x01(\tR\x10collectionRegion\x12\"\n" +
-	"\fis_compacted\x18\xa0\x01 \x01(\bR\visCompacted\"\xe3\x01\n" +
+	"\fis_compacted\x18\xa0\x01 \x01(\bR\visCompacted\"\x8a\x02\n" +
 	"\x13NarrowRegionCommand\x12.\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1a.fedstore.v1.NarrowingStepR\x04step\x12#\n" +
 	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12$\n" +
 	"\x0elast_stripe_id\x18\x05 \x01(\x04R\flastStripeId\x12#\n" +
-	"\rreplaces_rule\x18\x06 \x01(\bR\freplacesRule\"\x19\n" +
-	"\x17SummarizeStripesCommand\"\xf1\x01\n" +
+	"\rreplaces_rule\x18\x06 \x01(\bR\freplacesRule\x12%\n" +
+	"\vis_repeated\x18\a \x01(\bB\x04\x88\xb5\x18\x04R\n" +
+	"isRepeated\"\x19\n" +
+	"\x17SummarizeStripesCommand\"\xc2\x02\n" +
 	"\x13NarrowRegionRequest\x12.\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1a.fedstore.v1.NarrowingStepR\x04step\x12#\n" +
 	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12$\n" +
 	"\x0eis_for_publish\x18\x05 \x01(\bR\fisForPublish\x121\n" +
-	"\x15can_save_shared_files\x18\x06 \x01(\bR\x12canSaveSharedFiles\"\xd3\x01\n" +
+	"\x15can_save_shared_files\x18\x06 \x01(\bR\x12canSaveSharedFiles\x12\x1f\n" +
+	"\vis_repeated\x18\a \x01(\bR\n" +
+	"isRepeated\x12.\n" +
+	"\asubject\x18\b \x01(\v2\x14.fedstore.v1.SubjectR\asubject\"\xd3\x01\n" +
 	"\x14NarrowRegionResponse\x12+\n" +
 	"\x11unconfirmed_sites\x18\x01 \x03(\tR\x10unconfirmedSites\x12*\n" +
 	"\x10needs_compaction\x18\xa0\x01 \x01(\bR\x0fneedsCompaction\x12$\n" +
@@ -1095,27 +1138,29 @@ var file_fedstore_v1_region_proto_goTypes = []any{
 	(*ListRegionRulesResponse)(nil),          // 12: fedstore.v1.ListRegionRulesResponse
 	(*ResolveRegionsRequest_File)(nil),       // 13: fedstore.v1.ResolveRegionsRequest.File
 	(*ListRegionRulesResponse_PathRule)(nil), // 14: fedstore.v1.ListRegionRulesResponse.PathRule
-	(*FileVersion)(nil),                      // 15: fedstore.v1.FileVersion
+	(*Subject)(nil),                          // 15: fedstore.v1.Subject
+	(*FileVersion)(nil),                      // 16: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_region_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.StripeSummary.paths:type_name -> fedstore.v1.PathRange
 	0,  // 1: fedstore.v1.NarrowRegionCommand.step:type_name -> fedstore.v1.NarrowingStep
 	0,  // 2: fedstore.v1.NarrowRegionRequest.step:type_name -> fedstore.v1.NarrowingStep
-	15, // 3: fedstore.v1.NarrowRegionResponse.shared_files:type_name -> fedstore.v1.FileVersion
-	13, // 4: fedstore.v1.ResolveRegionsRequest.files:type_name -> fedstore.v1.ResolveRegionsRequest.File
-	14, // 5: fedstore.v1.ListRegionRulesResponse.rules:type_name -> fedstore.v1.ListRegionRulesResponse.PathRule
-	2,  // 6: fedstore.v1.ListRegionRulesResponse.PathRule.rule:type_name -> fedstore.v1.RegionRule
-	9,  // 7: fedstore.v1.Regions.ResolveRegions:input_type -> fedstore.v1.ResolveRegionsRequest
-	11, // 8: fedstore.v1.Regions.ListRegionRules:input_type -> fedstore.v1.ListRegionRulesRequest
-	7,  // 9: fedstore.v1.Regions.NarrowRegion:input_type -> fedstore.v1.NarrowRegionRequest
-	10, // 10: fedstore.v1.Regions.ResolveRegions:output_type -> fedstore.v1.ResolveRegionsResponse
-	12, // 11: fedstore.v1.Regions.ListRegionRules:output_type -> fedstore.v1.ListRegionRulesResponse
-	8,  // 12: fedstore.v1.Regions.NarrowRegion:output_type -> fedstore.v1.NarrowRegionResponse
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	15, // 3: fedstore.v1.NarrowRegionRequest.subject:type_name -> fedstore.v1.Subject
+	16, // 4: fedstore.v1.NarrowRegionResponse.shared_files:type_name -> fedstore.v1.FileVersion
+	13, // 5: fedstore.v1.ResolveRegionsRequest.files:type_name -> fedstore.v1.ResolveRegionsRequest.File
+	14, // 6: fedstore.v1.ListRegionRulesResponse.rules:type_name -> fedstore.v1.ListRegionRulesResponse.PathRule
+	2,  // 7: fedstore.v1.ListRegionRulesResponse.PathRule.rule:type_name -> fedstore.v1.RegionRule
+	9,  // 8: fedstore.v1.Regions.ResolveRegions:input_type -> fedstore.v1.ResolveRegionsRequest
+	11, // 9: fedstore.v1.Regions.ListRegionRules:input_type -> fedstore.v1.ListRegionRulesRequest
+	7,  // 10: fedstore.v1.Regions.NarrowRegion:input_type -> fedstore.v1.NarrowRegionRequest
+	10, // 11: fedstore.v1.Regions.ResolveRegions:output_type -> fedstore.v1.ResolveRegionsResponse
+	12, // 12: fedstore.v1.Regions.ListRegionRules:output_type -> fedstore.v1.ListRegionRulesResponse
+	8,  // 13: fedstore.v1.Regions.NarrowRegion:output_type -> fedstore.v1.NarrowRegionResponse
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_region_proto_init() }
@@ -1124,6 +1169,7 @@ func file_fedstore_v1_region_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_options_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

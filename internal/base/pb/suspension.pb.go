@@ -523,9 +523,13 @@ type SuspendedCollection struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection *Collection            `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	// Its agent publishes for its owner, which a transfer ends.
-	HasAgent      bool `protobuf:"varint,2,opt,name=has_agent,json=hasAgent,proto3" json:"has_agent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasAgent bool `protobuf:"varint,2,opt,name=has_agent,json=hasAgent,proto3" json:"has_agent,omitempty"`
+	// A region exists to which the lost history may have narrowed its files.
+	MayBeNarrowed bool `protobuf:"varint,3,opt,name=may_be_narrowed,json=mayBeNarrowed,proto3" json:"may_be_narrowed,omitempty"`
+	// Its agent publishes for a former owner, who is neither disabled nor at a lost site.
+	HasFormerAgent bool `protobuf:"varint,4,opt,name=has_former_agent,json=hasFormerAgent,proto3" json:"has_former_agent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SuspendedCollection) Reset() {
@@ -568,6 +572,20 @@ func (x *SuspendedCollection) GetCollection() *Collection {
 func (x *SuspendedCollection) GetHasAgent() bool {
 	if x != nil {
 		return x.HasAgent
+	}
+	return false
+}
+
+func (x *SuspendedCollection) GetMayBeNarrowed() bool {
+	if x != nil {
+		return x.MayBeNarrowed
+	}
+	return false
+}
+
+func (x *SuspendedCollection) GetHasFormerAgent() bool {
+	if x != nil {
+		return x.HasFormerAgent
 	}
 	return false
 }
@@ -807,9 +825,11 @@ type RestoreRecordRequest struct {
 	// Begin the recorded narrowings again.
 	AppliesRegions bool `protobuf:"varint,2,opt,name=applies_regions,json=appliesRegions,proto3" json:"applies_regions,omitempty"`
 	// Of the current History.
-	FirstIndex    uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstIndex uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// Set if the caller has received the collection from the agent's owner: its restored region.
+	TransferredRegion string `protobuf:"bytes,4,opt,name=transferred_region,json=transferredRegion,proto3" json:"transferred_region,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RestoreRecordRequest) Reset() {
@@ -861,6 +881,13 @@ func (x *RestoreRecordRequest) GetFirstIndex() uint64 {
 		return x.FirstIndex
 	}
 	return 0
+}
+
+func (x *RestoreRecordRequest) GetTransferredRegion() string {
+	if x != nil {
+		return x.TransferredRegion
+	}
+	return ""
 }
 
 type RestoreRecord struct {
@@ -954,12 +981,14 @@ const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\aproject\x18\b \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x1a=\n" +
 	"\x0fNameCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"k\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbd\x01\n" +
 	"\x13SuspendedCollection\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.fedstore.v1.CollectionR\n" +
 	"collection\x12\x1b\n" +
-	"\thas_agent\x18\x02 \x01(\bR\bhasAgent\"h\n" +
+	"\thas_agent\x18\x02 \x01(\bR\bhasAgent\x12&\n" +
+	"\x0fmay_be_narrowed\x18\x03 \x01(\bR\rmayBeNarrowed\x12(\n" +
+	"\x10has_former_agent\x18\x04 \x01(\bR\x0ehasFormerAgent\"h\n" +
 	"\n" +
 	"PathRegion\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
@@ -976,14 +1005,15 @@ const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12!\n" +
 	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"=\n" +
 	"\x16CheckCollectionRequest\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\"\x80\x01\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\"\xaf\x01\n" +
 	"\x14RestoreRecordRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12'\n" +
 	"\x0fapplies_regions\x18\x02 \x01(\bR\x0eappliesRegions\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
-	"firstIndex\"B\n" +
+	"firstIndex\x12-\n" +
+	"\x12transferred_region\x18\x04 \x01(\tR\x11transferredRegion\"B\n" +
 	"\rRestoreRecord\x121\n" +
 	"\aregions\x18\x01 \x03(\v2\x17.fedstore.v1.PathRegionR\aregions2\x84\x04\n" +
 	"\n" +

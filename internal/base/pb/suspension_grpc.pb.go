@@ -341,7 +341,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// RestoreRecords is served by an agent, to its owner.
+// RestoreRecords is served by an agent, to its owner and to the new owner of a suspended collection.
 type RestoreRecordsClient interface {
 	// ApplyRestoreRecord returns once the collection has the options that the agent has recorded.
 	ApplyRestoreRecord(ctx context.Context, in *RestoreRecordRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RestoreRecord], error)
@@ -378,7 +378,7 @@ type RestoreRecords_ApplyRestoreRecordClient = grpc.ServerStreamingClient[Restor
 // All implementations must embed UnimplementedRestoreRecordsServer
 // for forward compatibility.
 //
-// RestoreRecords is served by an agent, to its owner.
+// RestoreRecords is served by an agent, to its owner and to the new owner of a suspended collection.
 type RestoreRecordsServer interface {
 	// ApplyRestoreRecord returns once the collection has the options that the agent has recorded.
 	ApplyRestoreRecord(*RestoreRecordRequest, grpc.ServerStreamingServer[RestoreRecord]) error
