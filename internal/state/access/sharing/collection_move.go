@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 // moveCollection binds the user's collection to publisher and options.Root. A repetition changes nothing.
@@ -33,7 +34,12 @@ func (m *mutation) moveCollection(publisher *pb.Publisher, options *pb.Collectio
 		return &pb.SharingResult{Collection: collection}, nil
 	}
 	if previous.PublisherId != publisher.Id || !hasSameRoot {
-		collection.MoveCount++
+		directory, err := membership.GetDirectory(m.tx)
+		if err != nil {
+			return nil, err
+		}
+		// Agents detect a move by its count, so that must differ from the count of each move that a restore has undone.
+		collection.MoveCount = max(collection.MoveCount, directory.History.GetFirstIndex()) + 1
 	}
 	if previous.PublisherId != publisher.Id {
 		change := &pb.NameChange{NameId: collection.Id, MoveCount: collection.MoveCount}
