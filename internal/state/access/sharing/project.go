@@ -188,6 +188,11 @@ func (m *mutation) removeItems(paths []*pb.ProjectPath, tagName string) (*pb.Sha
 			return nil, errcode.New(errcode.Denied, "only the owner of collection %q or of project %q withdraws files "+
 				"from a tag", collection.Name, project.Name)
 		}
+		if m.entry.Version >= version.V4 && !mayWithdraw {
+			if err := m.requireConfirmedManager(project); err != nil {
+				return nil, err
+			}
+		}
 		if err := names.ValidatePrefix(path.Path); err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package sharing
 import (
 	"bytes"
 	"encoding/binary"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,6 +32,23 @@ func IsSuspended(reader kv.Reader, history *pb.History, id uint64) (bool, error)
 	}
 	_, isConfirmed, err := reader.Get(makeKey(tableConfirmation, history.FirstIndex, id))
 	return !isConfirmed, err
+}
+
+// requireConfirmedManager fails if a restore may have revived the grant or the credentials of the command's user. A
+// removal ends the pin of a version, so its last copy may then be deleted.
+func (m *mutation) requireConfirmedManager(project *pb.Project) error {
+	directory, err := membership.GetDirectory(m.tx)
+	if err != nil {
+		return err
+	}
+	isSuspended, err := IsSuspended(m.tx, directory.History, project.Id)
+	_, siteName, _ := strings.Cut(m.command.User, "@")
+	if err != nil || !isSuspended && !membership.FindSite(directory, siteName).GetIsSuspended() {
+		return err
+	}
+	return errcode.New(errcode.Denied, "after a restore of the metadata, a manager removes other users' files from project %q "+
+		"only once its owner %s and an administrator of site %s have run 'fedstore restore confirm'; until then, ask the "+
+		"owner of the project or of the files", project.Name, project.Owner, siteName)
 }
 
 // FindAccess is GetAccess, except that it returns nil if name does not exist, and RoleNone for an outsider.
