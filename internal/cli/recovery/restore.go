@@ -32,7 +32,7 @@ type restoreResult struct {
 	// Sources has the description of each group's source, by the group's name.
 	Sources       map[string]string `json:"sources"`
 	MergedChanges []string          `json:"carried_over"`
-	// IncompleteProjects lack items, because no source has a current index shard.
+	// IncompleteProjects lack items, because an index shard is behind the access group, or has pruned them.
 	IncompleteProjects []string `json:"incomplete_projects"`
 }
 

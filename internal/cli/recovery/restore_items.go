@@ -21,14 +21,24 @@ type restoredGroups []consensus.SourceGroup
 
 // listIncompleteProjects returns the names of the projects that have published items which a shard lacks.
 func (g restoredGroups) listIncompleteProjects() (names []string, _ error) {
-	isMissing := func(required *pb.Position) bool { return required.Index > g[required.Group].Applied.Index }
-	projects, err := sharing.ListProjects(g[raftgroup.Access].Reader, func(project *pb.Project) bool {
-		return slices.ContainsFunc(project.Positions, isMissing)
-	})
-	for _, project := range projects {
-		names = append(names, project.Name)
+	projects, err := sharing.ListProjects(g[raftgroup.Access].Reader, func(*pb.Project) bool { return true })
+	if err != nil {
+		return nil, err
 	}
-	return names, err
+	for _, project := range projects {
+		for _, required := range project.Positions {
+			// A shard that is ahead may have pruned what a later version has removed or replaced.
+			prunedVersion, err := index.GetPrunedVersion(g[required.Group].Reader, project.Id)
+			if err != nil {
+				return nil, err
+			}
+			if required.Index > g[required.Group].Applied.Index || prunedVersion > project.Version {
+				names = append(names, project.Name)
+				break
+			}
+		}
+	}
+	return names, nil
 }
 
 func (g restoredGroups) adaptShard(group raftgroup.ID, tx kv.Writer, entry kv.LogEntry) error {

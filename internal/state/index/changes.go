@@ -144,6 +144,9 @@ func setIncarnation(state *pb.IndexPublisherState, collectionID, incarnation uin
 // PrepareRestore fences every publisher of a state from a backup, so that each begins a new epoch
 // and reconciles. entry.Index must exceed every index, and so every epoch, of the lost history.
 func PrepareRestore(tx kv.Writer, entry kv.LogEntry) error {
+	if err := deletePrunedVersions(tx); err != nil {
+		return err
+	}
 	return kv.ScanPrefix(tx, makeKey(prefixPublisher), func(key, value []byte) error {
 		var state pb.IndexPublisherState
 		if err := proto.Unmarshal(value, &state); err != nil {

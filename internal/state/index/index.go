@@ -24,6 +24,7 @@ const (
 	prefixMoveCount  = 'm' // collection ID -> varint
 	prefixPublisher  = 'p' // publisher ID -> IndexPublisherState
 	prefixPruneMark  = 'q' // project ID, collection ID -> IndexPruneMark
+	prefixPruned     = 'Q' // project ID -> varint, the highest IndexPruning.project_version since the last restore
 )
 
 // keyCapacity fits most keys without reallocation.

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -97,10 +98,34 @@ func pruneItems(tx kv.Writer, pruning *pb.IndexPruning) error {
 			return err
 		}
 	}
+	if err := recordPrunedVersion(tx, pruning); err != nil {
+		return err
+	}
 	markKey := makeKey(prefixPruneMark, projectID, collectionID)
 	var mark pb.IndexPruneMark
 	if _, err := kv.GetMessage(tx, markKey, &mark); err != nil || !pruning.IsLast || mark.LogIndex != pruning.Mark.GetLogIndex() {
 		return err
 	}
 	return tx.Delete(markKey)
+}
+
+// GetPrunedVersion returns the version of a project before which the shard may lack items, or 0.
+func GetPrunedVersion(reader kv.Reader, projectID uint64) (uint64, error) {
+	value, _, err := reader.Get(makeKey(prefixPruned, projectID))
+	prunedVersion, _ := binary.Uvarint(value)
+	return prunedVersion, err
+}
+
+func recordPrunedVersion(tx kv.Writer, pruning *pb.IndexPruning) error {
+	projectID := pruning.Mark.GetProjectId()
+	recorded, err := GetPrunedVersion(tx, projectID)
+	if err != nil || len(pruning.Items) == 0 || pruning.ProjectVersion <= recorded {
+		return err
+	}
+	return tx.Set(makeKey(prefixPruned, projectID), binary.AppendUvarint(nil, pruning.ProjectVersion))
+}
+
+// deletePrunedVersions is for a restore, after which projects reuse the lost versions.
+func deletePrunedVersions(tx kv.Writer) error {
+	return kv.ScanPrefix(tx, makeKey(prefixPruned), func(key, _ []byte) error { return tx.Delete(key) })
 }

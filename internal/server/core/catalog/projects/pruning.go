@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -65,6 +66,14 @@ func pruneItems(ctx context.Context, core *view.Core, shard uint32, stateView kv
 		return err
 	}
 	pruning, pruningBytes := &pb.IndexPruning{Mark: mark}, 0
+	// A restore may combine this shard with an earlier access state, in which the items are visible.
+	if core.Replica.GetVersion(raftgroup.GetIndexID(shard)) >= version.V4 {
+		project, err := sharing.FindProject(core.Replica.GetReader(raftgroup.Access), mark.ProjectId)
+		if err != nil {
+			return err
+		}
+		pruning.ProjectVersion = max(project.GetItemVersion(), project.GetHoldVersion())
+	}
 	command := &pb.IndexCommand{Command: &pb.IndexCommand_PruneItems{PruneItems: pruning}}
 	err = index.ScanInvisibleItems(stateView, mark, append(visibilities, visibility), func(item *pb.IndexPruning_Item) error {
 		pruning.Items = append(pruning.Items, item)
