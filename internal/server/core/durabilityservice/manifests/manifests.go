@@ -110,12 +110,15 @@ func (s *Service) readStripePage(startAfter uint64) (*pb.StripePage, error) {
 	})
 }
 
-// GetOwnerAgent returns the agent that publishes the collection of stripe.
+// GetOwnerAgent returns the agent that publishes the collection of stripe. If a restore has lost that collection, the
+// result names no agent, and stores can still repair and check the stripe.
 func (s *Service) GetOwnerAgent(ctx context.Context, stripe *pb.Stripe) (*pb.Subject, error) {
 	collection, err := local.RetryIfStale(ctx, s.replica, func() (*pb.Collection, error) {
 		return sharing.GetCollection(s.replica.GetReader(raftgroup.Access), stripe.CollectionId)
 	}, raftgroup.Access)
-	if err != nil {
+	if errcode.Get(err) == errcode.NotFound {
+		return &pb.Subject{Role: string(principal.RoleAgent)}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return transport.ToSubject(principal.Principal{Site: collection.AgentSite, Role: principal.RoleAgent, Name: collection.AgentName}), nil

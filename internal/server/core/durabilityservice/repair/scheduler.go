@@ -60,7 +60,7 @@ func (s *Service) planRepairs(scheduler *repair.Scheduler) (repair.Plan, error) 
 	defer view.Close()
 	return scheduler.PlanPass(repair.Input{
 		Reader: view, NowNanos: s.replica.GetUnixNanos(), LeaderSite: s.site, GetOwnerSite: getOwnerSite,
-		ListWithheldStores: s.health.ListWithheldStores, IsSuspended: s.replica.NewSuspensionCheck(),
+		ListWithheldStores: s.health.ListWithheldStores, IsSuspended: s.replica.NewRepairSuspensionCheck(),
 	})
 }
 
