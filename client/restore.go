@@ -93,7 +93,7 @@ type restoreReview struct {
 	options RestoreOptions
 	history *pb.History
 	// collections has, by name, those whose agent has a record.
-	collections map[string]*pb.Collection
+	collections map[string]*pb.SuspendedCollection
 	// agentErrors has, by address, the agents that have not answered, so that each costs one timeout.
 	agentErrors map[string]error
 }
@@ -101,7 +101,7 @@ type restoreReview struct {
 func (c *Client) newRestoreReview(options RestoreOptions) *restoreReview {
 	return &restoreReview{
 		client: c, core: pb.NewSuspensionClient(c.profile.Core), options: options,
-		collections: map[string]*pb.Collection{}, agentErrors: map[string]error{},
+		collections: map[string]*pb.SuspendedCollection{}, agentErrors: map[string]error{},
 	}
 }
 
@@ -139,7 +139,9 @@ func (c *Client) ConfirmRestore(
 			return confirmed, fmt.Errorf("confirm %q: %w", name.Name, err)
 		}
 		confirmed = append(confirmed, name)
-		_, _ = r.applyAgentRecord(ctx, name.Name, false) // This only starts the scan, which the agent repeats by itself.
+		if r.collections[name.Name].GetHasAgent() {
+			_, _ = r.applyAgentRecord(ctx, name.Name, false) // This only starts the scan, which the agent repeats by itself.
+		}
 	}
 	if len(sharingNames) > 0 {
 		failures = append(failures, errcode.New(errcode.Denied, "%q stay suspended, because the restore may have undone a "+
@@ -165,8 +167,9 @@ func (r *restoreReview) readStatus(ctx context.Context, selected []string) (list
 					Excludes: names.MergeExclusions(nil, collection.Excludes, nil),
 				}
 			}
-			if part.Collection.GetHasAgent() && !r.options.WithoutAgent {
-				r.collections[name.Name] = collection
+			hasRecord := part.Collection.GetHasAgent() || part.Collection.GetHasFormerAgent() && part.Collection.MayBeNarrowed
+			if hasRecord && !r.options.WithoutAgent {
+				r.collections[name.Name] = part.Collection
 			}
 			if name.Name != "" && (len(selected) == 0 || slices.Contains(selected, name.Name)) {
 				list = append(list, name)
@@ -247,13 +250,18 @@ func toPathRegion(rule *pb.PathRegion) PathRegion {
 
 // applyAgentRecord returns the region rules that the agent of the collection with name, if any, has recorded.
 func (r *restoreReview) applyAgentRecord(ctx context.Context, name string, appliesRegions bool) (rules []PathRegion, _ error) {
-	collection, c := r.collections[name], *r.client
+	suspended, c := r.collections[name], *r.client
+	collection := suspended.GetCollection()
 	address := collection.GetAgentName() + "@" + collection.GetAgentSite()
 	if collection == nil || r.agentErrors[address] != nil {
 		return nil, r.agentErrors[address]
 	}
 	c.options.Timeout = min(c.options.Timeout, agentRecordTimeout)
 	request := &pb.RestoreRecordRequest{Collection: name, AppliesRegions: appliesRegions, FirstIndex: r.history.FirstIndex}
+	if suspended.HasFormerAgent {
+		request.TransferredRegion = collection.Region
+	}
+	isEarlierRelease := false
 	attempt := func(ctx context.Context, failureCount int, clock *watchdog.Clock) error {
 		target, err := fetch.GetAgentTarget(ctx, c.profile.Trust, collection.AgentSite, collection.AgentName, failureCount)
 		if err != nil {
@@ -271,13 +279,18 @@ func (r *restoreReview) applyAgentRecord(ctx context.Context, name string, appli
 					rules = append(rules, toPathRegion(rule))
 				}
 			})
-		if errcode.IsUnimplemented(err) {
-			return nil // An agent of federation version 3 applies its record before its next scan or save.
+		if isEarlierRelease = errcode.IsUnimplemented(err); isEarlierRelease {
+			return nil
 		}
 		return err
 	}
 	err := c.repeatLongCall(ctx, "agent "+address, attempt, func() uint64 { return 0 },
 		func(context.Context, *Client) error { return nil })
+	// An agent of federation version 3 applies its record before its next scan or save, but repair does not wait for that.
+	if err == nil && isEarlierRelease && suspended.MayBeNarrowed {
+		return nil, errcode.New(errcode.Unavailable, "agent %s runs a release that cannot repeat the narrowings which the "+
+			"restore has lost: upgrade it, or pass --without-agent if no path was narrowed since the backup", address)
+	}
 	if errcode.Get(err) == errcode.Unavailable {
 		err = fmt.Errorf("%w; agent %s has the record of later exclusions and regions, so start it, or repeat those "+
 			"and pass --without-agent", err, address)

@@ -53,8 +53,7 @@ confirmation under that index, so the next restore voids all confirmations and a
 
 - An agent of 6960906 does not know of the suspension. It scans, the core refuses each batch, and that ends its epoch.
 - A confirmation by sites asks no agent, so a lost narrowing binds only that agent's later saves and regenerations.
-- The new owner of a transferred collection confirms it without the former owner's agent.
-- Nobody can confirm a collection that only the restored `durability` group has, so its stripes stay suspended.
+- The former agent of a transferred collection repeats its regions, but not its exclusions.
 
 ## The default confirmation
 

@@ -196,7 +196,7 @@ func (f *federation) checkEveryInterface(commands *sim.Federation) {
 	}{
 		{"an administrator of site " + readerSite, func() { f.confirmSites(readerSite) }},
 		{"its owner " + sim.GetUser(leadSite), func() { f.runAs(leadSite, "restore", "confirm", "--keep-sharing") }},
-		{"its owner " + sim.GetUser(ownerSite), func() { f.runAs(ownerSite, "restore", "confirm", "--keep-sharing") }},
+		{"its owner " + sim.GetUser(ownerSite), func() { f.runRestoreCommand(ownerSite, "confirm") }},
 	}
 	for lastIndex, last := range confirmations {
 		f.restoreBackup(f.takeBackup())

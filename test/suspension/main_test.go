@@ -35,6 +35,8 @@ type federation struct {
 	*simtest.Federation
 	t    *testing.T
 	root string
+	// confirmationFlags are added to runRestoreCommand for the user of ownerSite.
+	confirmationFlags []string
 }
 
 // startFederation starts allSites. All are in the region "wide", and all but the last in "narrow".
@@ -142,5 +144,8 @@ type nameRecord struct {
 
 func (f *federation) runRestoreCommand(site string, arguments ...string) []nameRecord {
 	f.t.Helper()
+	if site == ownerSite {
+		arguments = append(arguments, f.confirmationFlags...)
+	}
 	return simtest.DecodeLines[nameRecord](f.t, f.runAs(site, slices.Concat([]string{"restore", "--json"}, arguments, []string{"--keep-sharing"})...))
 }

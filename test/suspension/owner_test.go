@@ -64,8 +64,16 @@ func TestSuspensionBindsAgentsAndClientsOfVersion3(t *testing.T) {
 	released := f.WithExecutable(simtest.GetReleasedExecutable(t, 3))
 	require.NoError(t, f.KillTarget(t.Context(), ownerSite+"-agent"))
 	require.NoError(t, released.StartTarget(t.Context(), ownerSite+"-agent"))
+	f.confirmationFlags = []string{"--without-agent"}
 	f.checkEveryInterface(released)
 	f.checkOwnerOnlyReads(released)
+
+	// That agent cannot repeat a narrowing before repair resumes.
+	f.restoreBackup(f.takeBackup())
+	f.confirmSites(allSites...)
+	refusal := f.RequireExit(t, exitUnavailable, f.GetUserProfile(ownerSite), "restore", "confirm", "--keep-sharing")
+	require.Contains(t, string(refusal.Stderr), "upgrade it")
+	require.Len(t, f.runRestoreCommand(ownerSite, "status"), 2)
 }
 
 func TestAccessEndsDuringTheSuspension(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
@@ -17,6 +19,13 @@ func (s restoreRecordsServer) ApplyRestoreRecord(
 	request *pb.RestoreRecordRequest, stream grpc.ServerStreamingServer[pb.RestoreRecord],
 ) error {
 	ctx := stream.Context()
+	if request.TransferredRegion != "" {
+		caller, err := transport.RequirePeer(ctx, principal.RoleUser)
+		if err != nil {
+			return err
+		}
+		return s.regions.ApplyTransferredRecord(ctx, caller, request, stream.Send)
+	}
 	if err := s.requireOwner(ctx); err != nil {
 		return err
 	}

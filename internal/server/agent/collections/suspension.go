@@ -32,19 +32,33 @@ func (r *Registry) VerifyNotSuspended(ctx context.Context, current *Epoch, colle
 	return nil
 }
 
-// GetRestoredCollection returns the collection of request once an epoch of its history has repeated the registrations.
-func (r *Registry) GetRestoredCollection(ctx context.Context, request *pb.RestoreRecordRequest) (*pb.Collection, error) {
+// WaitForHistory returns once an epoch of the history that begins at firstIndex has repeated the registrations.
+func (r *Registry) WaitForHistory(ctx context.Context, firstIndex uint64) error {
 	_, err := r.GetEpoch(ctx)
-	if err == nil && !raftgroup.IsSameHistory(r.accessIndex.Load(), request.FirstIndex) {
+	if err != nil || raftgroup.IsSameHistory(r.accessIndex.Load(), firstIndex) {
+		return err
+	}
+	// firstIndex is the caller's claim, and must not end an epoch of the current history.
+	if err := r.Runtime.Core.RefreshDirectory(ctx); err != nil {
+		return errcode.FromRPC(err)
+	}
+	if raftgroup.IsSameHistory(r.Runtime.Trust.GetDirectory().GetVersion(), firstIndex) {
 		r.replaceEpoch(ctx)
-		_, err = r.GetEpoch(ctx)
+		if _, err := r.GetEpoch(ctx); err != nil {
+			return err
+		}
 	}
-	if err != nil {
+	if accessIndex := r.accessIndex.Load(); !raftgroup.IsSameHistory(accessIndex, firstIndex) {
+		return errcode.New(errcode.Unavailable, "the agent's core has log index %d, which is not of the history "+
+			"that begins at %d", accessIndex, firstIndex)
+	}
+	return nil
+}
+
+// GetRestoredCollection returns the collection of request, with the options that the agent has recorded.
+func (r *Registry) GetRestoredCollection(ctx context.Context, request *pb.RestoreRecordRequest) (*pb.Collection, error) {
+	if err := r.WaitForHistory(ctx, request.FirstIndex); err != nil {
 		return nil, err
-	}
-	if accessIndex := r.accessIndex.Load(); !raftgroup.IsSameHistory(accessIndex, request.FirstIndex) {
-		return nil, errcode.New(errcode.Unavailable, "the agent's core has log index %d, which is not of the history "+
-			"that begins at %d", accessIndex, request.FirstIndex)
 	}
 	collection := r.FindCollection(request.Collection)
 	if collection == nil {

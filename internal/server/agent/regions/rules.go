@@ -30,7 +30,7 @@ func (l *LinkRegions) loadRuleSet(ctx context.Context) (*ruleSet, error) {
 		}
 		p.service.registry.GetState(p.collection.Name).WorkCount.Add(1)
 		for _, listed := range page.GetRules() {
-			for _, ruleRegion := range []string{listed.Rule.GetRegion(), listed.Rule.GetPendingRegion()} {
+			for _, ruleRegion := range []string{listed.Rule.GetRegion(), listed.Rule.GetPendingRegion(), listed.Rule.GetRepeatedRegion()} {
 				if ruleRegion != "" && !p.service.registry.IsRegionInside(p.collection.Region, ruleRegion) {
 					rules.addRule(listed, ruleRegion)
 				}

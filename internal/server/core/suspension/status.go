@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/region"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
@@ -72,7 +73,7 @@ func (s *service) readStatus(caller principal.Principal, request *pb.RestoreStat
 	parts := []*pb.RestoreStatus{first}
 	for i := 0; i < len(list) && err == nil; i++ {
 		var part *pb.RestoreStatus
-		part, err = describeName(view, list[i], caller.Role == principal.RoleUser)
+		part, err = describeName(view, directory, list[i], caller.Role == principal.RoleUser)
 		parts = append(parts, part)
 	}
 	return parts, err
@@ -120,7 +121,7 @@ func describeSite(view kv.Reader, site *pb.Site, status *pb.RestoreStatus) error
 }
 
 // describeName gives only the name and its owner unless isForOwner.
-func describeName(view kv.Reader, access *sharing.Access, isForOwner bool) (_ *pb.RestoreStatus, err error) {
+func describeName(view kv.Reader, directory *pb.Directory, access *sharing.Access, isForOwner bool) (_ *pb.RestoreStatus, err error) {
 	collection, project := access.Collection, access.Project
 	switch {
 	case !isForOwner && project != nil:
@@ -136,8 +137,21 @@ func describeName(view kv.Reader, access *sharing.Access, isForOwner bool) (_ *p
 	if err != nil && errcode.Get(err) != errcode.NotFound {
 		return nil, err
 	}
-	hasAgent := publisher.GetOwner() == collection.Owner
-	return &pb.RestoreStatus{Collection: &pb.SuspendedCollection{Collection: collection, HasAgent: hasAgent}}, nil
+	suspended := &pb.SuspendedCollection{Collection: collection, HasAgent: publisher.GetOwner() == collection.Owner}
+	// Some region of a site lacks a site of the collection's region.
+	suspended.MayBeNarrowed = slices.ContainsFunc(directory.Sites, func(site *pb.Site) bool {
+		return slices.ContainsFunc(site.Regions, func(other string) bool {
+			return !region.IsInside(directory.Sites, collection.Region, other)
+		})
+	})
+	if publisher != nil && !suspended.HasAgent {
+		isGone, err := sharing.IsUserGone(view, directory, publisher.Owner)
+		if err != nil {
+			return nil, err
+		}
+		suspended.HasFormerAgent = !isGone
+	}
+	return &pb.RestoreStatus{Collection: suspended}, nil
 }
 
 func (s *service) DescribeCollection(

@@ -14,18 +14,24 @@ import (
 // ConfirmationPeriod is how long only its owner may confirm a suspended name.
 const ConfirmationPeriod = 30 * 24 * time.Hour
 
-// isOwnerAbsent reports whether owner is disabled, is at a lost or unknown site, or has confirmed nothing for
-// ConfirmationPeriod. That period begins again when the owner's site is confirmed.
-func isOwnerAbsent(reader kv.Reader, directory *pb.Directory, owner string, nowNanos int64) (bool, error) {
-	_, siteName, _ := strings.Cut(owner, "@")
-	site := membership.FindSite(directory, siteName)
-	user, err := membership.GetUser(reader, owner)
+// IsUserGone reports whether the user with address is disabled, or is at a lost or unknown site.
+func IsUserGone(reader kv.Reader, directory *pb.Directory, address string) (bool, error) {
+	_, siteName, _ := strings.Cut(address, "@")
+	user, err := membership.GetUser(reader, address)
 	if err != nil && errcode.Get(err) != errcode.NotFound {
 		return false, err
 	}
-	if site == nil || isSiteLost(directory, siteName) || user.GetDisabled() {
-		return true, nil
+	return membership.FindSite(directory, siteName) == nil || isSiteLost(directory, siteName) || user.GetDisabled(), nil
+}
+
+// isOwnerAbsent reports whether IsUserGone holds for owner, or owner has confirmed nothing for
+// ConfirmationPeriod. That period begins again when the owner's site is confirmed.
+func isOwnerAbsent(reader kv.Reader, directory *pb.Directory, owner string, nowNanos int64) (bool, error) {
+	if isGone, err := IsUserGone(reader, directory, owner); isGone || err != nil {
+		return err == nil, err
 	}
+	_, siteName, _ := strings.Cut(owner, "@")
+	site := membership.FindSite(directory, siteName)
 	startNanos := max(directory.History.GetTimeNs(), site.ConfirmationTimeNs)
 	value, found, err := reader.Get(makeActivityKey(directory.History, owner))
 	if found {

@@ -21,7 +21,7 @@ func (r *RegionRules) PlanNarrowing(
 	request *pb.NarrowRegionRequest, collectionRegion string, isExpelled func(site string) bool,
 ) (commands []*pb.DurabilityCommand, waiting *pb.NarrowRegionResponse, _ error) {
 	required := request.Region
-	begin := &pb.NarrowRegionCommand{CollectionId: r.CollectionID, Region: required}
+	begin := &pb.NarrowRegionCommand{CollectionId: r.CollectionID, Region: required, IsRepeated: request.IsRepeated}
 	finish := &pb.NarrowRegionCommand{CollectionId: r.CollectionID, Region: required, Step: request.Step}
 	begin.ReplacesRule = request.IsForPublish && !r.IsInside(required, collectionRegion)
 	for _, path := range request.Paths {
@@ -38,6 +38,9 @@ func (r *RegionRules) PlanNarrowing(
 		switch {
 		case err != nil:
 			return nil, nil, err
+		case request.Step == pb.NarrowingStep_NARROWING_STEP_CANCEL && rule.RepeatedRegion == required:
+		case request.IsRepeated && !isConfirmed && !r.isRepeated(rule, required):
+			begin.Paths = append(begin.Paths, path)
 		case rule.PendingRegion == required:
 			finish.Paths, finish.LastStripeId = append(finish.Paths, path), max(finish.LastStripeId, rule.LastStripeId)
 		// A region that only contains the confirmed one is recorded too, so that addRegionExclusions preserves that.

@@ -86,7 +86,7 @@ func (r *RegionRules) isConfirmed(path []byte, required string) (bool, error) {
 
 // applyRule returns the narrowest of required and the regions of rule, which belongs to path.
 func (r *RegionRules) applyRule(required string, rule *pb.RegionRule, path []byte) (string, error) {
-	for _, other := range []string{rule.Region, rule.PendingRegion} {
+	for _, other := range []string{rule.Region, rule.PendingRegion, rule.RepeatedRegion} {
 		switch {
 		case other == "":
 		case r.IsInside(other, required):
@@ -260,12 +260,15 @@ func (t *Transaction) changeRule(rules *RegionRules, path []byte, command *pb.Na
 	switch command.Step {
 	case pb.NarrowingStep_NARROWING_STEP_BEGIN:
 		if command.ReplacesRule {
-			rule.Region = ""
+			rule.Region, rule.RepeatedRegion = "", ""
 		}
 		if !isPending {
 			rule.PendingRegion, rule.LastStripeId = command.Region, t.Header.LastStripeId
 		}
 		_, err = rules.applyRules(command.Region, path)
+		if command.IsRepeated && !rules.isRepeated(rule, command.Region) {
+			rule.RepeatedRegion = command.Region
+		}
 	case pb.NarrowingStep_NARROWING_STEP_CONFIRM:
 		if !isPending || rule.LastStripeId > command.LastStripeId {
 			return errcode.New(errcode.Conflict, "another request has changed the region rule of path %q", path)
@@ -273,13 +276,24 @@ func (t *Transaction) changeRule(rules *RegionRules, path []byte, command *pb.Na
 		if rule.Region == "" || rules.IsInside(command.Region, rule.Region) {
 			rule.Region = command.Region
 		}
+		if rule.RepeatedRegion != "" && rules.IsInside(command.Region, rule.RepeatedRegion) {
+			rule.RepeatedRegion = ""
+		}
 		rule.PendingRegion, rule.LastStripeId = "", 0
 	case pb.NarrowingStep_NARROWING_STEP_CANCEL:
 		if isPending {
 			rule.PendingRegion, rule.LastStripeId = "", 0
 		}
 	}
+	if rule.PendingRegion == "" && rule.RepeatedRegion != "" {
+		rule.PendingRegion, rule.LastStripeId = rule.RepeatedRegion, t.Header.LastStripeId
+	}
 	return err
+}
+
+// isRepeated reports whether a narrowing that was repeated after a restore keeps the path of rule inside required.
+func (r *RegionRules) isRepeated(rule *pb.RegionRule, required string) bool {
+	return rule.RepeatedRegion != "" && r.IsInside(rule.RepeatedRegion, required)
 }
 
 // SaveRegions stores the record of the collection of rules, with usedRegion among its regions.

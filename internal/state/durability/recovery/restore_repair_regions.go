@@ -90,8 +90,10 @@ func (r *RestoredRegions) loadRules(collectionID uint64) (*restoredRules, error)
 			return err
 		}
 		region := rule.PendingRegion
-		if rule.Region != "" && r.table.IsInside(collectionID, rule.Region, region) {
-			region = rule.Region
+		for _, other := range []string{rule.Region, rule.RepeatedRegion} {
+			if other != "" && r.table.IsInside(collectionID, other, region) {
+				region = other
+			}
 		}
 		rules.regionByPath[string(key[len(prefix):])] = region
 		return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
@@ -96,10 +97,11 @@ func (s *Service) NarrowRegion(ctx context.Context, request *pb.NarrowRegionRequ
 	if err := s.replica.CatchUp(ctx); err != nil {
 		return nil, err
 	}
-	collection, err := s.callers.RequireOwnCollection(ctx, request.CollectionId, len(request.Paths))
+	collection, err := s.callers.RequireNarrowedCollection(ctx, request)
 	if err != nil {
 		return nil, err
 	}
+	request.IsRepeated = request.IsRepeated && s.replica.GetVersion(raftgroup.Durability) >= version.V4
 	request.Paths = slices.CompactFunc(slices.SortedFunc(slices.Values(request.Paths), slices.Compare), slices.Equal)
 	for range local.MaxPlanAttempts {
 		commands, response, err := s.planNarrowing(collection, request)
