@@ -42,11 +42,19 @@ linters:
           files: ["**/internal/state/durability/keyspace/**", "!$test"]
           deny:
             - {pkg: github.com/fedstore/fedstore/internal/state/durability, desc: keyspace imports only the parts of durability below it}
+        durability-usagestate:
+          list-mode: lax
+          files: ["**/internal/state/durability/usagestate/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/state/durability/keyspace
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/state/durability, desc: usagestate imports only the parts of durability below it}
         durability-stripestate:
           list-mode: lax
           files: ["**/internal/state/durability/stripestate/**", "!$test"]
           allow:
             - github.com/fedstore/fedstore/internal/state/durability/keyspace
+            - github.com/fedstore/fedstore/internal/state/durability/usagestate
           deny:
             - {pkg: github.com/fedstore/fedstore/internal/state/durability, desc: stripestate imports only the parts of durability below it}
         durability-contentstate:
@@ -54,6 +62,7 @@ linters:
           files: ["**/internal/state/durability/contentstate/**", "!$test"]
           allow:
             - github.com/fedstore/fedstore/internal/state/durability/keyspace
+            - github.com/fedstore/fedstore/internal/state/durability/usagestate
             - github.com/fedstore/fedstore/internal/state/durability/stripestate
           deny:
             - {pkg: github.com/fedstore/fedstore/internal/state/durability, desc: contentstate imports only the parts of durability below it}
@@ -62,6 +71,7 @@ linters:
           files: ["**/internal/state/durability/recovery/**", "!$test"]
           allow:
             - github.com/fedstore/fedstore/internal/state/durability/keyspace
+            - github.com/fedstore/fedstore/internal/state/durability/usagestate
             - github.com/fedstore/fedstore/internal/state/durability/stripestate
             - github.com/fedstore/fedstore/internal/state/durability/contentstate
           deny:

@@ -2,6 +2,7 @@ package durability
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
+	"github.com/fedstore/fedstore/internal/state/durability/usagestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -38,6 +40,7 @@ type Checker struct {
 	referenceBalance uint64
 	// copyBalance does the same for the copies of blobs and the blobs' counts of them.
 	copyBalance uint64
+	usage       *usagestate.Checker
 }
 
 func (c *Checker) reportViolation(format string, arguments ...any) {
@@ -64,6 +67,9 @@ func (c *Checker) Run() error {
 	c.expected = &stripestate.Transaction{Transaction: keyspace.Transaction{
 		Header: &pb.DurabilityHeader{LastStoreId: header.LastStoreId}, Table: clearCounters(actual), ChangedSites: map[string]bool{},
 	}}
+	if c.usage, err = usagestate.NewChecker(c.Reader, header); err != nil {
+		return err
+	}
 	c.indexReader = keyspace.NewBatchReader(c.Reader)
 	defer c.indexReader.Close()
 	if err := stripestate.ScanStripes(c.Reader, 0, c.checkStripe); err != nil {
@@ -74,6 +80,9 @@ func (c *Checker) Run() error {
 			counted.CommittedStripeCount, counted.ReservedStripeCount, header.CommittedStripeCount, header.ReservedStripeCount)
 	}
 	c.checkKeyUsages(header)
+	if err := c.usage.ReportViolations(c.ReportViolation); err != nil {
+		return err
+	}
 	for i, site := range actual.Sites {
 		if err := c.checkSite(c.expected.Table.Sites[i], site); err != nil {
 			return err
@@ -116,7 +125,7 @@ func (c *Checker) checkStripe(stripe *pb.Stripe) error {
 		c.ReportViolation(err.Error())
 		return c.reportProgress()
 	}
-	if err := stripestate.AddKeyUsage(c.expected.Header, stripe, 1); err != nil {
+	if err := errors.Join(stripestate.AddKeyUsage(c.expected.Header, stripe, 1), c.usage.AddStripe(stripe)); err != nil {
 		return err
 	}
 	c.referenceBalance -= stripe.ReferenceCount * hashStripeID(stripe.Id)

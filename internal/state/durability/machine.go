@@ -23,6 +23,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
+	"github.com/fedstore/fedstore/internal/state/durability/usagestate"
 )
 
 // Apply is the kv.ApplyFunc of the durability group. Its result is an encoded pb.DurabilityResult.
@@ -58,6 +59,9 @@ func stampHeader(tx kv.Writer, entry kv.LogEntry) error {
 		if err := stripestate.CountEarlierStripes(tx, header); err != nil {
 			return err
 		}
+	}
+	if err := usagestate.BeginMigration(tx, header, entry); err != nil {
+		return err
 	}
 	if err := contentstate.RecordVersion2End(tx, header, entry); err != nil {
 		return err
@@ -139,6 +143,13 @@ func executeCommand(t *contentstate.Transaction, command *pb.DurabilityCommand) 
 		return t.SummarizeStripes()
 	case *pb.DurabilityCommand_ChargeTrailers:
 		return t.ChargeTrailers()
+	case *pb.DurabilityCommand_SyncUsage:
+		if err := usagestate.SetOwners(t.GetKeyspace(), command.SyncUsage.Owners); err != nil {
+			return err
+		}
+		return usagestate.CountEarlierStripes(t.GetKeyspace(), stripestate.ScanStripes)
+	case *pb.DurabilityCommand_SetQuota:
+		return usagestate.SetQuota(t.GetKeyspace(), command.SetQuota)
 	case *pb.DurabilityCommand_ChangeDisk:
 		return t.ChangeDisk(command.ChangeDisk)
 	case *pb.DurabilityCommand_UpdateCopies:

@@ -5,8 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
@@ -45,6 +47,8 @@ func TestTrailersOfEarlierStripesAreChargedOnceInBatches(t *testing.T) {
 	// A reservation that was planned before the activation is charged by the version of its entry.
 	late, usedBytes := planStripes(1), f.getUsedBytes()
 	f.entry.Version = version.V4
+	_, err = durability.Apply(f.state, kv.LogEntry{Version: version.V4, IsActivation: true})
+	require.NoError(t, err)
 	f.requireApplied(late)
 	require.Equal(t, usedBytes+fragmentCount*2*blockSize, f.getUsedBytes())
 

@@ -34,8 +34,8 @@ const (
 	MaxBatchPathBytes   = 1 << 20
 )
 
-// validateFile accepts what a group of federationVersion may hold.
-func validateFile(file *pb.FileVersion, federationVersion uint32) error {
+// ValidateFile accepts what a group of federationVersion may hold.
+func ValidateFile(file *pb.FileVersion, federationVersion uint32) error {
 	isParent := file.GetType() == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
 	if !isParent || len(file.Path) > 0 {
 		if err := names.ValidatePath(file.GetPath()); err != nil {
@@ -59,7 +59,7 @@ func validateFile(file *pb.FileVersion, federationVersion uint32) error {
 	return nil
 }
 
-// AppendVersion packs file, which validateFile has accepted.
+// AppendVersion packs file, which ValidateFile has accepted.
 func AppendVersion(destination []byte, file *pb.FileVersion) []byte {
 	header := formatVersion<<versionShift | uint16(file.Type)<<typeShift | uint16(file.Mode)
 	destination = binary.BigEndian.AppendUint16(destination, header)
@@ -113,7 +113,7 @@ func PackChanges(batch *pb.ChangeBatch) ([]byte, error) {
 		pathBytes += len(path)
 	}
 	for _, file := range batch.Files {
-		if err := validateFile(file, version.Supported); err != nil {
+		if err := ValidateFile(file, version.Supported); err != nil {
 			return nil, err
 		}
 		pathBytes += len(file.Path)

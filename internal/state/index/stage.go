@@ -37,7 +37,7 @@ func GetItemSize(path []byte) int {
 
 func stageItems(tx kv.Writer, entry kv.LogEntry, stage *pb.IndexStage) ([]byte, error) {
 	for _, file := range stage.Files {
-		if err := validateFile(file, entry.Version); err != nil {
+		if err := ValidateFile(file, entry.Version); err != nil {
 			return nil, err
 		}
 	}

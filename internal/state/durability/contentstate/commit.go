@@ -46,6 +46,9 @@ func (t *Transaction) CommitStripe(caller SessionCaller, command *pb.CommitStrip
 	if err := t.checkItemRegions(stripe, items); err != nil {
 		return err
 	}
+	if err := t.checkQuotaExcess(stripe, items); err != nil {
+		return err
+	}
 	if err := placement.Validate(stripe, t.Table); err != nil {
 		return err
 	}

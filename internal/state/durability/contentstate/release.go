@@ -95,6 +95,8 @@ func (t *Transaction) UpdateCopies(command *pb.UpdateCopiesCommand) error {
 		}
 		switch action := command.Action; {
 		case action == pb.CopyAction_COPY_ACTION_RELEASE && isHeld:
+		case action == pb.CopyAction_COPY_ACTION_RELEASE && durableCopy.IsArchived && !command.EndsArchive:
+			t.Result.ArchivedIndexes = append(t.Result.ArchivedIndexes, uint32(i))
 		case action == pb.CopyAction_COPY_ACTION_RELEASE && GetRetainUntil(state, durableCopy) > t.Entry.TimeNanos:
 			t.Result.RetainUntilNs[uint32(i)] = GetRetainUntil(state, durableCopy)
 		case action == pb.CopyAction_COPY_ACTION_RELEASE:
@@ -140,6 +142,9 @@ func (t *Transaction) keepCopy(
 	if command.Action == pb.CopyAction_COPY_ACTION_RESTORE && t.Entry.Version >= version.V3 {
 		durableCopy.IsPinned = durableCopy.IsPinned || durableCopy.PinRestorableUntilNs > t.Entry.TimeNanos
 		durableCopy.PinRestorableUntilNs = 0
+		if err := t.RestoreArchive(durableCopy); err != nil {
+			return err
+		}
 		// The sweep that followed the end of its last reference may have skipped it as released.
 		if !IsOutsideSnapshots(durableCopy) {
 			if err := t.scheduleSweep(durableCopy.File.CollectionId, t.Entry.TimeNanos); err != nil {
@@ -160,12 +165,15 @@ func (t *Transaction) deleteCopy(durableCopy *pb.DurableCopy) error {
 	if err != nil || t.Entry.Version < version.V3 {
 		return err
 	}
-	return t.saveTombstone(durableCopy)
+	return errors.Join(t.saveTombstone(durableCopy), t.deleteArchiveAncestors(durableCopy))
 }
 
 // unprotectCopy is releaseCopy for the owner, whose release no project's item cancels.
 func (t *Transaction) unprotectCopy(durableCopy *pb.DurableCopy, retentionPeriodNanos int64) error {
 	durableCopy.WasUnprotected = t.Entry.Version >= version.V4
+	if err := t.endArchive(durableCopy); err != nil {
+		return err
+	}
 	if durableCopy.SweepIndex != 0 {
 		if err := t.CancelRelease(durableCopy); err != nil {
 			return err

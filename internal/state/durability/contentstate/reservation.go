@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
+	"github.com/fedstore/fedstore/internal/state/durability/usagestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -134,6 +135,9 @@ func (t *Transaction) ReserveStripes(caller SessionCaller, command *pb.ReserveSt
 		return err
 	}
 	t.Table.Usages = t.Header.LayoutUsages
+	if err := usagestate.AdmitReservation(t.GetKeyspace(), command, stripes); err != nil {
+		return err
+	}
 
 	for _, stripe := range stripes {
 		if err := t.saveSummary(stripe, command.Paths); err != nil {

@@ -15,9 +15,7 @@ import (
 // ListApprovals returns the sorted sites whose approvals of the release of restore count under rule at nowNanos.
 func ListApprovals(restore *pb.MetadataRestore, rule *pb.ApprovalRule, nowNanos int64) (sites []string) {
 	for site, timeNanos := range restore.GetReleaseApprovals() {
-		isValid := nowNanos-timeNanos < rule.GetLifetimeNs() && !kv.IsFutureTime(timeNanos, nowNanos)
-		isVoid := restore.AdminRevocationIndexes[site] < rule.GetAdminRevocationIndexes()[site]
-		if isValid && !isVoid && slices.Contains(rule.GetEligibleSites(), site) {
+		if keyspace.IsApprovalValid(rule, site, restore.AdminRevocationIndexes[site], timeNanos, nowNanos) {
 			sites = append(sites, site)
 		}
 	}

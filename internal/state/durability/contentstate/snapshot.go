@@ -135,6 +135,10 @@ func (t *Transaction) ExecuteSnapshotCommand(command *pb.SnapshotCommand) error 
 		err = u.sweepBlobs(variant.SweepBlobs)
 	case *pb.SnapshotCommand_MarkProjectItems:
 		err = u.markProjectItems(variant.MarkProjectItems)
+	case *pb.SnapshotCommand_ArchiveVersions:
+		err = u.archiveVersions(variant.ArchiveVersions)
+	case *pb.SnapshotCommand_UndoPrunes:
+		err = u.undoPrunes()
 	case *pb.SnapshotCommand_FinishSweep:
 		err = u.finishSweep(variant.FinishSweep)
 	default:

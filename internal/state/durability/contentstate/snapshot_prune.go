@@ -90,3 +90,22 @@ func (u *collectionUpdate) releaseSnapshots(snapshots []*pb.Snapshot, retentionP
 	}
 	return u.scheduleSweep(u.collectionID, deleteAfterNanos)
 }
+
+// undoPrunes keeps each pruned snapshot that still exists. A sweep deletes a snapshot before any of its entries.
+func (u *collectionUpdate) undoPrunes() error {
+	snapshots, err := ListSnapshots(u.Tx, u.collectionID)
+	if err != nil {
+		return err
+	}
+	for _, snapshot := range snapshots {
+		if snapshot.DeleteAfterNs == 0 {
+			continue
+		}
+		snapshot.DeleteAfterNs = 0
+		u.Result.Snapshot.Snapshots = append(u.Result.Snapshot.Snapshots, snapshot)
+		if err := u.saveSnapshot(u.collectionID, snapshot); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
+	"github.com/fedstore/fedstore/internal/state/durability/usagestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -26,6 +27,9 @@ func (t *Transaction) deleteStripe(stripe *pb.Stripe) error {
 		return err
 	}
 	if err := stripestate.AddKeyUsage(t.Header, stripe, -1); err != nil {
+		return err
+	}
+	if err := usagestate.RemoveStripe(t.GetKeyspace(), stripe); err != nil {
 		return err
 	}
 	if stripe.State == pb.StripeState_STRIPE_STATE_RESERVED {

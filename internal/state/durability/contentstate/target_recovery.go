@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
+	"github.com/fedstore/fedstore/internal/state/durability/usagestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -250,6 +251,7 @@ func (t *Transaction) saveRecoveredTarget(manifest *pb.ManifestCopy) error {
 	target.ReferenceCount, target.ReplacedLogIndex = 0, 0
 	t.Header.ReservedStripeCount++
 	return errors.Join(t.AddLayoutUsage(target, 1), stripestate.AddKeyUsage(t.Header, target, 1),
+		usagestate.AddStripe(t.GetKeyspace(), target, 1),
 		t.saveManifest(&pb.ProtectSession{}, target, commit), t.SaveStripe(target),
 		// The backup may have had its reservation, which PrepareRestore has deleted.
 		t.DeleteKey(keyspace.EncodeKey(keyspace.PrefixDeletedStripe, target.Id)), t.DeleteKey(keyspace.EncodeKey(keyspace.PrefixDeletedItems, target.Id)))

@@ -44,6 +44,12 @@ const (
 // PrefixProjectMark is followed by the version of a copy with has_project_item. The value is the log index that set it.
 const PrefixProjectMark = 'K'
 
+// PrefixArchive is followed by a version. The value is a contentstate.ArchiveRecord.
+const PrefixArchive = 'A'
+
+// PrefixUsage begins the keys of package usagestate.
+const PrefixUsage = 'Q'
+
 // The keys of region rules and stripe summaries.
 const (
 	PrefixRegions       = 'R' // COLLECTION → CollectionRegions; COLLECTION / PATH → RegionRule

@@ -70,3 +70,6 @@ func (t *Transaction) DeleteKey(key []byte) error {
 func (t *Transaction) DeletePrefix(prefix []byte) error {
 	return kv.ScanPrefix(t.Tx, prefix, func(key, _ []byte) error { return t.DeleteKey(key) })
 }
+
+// GetKeyspace returns t, also for a transaction that embeds it.
+func (t *Transaction) GetKeyspace() *Transaction { return t }

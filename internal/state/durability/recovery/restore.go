@@ -57,7 +57,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error {
 		if err != nil {
 			return err
 		}
-		if err := t.CancelRelease(durableCopy); err != nil {
+		if err := errors.Join(t.RestoreArchive(durableCopy), t.CancelRelease(durableCopy)); err != nil {
 			return err
 		}
 		return t.SaveCopy(durableCopy)

@@ -1,9 +1,12 @@
 package stripestate
 
 import (
+	"errors"
+
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/durability/usagestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -67,5 +70,5 @@ func (t *Transaction) addStripeCharges(stripe *pb.Stripe, sign int64) error {
 	if err := AddKeyUsage(t.Header, stripe, sign); err != nil {
 		return err
 	}
-	return t.AddLayoutUsage(stripe, int(sign))
+	return errors.Join(t.AddLayoutUsage(stripe, int(sign)), usagestate.AddStripe(&t.Transaction, stripe, sign))
 }

@@ -1,0 +1,192 @@
+package contentstate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// An archived copy is pinned, so no sweep releases it, and only an unprotect with ends_archive does. It has an
+// ArchiveRecord exactly while it is archived. The records of ancestors have parentHash in their keys, and stay until
+// the last copy beneath them is deleted.
+
+var parentHash = make([]byte, keyspace.HashSize)
+
+// ArchiveRecord is a snapshot ID, and that snapshot's entry as a packed version of package index. It may be empty.
+type ArchiveRecord []byte
+
+// GetSnapshotID returns 0 for an empty record.
+func (r ArchiveRecord) GetSnapshotID() uint64 {
+	if len(r) == 0 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(r)
+}
+
+// GetPackedVersion requires a record that is not empty.
+func (r ArchiveRecord) GetPackedVersion() []byte { return r[8:] }
+
+func encodeArchiveKey(collectionID uint64, path, hash []byte) []byte {
+	return keyspace.AppendVersion(keyspace.EncodeKey(keyspace.PrefixArchive), collectionID, path, hash)
+}
+
+// ArchiveCursor reads the archive records of one collection by path, fastest in ascending order.
+type ArchiveCursor struct{ records pathCursor }
+
+// NewArchiveCursor returns a cursor that the caller must close.
+func NewArchiveCursor(reader kv.Reader, collectionID uint64) (*ArchiveCursor, error) {
+	records, err := newPathCursor(reader, keyspace.PrefixArchive, collectionID, keyspace.HashSize)
+	if err != nil {
+		return nil, err
+	}
+	return &ArchiveCursor{records}, nil
+}
+
+// Close returns the error, if any, that ended an iteration.
+func (c *ArchiveCursor) Close() error { return c.records.iterator.Close() }
+
+// Seek implements names.PathCursor.
+func (c *ArchiveCursor) Seek(target []byte) ([]byte, bool) { return c.records.seekPath(target) }
+
+// FindRecords returns copies of the last archived version of path, and of its record as an ancestor.
+func (c *ArchiveCursor) FindRecords(path []byte) (leaf, parent ArchiveRecord, err error) {
+	err = c.records.scanPath(path, func(key, value []byte) error {
+		switch record := ArchiveRecord(value); {
+		case len(value) < 8:
+			return fmt.Errorf("the archive record of %q has %d bytes", path, len(value))
+		case bytes.HasSuffix(key, parentHash):
+			parent = bytes.Clone(value)
+		case record.GetSnapshotID() > leaf.GetSnapshotID():
+			leaf = bytes.Clone(value)
+		}
+		return nil
+	})
+	return leaf, parent, err
+}
+
+func validateArchiveCommand(command *pb.ArchiveVersionsCommand) error {
+	if count := len(command.Files); count > MaxCopyBatchSize || command.SnapshotId == 0 {
+		return errcode.New(errcode.Invalid, "a command archives %d entries of snapshot %d; expected at most %d, and a snapshot",
+			count, command.SnapshotId, MaxCopyBatchSize)
+	}
+	for _, file := range command.Files {
+		if err := index.ValidateFile(file, version.V4); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (u *collectionUpdate) archiveVersions(command *pb.ArchiveVersionsCommand) error {
+	if err := validateArchiveCommand(command); err != nil {
+		return err
+	}
+	var heldPaths [][]byte
+	for i, file := range command.Files {
+		hash := parentHash
+		if file.Type != pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY {
+			isHeld, err := u.holdArchivedCopy(file)
+			if err != nil {
+				return err
+			}
+			if !isHeld {
+				u.Result.AbsentIndexes = append(u.Result.AbsentIndexes, uint32(i))
+				continue
+			}
+			hash, heldPaths = file.Hash, append(heldPaths, file.Path)
+		}
+		key := encodeArchiveKey(u.collectionID, file.Path, hash)
+		previous, _, err := u.Tx.Get(key)
+		if err == nil && ArchiveRecord(previous).GetSnapshotID() < command.SnapshotId {
+			err = u.SetValue(key, index.AppendVersion(keyspace.AppendNumbers(nil, command.SnapshotId), file))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	u.state.LastArchiveIndex = u.Entry.Index
+	return u.overtakeReleases(func(released []byte) bool {
+		return slices.ContainsFunc(heldPaths, func(path []byte) bool { return names.IsWithin(path, released) })
+	})
+}
+
+// holdArchivedCopy reports false unless file has a saved copy. It never cancels a release.
+func (u *collectionUpdate) holdArchivedCopy(file *pb.FileVersion) (bool, error) {
+	durableCopy, err := GetCopy(u.Tx, u.collectionID, file.Path, file.Hash)
+	if durableCopy == nil || !IsSaved(u.state, durableCopy) {
+		return false, err
+	}
+	if durableCopy.IsArchived {
+		return true, nil
+	}
+	if !durableCopy.IsPinned {
+		err = u.pinCopy(durableCopy, file, pb.PinKind_PIN_KIND_CURRENT)
+	}
+	durableCopy.IsArchived, durableCopy.ReleasedArchiveRecord = true, nil
+	return true, errors.Join(err, u.SaveCopy(durableCopy))
+}
+
+// endArchive precedes the release of durableCopy by its owner. The caller then saves it.
+func (t *Transaction) endArchive(durableCopy *pb.DurableCopy) (err error) {
+	if !durableCopy.IsArchived {
+		if durableCopy.DeleteAfterNs == 0 {
+			durableCopy.ReleasedArchiveRecord = nil // A protect has cancelled that release.
+		}
+		return nil
+	}
+	file := durableCopy.File
+	key := encodeArchiveKey(file.CollectionId, file.Path, file.Hash)
+	durableCopy.IsArchived = false
+	if durableCopy.ReleasedArchiveRecord, _, err = t.Tx.Get(key); err != nil {
+		return err
+	}
+	return t.DeleteKey(key)
+}
+
+// RestoreArchive precedes the undoing of the release of durableCopy, and archives it again if that release ended its
+// hold. The caller then saves it.
+func (t *Transaction) RestoreArchive(durableCopy *pb.DurableCopy) error {
+	record, file := durableCopy.ReleasedArchiveRecord, durableCopy.File
+	if len(record) == 0 || durableCopy.DeleteAfterNs == 0 || durableCopy.SweepIndex != 0 {
+		return nil
+	}
+	durableCopy.IsArchived, durableCopy.IsPinned, durableCopy.ReleasedArchiveRecord = true, true, nil
+	return t.SetValue(encodeArchiveKey(file.CollectionId, file.Path, file.Hash), record)
+}
+
+// deleteArchiveAncestors follows the deletion of a copy. It deletes the records of the ancestors that have no other
+// record beneath them.
+func (t *Transaction) deleteArchiveAncestors(deleted *pb.DurableCopy) error {
+	if len(deleted.ReleasedArchiveRecord) == 0 {
+		return nil
+	}
+	file := deleted.File
+	for ancestor := range names.WalkAncestors(file.Path) {
+		if len(ancestor) == 0 {
+			break // The root's record has no name.
+		}
+		prefix := append(append(keyspace.EncodeKey(keyspace.PrefixArchive, file.CollectionId), ancestor...), '/')
+		if hasRecord, err := keyspace.HasKeyWithPrefix(t.Tx, prefix); hasRecord || err != nil {
+			return err
+		}
+		key := encodeArchiveKey(file.CollectionId, ancestor, parentHash)
+		_, found, err := t.Tx.Get(key)
+		if found {
+			err = t.DeleteKey(key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
