@@ -146,6 +146,7 @@ var testCases = []struct {
 	{"the absent target of a pinned link with a parent component gets its rule", testAbsentTargetBeyondParent},
 	{"a pinned link resolves in its project", testPinnedDirectoryReplacedByLink},
 	{"another owner's link through an absent directory needs no file", testForeignLinkThroughAbsentDirectory},
+	{"a link that was indexed as external leads into the collection", testLinkThatBecomesInternal},
 }
 
 func TestRegions(t *testing.T) {

@@ -53,10 +53,17 @@ func (t listedTree) AddEntry(entry *pb.Entry) {
 	}
 }
 
-// readLinkNode reads the text of link only if the index lacks its target, as it does before federation version 4.
+// readLinkNode reads the text of link only if the index lacks its target, as it does before federation version 4, or
+// if the root may have gained an alias for it since.
 func (t listedTree) readLinkNode(ctx context.Context, link *pb.Entry) (node symlink.Node, err error) {
 	if node = (symlink.Node{Type: link.File.Type, Target: link.LinkTarget}); node.Target == nil {
 		node.Target, err = t.reads.ReadLinkTarget(ctx, t.collection, t.engine, link.File)
+	} else if symlink.MayBecomeInternal(string(link.File.Path), node.Target) {
+		// Without the text, the indexed target is the last that is known.
+		if current, _ := t.reads.ReadLinkTarget(ctx, t.collection, t.engine, link.File); symlink.HasBecomeInternal(node.Target, current) {
+			node.Target = current
+		}
+		return node, ctx.Err()
 	}
 	if link.IsCopyLost {
 		return node, ctx.Err()

@@ -26,12 +26,14 @@ type LinkSource struct {
 	TargetByHash map[string]*pb.LinkTarget
 	// FailureReason explains an error of the agent.
 	FailureReason string
+	// refreshedHashes are those about which ResolveRefreshedLinks has asked the agent.
+	refreshedHashes map[string]bool
 }
 
 func NewLinkSource(r *view.Request, collection *pb.Collection) *LinkSource {
 	reason := fmt.Sprintf("agent %s@%s did not read the symbolic links of collection %q",
 		collection.AgentName, collection.AgentSite, collection.Name)
-	return &LinkSource{r, collection, map[string]*pb.LinkTarget{}, reason}
+	return &LinkSource{r, collection, map[string]*pb.LinkTarget{}, reason, map[string]bool{}}
 }
 
 func (s *LinkSource) getTarget(link *pb.FileVersion) (*pb.LinkTarget, error) {
@@ -48,6 +50,8 @@ type LinkChain struct {
 	target *pb.LinkTarget
 	// UnknownLink is the link at which the chain has ended with symlink.ErrUnknown.
 	UnknownLink *pb.FileVersion
+	// externalLinks are the links of the chain for which symlink.MayBecomeInternal holds.
+	externalLinks []*pb.FileVersion
 }
 
 // ToResolvedLink omits the hash if the text of any link of the chain is unknown.
@@ -66,6 +70,8 @@ func (s *LinkSource) resolveLink(link *pb.FileVersion, findVersion versionFinder
 		if file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
 			if target, readErr = s.getTarget(file); target == nil {
 				chain.UnknownLink = file
+			} else if symlink.MayBecomeInternal(string(file.Path), target) {
+				chain.externalLinks = append(chain.externalLinks, file)
 			}
 		}
 		return target
@@ -115,21 +121,26 @@ func (s *LinkSource) ResolveLinks(
 func (s *LinkSource) loadTargets(ctx context.Context, links []*pb.FileVersion) error {
 	for batch := range slices.Chunk(links, maxTargetBatchCount) {
 		targets, err := s.readTargets(ctx, batch)
-		if errors.Is(err, errOldAgent) {
-			targets, err = s.inferTargets(ctx, batch)
-		}
 		if err == nil {
-			err = index.ValidateLinkTargets(targets)
-		}
-		if err == nil && len(targets) > 0 && s.request.StoresLinkTargets(s.collection) {
-			err = changeLinkTargets(ctx, s.request.Core, s.collection, &pb.IndexLinkTargets{Targets: targets})
+			err = s.storeTargets(ctx, targets)
 		}
 		if err != nil {
 			return err
 		}
-		for _, target := range targets {
-			s.TargetByHash[string(target.Hash)] = target
-		}
+	}
+	return nil
+}
+
+func (s *LinkSource) storeTargets(ctx context.Context, targets []*pb.LinkTarget) error {
+	err := index.ValidateLinkTargets(targets)
+	if err == nil && len(targets) > 0 && s.request.StoresLinkTargets(s.collection) {
+		err = changeLinkTargets(ctx, s.request.Core, s.collection, &pb.IndexLinkTargets{Targets: targets})
+	}
+	if err != nil {
+		return err
+	}
+	for _, target := range targets {
+		s.TargetByHash[string(target.Hash)] = target
 	}
 	return nil
 }
@@ -137,6 +148,9 @@ func (s *LinkSource) loadTargets(ctx context.Context, links []*pb.FileVersion) e
 func (s *LinkSource) readTargets(ctx context.Context, links []*pb.FileVersion) (targets []*pb.LinkTarget, _ error) {
 	message := &pb.ScanRequest{CollectionId: s.collection.Id, Collection: s.collection.Name, Root: s.collection.Root, Links: links}
 	results, err := CallScanning(ctx, s.request, s.collection, pb.ScanningClient.ReadLinkTargets, message, s.FailureReason)
+	if errors.Is(err, errOldAgent) {
+		return s.inferTargets(ctx, links)
+	}
 	for _, result := range results {
 		targets = append(targets, result.LinkTarget)
 	}

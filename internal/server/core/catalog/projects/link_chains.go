@@ -28,7 +28,7 @@ func (s *itemSource) recordChains(ctx context.Context) (err error) {
 	findVersion := linktargets.PresumeDirectories(items)
 	usesAgent := s.isScanned() || len(s.links.TargetByHash) > 0
 	return scanLinkBatches(items, s.Progress, func(links []*pb.FileVersion) error {
-		chains, err := s.links.ResolveLinks(ctx, links, findVersion, usesAgent)
+		chains, err := s.resolveLinks(ctx, links, findVersion, usesAgent)
 		for _, chain := range chains {
 			s.recordChain(chain)
 		}

@@ -18,6 +18,16 @@ func (s *itemSource) isScanned() bool {
 	return !selectsDurableVersions(s.message) && needsScan(s.Request, s.collection, s.message.Mirroring)
 }
 
+// resolveLinks relies on an indexed external target only if the change does not need the agent for a scan.
+func (s *itemSource) resolveLinks(
+	ctx context.Context, links []*pb.FileVersion, findVersion func([]byte) (*pb.FileVersion, error), usesAgent bool,
+) ([]*linktargets.LinkChain, error) {
+	if s.isScanned() {
+		return s.links.ResolveRefreshedLinks(ctx, links, findVersion)
+	}
+	return s.links.ResolveLinks(ctx, links, findVersion, usesAgent)
+}
+
 // resolveInSource resolves links in the tree from which the change would pin their targets. A result has no hash if the
 // text of its link is unknown.
 func (s *itemSource) resolveInSource(ctx context.Context, links []*pb.FileVersion) (results []*pb.ResolvedLink, err error) {
@@ -30,7 +40,7 @@ func (s *itemSource) resolveInSource(ctx context.Context, links []*pb.FileVersio
 		defer func() { err = errors.Join(err, snapshot.Close()) }()
 		cursor = snapshot
 	}
-	chains, err := s.links.ResolveLinks(ctx, links, linktargets.NewVersionFinder(cursor), true)
+	chains, err := s.resolveLinks(ctx, links, linktargets.NewVersionFinder(cursor), true)
 	if err != nil {
 		return nil, err
 	}
