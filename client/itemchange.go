@@ -85,8 +85,8 @@ func (i *itemChange) sendRequest(ctx context.Context, call projectCall, paths []
 	reply, err := i.client.callProject(ctx, call, &pb.ProjectRequest{
 		Project: i.project, Paths: paths, AtNs: toNanos(i.options.At), SnapshotId: toSnapshotID(i.options.SnapshotID),
 		Mirroring: &pb.MirroringOptions{
-			DryRun: i.isDryRun, SkipsScan: i.options.SkipScan, LinkPolicy: linkPolicy, CallerRoots: callerRoots,
-			RequiresAllCollections: i.requiresAllCollections,
+			DryRun: i.isDryRun || i.options.ConfirmWithheld, SkipsScan: i.options.SkipScan, LinkPolicy: linkPolicy, CallerRoots: callerRoots,
+			RequiresAllCollections: i.requiresAllCollections, ConfirmsWithheld: i.options.ConfirmWithheld,
 		},
 	})
 	for _, failure := range reply.GetFailures() {

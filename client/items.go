@@ -45,7 +45,9 @@ type ItemOptions struct {
 	Tag string
 	// SkipScan pins the index as it is, which may hold part of a recent write. It needs no agent.
 	SkipScan bool
-	Links    LinkPolicy
+	// ConfirmWithheld makes AddItems pin nothing, and share the withheld items of all versions as they were pinned.
+	ConfirmWithheld bool
+	Links           LinkPolicy
 	// ReportFailure, if set, is called for each path that selects no file, or that cannot be changed.
 	ReportFailure func(FileFailure)
 	// ReportWarning, if set, is called for each removed path that an addition leaves out, and for each
@@ -84,6 +86,9 @@ func (c *Client) AddItems(
 			return ItemResult{}, err
 		}
 		paths[i] = &pb.ProjectPath{Collection: target.Name, Path: []byte(target.Path)}
+	}
+	if options.ConfirmWithheld && (options.SnapshotID != 0 || !options.At.IsZero()) {
+		return ItemResult{}, errcode.New(errcode.Invalid, "a confirmation of withheld items pins nothing, so it takes no snapshot")
 	}
 	// A core of version 1 would ignore the snapshot, and pin the current versions.
 	if options.SnapshotID == OutsideSnapshots && options.At.IsZero() {

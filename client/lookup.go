@@ -56,6 +56,8 @@ type Entry struct {
 
 	// isCopyDeleted is set in a snapshot whose copy of the entry was released, and has been deleted.
 	isCopyDeleted bool
+	// isWithheld is set if Withdrawn lasts only until the owner of its collection confirms the entry.
+	isWithheld bool
 	// linkTarget is set with ListOptions.includesLinkTargets, if the index has it.
 	linkTarget *pb.LinkTarget
 }
@@ -68,7 +70,7 @@ func toEntry(entry *pb.Entry) Entry {
 		CopyLost: entry.GetIsCopyLost(), Missing: errcode.Code(entry.GetFailure().GetCode()) == errcode.Corrupt,
 		Withdrawn: entry.GetIsWithdrawn(), isCopyDeleted: errcode.Code(entry.GetFailure().GetCode()) == errcode.NotFound,
 		CopyOffline: entry.GetIsCopyOffline(), Region: entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
-		RetainUntil: fromNanos(entry.GetRetainUntilNs()), DeleteAfter: fromNanos(entry.GetDeleteAfterNs()),
+		RetainUntil: fromNanos(entry.GetRetainUntilNs()), DeleteAfter: fromNanos(entry.GetDeleteAfterNs()), isWithheld: entry.GetIsWithheld(),
 	}
 	if len(file.GetHash()) > 0 || file.GetMtimeNs() != 0 {
 		converted.ModificationTime = time.Unix(0, file.GetMtimeNs())

@@ -116,7 +116,7 @@ func (r *protectRun) visitProject(ctx context.Context, info *pb.NameInfo) error 
 			return cmp.Or(passErr, err)
 		}
 		// info lacks a collection that another profile has just added.
-		if err := cmp.Or(passErr, r.visitCollections(ctx, current)); err != nil || r.failures.count > 0 {
+		if err := cmp.Or(passErr, r.visitCollections(ctx, current), r.failWithheldItems(ctx, current)); err != nil || r.failures.count > 0 {
 			return err
 		}
 		startVersion, endVersion := info.GetProject().GetItemVersion(), current.GetProject().GetItemVersion()
@@ -139,7 +139,7 @@ func (r *protectRun) visitProject(ctx context.Context, info *pb.NameInfo) error 
 func (r *protectRun) getCurrentName(ctx context.Context) (*pb.NameInfo, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.client.options.Timeout)
 	defer cancel()
-	request := &pb.GetNameRequest{Name: r.target.Name, Consistency: &pb.Consistency{Linearizable: true}}
+	request := &pb.GetNameRequest{Name: r.target.Name, Consistency: &pb.Consistency{Linearizable: true}, ListsWithheld: true}
 	return r.client.catalog.GetName(ctx, request)
 }
 

@@ -100,6 +100,7 @@ func runOtherCommands(t *testing.T, federation *simtest.Federation) {
 	runAsOwner("project", "update", "study")
 	runAsOwner("project", "tag", "study", "v2", "--allow-unprotected")
 	runAsOwner("project", "remove", "study", "data/changing", "--tag", "v1")
+	runAsOwner("project", "add", "paper", "cited:", "--confirm-withheld")
 	runAsOwner("project", "remove", "paper", "cited/a")
 	runAsOwner("project", "tag", "study", "v1", "--delete")
 	runAsOwner("protect", "study:")

@@ -107,7 +107,9 @@ func TestChainLinkOfVersion2PassesOnNoRegion(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	s.startNodes(t, simtest.GetExecutable(), originSite, "agent")
 
-	s.getOutput(0, "protect", "study:", "--region", "north")
+	result := s.RequireExit(t, 3, s.GetUserProfile(originSite), "protect", "study:", "--region", "north")
+	require.Contains(t, string(result.Stderr), `"survey/runs/r1/raw": it is withheld`)
+	require.Contains(t, string(result.Stderr), "1 file failed")
 	s.requireRegion("north", "runs/r1/figure")
 	s.requireRegion("east", "runs/r0/raw")
 	s.WriteFiles(t, "survey", map[string][]byte{"runs/r1/later": {1}})

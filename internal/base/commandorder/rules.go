@@ -106,7 +106,8 @@ var orderedVariants = map[protoreflect.Name]bool{
 
 	"register_collection": true, "unpublish_collection": true, "transfer_name": true, "approve_transfer": true,
 	"add_grant": true, "revoke_grant": true, "publish_stage": true, "remove_items": true, "accept_hold": true,
-	"delete_tag": true, "create_project": true, "delete_project": true, "create_group": true, "delete_group": true,
+	"confirm_items": true,
+	"delete_tag":    true, "create_project": true, "delete_project": true, "create_group": true, "delete_group": true,
 	"describe_project": true, "add_guest": true, "set_guest_policy": true,
 
 	"change_disk": true, "update_store": true, "update_copies": true, "open_stage": true, "commit_stage": true,

@@ -28,7 +28,7 @@ type AuditRecord struct {
 	// NAME@SITE that acted. Empty for an expiry or a restore.
 	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	// Changes: publish, unpublish, create, add, update, remove, grant, revoke, expire, freeze, transfer,
-	// approve-transfer, restore, confirm, tag, delete-tag.
+	// approve-transfer, restore, confirm, tag, delete-tag, confirm-items.
 	// Changes of durable copies: protect, retain, unprotect, undo-unprotect.
 	// Reads: fetch, read-origin, read-fragments, read-keys.
 	Action    string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`

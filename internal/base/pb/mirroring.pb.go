@@ -542,8 +542,11 @@ type MirroringOptions struct {
 	CallerRoots map[uint64]*DirectoryIdentity `protobuf:"bytes,5,rep,name=caller_roots,json=callerRoots,proto3" json:"caller_roots,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// An update reports a failure for each collection of another owner, and still updates the caller's.
 	RequiresAllCollections bool `protobuf:"varint,240,opt,name=requires_all_collections,json=requiresAllCollections,proto3" json:"requires_all_collections,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// An addition pins nothing, and only confirms the items within its paths. It overrides dry_run, which keeps a core of
+	// federation version 3 from pinning them.
+	ConfirmsWithheld bool `protobuf:"varint,200,opt,name=confirms_withheld,json=confirmsWithheld,proto3" json:"confirms_withheld,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MirroringOptions) Reset() {
@@ -618,6 +621,13 @@ func (x *MirroringOptions) GetRequiresAllCollections() bool {
 	return false
 }
 
+func (x *MirroringOptions) GetConfirmsWithheld() bool {
+	if x != nil {
+		return x.ConfirmsWithheld
+	}
+	return false
+}
+
 var File_fedstore_v1_mirroring_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_mirroring_proto_rawDesc = "" +
@@ -648,7 +658,7 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\x06counts\x18\x03 \x01(\v2\x17.fedstore.v1.ItemCountsR\x06counts\x12\x1b\n" +
 	"\tis_update\x18\x04 \x01(\bR\bisUpdate\x12%\n" +
 	"\vlink_events\x18\x05 \x01(\fB\x04\x88\xb5\x18\x03R\n" +
-	"linkEvents\"\xac\x03\n" +
+	"linkEvents\"\xda\x03\n" +
 	"\x10MirroringOptions\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
@@ -657,7 +667,8 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"linkPolicy\x128\n" +
 	"\x18published_collection_ids\x18\x04 \x03(\x04R\x16publishedCollectionIds\x12Q\n" +
 	"\fcaller_roots\x18\x05 \x03(\v2..fedstore.v1.MirroringOptions.CallerRootsEntryR\vcallerRoots\x129\n" +
-	"\x18requires_all_collections\x18\xf0\x01 \x01(\bR\x16requiresAllCollections\x1a^\n" +
+	"\x18requires_all_collections\x18\xf0\x01 \x01(\bR\x16requiresAllCollections\x12,\n" +
+	"\x11confirms_withheld\x18\xc8\x01 \x01(\bR\x10confirmsWithheld\x1a^\n" +
 	"\x10CallerRootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\x05value:\x028\x01*\xb5\x01\n" +

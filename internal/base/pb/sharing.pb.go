@@ -145,6 +145,7 @@ type SharingCommand struct {
 	//	*SharingCommand_AcceptHold
 	//	*SharingCommand_DeleteTag
 	//	*SharingCommand_FenceSweep
+	//	*SharingCommand_ConfirmItems
 	//	*SharingCommand_CreateGroup
 	//	*SharingCommand_DeleteGroup
 	//	*SharingCommand_DescribeProject
@@ -354,6 +355,15 @@ func (x *SharingCommand) GetFenceSweep() *SweepFence {
 	return nil
 }
 
+func (x *SharingCommand) GetConfirmItems() *ItemConfirmation {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_ConfirmItems); ok {
+			return x.ConfirmItems
+		}
+	}
+	return nil
+}
+
 func (x *SharingCommand) GetCreateGroup() *Empty {
 	if x != nil {
 		if x, ok := x.Command.(*SharingCommand_CreateGroup); ok {
@@ -497,6 +507,10 @@ type SharingCommand_FenceSweep struct {
 	FenceSweep *SweepFence `protobuf:"bytes,240,opt,name=fence_sweep,json=fenceSweep,proto3,oneof"`
 }
 
+type SharingCommand_ConfirmItems struct {
+	ConfirmItems *ItemConfirmation `protobuf:"bytes,200,opt,name=confirm_items,json=confirmItems,proto3,oneof"`
+}
+
 type SharingCommand_CreateGroup struct {
 	CreateGroup *Empty `protobuf:"bytes,300,opt,name=create_group,json=createGroup,proto3,oneof"`
 }
@@ -551,6 +565,8 @@ func (*SharingCommand_AcceptHold) isSharingCommand_Command() {}
 func (*SharingCommand_DeleteTag) isSharingCommand_Command() {}
 
 func (*SharingCommand_FenceSweep) isSharingCommand_Command() {}
+
+func (*SharingCommand_ConfirmItems) isSharingCommand_Command() {}
 
 func (*SharingCommand_CreateGroup) isSharingCommand_Command() {}
 
@@ -1318,6 +1334,51 @@ func (x *HeldVersion) GetTag() *Tag {
 }
 
 // ProjectWithdrawal makes items unreadable in a frozen project and in tags. They stay in the manifest.
+// ItemConfirmation names files or subtrees that a project has, so that none of its versions withholds them.
+type ItemConfirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         []*ProjectPath         `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ItemConfirmation) Reset() {
+	*x = ItemConfirmation{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ItemConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ItemConfirmation) ProtoMessage() {}
+
+func (x *ItemConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ItemConfirmation.ProtoReflect.Descriptor instead.
+func (*ItemConfirmation) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ItemConfirmation) GetPaths() []*ProjectPath {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 type ProjectWithdrawal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 covers every version of the items that is older than the withdrawal.
@@ -1329,7 +1390,7 @@ type ProjectWithdrawal struct {
 
 func (x *ProjectWithdrawal) Reset() {
 	*x = ProjectWithdrawal{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1402,7 @@ func (x *ProjectWithdrawal) String() string {
 func (*ProjectWithdrawal) ProtoMessage() {}
 
 func (x *ProjectWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1415,7 @@ func (x *ProjectWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectWithdrawal.ProtoReflect.Descriptor instead.
 func (*ProjectWithdrawal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProjectWithdrawal) GetTagId() uint64 {
@@ -1389,7 +1450,7 @@ type ProjectItemChange struct {
 
 func (x *ProjectItemChange) Reset() {
 	*x = ProjectItemChange{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1462,7 @@ func (x *ProjectItemChange) String() string {
 func (*ProjectItemChange) ProtoMessage() {}
 
 func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1475,7 @@ func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectItemChange.ProtoReflect.Descriptor instead.
 func (*ProjectItemChange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProjectItemChange) GetStageId() uint64 {
@@ -1484,7 +1545,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1557,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1570,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Collection) GetId() uint64 {
@@ -1622,7 +1683,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1695,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1708,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Grant) GetUser() string {
@@ -1707,7 +1768,7 @@ type UserGroup struct {
 
 func (x *UserGroup) Reset() {
 	*x = UserGroup{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1780,7 @@ func (x *UserGroup) String() string {
 func (*UserGroup) ProtoMessage() {}
 
 func (x *UserGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1793,7 @@ func (x *UserGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserGroup.ProtoReflect.Descriptor instead.
 func (*UserGroup) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UserGroup) GetId() uint64 {
@@ -1784,7 +1845,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1857,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1870,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Guest) GetSecretHash() []byte {
@@ -1885,7 +1946,7 @@ type ProjectDescription struct {
 
 func (x *ProjectDescription) Reset() {
 	*x = ProjectDescription{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[17]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1958,7 @@ func (x *ProjectDescription) String() string {
 func (*ProjectDescription) ProtoMessage() {}
 
 func (x *ProjectDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[17]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1971,7 @@ func (x *ProjectDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectDescription.ProtoReflect.Descriptor instead.
 func (*ProjectDescription) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProjectDescription) GetTitle() string {
@@ -1973,7 +2034,7 @@ type DescriptionChange struct {
 
 func (x *DescriptionChange) Reset() {
 	*x = DescriptionChange{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[18]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2046,7 @@ func (x *DescriptionChange) String() string {
 func (*DescriptionChange) ProtoMessage() {}
 
 func (x *DescriptionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[18]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2059,7 @@ func (x *DescriptionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescriptionChange.ProtoReflect.Descriptor instead.
 func (*DescriptionChange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DescriptionChange) GetValues() *ProjectDescription {
@@ -2046,7 +2107,7 @@ type Project struct {
 
 func (x *Project) Reset() {
 	*x = Project{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[19]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2119,7 @@ func (x *Project) String() string {
 func (*Project) ProtoMessage() {}
 
 func (x *Project) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[19]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2132,7 @@ func (x *Project) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Project.ProtoReflect.Descriptor instead.
 func (*Project) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Project) GetId() uint64 {
@@ -2182,7 +2243,7 @@ type ProjectItemChange_Removal struct {
 
 func (x *ProjectItemChange_Removal) Reset() {
 	*x = ProjectItemChange_Removal{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[20]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2255,7 @@ func (x *ProjectItemChange_Removal) String() string {
 func (*ProjectItemChange_Removal) ProtoMessage() {}
 
 func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[20]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2268,7 @@ func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectItemChange_Removal.ProtoReflect.Descriptor instead.
 func (*ProjectItemChange_Removal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{12, 0}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *ProjectItemChange_Removal) GetCollectionId() uint64 {
@@ -2228,7 +2289,7 @@ var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/options.proto\"\x93\f\n" +
+	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/options.proto\"\xe0\f\n" +
 	"\x0eSharingCommand\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -2251,7 +2312,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
 	"delete_tag\x18[ \x01(\tB\x04\x88\xb5\x18\x02H\x00R\tdeleteTag\x12A\n" +
 	"\vfence_sweep\x18\xf0\x01 \x01(\v2\x17.fedstore.v1.SweepFenceB\x04\x88\xb5\x18\x04H\x00R\n" +
-	"fenceSweep\x12>\n" +
+	"fenceSweep\x12K\n" +
+	"\rconfirm_items\x18\xc8\x01 \x01(\v2\x1d.fedstore.v1.ItemConfirmationB\x04\x88\xb5\x18\x04H\x00R\fconfirmItems\x12>\n" +
 	"\fcreate_group\x18\xac\x02 \x01(\v2\x12.fedstore.v1.EmptyB\x04\x88\xb5\x18\x04H\x00R\vcreateGroup\x12>\n" +
 	"\fdelete_group\x18\xad\x02 \x01(\v2\x12.fedstore.v1.EmptyB\x04\x88\xb5\x18\x04H\x00R\vdeleteGroup\x12R\n" +
 	"\x10describe_project\x18\xae\x02 \x01(\v2\x1e.fedstore.v1.DescriptionChangeB\x04\x88\xb5\x18\x04H\x00R\x0fdescribeProject\x12B\n" +
@@ -2332,7 +2394,9 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\vHeldVersion\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x04R\tattemptId\x12\"\n" +
-	"\x03tag\x18\x02 \x01(\v2\x10.fedstore.v1.TagR\x03tag\"n\n" +
+	"\x03tag\x18\x02 \x01(\v2\x10.fedstore.v1.TagR\x03tag\"B\n" +
+	"\x10ItemConfirmation\x12.\n" +
+	"\x05paths\x18\x01 \x03(\v2\x18.fedstore.v1.ProjectPathR\x05paths\"n\n" +
 	"\x11ProjectWithdrawal\x12\x15\n" +
 	"\x06tag_id\x18\x01 \x01(\x04R\x05tagId\x12B\n" +
 	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\"\xce\x02\n" +
@@ -2438,7 +2502,7 @@ func file_fedstore_v1_sharing_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_sharing_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(GrantRole)(0),                    // 0: fedstore.v1.GrantRole
 	(GuestPolicy)(0),                  // 1: fedstore.v1.GuestPolicy
@@ -2453,67 +2517,70 @@ var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(*ProjectRemoval)(nil),            // 10: fedstore.v1.ProjectRemoval
 	(*Tag)(nil),                       // 11: fedstore.v1.Tag
 	(*HeldVersion)(nil),               // 12: fedstore.v1.HeldVersion
-	(*ProjectWithdrawal)(nil),         // 13: fedstore.v1.ProjectWithdrawal
-	(*ProjectItemChange)(nil),         // 14: fedstore.v1.ProjectItemChange
-	(*Collection)(nil),                // 15: fedstore.v1.Collection
-	(*Grant)(nil),                     // 16: fedstore.v1.Grant
-	(*UserGroup)(nil),                 // 17: fedstore.v1.UserGroup
-	(*Guest)(nil),                     // 18: fedstore.v1.Guest
-	(*ProjectDescription)(nil),        // 19: fedstore.v1.ProjectDescription
-	(*DescriptionChange)(nil),         // 20: fedstore.v1.DescriptionChange
-	(*Project)(nil),                   // 21: fedstore.v1.Project
-	(*ProjectItemChange_Removal)(nil), // 22: fedstore.v1.ProjectItemChange.Removal
-	(*Empty)(nil),                     // 23: fedstore.v1.Empty
-	(*Subject)(nil),                   // 24: fedstore.v1.Subject
-	(*ItemCounts)(nil),                // 25: fedstore.v1.ItemCounts
-	(*Position)(nil),                  // 26: fedstore.v1.Position
-	(*StageMirroring)(nil),            // 27: fedstore.v1.StageMirroring
-	(*PathRule)(nil),                  // 28: fedstore.v1.PathRule
+	(*ItemConfirmation)(nil),          // 13: fedstore.v1.ItemConfirmation
+	(*ProjectWithdrawal)(nil),         // 14: fedstore.v1.ProjectWithdrawal
+	(*ProjectItemChange)(nil),         // 15: fedstore.v1.ProjectItemChange
+	(*Collection)(nil),                // 16: fedstore.v1.Collection
+	(*Grant)(nil),                     // 17: fedstore.v1.Grant
+	(*UserGroup)(nil),                 // 18: fedstore.v1.UserGroup
+	(*Guest)(nil),                     // 19: fedstore.v1.Guest
+	(*ProjectDescription)(nil),        // 20: fedstore.v1.ProjectDescription
+	(*DescriptionChange)(nil),         // 21: fedstore.v1.DescriptionChange
+	(*Project)(nil),                   // 22: fedstore.v1.Project
+	(*ProjectItemChange_Removal)(nil), // 23: fedstore.v1.ProjectItemChange.Removal
+	(*Empty)(nil),                     // 24: fedstore.v1.Empty
+	(*Subject)(nil),                   // 25: fedstore.v1.Subject
+	(*ItemCounts)(nil),                // 26: fedstore.v1.ItemCounts
+	(*Position)(nil),                  // 27: fedstore.v1.Position
+	(*StageMirroring)(nil),            // 28: fedstore.v1.StageMirroring
+	(*PathRule)(nil),                  // 29: fedstore.v1.PathRule
 }
 var file_fedstore_v1_sharing_proto_depIdxs = []int32{
 	5,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
-	23, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
-	23, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
+	24, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
+	24, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
 	7,  // 3: fedstore.v1.SharingCommand.publish_stage:type_name -> fedstore.v1.ProjectStage
 	10, // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
-	16, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
-	23, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
-	23, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
+	17, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
+	24, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
+	24, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
 	9,  // 8: fedstore.v1.SharingCommand.abandon_stages:type_name -> fedstore.v1.AbandonedStages
 	4,  // 9: fedstore.v1.SharingCommand.approve_transfer:type_name -> fedstore.v1.TransferApproval
 	12, // 10: fedstore.v1.SharingCommand.accept_hold:type_name -> fedstore.v1.HeldVersion
 	8,  // 11: fedstore.v1.SharingCommand.fence_sweep:type_name -> fedstore.v1.SweepFence
-	23, // 12: fedstore.v1.SharingCommand.create_group:type_name -> fedstore.v1.Empty
-	23, // 13: fedstore.v1.SharingCommand.delete_group:type_name -> fedstore.v1.Empty
-	20, // 14: fedstore.v1.SharingCommand.describe_project:type_name -> fedstore.v1.DescriptionChange
-	23, // 15: fedstore.v1.SharingCommand.delete_project:type_name -> fedstore.v1.Empty
-	16, // 16: fedstore.v1.SharingCommand.add_guest:type_name -> fedstore.v1.Grant
-	1,  // 17: fedstore.v1.SharingCommand.set_guest_policy:type_name -> fedstore.v1.GuestPolicy
-	24, // 18: fedstore.v1.SharingCommand.actor:type_name -> fedstore.v1.Subject
-	15, // 19: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
-	21, // 20: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
-	16, // 21: fedstore.v1.SharingResult.grant:type_name -> fedstore.v1.Grant
-	11, // 22: fedstore.v1.SharingResult.tag:type_name -> fedstore.v1.Tag
-	25, // 23: fedstore.v1.SharingResult.item_counts:type_name -> fedstore.v1.ItemCounts
-	19, // 24: fedstore.v1.SharingResult.description:type_name -> fedstore.v1.ProjectDescription
-	26, // 25: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
-	27, // 26: fedstore.v1.ProjectStage.mirroring:type_name -> fedstore.v1.StageMirroring
-	6,  // 27: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
-	11, // 28: fedstore.v1.HeldVersion.tag:type_name -> fedstore.v1.Tag
-	22, // 29: fedstore.v1.ProjectWithdrawal.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	22, // 30: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	28, // 31: fedstore.v1.ProjectItemChange.rules:type_name -> fedstore.v1.PathRule
-	0,  // 32: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
-	18, // 33: fedstore.v1.Grant.guest:type_name -> fedstore.v1.Guest
-	24, // 34: fedstore.v1.Guest.creator:type_name -> fedstore.v1.Subject
-	19, // 35: fedstore.v1.DescriptionChange.values:type_name -> fedstore.v1.ProjectDescription
-	16, // 36: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
-	26, // 37: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	13, // 12: fedstore.v1.SharingCommand.confirm_items:type_name -> fedstore.v1.ItemConfirmation
+	24, // 13: fedstore.v1.SharingCommand.create_group:type_name -> fedstore.v1.Empty
+	24, // 14: fedstore.v1.SharingCommand.delete_group:type_name -> fedstore.v1.Empty
+	21, // 15: fedstore.v1.SharingCommand.describe_project:type_name -> fedstore.v1.DescriptionChange
+	24, // 16: fedstore.v1.SharingCommand.delete_project:type_name -> fedstore.v1.Empty
+	17, // 17: fedstore.v1.SharingCommand.add_guest:type_name -> fedstore.v1.Grant
+	1,  // 18: fedstore.v1.SharingCommand.set_guest_policy:type_name -> fedstore.v1.GuestPolicy
+	25, // 19: fedstore.v1.SharingCommand.actor:type_name -> fedstore.v1.Subject
+	16, // 20: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
+	22, // 21: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
+	17, // 22: fedstore.v1.SharingResult.grant:type_name -> fedstore.v1.Grant
+	11, // 23: fedstore.v1.SharingResult.tag:type_name -> fedstore.v1.Tag
+	26, // 24: fedstore.v1.SharingResult.item_counts:type_name -> fedstore.v1.ItemCounts
+	20, // 25: fedstore.v1.SharingResult.description:type_name -> fedstore.v1.ProjectDescription
+	27, // 26: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
+	28, // 27: fedstore.v1.ProjectStage.mirroring:type_name -> fedstore.v1.StageMirroring
+	6,  // 28: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
+	11, // 29: fedstore.v1.HeldVersion.tag:type_name -> fedstore.v1.Tag
+	6,  // 30: fedstore.v1.ItemConfirmation.paths:type_name -> fedstore.v1.ProjectPath
+	23, // 31: fedstore.v1.ProjectWithdrawal.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	23, // 32: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	29, // 33: fedstore.v1.ProjectItemChange.rules:type_name -> fedstore.v1.PathRule
+	0,  // 34: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
+	19, // 35: fedstore.v1.Grant.guest:type_name -> fedstore.v1.Guest
+	25, // 36: fedstore.v1.Guest.creator:type_name -> fedstore.v1.Subject
+	20, // 37: fedstore.v1.DescriptionChange.values:type_name -> fedstore.v1.ProjectDescription
+	17, // 38: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
+	27, // 39: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_sharing_proto_init() }
@@ -2540,6 +2607,7 @@ func file_fedstore_v1_sharing_proto_init() {
 		(*SharingCommand_AcceptHold)(nil),
 		(*SharingCommand_DeleteTag)(nil),
 		(*SharingCommand_FenceSweep)(nil),
+		(*SharingCommand_ConfirmItems)(nil),
 		(*SharingCommand_CreateGroup)(nil),
 		(*SharingCommand_DeleteGroup)(nil),
 		(*SharingCommand_DescribeProject)(nil),
@@ -2553,7 +2621,7 @@ func file_fedstore_v1_sharing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_sharing_proto_rawDesc), len(file_fedstore_v1_sharing_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,7 +39,7 @@ func (c commands) printProject(project client.Project) error {
 	if project.WithheldCount > 0 {
 		lines = append(lines, formatCount(project.WithheldCount, "item")+" cannot be read: an earlier release may have shared "+
 			"each only for a symbolic link, and no link is known to lead to it now.",
-			"The owner of its collection shares it with 'fedstore project add "+project.Name+" COLLECTION:PATH', "+
+			"The owner of its collection shares it with 'fedstore project add --confirm-withheld "+project.Name+" COLLECTION:PATH', "+
 				"or drops it with 'fedstore project remove'.")
 	}
 	for i, line := range lines {
@@ -124,7 +124,9 @@ func (c commands) newProjectAddCommand() *cobra.Command {
 			}
 			result, err := user.AddItems(ctx, arguments[0], targets, options)
 			summary := "added " + formatCount(result.FileCount, "file")
-			if result.RemovedCount > 0 {
+			if options.ConfirmWithheld {
+				summary = "confirmed " + formatCount(result.FileCount, "withheld item")
+			} else if result.RemovedCount > 0 {
 				summary += ", and removed " + formatCount(result.RemovedCount, "deleted file")
 			}
 			return c.printItemResult(arguments[0], summary, result, err)
@@ -132,6 +134,8 @@ func (c commands) newProjectAddCommand() *cobra.Command {
 	addMirroringFlags(add, &options)
 	add.Flags().StringVar(&collection, "collection", "", "the collection of all operands, which are then paths as ls and find print them")
 	addSnapshotFlags(add, &options.At, &options.SnapshotID)
+	add.Flags().BoolVar(&options.ConfirmWithheld, "confirm-withheld", false,
+		"pin nothing, and share the withheld items within the paths in the versions that the project and its tags have")
 	return command.AddFilesFromFlag(add, &listPath)
 }
 

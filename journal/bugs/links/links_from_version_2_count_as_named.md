@@ -25,7 +25,7 @@ by its own version, and deletes nothing, so all three variations hold.
 
 **Costs.** Until the backfill has a link's text, its target is withheld, unless the project has not changed since it was pinned. The history has only 256 paths of an addition, beyond which a named file and a
 target look alike; so do versions 2 and 3, until a project's first link event. Those files are withheld too after a later change, if the project has a link of their collection, or may have
-lost one. A frozen project takes no addition, so its owner shares such a file through a new project.
+lost one. See [named_file_of_version_3_is_withheld](named_file_of_version_3_is_withheld.md).
 
 **Tests.** `TestTargetFromVersion2IsSharedOnlyWhileANamedLinkReachesIt` and
 `TestChainLinkOfVersion2PassesOnNoRegion`. Since a rule is permanent, a project's narrowing first has the missing targets indexed.

@@ -21,6 +21,7 @@ import (
 const (
 	directoryKey      = "md" // Directory
 	publisherCountKey = "mn" // last publisher ID, 8 bytes
+	version3IndexKey  = "m3" // see GetVersion3Index, 8 bytes
 	admissionPrefix   = "ma" // + site: SiteAdmission
 	approvalPrefix    = "mr" // + site@kind/approver: SiteApproval
 	userPrefix        = "mu" // + site@name: User

@@ -19,6 +19,9 @@ func Activate(tx kv.Writer, entry kv.LogEntry, command *pb.ActivateVersionComman
 	if expected := command.GetExpectedDirectoryVersion(); expected != directory.Version {
 		return errcode.New(errcode.Conflict, "the directory has version %d, expected %d", directory.Version, expected)
 	}
+	if err := saveVersion3Index(tx, directory); err != nil {
+		return err
+	}
 	_, err = (&transaction{Writer: tx, entry: entry, directory: directory}).saveDirectory()
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 // UnrecordedTargets describes a collection from which federation version 2 may have pinned link targets, whose links
@@ -57,6 +58,12 @@ func (v View) ListUnrecordedTargets(reader kv.Reader, project *pb.Project) ([]*U
 		switch record.Action {
 		case "remove":
 			return search.addRemoval(reader, record)
+		case actionConfirmItems:
+			for _, projectPath := range record.Paths {
+				if name, path := names.SplitProjectPath(projectPath); search.byName[name] != nil {
+					search.byName[name].namedPaths.addPath(path)
+				}
+			}
 		case "add", "update":
 			if _, err := kv.GetMessage(reader, makeKey(tableItemChange, project.Id, record.ProjectVersion), change); err != nil {
 				return err
@@ -69,11 +76,15 @@ func (v View) ListUnrecordedTargets(reader kv.Reader, project *pb.Project) ([]*U
 }
 
 // findUnrecordedStages returns the versions of v that federation version 2 may have published. A stage of federation
-// version 3 differs from those only if it, or an earlier one, has link events.
+// version 3 differs from those only if it, or an earlier one, has link events, or if it follows findVersion3Change.
 func (v View) findUnrecordedStages(reader kv.Reader) (map[uint64]bool, error) {
 	isUnrecorded := map[uint64]bool{}
+	recordedVersion, err := findVersion3Change(reader, v.ProjectID)
+	if err != nil {
+		return nil, err
+	}
 	return isUnrecorded, scanItemChanges(reader, v.ProjectID, 0, v.ItemVersion, func(version uint64, change *pb.ProjectItemChange) error {
-		if change.RecordsLinks || len(change.LinkEvents) > 0 {
+		if version >= recordedVersion || change.RecordsLinks || len(change.LinkEvents) > 0 {
 			return kv.ErrStopScan
 		}
 		if len(change.Scopes) > 0 {
@@ -81,6 +92,25 @@ func (v View) findUnrecordedStages(reader kv.Reader) (map[uint64]bool, error) {
 		}
 		return nil
 	})
+}
+
+// findVersion3Change returns the project's first version after membership.GetVersion3Index, or LatestVersion.
+func findVersion3Change(reader kv.Reader, projectID uint64) (projectVersion uint64, _ error) {
+	projectVersion = LatestVersion
+	logIndex, err := membership.GetVersion3Index(reader)
+	if err != nil || logIndex == 0 {
+		return projectVersion, err
+	}
+	lower, upper := makeKey(tableHistory, projectID, logIndex), makeKey(tableHistory, projectID+1)
+	err = kv.ScanRange(reader, lower, upper, func(key, value []byte) error {
+		record := &pb.AuditRecord{}
+		if err := decodeValue(key, value, record); err != nil || record.ProjectVersion == 0 {
+			return err
+		}
+		projectVersion = record.ProjectVersion
+		return kv.ErrStopScan
+	})
+	return projectVersion, err
 }
 
 // unrecordedSearch reads the history of a project in order.

@@ -111,6 +111,8 @@ func (m *mutation) applyCommand() (*pb.SharingResult, error) {
 		return m.createProject()
 	case *pb.SharingCommand_PublishStage:
 		return m.publishStage(variant.PublishStage)
+	case *pb.SharingCommand_ConfirmItems:
+		return m.confirmItems(variant.ConfirmItems.GetPaths())
 	case *pb.SharingCommand_RemoveItems:
 		return m.removeItems(variant.RemoveItems.GetPaths(), variant.RemoveItems.GetTag())
 	case *pb.SharingCommand_AddGrant:

@@ -35,6 +35,9 @@ func addItems(ctx context.Context, r *view.Request, message *pb.ProjectRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if response, err := confirmItems(ctx, r, message, selectors); response != nil || err != nil {
+		return response, err
+	}
 	if _, err := resolveForAddition(ctx, r, message); err != nil {
 		return nil, err
 	}

@@ -156,11 +156,11 @@ func scanVersion(ctx context.Context, core *view.Core, resolved *view.Resolution
 }
 
 // inspectVersion returns the tag that message would create. Unless message allows unprotected
-// files, it passes them to send, which it calls for each page, and then fails.
+// files, it passes them to send, which it calls for each page, and then fails. It always does so for withheld items.
 func inspectVersion(
 	ctx context.Context, core *view.Core, resolved *view.Resolution, message *pb.HoldProjectRequest, send func(*pb.HoldProjectProgress) error,
 ) (*pb.Tag, error) {
-	manifest, unprotectedCount := checksums.NewWriter(io.Discard), 0
+	manifest, unprotectedCount, withheldCount := checksums.NewWriter(io.Discard), 0, 0
 	err := scanVersion(ctx, core, resolved, func(entries []*pb.Entry) error {
 		progress := &pb.HoldProjectProgress{}
 		for _, entry := range entries {
@@ -171,15 +171,21 @@ func inspectVersion(
 				}
 			}
 			hasContent := isRegular || entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK
-			if hasContent && !entry.Durable && !entry.IsWithdrawn && !message.AllowUnprotected {
+			if entry.IsWithheld {
+				withheldCount++
+				progress.Failures = append(progress.Failures, &pb.FileFailure{Path: entry.Path, Failure: entry.Failure})
+			} else if hasContent && !entry.Durable && !entry.IsWithdrawn && !message.AllowUnprotected {
+				unprotectedCount++
 				failure := view.NewRefusal(errcode.Denied, "this version has no durable copy")
 				progress.Failures = append(progress.Failures, &pb.FileFailure{Path: entry.Path, Failure: failure})
 			}
 		}
-		unprotectedCount += len(progress.Failures)
 		return send(progress)
 	})
-	if err == nil && unprotectedCount > 0 {
+	if err == nil && withheldCount > 0 {
+		err = errcode.New(errcode.Denied, "project %q has withheld items (%d): confirm them with 'fedstore project add "+
+			"--confirm-withheld', or remove them", resolved.Name, withheldCount)
+	} else if err == nil && unprotectedCount > 0 {
 		err = errcode.New(errcode.Denied, "project %q has unprotected files (%d): run 'fedstore protect %s:' first, "+
 			"or pass --allow-unprotected", resolved.Name, unprotectedCount, resolved.Name)
 	}
@@ -204,7 +210,7 @@ func holdProject(
 		result.Tag, err = sharing.FindEqualTag(r.Replica.GetReader(raftgroup.Access), resolved.Project, message.Tag)
 	}
 	// For a new hold, this pass spares a refusal its writes, and the one after the holds decides.
-	if err == nil && !message.AllowUnprotected {
+	if err == nil && (!message.AllowUnprotected || len(resolved.Withholding.Paths) > 0) {
 		_, err = inspectVersion(ctx, r.Core, resolved, message, send)
 	}
 	if err != nil || result.Tag != nil || message.Tag == "" && resolved.Project.Frozen {

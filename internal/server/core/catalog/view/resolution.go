@@ -294,7 +294,7 @@ func (r *Resolution) MarkIfWithdrawn(entry *pb.Entry) {
 		entry.Failure = NewRefusal(errcode.Denied, "it has been withdrawn from this version of the project")
 		if entry.IsWithheld = r.Visibility.IsWithheld(entry.File.CollectionId, entry.File.Path); entry.IsWithheld {
 			entry.Failure = NewRefusal(errcode.Denied, "it is withheld, because it may have been shared only for a symbolic "+
-				"link: the owner of its collection can add it by name, or remove it")
+				"link: the owner of its collection can confirm it with 'fedstore project add --confirm-withheld', or remove it")
 		}
 	}
 }
