@@ -55,7 +55,7 @@ func scanLocalReads(core *view.Core, message *pb.ReadAuditRequest, visit func(*p
 		if message.SelectsStages {
 			isSelected = record.StageId != 0
 		}
-		if isSelected {
+		if isSelected && keepOverlappingPaths(record, message) {
 			return visit(record)
 		}
 		return nil
@@ -68,6 +68,23 @@ func keepCollectionPaths(record *pb.AuditRecord, collection string) bool {
 		return !record.IsProject || !names.IsWithin(path, []byte(collection))
 	})
 	return len(record.Paths) > 0
+}
+
+// keepOverlappingPaths omits the paths that auditFilter would omit for message.Path, and reports whether that filter
+// needs the record. One that it judges by more than its paths keeps one of them, since no path at all means every path.
+func keepOverlappingPaths(record *pb.AuditRecord, message *pb.ReadAuditRequest) bool {
+	if len(message.Path) == 0 || len(record.Paths) == 0 {
+		return true
+	}
+	selected, first := getRecordPath(record, message.Name, message.Path), record.Paths[0]
+	record.Paths = slices.DeleteFunc(record.Paths, func(path []byte) bool { return !hasOverlap(path, selected) })
+	if len(record.Paths) > 0 {
+		return true
+	}
+	record.Paths = append(record.Paths, first)
+	// A read through a project that names no owner may make the audit incomplete; see isOfLostCollection.
+	return record.StageId != 0 || record.OmittedPathCount > 0 || record.Action == view.ActionReadKeys ||
+		record.IsProject && record.Name != message.Name && record.CollectionOwners[message.Name] == ""
 }
 
 // auditPager sends records in pages of about MaxPageBytes.
@@ -221,7 +238,7 @@ func readAudit(ctx context.Context, r *view.Request, message *pb.ReadAuditReques
 			return err
 		}
 	}
-	siteMessage := &pb.ReadAuditRequest{Name: message.Name, SinceNs: message.SinceNs}
+	siteMessage := &pb.ReadAuditRequest{Name: message.Name, SinceNs: message.SinceNs, Path: message.Path}
 	sources, err := mergeAuditLogs(ctx, r.Core, historyIDs, siteMessage, func(record *pb.AuditRecord) error {
 		removals, err := filter.listTargetRemovals(record, pager.sendIfDue)
 		if err != nil {

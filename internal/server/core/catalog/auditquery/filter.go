@@ -78,10 +78,15 @@ func hasOverlap(a, b []byte) bool { return names.IsWithin(a, b) || names.IsWithi
 
 // getPath returns f.path as record would spell it.
 func (f *auditFilter) getPath(record *pb.AuditRecord) []byte {
-	if record.Name == f.resolved.Name {
-		return f.path
+	return getRecordPath(record, f.resolved.Name, f.path)
+}
+
+// getRecordPath returns path, which is within name, as record would spell it.
+func getRecordPath(record *pb.AuditRecord, name string, path []byte) []byte {
+	if record.Name == name {
+		return path
 	}
-	return names.JoinProjectPath(f.resolved.Name, f.path)
+	return names.JoinProjectPath(name, path)
 }
 
 func (f *auditFilter) hasOverlappingPath(record *pb.AuditRecord) bool {
@@ -113,7 +118,7 @@ func (f *auditFilter) loadChanges(ctx context.Context, reportProgress func() err
 	if len(undecided) == 0 {
 		return nil
 	}
-	message := &pb.ReadAuditRequest{Name: f.resolved.Name, SelectsStages: true}
+	message := &pb.ReadAuditRequest{Name: f.resolved.Name, Path: f.path, SelectsStages: true}
 	_, err := mergeAuditLogs(ctx, f.Core, nil, message, func(record *pb.AuditRecord) error {
 		if change := undecided[record.StageId]; change != nil {
 			change.isUnrelated = !f.hasOverlappingPath(record)
