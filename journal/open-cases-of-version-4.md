@@ -1,22 +1,11 @@
 # Open cases of the mechanisms of version 4
 
-Independent testers (models) reported these. None is fixed.
+Independent testers (models) reported these.
 
-| Case | Evidence |
+| Case | Why it stays |
 |---|---|
-| After a restore, nobody can confirm a collection that only `durability` has. Its stripes stay suspended, and `site leave` stalls | Run. Lifting that suspension did not end the stall |
-| A restored shard that is ahead of `access` by more than `pruneDelay` may lack project items, and `incomplete_projects` omits the project. It needs `--allow-data-loss`, or no witness of the later entries | Read |
-| A bare `ls` shows a suspended project's name to its grantees | Run. Filtering in `catalog.listNames` passed its unit test |
-| A manager whom a restore revives can `revoke` and `project remove` while the project is suspended | Read |
-| A confirmation repeats no narrowing for a transferred collection, or through an agent of 6960906 | Read |
-| A refused `protect --region` can cancel a repeated pending rule until the next protect | Read |
-| Repeating a move that a restore undid may skip the guard against deletions | Read |
-| A pinned copy that version 3 has swept is still deleted if an `unprotect` may cover its path | Read |
-| `s5cmd sync --delete` can delete every local file after a failed listing. It exits with an error | Run |
-| A fetch does not notice a file system that silently ignores `chmod` | Read |
-| In `TestLimitFounderOnItsFirstImageNeedsAWitness`, reads do not always return after the founder rejoins. Once its core was down, and once its agent was refused as a second copy | Failed in two of three runs on real processes |
-| After an upgrade from 6960906, a frozen project of 300 named files withholds its last one, because the collection has a link elsewhere. It cannot be added again | Run. No reliable way was found to tell stages of versions 2 and 3 apart |
-| `ResolveLinkChain` gives a tag's reader the unshared target path of a withdrawn link | Run. Untried fix: refuse `IsWithdrawn`, and call `withholdItems` |
-| Listings give readers `LinkTarget.root_alias`, an absolute path on the owner's machine | Run. Untried fix: clear it for non-owners in `setLinkTargets` |
-| `project tag`, `project freeze` and `protect PROJECT:` exit 0 with withheld items | Run. By reading, those get no copy or hold. Untried fix: refuse in `inspectVersion` |
-| A link that was indexed as external becomes internal through a new alias of the root. `project add --links content` exits 0, but the target cannot be read | Run. By reading, it could also be saved outside the link's region |
+| A restore does not notice project items that a later shard pruned under federation version 3 | That version records no pruning. It needs `--allow-data-loss`, or no witness of the later entries |
+| After a restore, the new owner of a transferred collection can list names that its former owner had excluded since the backup | The former agent repeats only regions. By reading |
+| An addition of over 256 paths under version 3 is withheld until `project add --confirm-withheld`, if it precedes the last change of voters or of a site's state | No stored field tells it from an addition of version 2 |
+| A pinned copy that version 3 has swept is still deleted if an `unprotect` may cover its path | The two releases look alike, and no pin may override an owner's erasure |
+| `s5cmd sync --delete` can delete every local file after a failed listing, and exits with an error | It does so with any server. The next sync downloads them again |

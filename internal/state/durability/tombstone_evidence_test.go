@@ -10,7 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
-// No migration can add the tombstones that version 2 omitted: see journal/copy_deleted_before_tombstones.md.
+// No migration can add the tombstones that version 2 omitted: see journal/bugs/copy-lifetime/copy_deleted_before_tombstones.md.
 func TestVersion2StateDoesNotShowWhetherASnapshotHadADeletedCopy(t *testing.T) {
 	runHistory := func(isDeletedAfterSnapshot bool) []string {
 		f := blobFixture{newRegionFixture(t, version.V1)}

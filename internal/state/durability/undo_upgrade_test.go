@@ -10,7 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 )
 
-// No later version can restore such a pin: see journal/undo_after_upgrade_loses_project_copy.md.
+// No later version can restore such a pin: see journal/bugs/upgrades/undo_after_upgrade_loses_project_copy.md.
 func TestVersion2KeepsNoRecordOfAClearedPin(t *testing.T) {
 	var states [2]map[string]string
 	for i := range states {

@@ -11,7 +11,7 @@ import (
 // A disk is unconfirmed from an event after which it may lack fragments that the manifests place on it: its
 // return, a restore of the metadata, or the adoption of a partial group. Its store confirms it with a
 // reconciliation that starts after that event. Until then its groups give no margin, but they are read, are not
-// repaired, and the disk takes new fragments. See journal/disk-confirmation.md.
+// repaired, and the disk takes new fragments. See journal/decisions/disk-confirmation.md.
 
 // RequireConfirmation makes the fragments on disk of the stripes up to lastStripeID unconfirmed.
 func (t *Transaction) RequireConfirmation(disk *pb.StorageDisk, lastStripeID uint64) {

@@ -55,7 +55,7 @@ func TestReleaseIsDueAfterTheClockIsCorrected(t *testing.T) {
 	require.Empty(t, firstSeen)
 }
 
-// An expected failure: see journal/release_keeps_date_of_wrong_clock.md.
+// An expected failure: see journal/bugs/copy-lifetime/release_keeps_date_of_wrong_clock.md.
 func TestFutureReleaseIsDueAlthoughEveryCoreRestarts(t *testing.T) {
 	f, start := newFixture(t), time.Now()
 	isDeleted := f.releaseInFuture()
