@@ -1,8 +1,10 @@
 package web
 
 import (
+	"context"
 	"fmt"
 	"html"
+	"net"
 	"net/http"
 	"net/http/cookiejar"
 	"net/url"
@@ -29,6 +31,11 @@ func openConsole(t *testing.T, federation *simtest.Federation, profile string) c
 	link, baseURL := requestLink(t, federation, profile)
 	session := consoleSession{newHTTPClient(t, link.CAFile), baseURL}
 	session.client.Jar, _ = cookiejar.New(nil)
+	if federation.Backend != nil {
+		session.client.Transport.(*http.Transport).DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+			return federation.Backend.Dial(ctx, address)
+		}
+	}
 	require.Equal(t, http.StatusOK, session.sendRequest(t, http.MethodGet, link.URL[len(baseURL):]).status)
 	return session
 }

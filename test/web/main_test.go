@@ -28,11 +28,16 @@ func startFederation(t *testing.T, siteCount int, files map[string][]byte) *simt
 	topology := sim.NewTopology(siteCount)
 	topology.RoundTripMS = new(1.0)
 	federation := simtest.Start(t, topology)
-	federation.RunAsUser(t, ownerSite, "publish", federation.WriteFiles(t, "data", files), "--name", "data")
+	shareFiles(t, federation, federation.WriteFiles(t, "data", files))
+	return federation
+}
+
+// shareFiles is startFederation for a running federation, and the files in root.
+func shareFiles(t *testing.T, federation *simtest.Federation, root string) {
+	federation.RunAsUser(t, ownerSite, "publish", root, "--name", "data")
 	federation.RunAsUser(t, ownerSite, "project", "create", "study")
 	federation.RunAsUser(t, ownerSite, "project", "add", "study", "data:")
 	federation.RunAsUser(t, ownerSite, "grant", "study", sim.GetUser(readerSite))
-	return federation
 }
 
 func findProgram(t *testing.T, names ...string) string {

@@ -75,7 +75,7 @@ func New(clients *web.Clients, findUser func(ctx context.Context, name string) *
 	routes.HandleFunc("POST "+PathPrefix+"/sign-out", c.signOut)
 	for pattern, handler := range map[string]pageHandler{
 		"/{$}": c.showHome, "/sites": c.showSites,
-		"/browse/{name}": c.showDirectory, "/download/{name}": c.downloadFile,
+		"/browse/{name}": c.showDirectory, "/download/{name}": c.downloadFile, "/archive/{name}": c.downloadArchive,
 	} {
 		routes.Handle("GET "+PathPrefix+pattern, c.requireSession(handler))
 	}

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"mime"
 	"net/http"
-	"net/url"
 	"path"
 	"strings"
 
@@ -108,15 +106,6 @@ func requireTarget(ctx context.Context, viewer *web.Client, target client.Target
 // escapeName also escapes backslashes, so that different names never look equal.
 func escapeName(name string) string { return names.EscapeText(strings.ReplaceAll(name, `\`, `\\`)) }
 
-// formatDisposition uses the encoding of RFC 8187 if browsers would decode name as a plain parameter.
-func formatDisposition(name string) string {
-	name = strings.ToValidUTF8(name, "_")
-	if strings.ContainsAny(name, "%=") {
-		return "attachment; filename*=utf-8''" + strings.ReplaceAll(url.QueryEscape(name), "+", "%20")
-	}
-	return mime.FormatMediaType("attachment", map[string]string{"filename": name})
-}
-
 func (c *Console) downloadFile(response http.ResponseWriter, request *http.Request, viewer *web.Client) error {
 	file, err := viewer.OpenFile(request.Context(), getTarget(request), client.OpenOptions{})
 	if err != nil {
@@ -131,13 +120,18 @@ func (c *Console) downloadFile(response http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	response.Header().Set("Content-Disposition", formatDisposition(path.Base(file.Path)))
+	response.Header().Set("Content-Disposition", web.FormatDisposition(path.Base(file.Path)))
 	if request.Method == http.MethodHead {
 		reply.WriteHeader(response)
 	} else if err = viewer.SendFile(request.Context(), response, file, reply); err != nil {
 		response.Header().Del("Content-Disposition")
 	}
 	return err
+}
+
+func (c *Console) downloadArchive(response http.ResponseWriter, request *http.Request, viewer *web.Client) error {
+	options := web.ArchiveOptions{OmitsUnreadable: request.URL.Query().Has("incomplete")}
+	return viewer.SendArchive(response, request, getTarget(request), options)
 }
 
 // getTarget takes the path from the query, where no browser normalizes it.

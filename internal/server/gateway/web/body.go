@@ -17,11 +17,11 @@ const (
 	contendedPauseTimeout = 2 * time.Minute
 )
 
-// bodyWriter sends the header of reply with the first byte.
+// bodyWriter calls writeHeader before the first byte.
 type bodyWriter struct {
-	response  http.ResponseWriter
-	reply     Reply
-	isStarted bool
+	response    http.ResponseWriter
+	writeHeader func(http.ResponseWriter)
+	isStarted   bool
 	// writeStart is nil between two writes.
 	writeStart atomic.Pointer[time.Time]
 }
@@ -29,7 +29,7 @@ type bodyWriter struct {
 func (w *bodyWriter) Write(data []byte) (int, error) {
 	if !w.isStarted {
 		w.isStarted = true
-		w.reply.WriteHeader(w.response)
+		w.writeHeader(w.response)
 	}
 	w.setTimeout(pauseTimeout)
 	w.writeStart.Store(new(time.Now()))

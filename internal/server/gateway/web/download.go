@@ -137,10 +137,17 @@ func (r Reply) WriteHeader(response http.ResponseWriter) {
 // SendFile sends reply. It returns an error, and sends nothing, if the first block cannot be read.
 // After that an error aborts the connection, so that the download is visibly short.
 func (c *Client) SendFile(ctx context.Context, response http.ResponseWriter, file *client.File, reply Reply) error {
-	memorySize := int64(min(reply.Length, client.MinReadAheadSize))
+	body := &bodyWriter{response: response, writeHeader: reply.WriteHeader}
+	return c.sendBody(ctx, body, int64(min(reply.Length, client.MinReadAheadSize)), func() error {
+		_, err := file.WriteRange(ctx, body, reply.Offset, reply.Length)
+		return err
+	})
+}
+
+// sendBody calls writeBody once memorySize bytes are reserved, and treats its error as SendFile documents.
+func (c *Client) sendBody(ctx context.Context, body *bodyWriter, memorySize int64, writeBody func() error) error {
 	waitContext, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
-	body := &bodyWriter{response: response, reply: reply}
 	releaseUserBytes, err := c.reservedMemory.reserveBytes(waitContext, body, memorySize)
 	if err != nil {
 		return errcode.New(errcode.Unavailable, "%s has too many downloads at this gateway", c.Profile.Principal)
@@ -151,12 +158,12 @@ func (c *Client) SendFile(ctx context.Context, response http.ResponseWriter, fil
 		return errcode.New(errcode.Unavailable, "the gateway is serving too many downloads")
 	}
 	defer releaseBytes()
-	_, err = file.WriteRange(ctx, body, reply.Offset, reply.Length)
+	err = writeBody()
 	if err != nil && body.isStarted {
 		panic(http.ErrAbortHandler)
 	}
 	if err == nil && !body.isStarted {
-		reply.WriteHeader(response)
+		body.writeHeader(body.response)
 	}
 	return err
 }
