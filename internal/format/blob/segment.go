@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
@@ -52,10 +51,20 @@ func CompressBlock(destination, block []byte) (_ []byte, isCompressed bool) {
 // GetChecksum tells whether another release has compressed a block to the same bytes.
 func GetChecksum(compressed []byte) uint32 { return crc32.Checksum(compressed, castagnoli) }
 
+// computeMAC is HMAC-SHA-256 for a key of at most one block. It needs none of the six allocations of hmac.New, and a
+// small file takes ten calls.
 func computeMAC(key, message []byte) [sha256.Size]byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write(message)
-	return [sha256.Size]byte(mac.Sum(nil))
+	const innerPad, outerPad = 0x36, 0x5c
+	input := make([]byte, sha256.BlockSize, 2*sha256.BlockSize)
+	copy(input, key)
+	for i := range input {
+		input[i] ^= innerPad
+	}
+	inner := sha256.Sum256(append(input, message...))
+	for i := range input {
+		input[i] ^= innerPad ^ outerPad
+	}
+	return sha256.Sum256(append(input, inner[:]...))
 }
 
 // RecordKey derives the keys and the nonces of one record. It is fixed for the record's life.
@@ -191,9 +200,9 @@ func AppendLabel(destination []byte, collectionID uint64, hash content.Hash, rec
 
 // AppendCapsule appends the capsule of the root of file, which is in the record with recordID and key r.
 func (r RecordKey) AppendCapsule(
-	destination []byte, publicKey *threshold.PublicKey, file *pb.FileVersion, recordID Address,
+	destination []byte, wrapper threshold.Wrapper, file *pb.FileVersion, recordID Address,
 ) []byte {
 	rootKey := threshold.Secret(r.DeriveKey(GetRoot(file.GetSize())))
-	return publicKey.AppendCapsule(destination, &rootKey,
+	return wrapper.AppendCapsule(destination, &rootKey,
 		AppendLabel(nil, file.GetCollectionId(), content.Hash(file.GetHash()), recordID, r.DeriveLabelSalt()))
 }

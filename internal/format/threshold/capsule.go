@@ -120,29 +120,46 @@ func ParsePublicKey(encoding []byte) (*PublicKey, error) {
 // AppendCapsule appends the capsule of secret under label to dst. Its randomness is derived from
 // the secret, label and key, so equal arguments give equal bytes.
 func (k *PublicKey) AppendCapsule(dst []byte, secret *Secret, label []byte) []byte {
+	return k.appendCapsule(dst, secret, label, new(capsulePoints))
+}
+
+// appendCapsule also sets points, which it normalizes.
+func (k *PublicKey) appendCapsule(dst []byte, secret *Secret, label []byte, points *capsulePoints) []byte {
 	context := newLabelContext(k.encoding[:], label)
-	var randomness, nonce edwards25519.Scalar
-	context.hashToScalar(&randomness, domainRandomness, secret[:])
-	context.hashToScalar(&nonce, domainProofNonce, secret[:])
+	randomness, nonce := context.deriveScalars(secret)
+	multiplyCapsuleBases(points, k.table, &randomness, &nonce)
+	normalizePoints(points[:])
+	capsule := context.encodeCapsule(secret, &randomness, &nonce, points)
+	return append(dst, capsule[:]...)
+}
 
-	var points [capsulePointCount]projectivePoint
-	multiplyCapsuleBases(&points, k.table, &randomness, &nonce)
+// deriveScalars returns r and s.
+func (c *labelContext) deriveScalars(secret *Secret) (randomness, nonce edwards25519.Scalar) {
+	c.hashToScalar(&randomness, domainRandomness, secret[:])
+	c.hashToScalar(&nonce, domainProofNonce, secret[:])
+	return randomness, nonce
+}
+
+// encodeCapsule requires normalized points.
+func (c *labelContext) encodeCapsule(
+	secret *Secret, randomness, nonce *edwards25519.Scalar, points *capsulePoints,
+) (capsule [CapsuleSize]byte) {
 	var encodings [capsulePointCount][pointSize]byte
-	encodePoints(encodings[:], points[:])
-
-	var capsule [CapsuleSize]byte
-	mask := context.hashToBytes(domainMask, encodings[sharedPointIndex][:])
+	for i := range points {
+		encodings[i] = points[i].encodeNormalized()
+	}
+	mask := c.hashToBytes(domainMask, encodings[sharedPointIndex][:])
 	subtle.XORBytes(capsule[maskedOffset:tagOffset], secret[:], mask[:])
-	tag := context.hashToBytes(domainTag, encodings[sharedPointIndex][:], capsule[maskedOffset:tagOffset])
+	tag := c.hashToBytes(domainTag, encodings[sharedPointIndex][:], capsule[maskedOffset:tagOffset])
 	copy(capsule[tagOffset:pointOffset], tag[:])
 	copy(capsule[pointOffset:], encodings[pointIndex][:])
 	copy(capsule[secondPointOffset:], encodings[secondPointIndex][:])
-	challenge := context.hashToBytes(domainChallenge, capsule[:challengeOffset],
+	challenge := c.hashToBytes(domainChallenge, capsule[:challengeOffset],
 		encodings[commitmentIndex][:], encodings[secondCommitmentIndex][:])
 	copy(capsule[challengeOffset:responseOffset], challenge[:])
 	response := parseChallenge(challenge[:challengeSize])
-	copy(capsule[responseOffset:], response.MultiplyAdd(&response, &randomness, &nonce).Bytes())
-	return append(dst, capsule[:]...)
+	copy(capsule[responseOffset:], response.MultiplyAdd(&response, randomness, nonce).Bytes())
+	return capsule
 }
 
 // IsCapsuleOf reports whether the holders would accept capsule under label, and a reader would obtain secret.

@@ -2,17 +2,18 @@ package threshold
 
 import (
 	"crypto/sha256"
-	"crypto/subtle"
+	"encoding/binary"
 	"sync"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 )
 
-// A scalar is cut into signed digits of 4 bits, from -8 to 8.
+// A scalar, which is below 2^253, is cut into signed digits from -multipleCount to multipleCount.
 const (
-	digitCount    = 64
-	multipleCount = 8
+	digitBits     = 5
+	digitCount    = 253/digitBits + 1
+	multipleCount = 1 << (digitBits - 1)
 )
 
 // projectivePoint is the point (x/z, y/z).
@@ -21,15 +22,21 @@ type projectivePoint struct{ x, y, z field.Element }
 // tableEntry is an affine point in the form (y+x, y-x, 2dxy), which adds in 7 multiplications.
 type tableEntry struct{ sum, difference, product field.Element }
 
-// baseTable holds (j+1) * 16^i * base at [i][j].
-type baseTable struct {
-	entries [digitCount][multipleCount]tableEntry
-}
+// packedColumn has one coordinate of each multiple, in little-endian words. Selecting among words is
+// several times as fast as field.Element.Select.
+type packedColumn [multipleCount][4]uint64
+
+// tableRow has the tableEntry of (j+1) times its base at index j.
+type tableRow struct{ sums, differences, products packedColumn }
+
+// baseTable has the row of 2^(digitBits*i) times its base at index i.
+type baseTable struct{ rows [digitCount]tableRow }
 
 var (
 	getGeneratorTable = sync.OnceValue(func() *baseTable { return newBaseTable(edwards25519.NewGeneratorPoint()) })
 	// The second generator H comes from a hash, so nobody knows its discrete logarithm.
-	getSecondGeneratorTable = sync.OnceValue(func() *baseTable { return newBaseTable(deriveSecondGenerator()) })
+	getSecondGenerator      = sync.OnceValue(deriveSecondGenerator)
+	getSecondGeneratorTable = sync.OnceValue(func() *baseTable { return newBaseTable(getSecondGenerator()) })
 )
 
 func deriveSecondGenerator() *edwards25519.Point {
@@ -86,9 +93,14 @@ func normalizePoints(points []projectivePoint) {
 func encodePoints(encodings [][pointSize]byte, points []projectivePoint) {
 	normalizePoints(points)
 	for i := range points {
-		copy(encodings[i][:], points[i].y.Bytes())
-		encodings[i][pointSize-1] |= byte(points[i].x.IsNegative() << 7)
+		encodings[i] = points[i].encodeNormalized()
 	}
+}
+
+func (p *projectivePoint) encodeNormalized() [pointSize]byte {
+	encoding := [pointSize]byte(p.y.Bytes())
+	encoding[pointSize-1] |= byte(p.x.IsNegative() << 7)
+	return encoding
 }
 
 func newBaseTable(base *edwards25519.Point) *baseTable {
@@ -105,54 +117,87 @@ func newBaseTable(base *edwards25519.Point) *baseTable {
 	table := new(baseTable)
 	doubledConstant := getDoubledCurveConstant()
 	for i := range points {
-		point, entry := &points[i], &table.entries[i/multipleCount][i%multipleCount]
-		entry.sum.Add(&point.y, &point.x)
-		entry.difference.Subtract(&point.y, &point.x)
-		entry.product.Multiply(entry.product.Multiply(&point.x, &point.y), doubledConstant)
+		point, row, value := &points[i], &table.rows[i/multipleCount], new(field.Element)
+		row.sums.setElement(i%multipleCount, value.Add(&point.y, &point.x))
+		row.differences.setElement(i%multipleCount, value.Subtract(&point.y, &point.x))
+		row.products.setElement(i%multipleCount, value.Multiply(value.Multiply(&point.x, &point.y), doubledConstant))
 	}
 	return table
 }
 
-// getDigits returns the digits of scalar, least significant first.
-func getDigits(scalar *edwards25519.Scalar) (digits [digitCount]int8) {
-	for i, value := range scalar.Bytes() {
-		digits[2*i], digits[2*i+1] = int8(value&15), int8(value>>4)
+func (c *packedColumn) setElement(index int, value *field.Element) {
+	encoding := value.Bytes()
+	for i := range c[index] {
+		c[index][i] = binary.LittleEndian.Uint64(encoding[8*i:])
 	}
-	for i := range digitCount - 1 {
-		carry := (digits[i] + 8) >> 4
-		digits[i] -= carry << 4
-		digits[i+1] += carry
-	}
-	return digits
 }
 
-// selectEntry sets e to digit times the base of row, and reads every entry whatever the digit.
-func (e *tableEntry) selectEntry(row *[multipleCount]tableEntry, digit int8) {
-	signMask := digit >> 7
-	magnitude := uint8((digit + signMask) ^ signMask)
-	e.sum.One()
-	e.difference.One()
-	e.product.Zero()
-	for i := range row {
-		matches := subtle.ConstantTimeByteEq(magnitude, uint8(i+1))
-		e.sum.Select(&row[i].sum, &e.sum, matches)
-		e.difference.Select(&row[i].difference, &e.difference, matches)
-		e.product.Select(&row[i].product, &e.product, matches)
+// selectElement sets dst to the element whose mask is all ones, or to lowWord if all masks are zero. It reads every element.
+func (c *packedColumn) selectElement(dst *field.Element, masks *[multipleCount]uint64, lowWord uint64) {
+	w0, w1, w2, w3 := lowWord, uint64(0), uint64(0), uint64(0)
+	for i := 0; i < multipleCount; i += 2 {
+		m, n, first, second := masks[i], masks[i+1], &c[i], &c[i+1]
+		w0 |= first[0]&m | second[0]&n
+		w1 |= first[1]&m | second[1]&n
+		w2 |= first[2]&m | second[2]&n
+		w3 |= first[3]&m | second[3]&n
 	}
-	var negated field.Element
-	e.sum.Swap(&e.difference, int(signMask&1))
-	e.product.Select(negated.Negate(&e.product), &e.product, int(signMask&1))
+	var encoding [32]byte
+	binary.LittleEndian.PutUint64(encoding[0:], w0)
+	binary.LittleEndian.PutUint64(encoding[8:], w1)
+	binary.LittleEndian.PutUint64(encoding[16:], w2)
+	binary.LittleEndian.PutUint64(encoding[24:], w3)
+	_, _ = dst.SetBytes(encoding[:]) // It fails only for another length.
+}
+
+// digit is a signed digit in the form that selects a tableEntry without a branch.
+type digit struct {
+	// masks is all ones at the index of the magnitude minus 1, and otherwise zero.
+	masks [multipleCount]uint64
+	// isZero and isNegative are 0 or 1.
+	isZero     uint64
+	isNegative int
+}
+
+// scalarDigits has the least significant digit first.
+type scalarDigits [digitCount]digit
+
+func (d *scalarDigits) setScalar(scalar *edwards25519.Scalar) {
+	var padded [scalarSize + 1]byte
+	copy(padded[:], scalar.Bytes())
+	carry := int64(0)
+	for i := range d {
+		offset := i * digitBits
+		value := int64(binary.LittleEndian.Uint16(padded[offset/8:])>>(offset%8)&(1<<digitBits-1)) + carry
+		carry = (value + multipleCount) >> digitBits
+		value -= carry << digitBits
+		signMask := value >> 63
+		oneHot := uint64(1) << (uint64((value+signMask)^signMask) & 63)
+		d[i].isZero, d[i].isNegative = oneHot&1, int(signMask&1)
+		for j := range d[i].masks {
+			oneHot >>= 1
+			d[i].masks[j] = -(oneHot & 1)
+		}
+	}
+}
+
+// selectEntry sets e to d times the base of row, except that e.product lacks the sign of d.
+func (e *tableEntry) selectEntry(row *tableRow, d *digit) {
+	row.sums.selectElement(&e.sum, &d.masks, d.isZero)
+	row.differences.selectElement(&e.difference, &d.masks, d.isZero)
+	row.products.selectElement(&e.product, &d.masks, 0)
+	e.sum.Swap(&e.difference, d.isNegative)
 }
 
 // multiplyScalar returns the extended coordinates of the table's base times the scalar with digits.
-func (t *baseTable) multiplyScalar(digits *[digitCount]int8) (point projectivePoint, product field.Element) {
+func (t *baseTable) multiplyScalar(digits *scalarDigits) (point projectivePoint, product field.Element) {
 	point.y.One()
 	point.z.One()
 	var entry tableEntry
 	var a, b, c, d, e, f, g, h field.Element
-	for i, digit := range digits {
+	for i := range digits {
 		// The complete addition law of Hisil, Wong, Carter and Dawson, with their variable names.
-		entry.selectEntry(&t.entries[i], digit)
+		entry.selectEntry(&t.rows[i], &digits[i])
 		a.Multiply(a.Subtract(&point.y, &point.x), &entry.difference)
 		b.Multiply(b.Add(&point.y, &point.x), &entry.sum)
 		c.Multiply(&product, &entry.product)
@@ -160,6 +205,7 @@ func (t *baseTable) multiplyScalar(digits *[digitCount]int8) (point projectivePo
 		e.Subtract(&b, &a)
 		f.Subtract(&d, &c)
 		g.Add(&d, &c)
+		f.Swap(&g, digits[i].isNegative) // negates c
 		h.Add(&b, &a)
 		point.x.Multiply(&e, &f)
 		point.y.Multiply(&g, &h)
@@ -179,13 +225,17 @@ const (
 	capsulePointCount
 )
 
-func multiplyCapsuleBases(points *[capsulePointCount]projectivePoint, keyTable *baseTable, randomness, nonce *edwards25519.Scalar) {
-	randomnessDigits, nonceDigits := getDigits(randomness), getDigits(nonce)
-	points[pointIndex], _ = getGeneratorTable().multiplyScalar(&randomnessDigits)
-	points[commitmentIndex], _ = getGeneratorTable().multiplyScalar(&nonceDigits)
-	points[secondPointIndex], _ = getSecondGeneratorTable().multiplyScalar(&randomnessDigits)
-	points[secondCommitmentIndex], _ = getSecondGeneratorTable().multiplyScalar(&nonceDigits)
-	points[sharedPointIndex], _ = keyTable.multiplyScalar(&randomnessDigits)
+type capsulePoints [capsulePointCount]projectivePoint
+
+func multiplyCapsuleBases(points *capsulePoints, keyTable *baseTable, randomness, nonce *edwards25519.Scalar) {
+	var digits scalarDigits
+	digits.setScalar(randomness)
+	points[pointIndex], _ = getGeneratorTable().multiplyScalar(&digits)
+	points[secondPointIndex], _ = getSecondGeneratorTable().multiplyScalar(&digits)
+	points[sharedPointIndex], _ = keyTable.multiplyScalar(&digits)
+	digits.setScalar(nonce)
+	points[commitmentIndex], _ = getGeneratorTable().multiplyScalar(&digits)
+	points[secondCommitmentIndex], _ = getSecondGeneratorTable().multiplyScalar(&digits)
 }
 
 func newScalar(value uint32) *edwards25519.Scalar {

@@ -69,7 +69,7 @@ func TestCapsuleMatchesReference(t *testing.T) {
 func TestTableMultiplicationMatchesLibrary(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		base, randomness, nonce := drawPoint(t), drawScalar(t), drawScalar(t)
-		var points [capsulePointCount]projectivePoint
+		var points capsulePoints
 		multiplyCapsuleBases(&points, newBaseTable(base), randomness, nonce)
 		var actual [capsulePointCount][pointSize]byte
 		encodePoints(actual[:], points[:])

@@ -115,7 +115,8 @@ func parseStatement(capsule []byte) (parsed statement, valid bool) {
 
 // appendCommitments appends sG and sH, each as response * generator - challenge * point.
 func (s *statement) appendCommitments(dst []projectivePoint) []projectivePoint {
-	responseDigits := getDigits(&s.response)
+	var responseDigits scalarDigits
+	responseDigits.setScalar(&s.response)
 	negatedChallenge := []shortScalar{newShortScalar(s.challenge, -1)}
 	for i, table := range []*baseTable{getGeneratorTable(), getSecondGeneratorTable()} {
 		point, product := table.multiplyScalar(&responseDigits)

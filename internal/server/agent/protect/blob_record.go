@@ -161,7 +161,7 @@ func (s *blobSealer) sealSegment(ctx context.Context, encoder *recordEncoder, in
 		return err
 	}
 	if len(capsule) > 0 {
-		key.AppendCapsule(capsule[:0], encoder.payload.sealer.GetPublicKey(), file, s.attempt.id)
+		key.AppendCapsule(capsule[:0], encoder.capsules, file, s.attempt.id)
 	}
 	return nil
 }

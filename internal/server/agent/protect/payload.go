@@ -14,14 +14,15 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/format/threshold"
 )
 
 const (
 	// A record of at least minSharedReaderSize bytes keeps its file open until the stripe ends. That
 	// is at most 128 files per stripe.
 	minSharedReaderSize = 8 << 20
-	// A capsule takes about 0.2 ms, so recordsPerTask records are about 25 ms of work.
-	recordsPerTask = 128
+	// A capsule takes about 0.06 ms, so recordsPerTask records are about 15 ms of work.
+	recordsPerTask = 256
 )
 
 // errStripeObsolete means that a file has failed and that the stripe must be planned again without
@@ -107,10 +108,14 @@ func (p *payload) fillRange(ctx context.Context, target *checkedRange) error {
 	first := sort.Search(len(p.records), func(index int) bool { return p.records[index].extent.Offset+p.records[index].size > offset })
 	limit := sort.Search(len(p.records), func(index int) bool { return p.records[index].extent.Offset >= end })
 	fillRecords := func(first, limit int) error {
+		capsules := p.sealer.GetPublicKey().NewBatch()
 		for index := first; index < limit; index++ {
-			if err := p.fillRecord(ctx, &p.records[index], target); err != nil {
+			if err := p.fillRecord(ctx, &p.records[index], target, capsules); err != nil {
 				return err
 			}
+		}
+		if !capsules.Verify() {
+			return newWriterFault("a capsule of records %d to %d does not yield its key", first, limit-1)
 		}
 		return nil
 	}
@@ -125,10 +130,10 @@ func (p *payload) fillRange(ctx context.Context, target *checkedRange) error {
 	return tasks.Wait()
 }
 
-// fillRecord writes the part of r that lies within checked.
-func (p *payload) fillRecord(ctx context.Context, r *record, checked *checkedRange) error {
+// fillRecord writes the part of r that lies within checked. The caller then verifies capsules.
+func (p *payload) fillRecord(ctx context.Context, r *record, checked *checkedRange, capsules *threshold.CapsuleBatch) error {
 	target, targetOffset := checked.data, checked.offset
-	encoder := recordEncoder{payload: p, record: r, checked: checked}
+	encoder := recordEncoder{payload: p, record: r, checked: checked, capsules: capsules}
 	defer encoder.closeReader()
 	targetEnd := targetOffset + uint64(len(target))
 	firstIndex := r.sealer.findSegment(max(targetOffset, r.extent.Offset) - r.extent.Offset)
@@ -203,6 +208,8 @@ type recordEncoder struct {
 	reader  content.BlockReader
 	cipher  *pack.Cipher
 	checked *checkedRange
+	// capsules makes and checks those of format 2.
+	capsules *threshold.CapsuleBatch
 }
 
 // encodeSegment fills target with a segment, or with zeros if the file has failed.

@@ -80,8 +80,7 @@ func (s *blobSealer) verifySegment(encoder *recordEncoder, index int, sealed []b
 	if node.Position == blob.GetRoot(file.GetSize()) {
 		node.ChainingValue = content.Hash(file.GetHash())
 		label := blob.AppendLabel(nil, file.GetCollectionId(), node.ChainingValue, id, key.DeriveLabelSalt())
-		publicKey := encoder.payload.sealer.GetPublicKey()
-		if !publicKey.IsCapsuleOf(sealed[:pack.CapsuleSize], (*threshold.Secret)(&node.Key), label) {
+		if !encoder.capsules.AddCheck(sealed[:pack.CapsuleSize], (*threshold.Secret)(&node.Key), label) {
 			return errRecordCapsule
 		}
 		sealed = sealed[pack.CapsuleSize:]
