@@ -96,6 +96,10 @@ func (it *faultyIterator) Next() bool             { return it.canContinue() && i
 func (it *faultyIterator) SeekGE(key []byte) bool { return it.canContinue() && it.Iterator.SeekGE(key) }
 func (it *faultyIterator) GetError() error        { return it.err }
 
+func (it *faultyIterator) SeekExact(key []byte) bool {
+	return it.canContinue() && it.Iterator.SeekExact(key)
+}
+
 func (it *faultyIterator) Close() error {
 	it.canContinue()
 	return it.err

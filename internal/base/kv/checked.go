@@ -64,3 +64,7 @@ func (it *checkedIterator) Last() bool             { return it.checkMove(it.Iter
 func (it *checkedIterator) Next() bool             { return it.checkMove(it.Iterator.Next()) }
 func (it *checkedIterator) SeekGE(key []byte) bool { return it.checkMove(it.Iterator.SeekGE(key)) }
 func (it *checkedIterator) Close() error           { return it.owner.recordError(it.Iterator.Close()) }
+
+func (it *checkedIterator) SeekExact(key []byte) bool {
+	return it.checkMove(it.Iterator.SeekExact(key))
+}

@@ -72,6 +72,10 @@ func (it *memoryIterator) SeekGE(key []byte) bool {
 	return it.valid
 }
 
+func (it *memoryIterator) SeekExact(key []byte) bool {
+	return it.SeekGE(key) && bytes.Equal(it.current.key, key)
+}
+
 func (it *memoryIterator) Last() bool {
 	it.valid = false
 	if it.upper == nil {

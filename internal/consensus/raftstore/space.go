@@ -96,13 +96,16 @@ func (r *spaceReader) getBounds(lower, upper []byte) (prefixedLower, prefixedUpp
 }
 
 func (r *spaceReader) NewIterator(lower, upper []byte) (kv.Iterator, error) {
-	var options pebble.IterOptions
+	// Only SeekExact reads filters. Most of its keys are absent, so that of the last level pays too.
+	options := pebble.IterOptions{UseL6Filters: true}
 	options.LowerBound, options.UpperBound = r.getBounds(lower, upper)
 	iterator, err := r.source.NewIter(&options)
 	if err != nil {
 		return nil, err
 	}
-	return &spaceIterator{reader: r, iterator: iterator, seekKey: slices.Clip(r.prefix)}, nil
+	return &spaceIterator{
+		reader: r, iterator: iterator, seekKey: slices.Clip(r.prefix), lower: options.LowerBound, upper: options.UpperBound,
+	}, nil
 }
 
 // spaceIterator implements kv.Iterator. Pebble's own forgets its error at the next seek, and returns
@@ -112,7 +115,9 @@ type spaceIterator struct {
 	iterator *pebble.Iterator
 	seekKey  []byte // starts with the prefix
 	value    []byte
-	err      error
+	// lower and upper are the bounds, with the prefix.
+	lower, upper []byte
+	err          error
 }
 
 func (it *spaceIterator) finishMove(isValid bool) bool {
@@ -131,6 +136,16 @@ func (it *spaceIterator) Next() bool  { return it.err == nil && it.finishMove(it
 func (it *spaceIterator) SeekGE(key []byte) bool {
 	it.seekKey = append(it.seekKey[:prefixSize], key...)
 	return it.err == nil && it.finishMove(it.iterator.SeekGE(it.seekKey))
+}
+
+// SeekExact relies on the default comparer, for which the prefix of a key is all of it.
+func (it *spaceIterator) SeekExact(key []byte) bool {
+	it.seekKey = append(it.seekKey[:prefixSize], key...)
+	// SeekPrefixGE fails for a key outside the bounds.
+	if bytes.Compare(it.seekKey, it.lower) < 0 || bytes.Compare(it.seekKey, it.upper) >= 0 {
+		return false
+	}
+	return it.err == nil && it.finishMove(it.iterator.SeekPrefixGE(it.seekKey))
 }
 
 func (it *spaceIterator) Key() []byte     { return it.iterator.Key()[prefixSize:] }

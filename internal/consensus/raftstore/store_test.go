@@ -268,11 +268,30 @@ func TestSpacesBehaveLikeMemory(t *testing.T) {
 					}
 				}
 				require.Equal(t, readPairs(t, expected, key, upper), readPairs(t, spaces.Machine, key, upper))
+				soughtKeys := rapid.SliceOfN(drawKey, 0, 8).Draw(t, "sought keys")
+				require.Equal(t, seekKeys(t, expected, key, upper, soughtKeys), seekKeys(t, spaces.Machine, key, upper, soughtKeys))
 			}
 			return &pb.RaftAppliedState{}, nil
 		}))
 		require.Equal(t, readPairs(t, expected, nil, nil), readPairs(t, store.GetReader(3), nil, nil))
+		if rapid.IntRange(0, 9).Draw(t, "flush") == 0 {
+			require.NoError(t, store.FlushState(3))
+		}
 	})
+}
+
+// seekKeys returns the values that SeekExact finds, by key.
+func seekKeys(t require.TestingT, reader kv.Reader, lower, upper []byte, keys [][]byte) map[string]string {
+	iterator, err := reader.NewIterator(lower, upper)
+	require.NoError(t, err)
+	values := map[string]string{}
+	for _, key := range keys {
+		if iterator.SeekExact(key) {
+			values[string(key)] = string(iterator.Value())
+		}
+	}
+	require.NoError(t, iterator.Close())
+	return values
 }
 
 func TestSnapshotReplacesOneGroupDurablyAndSparesViews(t *testing.T) {

@@ -18,7 +18,7 @@ const (
 	// sampleSize bytes from the middle of a block tell whether the planner must read all of it.
 	sampleSize = 4 << 10
 	// A block below minEntropySize is too short for an estimate of its entropy. It is compressed if it has
-	// fewer than maxDistinctByteCount byte values, which 256 random bytes exceed.
+	// fewer than maxDistinctByteCount byte values, which 256 random bytes exceed, and fewer than two for every three bytes.
 	minEntropySize       = 2 << 10
 	maxDistinctByteCount = 128
 	// blocksPerTask blocks take about 10 ms to compress.
@@ -90,5 +90,5 @@ func mayCompress(data []byte) bool {
 	for _, value := range data {
 		isPresent[value] = 1
 	}
-	return bytes.Count(isPresent[:], []byte{1}) < maxDistinctByteCount
+	return bytes.Count(isPresent[:], []byte{1}) < min(maxDistinctByteCount, 2*len(data)/3)
 }

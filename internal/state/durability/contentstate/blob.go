@@ -6,13 +6,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
@@ -187,23 +187,25 @@ func ListCopyStripeIDs(reader kv.Reader, durableCopy *pb.DurableCopy) (stripeIDs
 }
 
 // ScanStripeBlobs calls visit for each blob that uses a stripe of CollectionID, by hash. visit may keep
-// the blob, and may return kv.ErrStopScan.
+// the blob, and may return kv.ErrStopScan. It must not write blobs.
 func ScanStripeBlobs(reader kv.Reader, collectionID, stripeID uint64, visit func(*Blob) error) error {
-	hashes := map[string]bool{}
+	var hashes []content.Hash
 	err := stripestate.ScanPackItems(reader, stripeID, func(item *pb.PackItem) error {
 		if item.Record.GetRootSize() > 0 && !item.Abandoned {
-			hashes[string(item.File.Hash)] = true
+			hashes = append(hashes, content.Hash(item.File.Hash))
 		}
 		return nil
 	})
 	err = errors.Join(err, kv.ScanPrefix(reader, keyspace.EncodeKey(keyspace.PrefixBlobUser, stripeID), func(key, _ []byte) error {
-		hashes[string(key[len(key)-keyspace.HashSize:])] = true
+		hashes = append(hashes, content.Hash(key[len(key)-keyspace.HashSize:]))
 		return nil
 	}))
-	for _, hash := range slices.Sorted(maps.Keys(hashes)) {
+	cursor := NewBlobCursor(reader)
+	defer cursor.Close()
+	for _, hash := range sortHashes(hashes) {
 		var blob *Blob
 		if err == nil {
-			blob, err = GetBlob(reader, collectionID, []byte(hash))
+			blob, err = cursor.GetBlob(collectionID, hash[:])
 		}
 		isUser := false
 		if blob != nil {
@@ -238,36 +240,4 @@ func ListParts(reader kv.Reader, collectionID uint64, hash []byte) (parts []*pb.
 		return proto.Unmarshal(value, part)
 	})
 	return parts, err
-}
-
-// BlobCursor reads many headers faster than GetBlob does. It does not observe later writes.
-type BlobCursor struct {
-	reader kv.Reader
-	// iterator is opened at first use.
-	iterator kv.Iterator
-	key      blobKey
-}
-
-// NewBlobCursor returns a cursor that the caller must close.
-func NewBlobCursor(reader kv.Reader) *BlobCursor { return &BlobCursor{reader: reader} }
-
-// GetBlob returns nil if the collection has no blob with hash.
-func (c *BlobCursor) GetBlob(collectionID uint64, hash []byte) (_ *Blob, err error) {
-	if c.iterator == nil {
-		if c.iterator, err = c.reader.NewIterator([]byte{keyspace.PrefixBlob}, []byte{keyspace.PrefixBlob + 1}); err != nil {
-			return nil, err
-		}
-	}
-	c.key = newBlobKey(collectionID, hash)
-	if len(hash) != keyspace.HashSize || !c.iterator.SeekGE(c.key[:]) || !bytes.Equal(c.iterator.Key(), c.key[:]) {
-		return nil, c.iterator.GetError()
-	}
-	return decodeBlob(collectionID, bytes.Clone(hash), c.iterator.Value())
-}
-
-// Close releases the iterator. GetBlob has already reported its errors.
-func (c *BlobCursor) Close() {
-	if c.iterator != nil {
-		_ = c.iterator.Close()
-	}
 }

@@ -53,6 +53,9 @@ type blobPlan struct {
 // planBlobs returns the plans of the first root of each hash, by item index, and lists the refused
 // items in the result. It writes nothing.
 func (w *copyWriter) planBlobs(stripe *pb.Stripe, items []*pb.PackItem) ([]*blobPlan, error) {
+	if err := w.blobs.cursor.loadItemBlobs(w.collectionID, items); err != nil {
+		return nil, err
+	}
 	plans, isPlanned := make([]*blobPlan, len(items)), make(map[content.Hash]bool, len(items))
 	for i, item := range items {
 		hash, isAccepted := content.Hash(item.File.Hash), true

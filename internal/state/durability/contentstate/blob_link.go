@@ -51,6 +51,9 @@ func (t *Transaction) LinkCopies(caller SessionCaller, command *pb.LinkCopiesCom
 		return err
 	}
 	defer w.Close()
+	if err := w.blobs.cursor.LoadFileBlobs(w.collectionID, files); err != nil {
+		return err
+	}
 	for i, file := range files {
 		blob, err := w.blobs.findUsableBlob(w.judge, file, command.CollectionRegion)
 		if blob != nil {

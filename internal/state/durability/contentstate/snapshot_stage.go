@@ -102,6 +102,9 @@ func (u *collectionUpdate) stageEntries(command *pb.StageEntriesCommand) error {
 	}
 	defer w.Close()
 	w.collectionUpdate = u
+	if err := w.blobs.cursor.LoadBlobs(u.collectionID, listEntryHashes(command.PackedEntries)); err != nil {
+		return err
+	}
 	entryIndex := uint32(0)
 	err = index.ScanChanges(command.PackedEntries, nil, func(path, value []byte) error {
 		isPending, err := w.stageEntry(path, value, command.CollectionRegion)

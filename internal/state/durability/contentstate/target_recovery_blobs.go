@@ -36,19 +36,35 @@ func (b *Blob) hasRootIn(item *pb.PackItem) bool {
 func describeBlobs(reader kv.Reader, stripeID uint64) (map[uint64]*pb.Blob, error) {
 	cursor, blobByOffset, rangeCount := NewBlobCursor(reader), map[uint64]*pb.Blob{}, uint64(0)
 	defer cursor.Close()
-	return blobByOffset, stripestate.ScanPackItems(reader, stripeID, func(item *pb.PackItem) error {
-		if item.Record.GetRootSize() == 0 || item.Abandoned {
-			return nil
+	var roots []*pb.PackItem
+	err := stripestate.ScanPackItems(reader, stripeID, func(item *pb.PackItem) error {
+		if item.Record.GetRootSize() > 0 && !item.Abandoned {
+			roots = append(roots, item)
 		}
+		return nil
+	})
+	if err != nil || len(roots) == 0 {
+		return blobByOffset, err
+	}
+	if err := cursor.loadItemBlobs(roots[0].File.CollectionId, roots); err != nil {
+		return nil, err
+	}
+	for _, item := range roots {
 		blob, err := cursor.GetBlob(item.File.CollectionId, item.File.Hash)
+		if err != nil {
+			return nil, err
+		}
 		if blob == nil || !blob.hasRootIn(item) || rangeCount+blob.RangeCount-1 > maxCopiedRangeCount {
-			return err
+			continue
 		}
 		ranges, err := blob.ListRanges(reader)
+		if err != nil {
+			return nil, err
+		}
 		rangeCount += blob.RangeCount - 1
 		blobByOffset[item.Extent.Offset] = &pb.Blob{LabelSalt: blob.Blob.LabelSalt, Ranges: ranges}
-		return err
-	})
+	}
+	return blobByOffset, nil
 }
 
 // noteResavedContent keeps target for ReplaceBlobs if it may have a range of content that is still lost.

@@ -7,6 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -81,6 +82,18 @@ func (b *EntryBatch) AddEntry(path []byte, entry TreeEntry) {
 	b.Packed = index.AppendChange(b.Packed, b.lastPath, path, entry)
 	b.lastPath = append(b.lastPath[:0], path...)
 	b.Count++
+}
+
+// listEntryHashes returns the hashes of the entries that need a copy. packed must have passed checkEntries.
+func listEntryHashes(packed []byte) (hashes []content.Hash) {
+	file := &pb.FileVersion{}
+	_ = index.ScanChanges(packed, nil, func(_, value []byte) error {
+		if needsCopy, _ := TreeEntry(value).Decode(file); needsCopy && len(file.Hash) == keyspace.HashSize {
+			hashes = append(hashes, content.Hash(file.Hash))
+		}
+		return nil
+	})
+	return hashes
 }
 
 // checkEntries rejects packed unless an EntryBatch of valid entries can have built it.
