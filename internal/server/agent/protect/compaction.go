@@ -25,6 +25,10 @@ const (
 	maxConflictCount = 8
 	// maxSkippedStripeCount ends a run in which that many stripes could not be read.
 	maxSkippedStripeCount = 1024
+	// A requested compaction starts another plan while fewer than maxRunningPlanCount are running, and their targets
+	// have less than maxRunningBytes. A plan of small files takes about 15 round trips, and sends only 2 MB.
+	maxRunningPlanCount = 8
+	maxRunningBytes     = 128 << 20
 )
 
 // Compaction describes one run over the stripes of a collection.
@@ -62,66 +66,25 @@ func Compact(ctx context.Context, job Compaction) error {
 		}), readPacer, writePacer}
 	request := job.Request
 	request.CollectionId, request.SaltsLabels = job.Collection.Id, saltsLabels(runtime)
-	var firstFailure error
-	refusalByRegion := map[string]error{}
-	for conflictCount := 0; len(request.SkippedStripeIds) < maxSkippedStripeCount; {
-		response, err := CallCore(ctx, c.core.PlanCompaction, request)
-		if err != nil {
-			return errcode.FromRPC(err)
-		}
-		request.LastStripeId = cmp.Or(request.LastStripeId, response.LastStripeId)
-		if response.UnsaltedCursors != nil {
-			request.UnsaltedCursors = response.UnsaltedCursors
-		}
-		if response.Plan == nil && !response.HasMore {
-			if response.LostStripeId != 0 {
-				return newLostStripeError(response.LostStripeId, job)
-			}
-			if response.Blocker != "" {
-				return cmp.Or(firstFailure, errcode.New(errcode.Unavailable, "cannot compact: %s", response.Blocker))
-			}
-			break
-		}
-		var failures []sourceFailure
-		if response.Plan != nil {
-			failures, err = c.runPlan(ctx, response.Plan)
-		}
-		for _, failure := range failures {
-			request.SkippedStripeIds = append(request.SkippedStripeIds, failure.stripeID)
-			firstFailure = cmp.Or(firstFailure, c.confirmFailure(ctx, failure))
-		}
-		if response.Plan != nil && len(failures) == 0 {
-			refusalByRegion[response.Plan.Sources[0].Region] = errcode.FromRPC(err)
-		}
-		if err == nil || errcode.Get(err) == errcode.Placement && halveSourceCount(request, response.Plan) {
-			conflictCount = 0
-			c.ReportWork()
-		} else if conflictCount++; errcode.Get(err) != errcode.Conflict {
-			return errcode.FromRPC(err)
-		} else if conflictCount == maxConflictCount {
-			return errcode.New(errcode.Unavailable, "concurrent changes keep overtaking the compaction: %s", err.Error())
+	s := &planScheduler{
+		compactor: c, maxRunningCount: 1, finished: make(chan *planRun, maxRunningPlanCount), refusalByRegion: map[string]error{},
+	}
+	if request.IsRequested && request.Narrowing == nil {
+		s.maxRunningCount = maxRunningPlanCount
+	}
+	err := s.runPlans(ctx)
+	for len(s.running) > 0 {
+		err = cmp.Or(err, s.finishRun(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	for _, region := range slices.Sorted(maps.Keys(s.refusalByRegion)) {
+		if refusal := s.refusalByRegion[region]; errcode.Get(refusal) == errcode.Placement {
+			return cmp.Or(s.firstFailure, refusal)
 		}
 	}
-	for _, region := range slices.Sorted(maps.Keys(refusalByRegion)) {
-		if refusal := refusalByRegion[region]; errcode.Get(refusal) == errcode.Placement {
-			return cmp.Or(firstFailure, refusal)
-		}
-	}
-	return firstFailure
-}
-
-// halveSourceCount limits the next plans in the region of a refused one, down to none. It reports false for a
-// narrowing, which fails as a whole, and if the core ignores the limit.
-func halveSourceCount(request *pb.PlanCompactionRequest, refused *pb.CompactionPlan) bool {
-	region, sourceCount := refused.Sources[0].Region, uint32(len(refused.Sources))
-	if limit, isLimited := request.MaxSourceCounts[region]; request.Narrowing != nil || isLimited && sourceCount > limit {
-		return false
-	}
-	if request.MaxSourceCounts == nil {
-		request.MaxSourceCounts = map[string]uint32{}
-	}
-	request.MaxSourceCounts[region] = sourceCount / 2
-	return true
+	return s.firstFailure
 }
 
 // newLostStripeError is not errcode.Unavailable, which a client would retry until its timeout.
@@ -151,27 +114,30 @@ func (c *compactor) confirmFailure(ctx context.Context, failure sourceFailure) e
 	return fmt.Errorf("copy stripe %d: %w", failure.stripeID, failure.cause)
 }
 
-// runPlan writes nothing if it returns failures.
-func (c *compactor) runPlan(ctx context.Context, plan *pb.CompactionPlan) ([]sourceFailure, error) {
+// runPlan writes nothing if it sets run.failures.
+func (c *compactor) runPlan(ctx context.Context, run *planRun) error {
+	plan := run.plan
 	seeds, err := c.unwrapSeeds(ctx, plan.Sources)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	copied := newCopiedContent(plan, seeds, c.readRanges)
-	if failures := copied.loadSources(ctx); len(failures) > 0 && ctx.Err() == nil {
-		return failures, nil
-	} else if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+	failures := copied.loadSources(ctx)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if run.failures = failures; len(failures) > 0 {
+		return nil
 	}
 	pipeline := newPipeline(Job{
 		Runtime: c.Runtime, Collection: c.Collection, Report: func(*pb.ProtectProgress) { c.ReportWork() },
 	}, pb.NewDurabilityClient(c.Runtime.Core), defaultLimits)
 	var writeErr error
 	_ = pipeline.runSession(ctx, func(ctx context.Context) error {
-		writeErr = c.replaceSources(ctx, pipeline, plan, copied)
+		writeErr = c.replaceSources(ctx, pipeline, run, copied)
 		return writeErr
 	})
-	return nil, writeErr // runSession would hide a conflict, which a new plan resolves
+	return writeErr // runSession would hide a conflict, which a new plan resolves
 }
 
 func listStripeIDs(stripes []*pb.Stripe) (stripeIDs []uint64) {
@@ -208,8 +174,9 @@ func (c *compactor) readRanges(
 
 // replaceSources writes the targets of plan, and switches to them.
 func (c *compactor) replaceSources(
-	ctx context.Context, pipeline *jobPipeline, plan *pb.CompactionPlan, copied *copiedContent,
+	ctx context.Context, pipeline *jobPipeline, run *planRun, copied *copiedContent,
 ) error {
+	plan := run.plan
 	command := &pb.SwitchStripesCommand{SourceStripeIds: listStripeIDs(plan.Sources)}
 	var targets []*pb.Stripe
 	for targetIndex, target := range plan.Targets {
@@ -231,12 +198,12 @@ func (c *compactor) replaceSources(
 	command.TargetStripeIds = slices.Sorted(slices.Values(listStripeIDs(targets)))
 	position, err := CallCore(ctx, c.core.SwitchStripes,
 		&pb.SwitchStripesRequest{SessionId: pipeline.session.template.SessionId, Command: command})
-	if err == nil && c.ReportSwitch != nil {
-		c.ReportSwitch(&pb.CompactProgress{
+	if err == nil {
+		run.switched = &pb.CompactProgress{
 			ReplacedStripeCount: uint64(len(plan.Sources)), ReplacedBytes: getStoredSize(plan.Sources...),
 			WrittenStripeCount: uint64(len(targets)), WrittenBytes: getStoredSize(targets...),
 			Position: &pb.Position{Group: raftgroup.Durability, Index: position.Index},
-		})
+		}
 	}
 	return err
 }

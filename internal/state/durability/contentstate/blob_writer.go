@@ -101,11 +101,13 @@ func (w *blobWriter) setUsage(blob *Blob, stripeID, originStripeID uint64, isUse
 	var otherOriginIDs []uint64
 	if blob.NeedsUserKey(stripeID) {
 		key := keyspace.EncodeHashKey(keyspace.PrefixBlobUser, stripeID, blob.Hash)
-		value, _, err := w.Tx.Get(key)
-		if err != nil {
-			return err
+		if blob.Blob.HasMoreRanges {
+			value, _, err := w.Tx.Get(key)
+			if err != nil {
+				return err
+			}
+			otherOriginIDs = setMembership(keyspace.DecodeNumbers(value), originStripeID, false)
 		}
-		otherOriginIDs = setMembership(keyspace.DecodeNumbers(value), originStripeID, false)
 		if originIDs := setMembership(slices.Clone(otherOriginIDs), originStripeID, isUsed); len(originIDs) == 0 {
 			err = w.DeleteKey(key)
 		} else {

@@ -233,6 +233,10 @@ func (p *CompactionPlanner) selectGarbage() error {
 		if mark.SinceNs > p.DueNanos {
 			return nil
 		}
+		// Loading the next source costs as much as loading these, and it would hardly fit.
+		if p.load.recordCount > pack.MaxItemCount*7/8 {
+			return kv.ErrStopScan
+		}
 		source, err := p.loadSource(keyspace.DecodeFinalNumber(key), true)
 		if source == nil || err != nil {
 			return err
