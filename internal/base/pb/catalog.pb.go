@@ -1609,8 +1609,10 @@ type AuthorizeRequest struct {
 	StripeIds []uint64 `protobuf:"varint,5,rep,packed,name=stripe_ids,json=stripeIds,proto3" json:"stripe_ids,omitempty"`
 	// For an agent without a publishing epoch, which does not know its collections.
 	ListsCollections bool `protobuf:"varint,20,opt,name=lists_collections,json=listsCollections,proto3" json:"lists_collections,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For READ_PURPOSE_KEYS: ascending ranges of one stripe, whose keys are requested.
+	KeyRanges     []*KeyRange `protobuf:"bytes,30,rep,name=key_ranges,json=keyRanges,proto3" json:"key_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuthorizeRequest) Reset() {
@@ -1685,6 +1687,13 @@ func (x *AuthorizeRequest) GetListsCollections() bool {
 	return false
 }
 
+func (x *AuthorizeRequest) GetKeyRanges() []*KeyRange {
+	if x != nil {
+		return x.KeyRanges
+	}
+	return nil
+}
+
 // AuthorizeResponse is returned when the subject may read the name; otherwise the call fails.
 type AuthorizeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1694,6 +1703,8 @@ type AuthorizeResponse struct {
 	Stripes []*Stripe `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
 	// For READ_PURPOSE_KEYS: the permitted files, by ascending index in files. Cores of version 1 omit it.
 	PermittedFiles []uint32 `protobuf:"varint,3,rep,packed,name=permitted_files,json=permittedFiles,proto3" json:"permitted_files,omitempty"`
+	// The permitted ranges, by ascending index in key_ranges.
+	PermittedKeyRanges []uint32 `protobuf:"varint,30,rep,packed,name=permitted_key_ranges,json=permittedKeyRanges,proto3" json:"permitted_key_ranges,omitempty"`
 	// With lists_collections: the collections of the name that the calling agent serves.
 	Collections   []*Collection `protobuf:"bytes,20,rep,name=collections,proto3" json:"collections,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1747,6 +1758,13 @@ func (x *AuthorizeResponse) GetStripes() []*Stripe {
 func (x *AuthorizeResponse) GetPermittedFiles() []uint32 {
 	if x != nil {
 		return x.PermittedFiles
+	}
+	return nil
+}
+
+func (x *AuthorizeResponse) GetPermittedKeyRanges() []uint32 {
+	if x != nil {
+		return x.PermittedKeyRanges
 	}
 	return nil
 }
@@ -2287,7 +2305,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"TotalsPage\x12+\n" +
 	"\x06totals\x18\x01 \x03(\v2\x13.fedstore.v1.TotalsR\x06totals\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x125\n" +
-	"\aversion\x18\x03 \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\x86\x02\n" +
+	"\aversion\x18\x03 \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xbc\x02\n" +
 	"\x10AuthorizeRequest\x12.\n" +
 	"\asubject\x18\x01 \x01(\v2\x14.fedstore.v1.SubjectR\asubject\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -2295,11 +2313,14 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x05files\x18\x04 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12\x1d\n" +
 	"\n" +
 	"stripe_ids\x18\x05 \x03(\x04R\tstripeIds\x12+\n" +
-	"\x11lists_collections\x18\x14 \x01(\bR\x10listsCollections\"\xd4\x02\n" +
+	"\x11lists_collections\x18\x14 \x01(\bR\x10listsCollections\x124\n" +
+	"\n" +
+	"key_ranges\x18\x1e \x03(\v2\x15.fedstore.v1.KeyRangeR\tkeyRanges\"\x86\x03\n" +
 	"\x11AuthorizeResponse\x12U\n" +
 	"\rrefused_files\x18\x01 \x03(\v20.fedstore.v1.AuthorizeResponse.RefusedFilesEntryR\frefusedFiles\x12-\n" +
 	"\astripes\x18\x02 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12'\n" +
-	"\x0fpermitted_files\x18\x03 \x03(\rR\x0epermittedFiles\x129\n" +
+	"\x0fpermitted_files\x18\x03 \x03(\rR\x0epermittedFiles\x120\n" +
+	"\x14permitted_key_ranges\x18\x1e \x03(\rR\x12permittedKeyRanges\x129\n" +
 	"\vcollections\x18\x14 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x1aU\n" +
 	"\x11RefusedFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
@@ -2427,16 +2448,17 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*Stripe)(nil),                  // 36: fedstore.v1.Stripe
 	(*KeyEpoch)(nil),                // 37: fedstore.v1.KeyEpoch
 	(*Subject)(nil),                 // 38: fedstore.v1.Subject
-	(*ProjectPath)(nil),             // 39: fedstore.v1.ProjectPath
-	(*Grant)(nil),                   // 40: fedstore.v1.Grant
-	(*MirroringOptions)(nil),        // 41: fedstore.v1.MirroringOptions
-	(*FileFailure)(nil),             // 42: fedstore.v1.FileFailure
-	(*ItemCounts)(nil),              // 43: fedstore.v1.ItemCounts
-	(*LocateRangesRequest)(nil),     // 44: fedstore.v1.LocateRangesRequest
-	(*ReadAuditRequest)(nil),        // 45: fedstore.v1.ReadAuditRequest
-	(*ResolvedLink)(nil),            // 46: fedstore.v1.ResolvedLink
-	(*LocateRangesResponse)(nil),    // 47: fedstore.v1.LocateRangesResponse
-	(*AuditPage)(nil),               // 48: fedstore.v1.AuditPage
+	(*KeyRange)(nil),                // 39: fedstore.v1.KeyRange
+	(*ProjectPath)(nil),             // 40: fedstore.v1.ProjectPath
+	(*Grant)(nil),                   // 41: fedstore.v1.Grant
+	(*MirroringOptions)(nil),        // 42: fedstore.v1.MirroringOptions
+	(*FileFailure)(nil),             // 43: fedstore.v1.FileFailure
+	(*ItemCounts)(nil),              // 44: fedstore.v1.ItemCounts
+	(*LocateRangesRequest)(nil),     // 45: fedstore.v1.LocateRangesRequest
+	(*ReadAuditRequest)(nil),        // 46: fedstore.v1.ReadAuditRequest
+	(*ResolvedLink)(nil),            // 47: fedstore.v1.ResolvedLink
+	(*LocateRangesResponse)(nil),    // 48: fedstore.v1.LocateRangesResponse
+	(*AuditPage)(nil),               // 49: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	26, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
@@ -2476,72 +2498,73 @@ var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	38, // 34: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
 	0,  // 35: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
 	27, // 36: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	25, // 37: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	36, // 38: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	34, // 39: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
-	39, // 40: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	40, // 41: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	41, // 42: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
-	33, // 43: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	26, // 44: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	42, // 45: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	40, // 46: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	42, // 47: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
-	43, // 48: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
-	34, // 49: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
-	26, // 50: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	29, // 51: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 52: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 53: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	7,  // 54: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	11, // 55: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	16, // 56: fedstore.v1.Catalog.GetTotals:input_type -> fedstore.v1.TotalsRequest
-	6,  // 57: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
-	14, // 58: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	44, // 59: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
-	19, // 60: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	21, // 61: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	21, // 62: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	21, // 63: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	21, // 64: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	21, // 65: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
-	21, // 66: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
-	21, // 67: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
-	21, // 68: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	21, // 69: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	21, // 70: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	23, // 71: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	23, // 72: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	45, // 73: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	45, // 74: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 75: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 76: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	8,  // 77: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	13, // 78: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	18, // 79: fedstore.v1.Catalog.GetTotals:output_type -> fedstore.v1.TotalsPage
-	46, // 80: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
-	15, // 81: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	47, // 82: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
-	20, // 83: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	22, // 84: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	22, // 85: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	22, // 86: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	22, // 87: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	22, // 88: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
-	22, // 89: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
-	22, // 90: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
-	22, // 91: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	22, // 92: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	22, // 93: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	24, // 94: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	24, // 95: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	48, // 96: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	48, // 97: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	75, // [75:98] is the sub-list for method output_type
-	52, // [52:75] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	39, // 37: fedstore.v1.AuthorizeRequest.key_ranges:type_name -> fedstore.v1.KeyRange
+	25, // 38: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	36, // 39: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	34, // 40: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
+	40, // 41: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	41, // 42: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	42, // 43: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
+	33, // 44: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	26, // 45: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	43, // 46: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	41, // 47: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	43, // 48: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
+	44, // 49: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
+	34, // 50: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
+	26, // 51: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	29, // 52: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 53: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 54: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	7,  // 55: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	11, // 56: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	16, // 57: fedstore.v1.Catalog.GetTotals:input_type -> fedstore.v1.TotalsRequest
+	6,  // 58: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
+	14, // 59: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	45, // 60: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
+	19, // 61: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	21, // 62: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	21, // 63: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	21, // 64: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	21, // 65: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	21, // 66: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
+	21, // 67: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
+	21, // 68: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
+	21, // 69: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	21, // 70: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	21, // 71: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	23, // 72: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	23, // 73: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	46, // 74: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	46, // 75: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 76: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 77: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	8,  // 78: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	13, // 79: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	18, // 80: fedstore.v1.Catalog.GetTotals:output_type -> fedstore.v1.TotalsPage
+	47, // 81: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
+	15, // 82: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	48, // 83: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
+	20, // 84: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	22, // 85: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	22, // 86: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	22, // 87: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	22, // 88: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	22, // 89: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
+	22, // 90: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
+	22, // 91: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
+	22, // 92: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	22, // 93: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	22, // 94: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	24, // 95: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	24, // 96: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	49, // 97: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	49, // 98: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	76, // [76:99] is the sub-list for method output_type
+	53, // [53:76] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }

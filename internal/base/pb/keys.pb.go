@@ -1202,7 +1202,9 @@ type PartialsRequest struct {
 	// Adds a proof of correctness to each partial.
 	Prove bool `protobuf:"varint,5,opt,name=prove,proto3" json:"prove,omitempty"`
 	// The key of epoch.
-	KeyId         uint64 `protobuf:"varint,6,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	KeyId uint64 `protobuf:"varint,6,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// Ascending ranges of one stripe. A request has only one of files, stripe_ids and ranges.
+	Ranges        []*RangeCapsuleRequest `protobuf:"bytes,7,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1281,126 @@ func (x *PartialsRequest) GetKeyId() uint64 {
 	return 0
 }
 
+func (x *PartialsRequest) GetRanges() []*RangeCapsuleRequest {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+// KeyRange is the entries of a stripe's key table from first_offset to last_offset, inclusive.
+type KeyRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StripeId      uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	FirstOffset   uint32                 `protobuf:"varint,2,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	LastOffset    uint32                 `protobuf:"varint,3,opt,name=last_offset,json=lastOffset,proto3" json:"last_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRange) Reset() {
+	*x = KeyRange{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRange) ProtoMessage() {}
+
+func (x *KeyRange) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
+func (*KeyRange) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *KeyRange) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
+func (x *KeyRange) GetFirstOffset() uint32 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
+}
+
+func (x *KeyRange) GetLastOffset() uint32 {
+	if x != nil {
+		return x.LastOffset
+	}
+	return 0
+}
+
+type RangeCapsuleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Capsule       []byte                 `protobuf:"bytes,2,opt,name=capsule,proto3" json:"capsule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeCapsuleRequest) Reset() {
+	*x = RangeCapsuleRequest{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeCapsuleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeCapsuleRequest) ProtoMessage() {}
+
+func (x *RangeCapsuleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeCapsuleRequest.ProtoReflect.Descriptor instead.
+func (*RangeCapsuleRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RangeCapsuleRequest) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *RangeCapsuleRequest) GetCapsule() []byte {
+	if x != nil {
+		return x.Capsule
+	}
+	return nil
+}
+
 // PartialResult is a failure, or one holder's partial decryption of one capsule.
 type PartialResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1293,7 +1415,7 @@ type PartialResult struct {
 
 func (x *PartialResult) Reset() {
 	*x = PartialResult{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[14]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1427,7 @@ func (x *PartialResult) String() string {
 func (*PartialResult) ProtoMessage() {}
 
 func (x *PartialResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[14]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1440,7 @@ func (x *PartialResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialResult.ProtoReflect.Descriptor instead.
 func (*PartialResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartialResult) GetFailure() *Failure {
@@ -1361,7 +1483,7 @@ type PartialsResponse struct {
 
 func (x *PartialsResponse) Reset() {
 	*x = PartialsResponse{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[15]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1495,7 @@ func (x *PartialsResponse) String() string {
 func (*PartialsResponse) ProtoMessage() {}
 
 func (x *PartialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[15]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1508,7 @@ func (x *PartialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialsResponse.ProtoReflect.Descriptor instead.
 func (*PartialsResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartialsResponse) GetResults() []*PartialResult {
@@ -1417,7 +1539,7 @@ type ProveSharesRequest struct {
 
 func (x *ProveSharesRequest) Reset() {
 	*x = ProveSharesRequest{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[16]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1551,7 @@ func (x *ProveSharesRequest) String() string {
 func (*ProveSharesRequest) ProtoMessage() {}
 
 func (x *ProveSharesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[16]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1564,7 @@ func (x *ProveSharesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveSharesRequest.ProtoReflect.Descriptor instead.
 func (*ProveSharesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProveSharesRequest) GetChallenge() []byte {
@@ -1478,7 +1600,7 @@ type ShareProof struct {
 
 func (x *ShareProof) Reset() {
 	*x = ShareProof{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[17]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1612,7 @@ func (x *ShareProof) String() string {
 func (*ShareProof) ProtoMessage() {}
 
 func (x *ShareProof) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[17]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1625,7 @@ func (x *ShareProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareProof.ProtoReflect.Descriptor instead.
 func (*ShareProof) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShareProof) GetEpoch() *KeyEpoch {
@@ -1539,7 +1661,7 @@ type ProveSharesResponse struct {
 
 func (x *ProveSharesResponse) Reset() {
 	*x = ProveSharesResponse{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[18]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1673,7 @@ func (x *ProveSharesResponse) String() string {
 func (*ProveSharesResponse) ProtoMessage() {}
 
 func (x *ProveSharesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[18]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1686,7 @@ func (x *ProveSharesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveSharesResponse.ProtoReflect.Descriptor instead.
 func (*ProveSharesResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProveSharesResponse) GetProofs() []*ShareProof {
@@ -1600,7 +1722,7 @@ type KeyStatus struct {
 
 func (x *KeyStatus) Reset() {
 	*x = KeyStatus{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[19]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1734,7 @@ func (x *KeyStatus) String() string {
 func (*KeyStatus) ProtoMessage() {}
 
 func (x *KeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[19]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1747,7 @@ func (x *KeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
 func (*KeyStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeyStatus) GetKeyId() uint64 {
@@ -1776,7 +1898,7 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\rrecord_offset\x18\x96\x01 \x01(\rH\x00R\frecordOffset\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"label_salt\x18\x97\x01 \x01(\fR\tlabelSaltB\x10\n" +
-	"\x0e_record_offset\"\xbe\x01\n" +
+	"\x0e_record_offset\"\xf8\x01\n" +
 	"\x0fPartialsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
@@ -1784,7 +1906,16 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\n" +
 	"stripe_ids\x18\x04 \x03(\x04R\tstripeIds\x12\x14\n" +
 	"\x05prove\x18\x05 \x01(\bR\x05prove\x12\x15\n" +
-	"\x06key_id\x18\x06 \x01(\x04R\x05keyId\"\x92\x01\n" +
+	"\x06key_id\x18\x06 \x01(\x04R\x05keyId\x128\n" +
+	"\x06ranges\x18\a \x03(\v2 .fedstore.v1.RangeCapsuleRequestR\x06ranges\"k\n" +
+	"\bKeyRange\x12\x1b\n" +
+	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12!\n" +
+	"\ffirst_offset\x18\x02 \x01(\rR\vfirstOffset\x12\x1f\n" +
+	"\vlast_offset\x18\x03 \x01(\rR\n" +
+	"lastOffset\"\\\n" +
+	"\x13RangeCapsuleRequest\x12+\n" +
+	"\x05range\x18\x01 \x01(\v2\x15.fedstore.v1.KeyRangeR\x05range\x12\x18\n" +
+	"\acapsule\x18\x02 \x01(\fR\acapsule\"\x92\x01\n" +
 	"\rPartialResult\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.fedstore.v1.FailureR\afailure\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\fR\apartial\x12\x14\n" +
@@ -1840,7 +1971,7 @@ func file_fedstore_v1_keys_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_keys_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fedstore_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_fedstore_v1_keys_proto_goTypes = []any{
 	(KeyPhase)(0),               // 0: fedstore.v1.KeyPhase
 	(*KeyHolderInfo)(nil),       // 1: fedstore.v1.KeyHolderInfo
@@ -1857,14 +1988,16 @@ var file_fedstore_v1_keys_proto_goTypes = []any{
 	(*StoredKeyShares)(nil),     // 12: fedstore.v1.StoredKeyShares
 	(*FileCapsuleRequest)(nil),  // 13: fedstore.v1.FileCapsuleRequest
 	(*PartialsRequest)(nil),     // 14: fedstore.v1.PartialsRequest
-	(*PartialResult)(nil),       // 15: fedstore.v1.PartialResult
-	(*PartialsResponse)(nil),    // 16: fedstore.v1.PartialsResponse
-	(*ProveSharesRequest)(nil),  // 17: fedstore.v1.ProveSharesRequest
-	(*ShareProof)(nil),          // 18: fedstore.v1.ShareProof
-	(*ProveSharesResponse)(nil), // 19: fedstore.v1.ProveSharesResponse
-	(*KeyStatus)(nil),           // 20: fedstore.v1.KeyStatus
-	(*Empty)(nil),               // 21: fedstore.v1.Empty
-	(*Failure)(nil),             // 22: fedstore.v1.Failure
+	(*KeyRange)(nil),            // 15: fedstore.v1.KeyRange
+	(*RangeCapsuleRequest)(nil), // 16: fedstore.v1.RangeCapsuleRequest
+	(*PartialResult)(nil),       // 17: fedstore.v1.PartialResult
+	(*PartialsResponse)(nil),    // 18: fedstore.v1.PartialsResponse
+	(*ProveSharesRequest)(nil),  // 19: fedstore.v1.ProveSharesRequest
+	(*ShareProof)(nil),          // 20: fedstore.v1.ShareProof
+	(*ProveSharesResponse)(nil), // 21: fedstore.v1.ProveSharesResponse
+	(*KeyStatus)(nil),           // 22: fedstore.v1.KeyStatus
+	(*Empty)(nil),               // 23: fedstore.v1.Empty
+	(*Failure)(nil),             // 24: fedstore.v1.Failure
 }
 var file_fedstore_v1_keys_proto_depIdxs = []int32{
 	1,  // 0: fedstore.v1.KeyEpoch.holders:type_name -> fedstore.v1.KeyHolderInfo
@@ -1875,40 +2008,42 @@ var file_fedstore_v1_keys_proto_depIdxs = []int32{
 	2,  // 5: fedstore.v1.KeyState.current:type_name -> fedstore.v1.KeyEpoch
 	5,  // 6: fedstore.v1.KeyState.attempt:type_name -> fedstore.v1.KeyAttempt
 	2,  // 7: fedstore.v1.KeyState.later_keys:type_name -> fedstore.v1.KeyEpoch
-	21, // 8: fedstore.v1.KeyCommand.open:type_name -> fedstore.v1.Empty
+	23, // 8: fedstore.v1.KeyCommand.open:type_name -> fedstore.v1.Empty
 	7,  // 9: fedstore.v1.KeyCommand.join:type_name -> fedstore.v1.KeyJoin
-	21, // 10: fedstore.v1.KeyCommand.start_dealing:type_name -> fedstore.v1.Empty
+	23, // 10: fedstore.v1.KeyCommand.start_dealing:type_name -> fedstore.v1.Empty
 	3,  // 11: fedstore.v1.KeyCommand.deal:type_name -> fedstore.v1.KeyDealBundle
 	8,  // 12: fedstore.v1.KeyCommand.confirm:type_name -> fedstore.v1.KeyConfirmation
-	21, // 13: fedstore.v1.KeyCommand.abandon:type_name -> fedstore.v1.Empty
-	21, // 14: fedstore.v1.KeyCommand.report_missing_share:type_name -> fedstore.v1.Empty
+	23, // 13: fedstore.v1.KeyCommand.abandon:type_name -> fedstore.v1.Empty
+	23, // 14: fedstore.v1.KeyCommand.report_missing_share:type_name -> fedstore.v1.Empty
 	2,  // 15: fedstore.v1.KeyCommand.adopt:type_name -> fedstore.v1.KeyEpoch
 	2,  // 16: fedstore.v1.KeyCommand.source:type_name -> fedstore.v1.KeyEpoch
 	2,  // 17: fedstore.v1.StoredKeyShare.epoch:type_name -> fedstore.v1.KeyEpoch
 	11, // 18: fedstore.v1.StoredKeyShares.shares:type_name -> fedstore.v1.StoredKeyShare
 	13, // 19: fedstore.v1.PartialsRequest.files:type_name -> fedstore.v1.FileCapsuleRequest
-	22, // 20: fedstore.v1.PartialResult.failure:type_name -> fedstore.v1.Failure
-	15, // 21: fedstore.v1.PartialsResponse.results:type_name -> fedstore.v1.PartialResult
-	2,  // 22: fedstore.v1.PartialsResponse.newer_epoch:type_name -> fedstore.v1.KeyEpoch
-	2,  // 23: fedstore.v1.ShareProof.epoch:type_name -> fedstore.v1.KeyEpoch
-	18, // 24: fedstore.v1.ProveSharesResponse.proofs:type_name -> fedstore.v1.ShareProof
-	10, // 25: fedstore.v1.Keys.GetKeyEpoch:input_type -> fedstore.v1.KeyEpochRequest
-	21, // 26: fedstore.v1.Keys.WatchKeyState:input_type -> fedstore.v1.Empty
-	9,  // 27: fedstore.v1.Keys.SubmitKeyCommand:input_type -> fedstore.v1.KeyCommand
-	17, // 28: fedstore.v1.KeyHolder.ProveShares:input_type -> fedstore.v1.ProveSharesRequest
-	14, // 29: fedstore.v1.KeyHolder.GetPartials:input_type -> fedstore.v1.PartialsRequest
-	14, // 30: fedstore.v1.KeyHolder.GetAnnouncedPartials:input_type -> fedstore.v1.PartialsRequest
-	2,  // 31: fedstore.v1.Keys.GetKeyEpoch:output_type -> fedstore.v1.KeyEpoch
-	6,  // 32: fedstore.v1.Keys.WatchKeyState:output_type -> fedstore.v1.KeyState
-	21, // 33: fedstore.v1.Keys.SubmitKeyCommand:output_type -> fedstore.v1.Empty
-	19, // 34: fedstore.v1.KeyHolder.ProveShares:output_type -> fedstore.v1.ProveSharesResponse
-	16, // 35: fedstore.v1.KeyHolder.GetPartials:output_type -> fedstore.v1.PartialsResponse
-	16, // 36: fedstore.v1.KeyHolder.GetAnnouncedPartials:output_type -> fedstore.v1.PartialsResponse
-	31, // [31:37] is the sub-list for method output_type
-	25, // [25:31] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	16, // 20: fedstore.v1.PartialsRequest.ranges:type_name -> fedstore.v1.RangeCapsuleRequest
+	15, // 21: fedstore.v1.RangeCapsuleRequest.range:type_name -> fedstore.v1.KeyRange
+	24, // 22: fedstore.v1.PartialResult.failure:type_name -> fedstore.v1.Failure
+	17, // 23: fedstore.v1.PartialsResponse.results:type_name -> fedstore.v1.PartialResult
+	2,  // 24: fedstore.v1.PartialsResponse.newer_epoch:type_name -> fedstore.v1.KeyEpoch
+	2,  // 25: fedstore.v1.ShareProof.epoch:type_name -> fedstore.v1.KeyEpoch
+	20, // 26: fedstore.v1.ProveSharesResponse.proofs:type_name -> fedstore.v1.ShareProof
+	10, // 27: fedstore.v1.Keys.GetKeyEpoch:input_type -> fedstore.v1.KeyEpochRequest
+	23, // 28: fedstore.v1.Keys.WatchKeyState:input_type -> fedstore.v1.Empty
+	9,  // 29: fedstore.v1.Keys.SubmitKeyCommand:input_type -> fedstore.v1.KeyCommand
+	19, // 30: fedstore.v1.KeyHolder.ProveShares:input_type -> fedstore.v1.ProveSharesRequest
+	14, // 31: fedstore.v1.KeyHolder.GetPartials:input_type -> fedstore.v1.PartialsRequest
+	14, // 32: fedstore.v1.KeyHolder.GetAnnouncedPartials:input_type -> fedstore.v1.PartialsRequest
+	2,  // 33: fedstore.v1.Keys.GetKeyEpoch:output_type -> fedstore.v1.KeyEpoch
+	6,  // 34: fedstore.v1.Keys.WatchKeyState:output_type -> fedstore.v1.KeyState
+	23, // 35: fedstore.v1.Keys.SubmitKeyCommand:output_type -> fedstore.v1.Empty
+	21, // 36: fedstore.v1.KeyHolder.ProveShares:output_type -> fedstore.v1.ProveSharesResponse
+	18, // 37: fedstore.v1.KeyHolder.GetPartials:output_type -> fedstore.v1.PartialsResponse
+	18, // 38: fedstore.v1.KeyHolder.GetAnnouncedPartials:output_type -> fedstore.v1.PartialsResponse
+	33, // [33:39] is the sub-list for method output_type
+	27, // [27:33] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_keys_proto_init() }
@@ -1935,7 +2070,7 @@ func file_fedstore_v1_keys_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_keys_proto_rawDesc), len(file_fedstore_v1_keys_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -432,8 +432,10 @@ type Stripe struct {
 	CountsTrailers bool `protobuf:"varint,181,opt,name=counts_trailers,json=countsTrailers,proto3" json:"counts_trailers,omitempty"`
 	// Its commit saved content again, so its stores keep a ManifestCopy, like those of a compacted stripe.
 	SupersedesStripes bool `protobuf:"varint,200,opt,name=supersedes_stripes,json=supersedesStripes,proto3" json:"supersedes_stripes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Not 0 if the payload ends with a key table, which has that many entries.
+	KeyTableEntryCount uint32 `protobuf:"varint,210,opt,name=key_table_entry_count,json=keyTableEntryCount,proto3" json:"key_table_entry_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Stripe) Reset() {
@@ -611,6 +613,13 @@ func (x *Stripe) GetSupersedesStripes() bool {
 		return x.SupersedesStripes
 	}
 	return false
+}
+
+func (x *Stripe) GetKeyTableEntryCount() uint32 {
+	if x != nil {
+		return x.KeyTableEntryCount
+	}
+	return 0
 }
 
 // GroupPlacement is a former or future placement of one group of a stripe.
@@ -1715,7 +1724,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\rstore_address\x18\x05 \x01(\tR\fstoreAddress\x12 \n" +
 	"\vunavailable\x18\x06 \x01(\bR\vunavailable\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x12&\n" +
-	"\vunconfirmed\x18x \x01(\bB\x04\x88\xb5\x18\x02R\vunconfirmed\"\x8a\a\n" +
+	"\vunconfirmed\x18x \x01(\bB\x04\x88\xb5\x18\x02R\vunconfirmed\"\xc4\a\n" +
 	"\x06Stripe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12.\n" +
@@ -1739,7 +1748,8 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x12replaced_log_index\x18\xa1\x01 \x01(\x04B\x04\x88\xb5\x18\x02R\x10replacedLogIndex\x12;\n" +
 	"\x16counts_allocated_bytes\x18\xb4\x01 \x01(\bB\x04\x88\xb5\x18\x02R\x14countsAllocatedBytes\x12.\n" +
 	"\x0fcounts_trailers\x18\xb5\x01 \x01(\bB\x04\x88\xb5\x18\x04R\x0ecountsTrailers\x124\n" +
-	"\x12supersedes_stripes\x18\xc8\x01 \x01(\bB\x04\x88\xb5\x18\x03R\x11supersedesStripes\"\xfc\x01\n" +
+	"\x12supersedes_stripes\x18\xc8\x01 \x01(\bB\x04\x88\xb5\x18\x03R\x11supersedesStripes\x128\n" +
+	"\x15key_table_entry_count\x18\xd2\x01 \x01(\rB\x04\x88\xb5\x18\x04R\x12keyTableEntryCount\"\xfc\x01\n" +
 	"\x0eGroupPlacement\x12\x1f\n" +
 	"\vgroup_index\x18\x01 \x01(\rR\n" +
 	"groupIndex\x12(\n" +
