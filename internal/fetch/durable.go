@@ -15,6 +15,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch/stripereader"
 	"github.com/fedstore/fedstore/internal/format/blob"
@@ -67,6 +68,8 @@ type stripeTask struct {
 	segments []segment
 	// getSeed waits for the pack seed, which is nil unless the reader is entitled to all records.
 	getSeed func() (*pack.Seed, error)
+	// rangeKeys runs unwrapRangeKeys, if the seed is refused.
+	rangeKeys once.Once
 	// waitForPages returns when the predicted segments have been confirmed, or cannot be.
 	waitForPages func()
 	// announced is the request for the key of the only record, until it is used.
@@ -270,7 +273,7 @@ func (t *stripeTask) restoreSegments() error {
 		return errcode.New(errcode.Unavailable, "the listing omits the manifest of stripe %d", t.stripeID)
 	}
 	// The seed is requested in parallel with the fragments. Each batch handles its error.
-	go func() { _, _ = t.getSeed() }()
+	go func() { _, _ = t.waitForSharedKeys() }()
 
 	segments := slices.DeleteFunc(slices.Clone(t.segments), func(s segment) bool {
 		return !s.file.canUse(&s.file.durableErr)
@@ -351,9 +354,18 @@ func (s *segment) getKey(seed *pack.Seed) (key pack.Key, isKnown bool) {
 	return key, false
 }
 
+// waitForSharedKeys is getSeed, and obtains the keys of ranges if the seed is refused.
+func (t *stripeTask) waitForSharedKeys() (*pack.Seed, error) {
+	seed, err := t.getSeed()
+	if err == nil && seed == nil {
+		t.rangeKeys.Do(t.unwrapRangeKeys)
+	}
+	return seed, err
+}
+
 // decryptBatch delivers segments, and rejects those that fail authentication.
 func (t *stripeTask) decryptBatch(batch *stripereader.Batch, segments []segment) error {
-	seed, err := t.getSeed()
+	seed, err := t.waitForSharedKeys()
 	if err == nil && seed == nil {
 		err = t.unwrapKeys(batch, segments)
 	}

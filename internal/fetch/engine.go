@@ -53,6 +53,7 @@ type Federation interface {
 	OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error)
 	GetPackSeeds(ctx context.Context, epoch *pb.KeyEpoch, name string, stripeIDs []uint64) (map[uint64]pack.Seed, error)
 	GetFileKeys(ctx context.Context, epoch *pb.KeyEpoch, name string, capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error)
+	GetRangeKeys(ctx context.Context, epoch *pb.KeyEpoch, name string, capsules []keyclient.RangeCapsule) ([]keyclient.KeyResult, error)
 	GetAnnouncedFileKey(
 		ctx context.Context, epoch *pb.KeyEpoch, name string, file keyclient.FileCapsule, capsule <-chan []byte,
 	) (keyclient.KeyResult, error)
@@ -152,6 +153,7 @@ type transfer struct {
 	// abandonedCollections maps the ID of each collection whose blocked read has caused a timeout to that error.
 	abandonedCollections sync.Map
 	seeds                seedCache
+	keyTables            keyTableCache
 	// fileKeys, if set, maps each *pb.Extent to its *pack.Key, for jobs that share the records of one
 	// file. Like seeds, it bypasses no revocation.
 	fileKeys *sync.Map

@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/keytable"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/format/threshold"
 	"github.com/fedstore/fedstore/internal/network/identity"
@@ -26,6 +27,8 @@ const (
 	// fileBatchSize amortizes a holder's authorization round trip, and keeps a request with the
 	// longest paths near 1 MiB.
 	fileBatchSize = 256
+	// rangeBatchSize is larger because the core decodes the stripe's items for each request.
+	rangeBatchSize = 512
 	// stripeBatchSize is smaller because the core checks every record of each stripe.
 	stripeBatchSize = 16
 	// maxConcurrentBatchCount sustains 50,000 keys per second at 150 ms per batch.
@@ -69,7 +72,28 @@ func (c *Client) GetFileKeys(ctx context.Context, epoch *pb.KeyEpoch, name strin
 	for i, capsule := range capsules {
 		items[i] = newFileItem(capsule)
 	}
-	if err := c.openItems(ctx, epoch, name, items, fileBatchSize); err != nil {
+	return c.getKeys(ctx, epoch, name, items, fileBatchSize)
+}
+
+// RangeCapsule is the capsule of a node of a key table.
+type RangeCapsule struct {
+	Range   *pb.KeyRange
+	Capsule []byte
+}
+
+// GetRangeKeys is GetFileKeys for ascending ranges of one stripe.
+func (c *Client) GetRangeKeys(ctx context.Context, epoch *pb.KeyEpoch, name string, capsules []RangeCapsule) ([]KeyResult, error) {
+	items := make([]*item, len(capsules))
+	for i, capsule := range capsules {
+		items[i] = &item{
+			keyRange: &pb.RangeCapsuleRequest{Range: capsule.Range, Capsule: capsule.Capsule}, label: keytable.AppendLabel(nil, capsule.Range),
+		}
+	}
+	return c.getKeys(ctx, epoch, name, items, rangeBatchSize)
+}
+
+func (c *Client) getKeys(ctx context.Context, epoch *pb.KeyEpoch, name string, items []*item, batchSize int) ([]KeyResult, error) {
+	if err := c.openItems(ctx, epoch, name, items, batchSize); err != nil {
 		return nil, err
 	}
 	results := make([]KeyResult, len(items))
@@ -111,9 +135,10 @@ func (c *Client) GetPackSeeds(ctx context.Context, epoch *pb.KeyEpoch, name stri
 	return seeds, nil
 }
 
-// item is one capsule to open: that of file if it is set, and otherwise that of a stripe's seed.
+// item is one capsule to open: that of file or keyRange if one is set, and otherwise that of a stripe's seed.
 type item struct {
 	file     *pb.FileCapsuleRequest
+	keyRange *pb.RangeCapsuleRequest
 	stripeID uint64
 	label    []byte
 	// pendingCapsule is set until it has delivered file.Capsule. Such an item is alone in its batch.

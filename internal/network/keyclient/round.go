@@ -63,6 +63,8 @@ func newRound(client *Client, epoch *pb.KeyEpoch, name string, items []*item, pr
 	for _, item := range items {
 		if item.file != nil {
 			request.Files = append(request.Files, item.file)
+		} else if item.keyRange != nil {
+			request.Ranges = append(request.Ranges, item.keyRange)
 		} else {
 			request.StripeIds = append(request.StripeIds, item.stripeID)
 		}
@@ -220,6 +222,8 @@ func (r *round) recordResult(holder *candidate, itemIndex int, result *pb.Partia
 	capsule := result.GetPackCapsule()
 	if item.file != nil {
 		capsule = item.file.GetCapsule()
+	} else if item.keyRange != nil {
+		capsule = item.keyRange.GetCapsule()
 	}
 	switch err := errcode.FromFailure(result.GetFailure()); {
 	case isRefusal(err):

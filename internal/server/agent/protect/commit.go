@@ -24,7 +24,7 @@ func (p *jobPipeline) uploadAndCommit(ctx context.Context, reserved *reservedStr
 		return err
 	}
 	defer payload.closeReaders()
-	if plan.formatVersion == 0 && saltsLabels(p.job.Runtime) {
+	if plan.formatVersion == 0 && hasVersion4(p.job.Runtime) {
 		payload.addLabelSalts()
 	}
 	if plan.signals != nil {

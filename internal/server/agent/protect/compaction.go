@@ -65,7 +65,7 @@ func Compact(ctx context.Context, job Compaction) error {
 			return fetch.NewEngine(fetch.NewRemote(runtime.Core, runtime.Dialer, runtime.Trust), coreTimeout)
 		}), readPacer, writePacer}
 	request := job.Request
-	request.CollectionId, request.SaltsLabels = job.Collection.Id, saltsLabels(runtime)
+	request.CollectionId, request.SaltsLabels = job.Collection.Id, hasVersion4(runtime)
 	s := &planScheduler{
 		compactor: c, maxRunningCount: 1, finished: make(chan *planRun, maxRunningPlanCount), refusalByRegion: map[string]error{},
 	}
@@ -181,14 +181,15 @@ func (c *compactor) replaceSources(
 	var targets []*pb.Stripe
 	for targetIndex, target := range plan.Targets {
 		pipeline.session.mayBeOpen.Store(true)
+		payloadSize := target.PayloadSize + getKeyTableSize(c.Runtime, countKeyTableEntries(target), target.PayloadSize)
 		reservation, err := CallCore(ctx, pipeline.session.durability.ReserveStripes, &pb.ReserveStripesRequest{
 			SessionId: pipeline.session.template.SessionId, RequestId: []byte(rand.Text()),
 			CollectionId: c.Collection.Id, Region: target.Region, RegionVersion: plan.RegionVersion,
 			Purpose: pb.SessionPurpose_SESSION_PURPOSE_COMPACTION, SourceStripeIds: command.SourceStripeIds,
-			FormatVersion: plan.Sources[0].FormatVersion, PayloadSizes: []uint64{target.PayloadSize},
+			FormatVersion: plan.Sources[0].FormatVersion, PayloadSizes: []uint64{payloadSize},
 		})
 		if err != nil {
-			return fmt.Errorf("reserve a stripe of %d bytes: %w", target.PayloadSize, err)
+			return fmt.Errorf("reserve a stripe of %d bytes: %w", payloadSize, err)
 		}
 		if err := c.writeTarget(ctx, pipeline, reservation, copied, targetIndex); err != nil {
 			return err
@@ -229,8 +230,11 @@ func (c *compactor) writeTarget(
 	if err != nil {
 		return err
 	}
-	if saltsLabels(pipeline.job.Runtime) {
+	if hasVersion4(pipeline.job.Runtime) {
 		payload.addLabelSalts()
+	}
+	if recordBytes := payload.target.PayloadSize; stripe.PayloadSize > recordBytes {
+		payload.keyTable = newKeyTable(payload.sealer.GetPublicKey(), stripe.Id, payload.seed, payload.items, recordBytes)
 	}
 	paced := pacedPayload{payload, func(ctx context.Context, byteCount uint64) error {
 		defer c.reportWhileWaiting()()

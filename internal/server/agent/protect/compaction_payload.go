@@ -22,7 +22,8 @@ type compactedPayload struct {
 	seed    pack.Seed
 	sealer  *pack.Sealer
 	// items is parallel to target.Records.
-	items []*pb.PackItem
+	items    []*pb.PackItem
+	keyTable keyTable
 }
 
 // newPayload draws a new seed.
@@ -66,6 +67,9 @@ func (p *compactedPayload) fillRange(ctx context.Context, checked *checkedRange)
 	end := offset + uint64(len(target))
 	if size := p.target.PayloadSize; end > size {
 		clear(target[max(size, offset)-offset:])
+		if err := p.keyTable.fillRange(checked); err != nil {
+			return err
+		}
 	}
 	first := sort.Search(len(p.pieces), func(i int) bool {
 		return p.pieces[i].targetOffset+uint64(p.pieces[i].Size) > offset

@@ -6,8 +6,8 @@ import (
 	"github.com/fedstore/fedstore/internal/server/node"
 )
 
-// saltsLabels reports whether every key holder and core knows pb.Extent.label_salt.
-func saltsLabels(runtime *node.Runtime) bool {
+// hasVersion4 reports whether every key holder and core knows pb.Extent.label_salt and key tables.
+func hasVersion4(runtime *node.Runtime) bool {
 	return version.Decode(runtime.Trust.GetDirectory().GetFederationVersion()) >= version.V4
 }
 

@@ -72,7 +72,9 @@ type payload struct {
 	seed    pack.Seed
 	sealer  *pack.Sealer
 	records []record
-	size    uint64
+	// size is that of the records, which keyTable follows.
+	size     uint64
+	keyTable keyTable
 	// reportFailure is called once for each file that fails.
 	reportFailure func(*pb.FileVersion, error)
 	abandonedSize atomic.Uint64
@@ -96,6 +98,13 @@ func newPayload(source content.Source, plan *stripePlan, stripeID uint64, public
 		added.blockStates = make([]atomic.Uint32, added.sealer.findSegment(added.size-1)+1)
 		p.size += added.size
 	}
+	if plan.keyTableSize > 0 {
+		items := make([]*pb.PackItem, len(plan.runs))
+		for index, run := range plan.runs {
+			items[index] = &pb.PackItem{File: run.file.version, Extent: p.records[index].extent, Record: run.record.description}
+		}
+		p.keyTable = newKeyTable(sealer.GetPublicKey(), stripeID, seed, items, p.size)
+	}
 	return p, nil
 }
 
@@ -104,6 +113,9 @@ func (p *payload) fillRange(ctx context.Context, target *checkedRange) error {
 	offset, end := target.offset, target.offset+uint64(len(target.data))
 	if end > p.size {
 		clear(target.data[max(p.size, offset)-offset:])
+		if err := p.keyTable.fillRange(target); err != nil {
+			return err
+		}
 	}
 	first := sort.Search(len(p.records), func(index int) bool { return p.records[index].extent.Offset+p.records[index].size > offset })
 	limit := sort.Search(len(p.records), func(index int) bool { return p.records[index].extent.Offset >= end })

@@ -314,6 +314,7 @@ func (p *jobPipeline) reserveStripe(ctx context.Context, plan *stripePlan) (*res
 	if len(remaining.runs) == 0 {
 		return nil, nil
 	}
+	remaining.keyTableSize = getKeyTableSize(p.job.Runtime, remaining.countKeyTableEntries(), remaining.payloadSize)
 	reservation, err := p.session.reserveStripe(ctx, remaining, regionVersion)
 	if p.job.route.isOvertaken(ctx, remaining, regionVersion, err) {
 		return p.reserveStripe(ctx, remaining)
@@ -321,6 +322,7 @@ func (p *jobPipeline) reserveStripe(ctx context.Context, plan *stripePlan) (*res
 	if err != nil {
 		return nil, fmt.Errorf("reserve a stripe of %d bytes: %w", remaining.payloadSize, err)
 	}
+	p.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes += remaining.keyTableSize })
 	return &reservedStripe{remaining, reservation, regionVersion}, nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/fetch/stripereader"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/keytable"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/format/threshold"
 )
@@ -121,6 +122,11 @@ func (g *groupRegeneration) addBlobRecords(ctx context.Context, items []*pb.Pack
 	}
 	for _, record := range records {
 		record.addUnits(g.payload, publicKey)
+	}
+	if g.stripe.GetKeyTableEntryCount() > 0 {
+		for _, section := range newKeyTable(publicKey, g.stripe.GetId(), g.seed, g.items, keytable.GetOffset(g.stripe)) {
+			g.payload.addUnit(section.offset, section.getSize(), nil, section.writeSection)
+		}
 	}
 	return nil
 }

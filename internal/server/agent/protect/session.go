@@ -73,7 +73,7 @@ func WithAttemptObserver(ctx context.Context, observeAttempt func(error)) contex
 }
 
 func (s *session) reserveStripe(ctx context.Context, plan *stripePlan, regionVersion uint64) (*pb.ReserveStripesResponse, error) {
-	payloadSize, paths := plan.payloadSize, &pb.PathRange{}
+	payloadSize, paths := plan.payloadSize+plan.keyTableSize, &pb.PathRange{}
 	for _, run := range plan.runs {
 		region.ExtendRange(paths, run.file.version.GetPath())
 	}

@@ -20,7 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 )
 
-// Limits of one request, four times what keyclient sends.
+// Limits of one request, at least twice what keyclient sends.
 const (
 	maxFileCount   = 1024
 	maxStripeCount = 64
@@ -148,10 +148,11 @@ func newCheck(ctx context.Context, request *pb.PartialsRequest) (*pb.AuthorizeRe
 	if err != nil {
 		return nil, err
 	}
-	fileCount, stripeCount := len(request.GetFiles()), len(request.GetStripeIds())
-	if fileCount > maxFileCount || stripeCount > maxStripeCount || (fileCount == 0) == (stripeCount == 0) {
-		return nil, errcode.New(errcode.Invalid, "request has %d files and %d stripes, expected either 1 to %d files or 1 to %d stripes",
-			fileCount, stripeCount, maxFileCount, maxStripeCount)
+	fileCount, rangeCount, stripeCount := len(request.GetFiles()), len(request.GetRanges()), len(request.GetStripeIds())
+	largestCount := max(fileCount, rangeCount, stripeCount)
+	if largestCount == 0 || largestCount != fileCount+rangeCount+stripeCount || largestCount > maxFileCount || stripeCount > maxStripeCount {
+		return nil, errcode.New(errcode.Invalid, "request has %d files, %d ranges and %d stripes, expected either 1 to %d files "+
+			"or ranges, or 1 to %d stripes", fileCount, rangeCount, stripeCount, maxFileCount, maxStripeCount)
 	}
 	return &pb.AuthorizeRequest{Subject: transport.ToSubject(peer), Name: request.GetName(), Purpose: pb.ReadPurpose_READ_PURPOSE_KEYS}, nil
 }
@@ -172,6 +173,8 @@ func (s *service) answerRequest(ctx context.Context, request *pb.PartialsRequest
 	var decisions []decision
 	if len(request.GetFiles()) > 0 {
 		decisions, err = s.decideFiles(ctx, authorize, held, check, request.GetFiles())
+	} else if len(request.GetRanges()) > 0 {
+		decisions, err = decideRanges(ctx, authorize, held.share.Sharing, check, request.GetRanges())
 	} else {
 		decisions, err = decideStripes(ctx, authorize, held.share.Sharing, check, request.GetStripeIds())
 	}

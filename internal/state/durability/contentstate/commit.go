@@ -8,8 +8,10 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/keytable"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
@@ -64,6 +66,9 @@ func (t *Transaction) CommitStripe(caller SessionCaller, command *pb.CommitStrip
 	if len(t.Result.StaleGroupIndexes) > 0 {
 		return nil
 	}
+	if t.Entry.Version >= version.V4 {
+		stripe.KeyTableEntryCount = countKeyTableEntries(stripe, items)
+	}
 	if stripe.IsCompacted {
 		return errors.Join(t.saveManifest(session, stripe, command), t.SaveStripe(stripe),
 			t.saveSession(caller, session))
@@ -89,6 +94,21 @@ func (t *Transaction) CommitStripe(caller SessionCaller, command *pb.CommitStrip
 		return err
 	}
 	return t.saveSession(caller, session)
+}
+
+// countKeyTableEntries returns 0 unless the payload after the last of items has the size of their key table.
+func countKeyTableEntries(stripe *pb.Stripe, items []*pb.PackItem) (count uint32) {
+	for _, item := range items {
+		if keytable.HasEntry(item.Record, item.File.Size) {
+			count++
+		}
+	}
+	last := items[len(items)-1]
+	lastSize, _ := getRecordSize(stripe, last) // parseItems has checked it
+	if count < keytable.MinEntryCount || last.Extent.Offset+lastSize+uint64(keytable.GetSize(int(count))) != stripe.PayloadSize {
+		return 0
+	}
+	return count
 }
 
 // saveManifest makes stripe committed. The caller then stores stripe and session.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/keytable"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
@@ -146,7 +147,7 @@ func (p *CompactionPlanner) loadSource(stripeID uint64, isRequired bool) (*compa
 func (p *CompactionPlanner) loadLostSource(stripe *pb.Stripe) (*compactionSource, error) {
 	if p.selection == nil {
 		source, err := loadCompactionSource(p.reader, stripe, nil)
-		if err != nil || source.load.liveBytes >= stripe.PayloadSize {
+		if err != nil || source.load.liveBytes >= keytable.GetOffset(stripe) {
 			return source, err
 		}
 	}
@@ -241,7 +242,7 @@ func (p *CompactionPlanner) selectGarbage() error {
 		if source == nil || err != nil {
 			return err
 		}
-		if source.load.liveBytes < source.stripe.PayloadSize {
+		if source.load.liveBytes < keytable.GetOffset(source.stripe) {
 			if !p.addSource(source) {
 				return kv.ErrStopScan
 			}

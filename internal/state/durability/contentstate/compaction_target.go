@@ -7,6 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
+	"github.com/fedstore/fedstore/internal/format/keytable"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
@@ -175,5 +176,5 @@ func (t *targetTable) locateExtent(item *pb.PackItem) *pb.Extent {
 
 // hasGarbage reports whether target has bytes that were not asked for.
 func (t *targetTable) hasGarbage(target *pb.Stripe) bool {
-	return !slices.Equal(mergeSpans(t.spansByStripe[target.Id]), []span{{0, target.PayloadSize}})
+	return !slices.Equal(mergeSpans(t.spansByStripe[target.Id]), []span{{0, keytable.GetOffset(target)}})
 }

@@ -52,6 +52,8 @@ func validateAuthorizeRequest(message *pb.AuthorizeRequest) error {
 			fileCount, stripeCount, maxAuthorizeFileCount, maxAuthorizeStripeCount)
 	case message.Purpose == pb.ReadPurpose_READ_PURPOSE_FRAGMENTS && (fileCount != 1 || stripeCount != 1):
 		return errcode.New(errcode.Invalid, "authorization of fragments has %d files and %d stripes, expected one of each", fileCount, stripeCount)
+	case !areDisjointRanges(message.KeyRanges):
+		return errcode.New(errcode.Invalid, "authorization has %d key ranges, which are not ascending ranges of one stripe", len(message.KeyRanges))
 	case message.Purpose == pb.ReadPurpose_READ_PURPOSE_ORIGIN && stripeCount != 0:
 		return errcode.New(errcode.Invalid, "authorization of origin data has %d stripes, expected none", stripeCount)
 	}
@@ -176,6 +178,9 @@ func evaluateRead(ctx context.Context, r *view.Request, coverages *coverageCache
 			if e.response.RefusedFiles[i] == nil {
 				e.response.PermittedFiles = append(e.response.PermittedFiles, i)
 			}
+		}
+		if err := e.checkKeyRanges(ctx, message.KeyRanges); err != nil {
+			return nil, err
 		}
 		for _, stripeID := range message.StripeIds {
 			if err := e.checkPackSeed(ctx, coverages, stripeID); err != nil {
