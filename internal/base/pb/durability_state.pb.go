@@ -2538,7 +2538,9 @@ type UpdateCopiesCommand struct {
 	// has released. A copy with a higher sweep_index stays.
 	FencedSweepIndex uint64 `protobuf:"varint,240,opt,name=fenced_sweep_index,json=fencedSweepIndex,proto3" json:"fenced_sweep_index,omitempty"`
 	// With COPY_ACTION_RELEASE: also releases archived copies.
-	EndsArchive   bool `protobuf:"varint,300,opt,name=ends_archive,json=endsArchive,proto3" json:"ends_archive,omitempty"`
+	EndsArchive bool `protobuf:"varint,300,opt,name=ends_archive,json=endsArchive,proto3" json:"ends_archive,omitempty"`
+	// Stands for files, which is then empty.
+	Range         *CopyRange `protobuf:"bytes,310,opt,name=range,proto3" json:"range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2657,6 +2659,86 @@ func (x *UpdateCopiesCommand) GetEndsArchive() bool {
 	return false
 }
 
+func (x *UpdateCopiesCommand) GetRange() *CopyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+// CopyRange is consecutive copies of one collection: in the order of their deletion times for COPY_ACTION_DELETE, and
+// otherwise by path and hash.
+type CopyRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only collection_id, path and hash.
+	First *FileVersion `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	// With COPY_ACTION_DELETE: that of first.
+	DeleteAfterNs int64  `protobuf:"varint,2,opt,name=delete_after_ns,json=deleteAfterNs,proto3" json:"delete_after_ns,omitempty"`
+	CopyCount     uint32 `protobuf:"varint,3,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
+	// SHA-256 of the versions that the proposer has listed and checked.
+	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyRange) Reset() {
+	*x = CopyRange{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyRange) ProtoMessage() {}
+
+func (x *CopyRange) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyRange.ProtoReflect.Descriptor instead.
+func (*CopyRange) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *CopyRange) GetFirst() *FileVersion {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *CopyRange) GetDeleteAfterNs() int64 {
+	if x != nil {
+		return x.DeleteAfterNs
+	}
+	return 0
+}
+
+func (x *CopyRange) GetCopyCount() uint32 {
+	if x != nil {
+		return x.CopyCount
+	}
+	return 0
+}
+
+func (x *CopyRange) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // DurabilityCommand is one entry of the durability group.
 type DurabilityCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2703,7 +2785,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[32]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2797,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[32]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2810,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{32}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -3201,13 +3283,15 @@ type DurabilityResult struct {
 	SupersedingStripeIds []uint64 `protobuf:"varint,240,rep,packed,name=superseding_stripe_ids,json=supersedingStripeIds,proto3" json:"superseding_stripe_ids,omitempty"`
 	// The copies that were not released because they are archived, by index in the command's files.
 	ArchivedIndexes []uint32 `protobuf:"varint,300,rep,packed,name=archived_indexes,json=archivedIndexes,proto3" json:"archived_indexes,omitempty"`
+	// UpdateCopiesCommand.range has other copies than its digest says, so nothing has changed.
+	IsRangeOutdated bool `protobuf:"varint,310,opt,name=is_range_outdated,json=isRangeOutdated,proto3" json:"is_range_outdated,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[33]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3303,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[33]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3316,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{33}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -3324,6 +3408,13 @@ func (x *DurabilityResult) GetArchivedIndexes() []uint32 {
 		return x.ArchivedIndexes
 	}
 	return nil
+}
+
+func (x *DurabilityResult) GetIsRangeOutdated() bool {
+	if x != nil {
+		return x.IsRangeOutdated
+	}
+	return false
 }
 
 var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
@@ -3543,7 +3634,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
 	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\x12\"\n" +
-	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\xe7\x04\n" +
+	"\tis_erased\x18\xaa\x01 \x01(\bB\x04\x88\xb5\x18\x03R\bisErased\"\x9c\x05\n" +
 	"\x13UpdateCopiesCommand\x12/\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12.\n" +
@@ -3557,7 +3648,14 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\x12;\n" +
 	"\x17elapsed_delete_after_ns\x187 \x01(\x03B\x04\x88\xb5\x18\x03R\x14elapsedDeleteAfterNs\x123\n" +
 	"\x12fenced_sweep_index\x18\xf0\x01 \x01(\x04B\x04\x88\xb5\x18\x04R\x10fencedSweepIndex\x12(\n" +
-	"\fends_archive\x18\xac\x02 \x01(\bB\x04\x88\xb5\x18\x04R\vendsArchive\"\xd1\x11\n" +
+	"\fends_archive\x18\xac\x02 \x01(\bB\x04\x88\xb5\x18\x04R\vendsArchive\x123\n" +
+	"\x05range\x18\xb6\x02 \x01(\v2\x16.fedstore.v1.CopyRangeB\x04\x88\xb5\x18\x04R\x05range\"\x9a\x01\n" +
+	"\tCopyRange\x12.\n" +
+	"\x05first\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x05first\x12&\n" +
+	"\x0fdelete_after_ns\x18\x02 \x01(\x03R\rdeleteAfterNs\x12\x1d\n" +
+	"\n" +
+	"copy_count\x18\x03 \x01(\rR\tcopyCount\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xd1\x11\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3598,7 +3696,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
 	"sync_usage\x18\xac\x02 \x01(\v2\x1d.fedstore.v1.SyncUsageCommandB\x04\x88\xb5\x18\x04H\x00R\tsyncUsage\x12B\n" +
 	"\tset_quota\x18\xad\x02 \x01(\v2\x1c.fedstore.v1.SetQuotaCommandB\x04\x88\xb5\x18\x04H\x00R\bsetQuotaB\t\n" +
-	"\acommand\"\xd9\x06\n" +
+	"\acommand\"\x86\a\n" +
 	"\x10DurabilityResult\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x12%\n" +
@@ -3612,7 +3710,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0frefused_indexes\x18\x83\x01 \x03(\rR\x0erefusedIndexes\x124\n" +
 	"\x12supersedes_stripes\x18\x84\x01 \x01(\bB\x04\x88\xb5\x18\x03R\x11supersedesStripes\x12;\n" +
 	"\x16superseding_stripe_ids\x18\xf0\x01 \x03(\x04B\x04\x88\xb5\x18\x04R\x14supersedingStripeIds\x12*\n" +
-	"\x10archived_indexes\x18\xac\x02 \x03(\rR\x0farchivedIndexes\x1a@\n" +
+	"\x10archived_indexes\x18\xac\x02 \x03(\rR\x0farchivedIndexes\x12+\n" +
+	"\x11is_range_outdated\x18\xb6\x02 \x01(\bR\x0fisRangeOutdated\x1a@\n" +
 	"\x12RetainUntilNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +
@@ -3644,7 +3743,7 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                      // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                      // 1: fedstore.v1.CopyAction
@@ -3680,118 +3779,121 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*ApproveReleaseCommand)(nil),        // 31: fedstore.v1.ApproveReleaseCommand
 	(*ChangeDiskCommand)(nil),            // 32: fedstore.v1.ChangeDiskCommand
 	(*UpdateCopiesCommand)(nil),          // 33: fedstore.v1.UpdateCopiesCommand
-	(*DurabilityCommand)(nil),            // 34: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),             // 35: fedstore.v1.DurabilityResult
-	nil,                                  // 36: fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
-	nil,                                  // 37: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	nil,                                  // 38: fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	(*MetadataRestore)(nil),              // 39: fedstore.v1.MetadataRestore
-	(*Outage)(nil),                       // 40: fedstore.v1.Outage
-	(SiteState)(0),                       // 41: fedstore.v1.SiteState
-	(*Stripe)(nil),                       // 42: fedstore.v1.Stripe
-	(SessionPurpose)(0),                  // 43: fedstore.v1.SessionPurpose
-	(*FragmentDeletion)(nil),             // 44: fedstore.v1.FragmentDeletion
-	(*PathRange)(nil),                    // 45: fedstore.v1.PathRange
-	(*CollectionOwner)(nil),              // 46: fedstore.v1.CollectionOwner
-	(*Group)(nil),                        // 47: fedstore.v1.Group
-	(*GroupPlacement)(nil),               // 48: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),         // 49: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),                 // 50: fedstore.v1.DamagedGroup
-	(*AdoptGroupRequest)(nil),            // 51: fedstore.v1.AdoptGroupRequest
-	(*SetQuotaRequest)(nil),              // 52: fedstore.v1.SetQuotaRequest
-	(*FileVersion)(nil),                  // 53: fedstore.v1.FileVersion
-	(PinKind)(0),                         // 54: fedstore.v1.PinKind
-	(*PathRelease)(nil),                  // 55: fedstore.v1.PathRelease
-	(*SnapshotCommand)(nil),              // 56: fedstore.v1.SnapshotCommand
-	(*NarrowRegionCommand)(nil),          // 57: fedstore.v1.NarrowRegionCommand
-	(*SummarizeStripesCommand)(nil),      // 58: fedstore.v1.SummarizeStripesCommand
-	(*HoldCommand)(nil),                  // 59: fedstore.v1.HoldCommand
-	(*LinkCopiesCommand)(nil),            // 60: fedstore.v1.LinkCopiesCommand
-	(*SwitchStripesCommand)(nil),         // 61: fedstore.v1.SwitchStripesCommand
-	(*ClearGarbageMarksCommand)(nil),     // 62: fedstore.v1.ClearGarbageMarksCommand
-	(*DeleteReplacedStripesCommand)(nil), // 63: fedstore.v1.DeleteReplacedStripesCommand
-	(*SyncUsageCommand)(nil),             // 64: fedstore.v1.SyncUsageCommand
-	(*SnapshotResult)(nil),               // 65: fedstore.v1.SnapshotResult
-	(*HoldSet)(nil),                      // 66: fedstore.v1.HoldSet
+	(*CopyRange)(nil),                    // 34: fedstore.v1.CopyRange
+	(*DurabilityCommand)(nil),            // 35: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),             // 36: fedstore.v1.DurabilityResult
+	nil,                                  // 37: fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	nil,                                  // 38: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	nil,                                  // 39: fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	(*MetadataRestore)(nil),              // 40: fedstore.v1.MetadataRestore
+	(*Outage)(nil),                       // 41: fedstore.v1.Outage
+	(SiteState)(0),                       // 42: fedstore.v1.SiteState
+	(*Stripe)(nil),                       // 43: fedstore.v1.Stripe
+	(SessionPurpose)(0),                  // 44: fedstore.v1.SessionPurpose
+	(*FragmentDeletion)(nil),             // 45: fedstore.v1.FragmentDeletion
+	(*PathRange)(nil),                    // 46: fedstore.v1.PathRange
+	(*CollectionOwner)(nil),              // 47: fedstore.v1.CollectionOwner
+	(*Group)(nil),                        // 48: fedstore.v1.Group
+	(*GroupPlacement)(nil),               // 49: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),         // 50: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),                 // 51: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),            // 52: fedstore.v1.AdoptGroupRequest
+	(*SetQuotaRequest)(nil),              // 53: fedstore.v1.SetQuotaRequest
+	(*FileVersion)(nil),                  // 54: fedstore.v1.FileVersion
+	(PinKind)(0),                         // 55: fedstore.v1.PinKind
+	(*PathRelease)(nil),                  // 56: fedstore.v1.PathRelease
+	(*SnapshotCommand)(nil),              // 57: fedstore.v1.SnapshotCommand
+	(*NarrowRegionCommand)(nil),          // 58: fedstore.v1.NarrowRegionCommand
+	(*SummarizeStripesCommand)(nil),      // 59: fedstore.v1.SummarizeStripesCommand
+	(*HoldCommand)(nil),                  // 60: fedstore.v1.HoldCommand
+	(*LinkCopiesCommand)(nil),            // 61: fedstore.v1.LinkCopiesCommand
+	(*SwitchStripesCommand)(nil),         // 62: fedstore.v1.SwitchStripesCommand
+	(*ClearGarbageMarksCommand)(nil),     // 63: fedstore.v1.ClearGarbageMarksCommand
+	(*DeleteReplacedStripesCommand)(nil), // 64: fedstore.v1.DeleteReplacedStripesCommand
+	(*SyncUsageCommand)(nil),             // 65: fedstore.v1.SyncUsageCommand
+	(*SnapshotResult)(nil),               // 66: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                      // 67: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	39, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	40, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
 	5,  // 1: fedstore.v1.DurabilityHeader.key_usages:type_name -> fedstore.v1.KeyUsage
 	4,  // 2: fedstore.v1.DurabilityHeader.layout_usages:type_name -> fedstore.v1.LayoutUsage
 	6,  // 3: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
 	6,  // 4: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
 	8,  // 5: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
 	8,  // 6: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	40, // 7: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
-	40, // 8: fedstore.v1.StorageStore.urgent_outages:type_name -> fedstore.v1.Outage
-	41, // 9: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	41, // 7: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
+	41, // 8: fedstore.v1.StorageStore.urgent_outages:type_name -> fedstore.v1.Outage
+	42, // 9: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
 	7,  // 10: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
 	10, // 11: fedstore.v1.StorageSite.region_exclusions:type_name -> fedstore.v1.RegionExclusion
-	40, // 12: fedstore.v1.StorageSite.urgent_outages:type_name -> fedstore.v1.Outage
-	42, // 13: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
-	43, // 14: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
+	41, // 12: fedstore.v1.StorageSite.urgent_outages:type_name -> fedstore.v1.Outage
+	43, // 13: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	44, // 14: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
 	9,  // 15: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
 	7,  // 16: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	44, // 17: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	42, // 18: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	45, // 17: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	43, // 18: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
 	17, // 19: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	43, // 20: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
-	45, // 21: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
-	46, // 22: fedstore.v1.ReserveStripesCommand.owner:type_name -> fedstore.v1.CollectionOwner
-	47, // 23: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	48, // 24: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	49, // 25: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	48, // 26: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	44, // 20: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
+	46, // 21: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
+	47, // 22: fedstore.v1.ReserveStripesCommand.owner:type_name -> fedstore.v1.CollectionOwner
+	48, // 23: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	49, // 24: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	50, // 25: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	49, // 26: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
 	23, // 27: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
 	25, // 28: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	50, // 29: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	51, // 30: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
-	36, // 31: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
-	52, // 32: fedstore.v1.SetQuotaCommand.request:type_name -> fedstore.v1.SetQuotaRequest
+	51, // 29: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	52, // 30: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	37, // 31: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	53, // 32: fedstore.v1.SetQuotaCommand.request:type_name -> fedstore.v1.SetQuotaRequest
 	29, // 33: fedstore.v1.SetQuotaCommand.rule:type_name -> fedstore.v1.ApprovalRule
 	29, // 34: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
 	0,  // 35: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
 	1,  // 36: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	53, // 37: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	54, // 38: fedstore.v1.UpdateCopiesCommand.pin_kind:type_name -> fedstore.v1.PinKind
-	55, // 39: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
-	13, // 40: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	14, // 41: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	15, // 42: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	16, // 43: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	18, // 44: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	19, // 45: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	20, // 46: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	21, // 47: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	22, // 48: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	24, // 49: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	26, // 50: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	27, // 51: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	32, // 52: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	33, // 53: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	28, // 54: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	31, // 55: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
-	56, // 56: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
-	57, // 57: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
-	58, // 58: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
-	3,  // 59: fedstore.v1.DurabilityCommand.charge_trailers:type_name -> fedstore.v1.ChargeTrailersCommand
-	59, // 60: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
-	60, // 61: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
-	61, // 62: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
-	62, // 63: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
-	63, // 64: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
-	64, // 65: fedstore.v1.DurabilityCommand.sync_usage:type_name -> fedstore.v1.SyncUsageCommand
-	30, // 66: fedstore.v1.DurabilityCommand.set_quota:type_name -> fedstore.v1.SetQuotaCommand
-	42, // 67: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	37, // 68: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	65, // 69: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	38, // 70: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	66, // 71: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	54, // 37: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	55, // 38: fedstore.v1.UpdateCopiesCommand.pin_kind:type_name -> fedstore.v1.PinKind
+	56, // 39: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
+	34, // 40: fedstore.v1.UpdateCopiesCommand.range:type_name -> fedstore.v1.CopyRange
+	54, // 41: fedstore.v1.CopyRange.first:type_name -> fedstore.v1.FileVersion
+	13, // 42: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	14, // 43: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	15, // 44: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	16, // 45: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	18, // 46: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	19, // 47: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	20, // 48: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	21, // 49: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	22, // 50: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	24, // 51: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	26, // 52: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	27, // 53: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	32, // 54: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	33, // 55: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	28, // 56: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	31, // 57: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
+	57, // 58: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
+	58, // 59: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
+	59, // 60: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
+	3,  // 61: fedstore.v1.DurabilityCommand.charge_trailers:type_name -> fedstore.v1.ChargeTrailersCommand
+	60, // 62: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
+	61, // 63: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
+	62, // 64: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
+	63, // 65: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
+	64, // 66: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
+	65, // 67: fedstore.v1.DurabilityCommand.sync_usage:type_name -> fedstore.v1.SyncUsageCommand
+	30, // 68: fedstore.v1.DurabilityCommand.set_quota:type_name -> fedstore.v1.SetQuotaCommand
+	43, // 69: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	38, // 70: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	66, // 71: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	39, // 72: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	67, // 73: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -3812,7 +3914,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_repair_proto_init()
 	file_fedstore_v1_snapshot_proto_init()
 	file_fedstore_v1_durability_state_proto_msgTypes[12].OneofWrappers = []any{}
-	file_fedstore_v1_durability_state_proto_msgTypes[32].OneofWrappers = []any{
+	file_fedstore_v1_durability_state_proto_msgTypes[33].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -3847,7 +3949,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
