@@ -103,10 +103,8 @@ func ReadMovedGroup(
 	}
 	batch := s.getState(group).NewIndexedBatch()
 	defer batch.Close()
-	spaces := protocol.Spaces{
-		Machine:  newSpaceWriter(batch, makePrefix(group, kindMachine)),
-		Requests: newSpaceWriter(batch, makePrefix(group, kindRequests)),
-	}
+	spaces, closeIterators := newSpaces(batch, group)
+	defer closeIterators()
 	applier, state := protocol.NewApplier(machine, stored.Applied), stored.Applied
 	lastIndex := getLastRetainedIndex(stored.Log, committedTerms)
 	for state != nil && state.GetIndex() < lastIndex {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
 )
 
 // maxReadAttemptCount bounds the damaged tables that one operation can meet and still succeed.
@@ -95,17 +96,26 @@ func (r *spaceReader) getBounds(lower, upper []byte) (prefixedLower, prefixedUpp
 	return slices.Concat(r.prefix, lower), slices.Concat(r.prefix, upper)
 }
 
-func (r *spaceReader) NewIterator(lower, upper []byte) (kv.Iterator, error) {
+func (r *spaceReader) newIteratorOptions(lower, upper []byte) *pebble.IterOptions {
 	// Only SeekExact reads filters. Most of its keys are absent, so that of the last level pays too.
-	options := pebble.IterOptions{UseL6Filters: true}
+	options := &pebble.IterOptions{UseL6Filters: true}
 	options.LowerBound, options.UpperBound = r.getBounds(lower, upper)
-	iterator, err := r.source.NewIter(&options)
+	return options
+}
+
+func (r *spaceReader) wrapIterator(iterator *pebble.Iterator, options *pebble.IterOptions) spaceIterator {
+	return spaceIterator{
+		reader: r, iterator: iterator, seekKey: slices.Clip(r.prefix), lower: options.LowerBound, upper: options.UpperBound,
+	}
+}
+
+func (r *spaceReader) NewIterator(lower, upper []byte) (kv.Iterator, error) {
+	options := r.newIteratorOptions(lower, upper)
+	iterator, err := r.source.NewIter(options)
 	if err != nil {
 		return nil, err
 	}
-	return &spaceIterator{
-		reader: r, iterator: iterator, seekKey: slices.Clip(r.prefix), lower: options.LowerBound, upper: options.UpperBound,
-	}, nil
+	return new(r.wrapIterator(iterator, options)), nil
 }
 
 // spaceIterator implements kv.Iterator. Pebble's own forgets its error at the next seek, and returns
@@ -161,6 +171,17 @@ type spaceWriter struct {
 	spaceReader
 	batch *pebble.Batch
 	key   []byte // starts with the prefix
+	// tables is indexed by the first byte of a key.
+	tables map[byte]*tableIterators
+}
+
+// newSpaces returns the key spaces of group in batch, and the function to call after their last use.
+func newSpaces(batch *pebble.Batch, group uint32) (_ protocol.Spaces, closeIterators func()) {
+	machine, requests := newSpaceWriter(batch, makePrefix(group, kindMachine)), newSpaceWriter(batch, makePrefix(group, kindRequests))
+	return protocol.Spaces{Machine: machine, Requests: requests}, func() {
+		machine.closeIterators()
+		requests.closeIterators()
+	}
 }
 
 func newSpaceWriter(batch *pebble.Batch, prefix []byte) *spaceWriter {
@@ -172,9 +193,6 @@ func (w *spaceWriter) addPrefix(key []byte) []byte {
 	return w.key
 }
 
-func (w *spaceWriter) Get(key []byte) ([]byte, bool, error) {
-	return getValue(w.batch, w.addPrefix(key))
-}
 func (w *spaceWriter) Set(key, value []byte) error { return w.batch.Set(w.addPrefix(key), value, nil) }
 func (w *spaceWriter) Delete(key []byte) error     { return w.batch.Delete(w.addPrefix(key), nil) }
 

@@ -21,10 +21,9 @@ func (s *Store) GetReader(group uint32) kv.Reader {
 func (s *Store) UpdateState(group uint32, update func(protocol.Spaces) (*pb.RaftAppliedState, error)) error {
 	batch := s.getState(group).NewIndexedBatch()
 	defer batch.Close()
-	state, err := update(protocol.Spaces{
-		Machine:  newSpaceWriter(batch, makePrefix(group, kindMachine)),
-		Requests: newSpaceWriter(batch, makePrefix(group, kindRequests)),
-	})
+	spaces, closeIterators := newSpaces(batch, group)
+	state, err := update(spaces)
+	closeIterators()
 	if err == nil {
 		err = s.RaiseFormatVersion(protocol.GetVersion(state))
 	}

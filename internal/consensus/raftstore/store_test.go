@@ -269,6 +269,14 @@ func TestSpacesBehaveLikeMemory(t *testing.T) {
 				}
 				require.Equal(t, readPairs(t, expected, key, upper), readPairs(t, spaces.Machine, key, upper))
 				soughtKeys := rapid.SliceOfN(drawKey, 0, 8).Draw(t, "sought keys")
+				// So many reads of a table use an iterator, which must observe the writes.
+				for _, sought := range slices.Repeat(append(soughtKeys, key), 4) {
+					expectedValue, isExpected, _ := expected.Get(sought)
+					value, found, err := spaces.Machine.Get(sought)
+					require.NoError(t, err)
+					require.Equal(t, isExpected, found)
+					require.Equal(t, string(expectedValue), string(value))
+				}
 				require.Equal(t, seekKeys(t, expected, key, upper, soughtKeys), seekKeys(t, spaces.Machine, key, upper, soughtKeys))
 			}
 			return &pb.RaftAppliedState{}, nil
