@@ -108,10 +108,27 @@ func encodeTombstonePrefix(collectionID uint64, path []byte) []byte {
 	return keyspace.AppendVersion(keyspace.EncodeKey(keyspace.PrefixTombstone), collectionID, path, nil)
 }
 
+// mayHaveTombstones spares the deletion of each copy of a snapshot two lookups.
+func (t *Transaction) mayHaveTombstones(collectionID uint64) (bool, error) {
+	if t.collectionWithoutTombstones == collectionID {
+		return false, nil
+	}
+	hasTombstones, err := keyspace.HasKeyWithPrefix(t.Tx, keyspace.EncodeKey(keyspace.PrefixTombstone, collectionID))
+	if !hasTombstones {
+		t.collectionWithoutTombstones = collectionID
+	}
+	return hasTombstones, err
+}
+
 // saveTombstone follows the deletion of a copy. The stage_id of a tombstone is that of the last snapshot that can
 // have the copy from the base. If there is none, the tombstone stays only while its path has another copy.
 func (t *Transaction) saveTombstone(deleted *pb.DurableCopy) error {
 	file := deleted.File
+	if IsOutsideSnapshots(deleted) {
+		t.collectionWithoutTombstones = 0
+	} else if hasTombstones, err := t.mayHaveTombstones(file.CollectionId); !hasTombstones {
+		return err
+	}
 	hasOtherCopy, err := keyspace.HasKeyWithPrefix(t.Tx, keyspace.EncodeCopyKey(file.CollectionId, file.Path, nil))
 	prefix := encodeTombstonePrefix(file.CollectionId, file.Path)
 	if err == nil && !hasOtherCopy {

@@ -97,6 +97,18 @@ func (c *BlobCursor) GetBlob(collectionID uint64, hash []byte) (_ *Blob, err err
 	return decodeBlob(collectionID, bytes.Clone(hash), value)
 }
 
+// ListCopyStripeIDs is the function of that name, with the cursor's headers.
+func (c *BlobCursor) ListCopyStripeIDs(durableCopy *pb.DurableCopy) ([]uint64, error) {
+	if !durableCopy.GetIsBlob() {
+		return ListCopyStripeIDs(c.reader, durableCopy)
+	}
+	blob, err := c.GetBlob(durableCopy.File.CollectionId, durableCopy.File.Hash)
+	if blob == nil {
+		return nil, err
+	}
+	return blob.ListStripeIDs(c.reader)
+}
+
 // Close releases the iterator. GetBlob has already reported its errors.
 func (c *BlobCursor) Close() {
 	if c.iterator != nil {

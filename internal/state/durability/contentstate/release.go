@@ -49,6 +49,9 @@ func (t *Transaction) CancelRelease(durableCopy *pb.DurableCopy) error {
 // UpdateCopies applies the action to each listed copy that exists and is in a state that permits it.
 // A held copy is not released; one that was released before its hold is restored instead of deleted.
 func (t *Transaction) UpdateCopies(command *pb.UpdateCopiesCommand) error {
+	if command.Range != nil {
+		return t.updateCopyRange(command)
+	}
 	if len(command.Files) > MaxCopyBatchSize {
 		return errcode.New(errcode.Invalid, "an update names %d copies; the maximum is %d", len(command.Files), MaxCopyBatchSize)
 	}
@@ -72,6 +75,11 @@ func (t *Transaction) UpdateCopies(command *pb.UpdateCopiesCommand) error {
 	t.Result.RetainUntilNs = map[uint32]int64{}
 	blobs := t.newBlobWriter()
 	defer blobs.cursor.Close()
+	if command.Action == pb.CopyAction_COPY_ACTION_DELETE && len(command.Files) > 0 {
+		if err := blobs.cursor.LoadFileBlobs(command.Files[0].CollectionId, command.Files); err != nil {
+			return err
+		}
+	}
 	for i, file := range command.Files {
 		durableCopy, err := GetCopy(t.Tx, file.CollectionId, file.Path, file.Hash)
 		if err != nil {

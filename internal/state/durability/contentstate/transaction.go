@@ -13,6 +13,8 @@ type Transaction struct {
 	markedStripeIDs map[uint64]bool
 	// savedStripe is the stripe that a protect commits with this entry, from version.V3 on.
 	savedStripe *pb.Stripe
+	// collectionWithoutTombstones is the ID of one that is known to have none, or 0.
+	collectionWithoutTombstones uint64
 }
 
 // BeginTransaction returns the transaction for the commands of entry.

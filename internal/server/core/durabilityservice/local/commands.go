@@ -6,11 +6,28 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // NewUpdateCopiesCommand wraps command for the log.
 func NewUpdateCopiesCommand(command *pb.UpdateCopiesCommand) *pb.DurabilityCommand {
 	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: command}}
+}
+
+// ProposeCopyUpdate returns the result of command and its log index. It logs a range instead of the files if it can.
+func (r *Replica) ProposeCopyUpdate(ctx context.Context, command *pb.UpdateCopiesCommand) (*pb.DurabilityResult, uint64, error) {
+	if r.GetVersion(raftgroup.Durability) >= version.V4 {
+		converted, err := contentstate.ConvertToRange(r.GetReader(raftgroup.Durability), command)
+		if err != nil {
+			return nil, 0, err
+		}
+		if converted != nil {
+			if result, logIndex, err := r.ProposeCommand(ctx, NewUpdateCopiesCommand(converted)); !result.GetIsRangeOutdated() {
+				return result, logIndex, err
+			}
+		}
+	}
+	return r.ProposeCommand(ctx, NewUpdateCopiesCommand(command))
 }
 
 // ProposeSnapshotCommand returns the result of command and its log index.

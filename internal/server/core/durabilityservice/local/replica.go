@@ -36,6 +36,11 @@ func (r *Replica) ProposeRequest(ctx context.Context, requestID []byte, command 
 	if canPin {
 		command.ProposerIndex = r.GetAppliedIndex(raftgroup.Durability)
 	}
+	release, err := r.admissions.admitCommand(ctx, command)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer release()
 	outcome, err := r.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: command, RequestID: requestID})
 	if err != nil {
 		return nil, 0, err

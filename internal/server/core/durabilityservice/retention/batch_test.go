@@ -48,7 +48,7 @@ func TestBatchesOfTheLongestPathsFitALogEntry(t *testing.T) {
 		return listCopies(state, 1, nil, last)
 	})
 	updateAll(pb.CopyAction_COPY_ACTION_DELETE, func() ([]*pb.FileVersion, error) {
-		return listExpiredCopies(state, math.MaxInt64)
+		return listReleasedCopies(state, 0, math.MaxInt64)
 	})
 	remaining, err := listCopies(state, 1, nil, &pb.FileVersion{})
 	require.NoError(t, err)

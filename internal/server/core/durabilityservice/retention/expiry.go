@@ -1,9 +1,14 @@
 package retention
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -20,6 +25,10 @@ const (
 	maxDeletedStripeCount = 256
 	// maxTraceCount ends a batch too: the copy of a blob leaves a trace for each stripe, shared or not.
 	maxTraceCount = 8 * contentstate.MaxCopyBatchSize
+	// maxDeletionBatchCount batches are listed from one view, and take about a second.
+	maxDeletionBatchCount = 16
+	// maxPendingDeletionCount batches are under way: those that the replica admits, and one that is being checked.
+	maxPendingDeletionCount = 3
 )
 
 // runRetention deletes released copies while this core leads the durability group.
@@ -34,13 +43,32 @@ func (s *Service) runRetention(ctx context.Context) {
 	}
 }
 
-// deleteExpiredCopies handles one batch, and reports whether it made progress.
+// deleteExpiredCopies handles up to maxDeletionBatchCount batches, and reports whether it made progress. The replica's
+// admission window limits their rate.
 func (s *Service) deleteExpiredCopies(ctx context.Context) (bool, error) {
-	files, err := listExpiredCopies(s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos())
-	if err != nil {
-		return false, err
-	}
-	return s.deleteCopies(ctx, &pb.UpdateCopiesCommand{Files: files})
+	var batches errgroup.Group
+	batches.SetLimit(maxPendingDeletionCount)
+	var hasProgress, hasFailed atomic.Bool
+	batchCount := 0
+	view := s.replica.OpenView(raftgroup.Durability)
+	listErr := scanReleasedBatches(view, 0, s.replica.GetUnixNanos(), func(files []*pb.FileVersion) error {
+		batches.Go(func() error {
+			hasDeleted, err := s.deleteCopies(ctx, &pb.UpdateCopiesCommand{Files: files})
+			if hasDeleted {
+				hasProgress.Store(true)
+			} else {
+				hasFailed.Store(true)
+			}
+			return err
+		})
+		if batchCount++; batchCount == maxDeletionBatchCount || hasFailed.Load() {
+			return kv.ErrStopScan
+		}
+		return nil
+	})
+	view.Close()
+	err := cmp.Or(batches.Wait(), listErr)
+	return err == nil && hasProgress.Load(), err
 }
 
 // deleteCopies sets the action of command, and reports whether it made progress. A version that a project has frozen
@@ -67,38 +95,75 @@ func (s *Service) deleteCopies(ctx context.Context, command *pb.UpdateCopiesComm
 		command.Action = pb.CopyAction_COPY_ACTION_RESTORE
 		command.Files = slices.DeleteFunc(files, func(file *pb.FileVersion) bool { return projectByFile[file] == "" })
 	}
-	result, logIndex, err := s.replica.ProposeCommand(ctx, local.NewUpdateCopiesCommand(command))
+	result, logIndex, err := s.replica.ProposeCopyUpdate(ctx, command)
 	if err == nil {
 		err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
 	}
 	return err == nil && (len(projectByFile)+len(result.HoldingProjects) > 0 || result.AcceptedCount > 0), err
 }
 
-// listExpiredCopies returns one batch of the copies that are due, all of one collection.
-func listExpiredCopies(reader kv.Reader, nowNanos int64) ([]*pb.FileVersion, error) {
-	return listReleasedCopies(reader, 0, nowNanos)
+// listReleasedCopies returns the first batch of scanReleasedBatches, or nil.
+func listReleasedCopies(reader kv.Reader, startNanos, endNanos int64) (files []*pb.FileVersion, _ error) {
+	err := scanReleasedBatches(reader, startNanos, endNanos, func(batch []*pb.FileVersion) error {
+		files = batch
+		return kv.ErrStopScan
+	})
+	return files, err
 }
 
-// listReleasedCopies is listExpiredCopies for the deletion times in [startNanos, endNanos).
-func listReleasedCopies(reader kv.Reader, startNanos, endNanos int64) (files []*pb.FileVersion, err error) {
-	stripeIDs, traceCount, pathBytes := map[uint64]bool{}, 0, 0
-	err = contentstate.ScanReleasedCopies(reader, startNanos, endNanos, func(file *pb.FileVersion) error {
-		isFull := isBatchFull(len(files), pathBytes) || len(stripeIDs) >= maxDeletedStripeCount ||
-			traceCount >= maxTraceCount
-		if isFull || len(files) > 0 && file.CollectionId != files[0].CollectionId {
-			return kv.ErrStopScan
+// scanReleasedBatches calls visit with batches of the copies whose deletion times are in [startNanos, endNanos). Each
+// has copies of one collection. visit may keep them, and may return kv.ErrStopScan.
+func scanReleasedBatches(reader kv.Reader, startNanos, endNanos int64, visit func([]*pb.FileVersion) error) error {
+	var files []*pb.FileVersion
+	pathBytes := 0
+	flushFiles := func() (err error) {
+		for len(files) > 0 && err == nil {
+			var count int
+			if count, err = countDeletableCopies(reader, files); err == nil {
+				err, files = visit(files[:count:count]), files[count:]
+			}
 		}
-		durableCopy, err := contentstate.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
-		if err != nil {
-			return err
+		files, pathBytes = nil, 0
+		return err
+	}
+	err := contentstate.ScanReleasedCopies(reader, startNanos, endNanos, func(file *pb.FileVersion) error {
+		if isBatchFull(len(files), pathBytes) || len(files) > 0 && file.CollectionId != files[0].CollectionId {
+			if err := flushFiles(); err != nil {
+				return err
+			}
 		}
-		copyStripeIDs, err := contentstate.ListCopyStripeIDs(reader, durableCopy)
+		files, pathBytes = append(files, file), pathBytes+len(file.Path)
+		return nil
+	})
+	if err == nil {
+		err = flushFiles()
+	}
+	if errors.Is(err, kv.ErrStopScan) {
+		return nil
+	}
+	return err
+}
+
+// countDeletableCopies returns how many of the first of files, which belong to one collection, one entry may delete.
+func countDeletableCopies(reader kv.Reader, files []*pb.FileVersion) (count int, err error) {
+	tree, err := contentstate.NewTreeReader(reader, files[0].CollectionId)
+	if err != nil {
+		return 0, err
+	}
+	blobs := contentstate.NewBlobCursor(reader)
+	defer blobs.Close()
+	err = blobs.LoadFileBlobs(files[0].CollectionId, files)
+	stripeIDs, traceCount := map[uint64]bool{}, 0
+	for ; err == nil && count < len(files) && len(stripeIDs) < maxDeletedStripeCount && traceCount < maxTraceCount; count++ {
+		var durableCopy *pb.DurableCopy
+		var copyStripeIDs []uint64
+		if durableCopy, err = tree.FindCopy(files[count]); err == nil {
+			copyStripeIDs, err = blobs.ListCopyStripeIDs(durableCopy)
+		}
 		for _, stripeID := range copyStripeIDs {
 			stripeIDs[stripeID] = true
 		}
-		files, traceCount = append(files, file), traceCount+len(copyStripeIDs)
-		pathBytes += len(file.Path)
-		return err
-	})
-	return files, err
+		traceCount += len(copyStripeIDs)
+	}
+	return count, errors.Join(err, tree.Close())
 }

@@ -134,8 +134,13 @@ func (s *Service) listSweptCopies(files []*pb.FileVersion) (swept []*pb.FileVers
 	if err != nil {
 		return nil, nil, err
 	}
+	tree, err := contentstate.NewTreeReader(view, fence.CollectionId)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { _ = tree.Close() }() // FindCopy reports its errors.
 	for _, file := range files {
-		durableCopy, err := contentstate.GetCopy(view, file.CollectionId, file.Path, file.Hash)
+		durableCopy, err := tree.FindCopy(file)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -63,59 +62,6 @@ func (s *Service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.Serv
 		}
 	}
 	return errcode.New(errcode.Unavailable, "%v", err)
-}
-
-// updateAllCopies returns errcode.Conflict if a protect has overtaken it, or if it has released a copy without a mark.
-func (s *Service) updateAllCopies(
-	ctx context.Context, collection *pb.Collection, request *pb.UpdateCopiesRequest, send func(*pb.UpdateCopiesProgress) error,
-) error {
-	total := &pb.UpdateCopiesProgress{}
-	var releaseIndex uint64
-	for startAfter, isFirst := (&pb.FileVersion{}), true; ; isFirst = false {
-		files, err := listCopies(s.replica.GetReader(raftgroup.Durability), collection.Id, request.Path, startAfter)
-		if err != nil {
-			return err
-		}
-		if len(files) == 0 {
-			hasParts, err := s.releaseParts(ctx, collection.Id, request)
-			if err == nil && isFirst && !hasParts {
-				return errcode.New(errcode.NotFound, "%q has no durable copy", request.Collection+":"+string(request.Path))
-			}
-			return err
-		}
-		startAfter = files[len(files)-1]
-		command := &pb.UpdateCopiesCommand{
-			Action: request.Action, Files: files, RetentionPeriodNs: s.trust.GetDirectory().GetRetentionPeriodNs(),
-			ReleaseIndex: releaseIndex,
-		}
-		isRelease := request.Action == pb.CopyAction_COPY_ACTION_RELEASE
-		if isRelease && releaseIndex == 0 {
-			command.BegunRelease = &pb.PathRelease{Path: request.Path}
-		}
-		// An unprotect that releases nothing must not supersede a running protect.
-		batchCtx, isRefused := ctx, false
-		if command.BegunRelease != nil {
-			if isRefused, err = s.predictRefusal(files); err != nil {
-				return err
-			}
-		}
-		if isRefused {
-			batchCtx = commandorder.OmitMarks(ctx)
-		}
-		if total, err = s.updateCopyBatch(batchCtx, command, total); err != nil {
-			return err
-		}
-		if isRefused && total.DeleteAfterNs != 0 {
-			return errcode.New(errcode.Conflict, "a hold or retention within %q ended during the release", request.Path)
-		}
-		if command.BegunRelease != nil && total.DeleteAfterNs != 0 {
-			releaseIndex = total.Position.Index
-		}
-		total.IsFirst = isFirst
-		if err := send(total); err != nil {
-			return err
-		}
-	}
 }
 
 // releaseParts drops the parts of the interrupted uploads that request releases, and reports whether there were any.
@@ -215,12 +161,9 @@ func listCopies(reader kv.Reader, collectionID uint64, scope []byte, startAfter 
 	return files, nil
 }
 
-// updateCopyBatch proposes command, and returns previous with the counts and failures of its files.
-func (s *Service) updateCopyBatch(
-	ctx context.Context, command *pb.UpdateCopiesCommand, previous *pb.UpdateCopiesProgress,
-) (*pb.UpdateCopiesProgress, error) {
-	files := command.Files
-	progress := &pb.UpdateCopiesProgress{FileCount: previous.FileCount, TotalBytes: previous.TotalBytes}
+// updateCopyBatch proposes command, and returns the counts and failures of its files.
+func (s *Service) updateCopyBatch(ctx context.Context, command *pb.UpdateCopiesCommand) (*pb.UpdateCopiesProgress, error) {
+	files, progress := command.Files, &pb.UpdateCopiesProgress{}
 	refuse := func(file *pb.FileVersion, format string, argument any) {
 		progress.Failures = append(progress.Failures, &pb.FileFailure{Path: file.Path, Failure: errcode.ToFailure(errcode.New(errcode.Denied, format, argument))})
 	}
@@ -237,7 +180,7 @@ func (s *Service) updateCopyBatch(
 		})
 	}
 	command.Files = files
-	result, logIndex, err := s.replica.ProposeCommand(ctx, local.NewUpdateCopiesCommand(command))
+	result, logIndex, err := s.replica.ProposeCopyUpdate(ctx, command)
 	if err != nil {
 		return nil, err
 	}
@@ -258,7 +201,7 @@ func (s *Service) updateCopyBatch(
 		}
 	}
 	progress.Position = &pb.Position{Group: raftgroup.Durability, Index: logIndex}
-	progress.DeleteAfterNs = max(previous.DeleteAfterNs, result.DeleteAfterNs)
+	progress.DeleteAfterNs = result.DeleteAfterNs
 	return progress, nil
 }
 
