@@ -68,6 +68,7 @@ func TestRecordLog(t *testing.T) {
 	logs = append(logs, createProjectMarkLogs(t, finalStates[raftgroup.Access], finalStates[raftgroup.Durability])...)
 	logs = append(logs, createLinkTargetLog(t, finalStates[raftgroup.GetIndexID(0)]))
 	logs = append(logs, createReleaseLog(t, finalStates[raftgroup.Durability]))
+	logs = append(logs, createCopyRangeLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createNarrowingLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createCompactionLog(t, finalStates[raftgroup.Durability]))
 	for seed := range uint64(simulationSeedCount) {

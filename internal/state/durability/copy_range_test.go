@@ -62,5 +62,5 @@ func TestRangeNeverReachesACopyThatItsProposerDidNotList(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, again)
 	converted.Range.CopyCount = contentstate.MaxCopyBatchSize + 1
-	f.requireRejected(newUpdateCommand(converted), errcode.Invalid)
+	f.requireRejected(newUpdateCommand(converted), errcode.Invalid, "a range has")
 }
