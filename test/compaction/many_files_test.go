@@ -16,7 +16,7 @@ import (
 // The files fill two stripes, whose plans overlap, and seven batches of a release.
 func TestManyFilesAreCompactedReleasedAndDeleted(t *testing.T) {
 	t.Parallel()
-	const fileCount, retentionPeriod = 12_400, 2 * time.Minute
+	const fileCount, retentionPeriod = 12_400, 30 * time.Second
 	topology := sim.NewTopology(5)
 	topology.RetentionPeriod = retentionPeriod.String()
 	virtual.Run(t, topology, func(t *testing.T, f *simtest.Federation) {
