@@ -216,7 +216,7 @@ func (x *DescribedProject) GetPosition() *Position {
 
 type SearchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A project matches if each word is in its name, its owner or its description. Case and accents are ignored.
+	// A project matches if each word is in its name or its description. Case and accents are ignored.
 	Text          string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	MaxCount      uint32 `protobuf:"varint,2,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -176,7 +176,7 @@ func (x *ConfirmSiteRequest) GetHistoryId() []byte {
 type ConfirmNamesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	HistoryId []byte                 `protobuf:"bytes,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// Collections and projects of the caller.
+	// Collections, projects and groups of the caller.
 	Names         []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -428,7 +428,14 @@ type RestoreStatus struct {
 	NameCounts map[string]uint32    `protobuf:"bytes,6,rep,name=name_counts,json=nameCounts,proto3" json:"name_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Collection *SuspendedCollection `protobuf:"bytes,7,opt,name=collection,proto3" json:"collection,omitempty"`
 	// With its grants.
-	Project       *Project `protobuf:"bytes,8,opt,name=project,proto3" json:"project,omitempty"`
+	Project *Project   `protobuf:"bytes,8,opt,name=project,proto3" json:"project,omitempty"`
+	Group   *UserGroup `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
+	// Those of collection, or the members of group.
+	Grants []*Grant `protobuf:"bytes,21,rep,name=grants,proto3" json:"grants,omitempty"`
+	// That of collection, or of the administrator's site.
+	GuestPolicy GuestPolicy `protobuf:"varint,22,opt,name=guest_policy,json=guestPolicy,proto3,enum=fedstore.v1.GuestPolicy" json:"guest_policy,omitempty"`
+	// Every user sees the description of project once that is confirmed.
+	IsListed      bool `protobuf:"varint,23,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +524,34 @@ func (x *RestoreStatus) GetProject() *Project {
 		return x.Project
 	}
 	return nil
+}
+
+func (x *RestoreStatus) GetGroup() *UserGroup {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *RestoreStatus) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *RestoreStatus) GetGuestPolicy() GuestPolicy {
+	if x != nil {
+		return x.GuestPolicy
+	}
+	return GuestPolicy_GUEST_POLICY_DEFAULT
+}
+
+func (x *RestoreStatus) GetIsListed() bool {
+	if x != nil {
+		return x.IsListed
+	}
+	return false
 }
 
 type SuspendedCollection struct {
@@ -966,7 +1001,7 @@ const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\">\n" +
 	"\x14RestoreStatusRequest\x12\x1b\n" +
 	"\x06owners\x18\x01 \x01(\tH\x00R\x06owners\x88\x01\x01B\t\n" +
-	"\a_owners\"\x84\x04\n" +
+	"\a_owners\"\xb8\x05\n" +
 	"\rRestoreStatus\x12.\n" +
 	"\ahistory\x18\x01 \x01(\v2\x14.fedstore.v1.HistoryR\ahistory\x12'\n" +
 	"\x0fsuspended_sites\x18\x02 \x03(\tR\x0esuspendedSites\x12'\n" +
@@ -978,7 +1013,11 @@ const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\n" +
 	"collection\x18\a \x01(\v2 .fedstore.v1.SuspendedCollectionR\n" +
 	"collection\x12.\n" +
-	"\aproject\x18\b \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x1a=\n" +
+	"\aproject\x18\b \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12,\n" +
+	"\x05group\x18\x14 \x01(\v2\x16.fedstore.v1.UserGroupR\x05group\x12*\n" +
+	"\x06grants\x18\x15 \x03(\v2\x12.fedstore.v1.GrantR\x06grants\x12;\n" +
+	"\fguest_policy\x18\x16 \x01(\x0e2\x18.fedstore.v1.GuestPolicyR\vguestPolicy\x12\x1b\n" +
+	"\tis_listed\x18\x17 \x01(\bR\bisListed\x1a=\n" +
 	"\x0fNameCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbd\x01\n" +
@@ -1062,9 +1101,12 @@ var file_fedstore_v1_suspension_proto_goTypes = []any{
 	(*Publisher)(nil),                 // 18: fedstore.v1.Publisher
 	(*CredentialRevocation)(nil),      // 19: fedstore.v1.CredentialRevocation
 	(*Project)(nil),                   // 20: fedstore.v1.Project
-	(*Collection)(nil),                // 21: fedstore.v1.Collection
-	(*Failure)(nil),                   // 22: fedstore.v1.Failure
-	(*Empty)(nil),                     // 23: fedstore.v1.Empty
+	(*UserGroup)(nil),                 // 21: fedstore.v1.UserGroup
+	(*Grant)(nil),                     // 22: fedstore.v1.Grant
+	(GuestPolicy)(0),                  // 23: fedstore.v1.GuestPolicy
+	(*Collection)(nil),                // 24: fedstore.v1.Collection
+	(*Failure)(nil),                   // 25: fedstore.v1.Failure
+	(*Empty)(nil),                     // 26: fedstore.v1.Empty
 }
 var file_fedstore_v1_suspension_proto_depIdxs = []int32{
 	15, // 0: fedstore.v1.SuspensionCommand.actor:type_name -> fedstore.v1.Subject
@@ -1078,29 +1120,32 @@ var file_fedstore_v1_suspension_proto_depIdxs = []int32{
 	14, // 8: fedstore.v1.RestoreStatus.name_counts:type_name -> fedstore.v1.RestoreStatus.NameCountsEntry
 	7,  // 9: fedstore.v1.RestoreStatus.collection:type_name -> fedstore.v1.SuspendedCollection
 	20, // 10: fedstore.v1.RestoreStatus.project:type_name -> fedstore.v1.Project
-	21, // 11: fedstore.v1.SuspendedCollection.collection:type_name -> fedstore.v1.Collection
-	22, // 12: fedstore.v1.PathRegion.refusal:type_name -> fedstore.v1.Failure
-	8,  // 13: fedstore.v1.CollectionDetails.regions:type_name -> fedstore.v1.PathRegion
-	8,  // 14: fedstore.v1.RestoreRecord.regions:type_name -> fedstore.v1.PathRegion
-	5,  // 15: fedstore.v1.Suspension.GetRestoreStatus:input_type -> fedstore.v1.RestoreStatusRequest
-	9,  // 16: fedstore.v1.Suspension.DescribeCollection:input_type -> fedstore.v1.DescribeCollectionRequest
-	1,  // 17: fedstore.v1.Suspension.ConfirmSite:input_type -> fedstore.v1.ConfirmSiteRequest
-	2,  // 18: fedstore.v1.Suspension.ConfirmNames:input_type -> fedstore.v1.ConfirmNamesRequest
-	3,  // 19: fedstore.v1.Suspension.ApproveNames:input_type -> fedstore.v1.ApproveNamesRequest
-	11, // 20: fedstore.v1.Suspension.CheckCollection:input_type -> fedstore.v1.CheckCollectionRequest
-	12, // 21: fedstore.v1.RestoreRecords.ApplyRestoreRecord:input_type -> fedstore.v1.RestoreRecordRequest
-	6,  // 22: fedstore.v1.Suspension.GetRestoreStatus:output_type -> fedstore.v1.RestoreStatus
-	10, // 23: fedstore.v1.Suspension.DescribeCollection:output_type -> fedstore.v1.CollectionDetails
-	4,  // 24: fedstore.v1.Suspension.ConfirmSite:output_type -> fedstore.v1.ConfirmationResult
-	4,  // 25: fedstore.v1.Suspension.ConfirmNames:output_type -> fedstore.v1.ConfirmationResult
-	4,  // 26: fedstore.v1.Suspension.ApproveNames:output_type -> fedstore.v1.ConfirmationResult
-	23, // 27: fedstore.v1.Suspension.CheckCollection:output_type -> fedstore.v1.Empty
-	13, // 28: fedstore.v1.RestoreRecords.ApplyRestoreRecord:output_type -> fedstore.v1.RestoreRecord
-	22, // [22:29] is the sub-list for method output_type
-	15, // [15:22] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	21, // 11: fedstore.v1.RestoreStatus.group:type_name -> fedstore.v1.UserGroup
+	22, // 12: fedstore.v1.RestoreStatus.grants:type_name -> fedstore.v1.Grant
+	23, // 13: fedstore.v1.RestoreStatus.guest_policy:type_name -> fedstore.v1.GuestPolicy
+	24, // 14: fedstore.v1.SuspendedCollection.collection:type_name -> fedstore.v1.Collection
+	25, // 15: fedstore.v1.PathRegion.refusal:type_name -> fedstore.v1.Failure
+	8,  // 16: fedstore.v1.CollectionDetails.regions:type_name -> fedstore.v1.PathRegion
+	8,  // 17: fedstore.v1.RestoreRecord.regions:type_name -> fedstore.v1.PathRegion
+	5,  // 18: fedstore.v1.Suspension.GetRestoreStatus:input_type -> fedstore.v1.RestoreStatusRequest
+	9,  // 19: fedstore.v1.Suspension.DescribeCollection:input_type -> fedstore.v1.DescribeCollectionRequest
+	1,  // 20: fedstore.v1.Suspension.ConfirmSite:input_type -> fedstore.v1.ConfirmSiteRequest
+	2,  // 21: fedstore.v1.Suspension.ConfirmNames:input_type -> fedstore.v1.ConfirmNamesRequest
+	3,  // 22: fedstore.v1.Suspension.ApproveNames:input_type -> fedstore.v1.ApproveNamesRequest
+	11, // 23: fedstore.v1.Suspension.CheckCollection:input_type -> fedstore.v1.CheckCollectionRequest
+	12, // 24: fedstore.v1.RestoreRecords.ApplyRestoreRecord:input_type -> fedstore.v1.RestoreRecordRequest
+	6,  // 25: fedstore.v1.Suspension.GetRestoreStatus:output_type -> fedstore.v1.RestoreStatus
+	10, // 26: fedstore.v1.Suspension.DescribeCollection:output_type -> fedstore.v1.CollectionDetails
+	4,  // 27: fedstore.v1.Suspension.ConfirmSite:output_type -> fedstore.v1.ConfirmationResult
+	4,  // 28: fedstore.v1.Suspension.ConfirmNames:output_type -> fedstore.v1.ConfirmationResult
+	4,  // 29: fedstore.v1.Suspension.ApproveNames:output_type -> fedstore.v1.ConfirmationResult
+	26, // 30: fedstore.v1.Suspension.CheckCollection:output_type -> fedstore.v1.Empty
+	13, // 31: fedstore.v1.RestoreRecords.ApplyRestoreRecord:output_type -> fedstore.v1.RestoreRecord
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_suspension_proto_init() }

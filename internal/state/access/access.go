@@ -23,7 +23,11 @@ func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 	}
 	switch command := decoded.GetCommand().(type) {
 	case *pb.AccessCommand_Membership:
-		return keyepoch.ApplyMembership(tx, entry, command.Membership)
+		result, err := keyepoch.ApplyMembership(tx, entry, command.Membership)
+		if err != nil {
+			return nil, err
+		}
+		return result, sharing.EndGuests(tx, entry, command.Membership)
 	case *pb.AccessCommand_Sharing:
 		return sharing.Apply(tx, entry, command.Sharing)
 	case *pb.AccessCommand_Suspension:

@@ -53,6 +53,9 @@ func (m *mutation) registerCollection(options *pb.CollectionOptions) (*pb.Sharin
 				name, collection.Root, options.Root)
 		}
 	}
+	if _, err := m.checkDeletedName(); err != nil {
+		return nil, err
+	}
 	previous := proto.CloneOf(collection)
 	if options.Region != "" || access == nil {
 		if collection.Region, err = selectRegion(m.tx, publisher.Site, options.Region); err != nil {

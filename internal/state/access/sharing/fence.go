@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 func makeRevocationKey(projectID uint64, user string) []byte {
@@ -22,17 +24,64 @@ func (m *mutation) saveRevocation(project *pb.Project, record *pb.AuditRecord) (
 	return m.saveProject(project, record)
 }
 
-// saveUserRevocation is saveProject for a change that takes access away from record.TargetUser. It fences
-// the earlier requests by and for that user.
-func (m *mutation) saveUserRevocation(project *pb.Project, record *pb.AuditRecord) (*pb.SharingResult, error) {
-	if m.entry.Version < version.V2 {
-		return m.saveRevocation(project, record)
+// everyUser stands in tableRevocation for a transfer of a collection or group.
+const everyUser = ""
+
+// saveName records a change of the grants or the owner of a name.
+func (m *mutation) saveName(access *Access, record *pb.AuditRecord) (*pb.SharingResult, error) {
+	switch {
+	case access.Project != nil:
+		return m.saveProject(access.Project, record)
+	case access.Group != nil:
+		return &pb.SharingResult{}, m.saveGroup(access.Group, record)
 	}
-	value := binary.BigEndian.AppendUint64(nil, project.Version+1)
-	if err := m.tx.Set(makeRevocationKey(project.Id, record.TargetUser), value); err != nil {
+	record.Name = access.Name
+	return &pb.SharingResult{}, m.appendHistory(access.GetID(), record)
+}
+
+// setFence fences the requests by and for user that have read the name before the current command.
+func (m *mutation) setFence(access *Access, user string) error {
+	nextVersion := m.entry.Index
+	if access.Project != nil {
+		nextVersion = access.Project.Version + 1
+	}
+	return m.tx.Set(makeRevocationKey(access.GetID(), user), binary.BigEndian.AppendUint64(nil, nextVersion))
+}
+
+// saveUserRevocation is saveName for a change that takes access away from record.TargetUser. It fences
+// the earlier requests by and for that user, and ends the guests that have lost their creator's right to grant.
+func (m *mutation) saveUserRevocation(access *Access, record *pb.AuditRecord) (*pb.SharingResult, error) {
+	if m.entry.Version < version.V2 {
+		return m.saveRevocation(access.Project, record)
+	}
+	if err := m.setFence(access, record.TargetUser); err != nil {
 		return nil, err
 	}
-	return m.saveProject(project, record)
+	result, err := m.saveName(access, record)
+	if err != nil {
+		return nil, err
+	}
+	return result, m.endInvalidGuests(access, record.TargetUser)
+}
+
+// checkGrantFence is checkUserFence for any name. The version of a collection or group is an index of the log.
+func (m *mutation) checkGrantFence(access *Access, user string) error {
+	if access.Project != nil {
+		return checkUserFence(m.tx, access.Project, user, m.command.ReadVersion)
+	}
+	directory, err := membership.GetDirectory(m.tx)
+	fenceIndex := max(access.GetID(), directory.GetHistory().GetFirstIndex())
+	for _, fencedUser := range []string{everyUser, user} {
+		value, found, readErr := m.tx.Get(makeRevocationKey(access.GetID(), fencedUser))
+		if err = cmp.Or(err, readErr); found {
+			fenceIndex = max(fenceIndex, binary.BigEndian.Uint64(value))
+		}
+	}
+	if err == nil && fenceIndex > m.command.ReadVersion {
+		return errcode.New(errcode.Conflict, "%q had a revocation of %s at log index %d, after the index %d that the request "+
+			"read: review its grants and try again, with a client of this release", access.Name, user, fenceIndex, m.command.ReadVersion)
+	}
+	return err
 }
 
 // saveRemoval is saveProject after appendItemChange has stored removals. It fences the earlier additions

@@ -30,10 +30,17 @@ func (m *mutation) createProject() (*pb.SharingResult, error) {
 	case access != nil:
 		return nil, newNameInUseError(m.command.Name)
 	}
+	project := &pb.Project{Id: m.entry.Index, Name: m.command.Name, Owner: m.command.User}
+	if project.Version, err = m.checkDeletedName(); err != nil {
+		return nil, err
+	}
+	if project.Version != 0 {
+		project.RevocationVersion = project.Version + 1
+	}
 	if err := m.claimName(); err != nil {
 		return nil, err
 	}
-	return m.saveProject(&pb.Project{Id: m.entry.Index, Name: m.command.Name, Owner: m.command.User}, &pb.AuditRecord{Action: "create"})
+	return m.saveProject(project, &pb.AuditRecord{Action: "create"})
 }
 
 // getProject returns the command's project if the command's user has at least role on it.

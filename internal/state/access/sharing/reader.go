@@ -1,8 +1,10 @@
 package sharing
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,7 +19,7 @@ import (
 type Role int
 
 // A reader lists and fetches. A manager also grants, revokes, removes items and adds their own
-// files. The owner also freezes and transfers.
+// files. The owner also freezes and transfers. The manager of a collection protects it, and grants nothing.
 const (
 	RoleNone Role = iota
 	RoleReader
@@ -27,17 +29,60 @@ const (
 
 func (r Role) String() string { return [...]string{"none", "reader", "manager", "owner"}[r] }
 
-// Access is one user's role on a name. Exactly one of Collection and Project is set.
+// Access is one user's role on a name. Exactly one of Collection, Project and Group is set.
 type Access struct {
 	User       string
 	Name       string
 	Role       Role
 	Collection *pb.Collection
 	Project    *pb.Project
+	Group      *pb.UserGroup
+	// Guest is set if User is guest:ID.
+	Guest *pb.Guest
+
+	withSnapshots bool
+	// managerExpiresNanos is when the last grant ends that makes the user a manager, or 0 for never.
+	managerExpiresNanos int64
+	// groupRoles has the role that each group of the user has on the name, and suspendedGroup one that gives none now.
+	groupRoles     map[string]Role
+	suspendedGroup *pb.UserGroup
 }
 
-// GetID returns the ID of the collection or project.
-func (a *Access) GetID() uint64 { return max(a.Collection.GetId(), a.Project.GetId()) }
+// GetID returns the ID of the collection, project or group.
+func (a *Access) GetID() uint64 { return max(a.Collection.GetId(), a.Project.GetId(), a.Group.GetId()) }
+
+// GetKind returns "collection", "project" or "group".
+func (a *Access) GetKind() string {
+	switch {
+	case a.Project != nil:
+		return "project"
+	case a.Group != nil:
+		return "group"
+	}
+	return "collection"
+}
+
+// ReadsSnapshots reports whether the user reads the versions of a collection that are not current.
+func (a *Access) ReadsSnapshots() bool {
+	return a.Collection != nil && (a.Role >= RoleManager || a.withSnapshots)
+}
+
+// RequireSnapshots returns errcode.Denied for the reader of a collection who has only its current files.
+func (a *Access) RequireSnapshots() error {
+	if a.Collection != nil && !a.ReadsSnapshots() {
+		return errcode.New(errcode.Denied, "%s may read only the current files of %q; its owner grants the earlier versions "+
+			"with --with-snapshots", a.User, a.Name)
+	}
+	return nil
+}
+
+// RequireCollection is RequireRole for an operation that applies only to collections.
+func (a *Access) RequireCollection(role Role) error {
+	if a.Collection == nil {
+		return errcode.New(errcode.Invalid, "%q is a %s, expected a collection", a.Name, a.GetKind())
+	}
+	return a.RequireRole(role)
+}
 
 // RequireRole returns errcode.Denied unless the user has at least role.
 func (a *Access) RequireRole(role Role) error {
@@ -50,7 +95,7 @@ func (a *Access) RequireRole(role Role) error {
 // RequireProject is RequireRole for an operation that does not apply to collections.
 func (a *Access) RequireProject(role Role) error {
 	if a.Project == nil {
-		return errcode.New(errcode.Invalid, "%q is a collection, expected a project", a.Name)
+		return errcode.New(errcode.Invalid, "%q is a %s, expected a project", a.Name, a.GetKind())
 	}
 	return a.RequireRole(role)
 }
@@ -69,10 +114,13 @@ func IsHiddenNameError(err error, user, name string) bool {
 // GetAccess returns the role of user on name, or the error of NewHiddenNameError.
 func GetAccess(reader kv.Reader, user, name string) (*Access, error) {
 	access, err := findAccess(reader, user, name)
-	if err == nil && (access == nil || access.Role == RoleNone) {
-		return nil, NewHiddenNameError(user, name)
+	switch {
+	case err != nil || access != nil && access.Role != RoleNone:
+		return access, err
+	case access != nil && access.suspendedGroup != nil:
+		return nil, NewSuspendedError("group", access.suspendedGroup.Name, access.suspendedGroup.Owner)
 	}
-	return access, err
+	return nil, NewHiddenNameError(user, name)
 }
 
 // findAccess returns nil if name does not exist, and RoleNone for an outsider.
@@ -81,27 +129,55 @@ func findAccess(reader kv.Reader, user, name string) (*Access, error) {
 	if err != nil || !found {
 		return nil, err
 	}
-	id := binary.BigEndian.Uint64(value)
-	access, project := &Access{User: user, Name: name}, &pb.Project{}
-	if found, err = kv.GetMessage(reader, makeKey(tableProject, id), project); err != nil {
+	access, err := loadAccess(reader, binary.BigEndian.Uint64(value))
+	if err != nil {
 		return nil, err
 	}
-	if !found {
-		if access.Collection, err = GetCollection(reader, id); access.Collection.GetOwner() == user {
-			access.Role = RoleOwner
-		}
-		return access, err
+	return access, access.loadRole(reader, user)
+}
+
+// loadAccess returns the collection, project or group with id, for no user.
+func loadAccess(reader kv.Reader, id uint64) (*Access, error) {
+	if project, err := FindProject(reader, id); project != nil || err != nil {
+		return &Access{Name: project.GetName(), Project: project}, err
 	}
-	access.Project = project
-	if project.Owner == user {
-		access.Role = RoleOwner
-		return access, nil
+	collection, err := GetCollection(reader, id)
+	if errcode.Get(err) != errcode.NotFound {
+		return &Access{Name: collection.GetName(), Collection: collection}, err
 	}
-	grant, err := getGrant(reader, id, user)
-	if grant != nil {
-		access.Role = getGrantedRole(grant)
+	group, groupErr := findGroup(reader, id)
+	if group == nil {
+		return nil, cmp.Or(groupErr, err)
 	}
-	return access, err
+	return &Access{Name: group.Name, Group: group}, nil
+}
+
+// loadRole gives a the greatest role of user: as the owner, by a grant, or by the grant of a group.
+func (a *Access) loadRole(reader kv.Reader, user string) error {
+	if a.User = user; user == "" {
+		return nil
+	}
+	if user == a.getOwner() {
+		a.Role = RoleOwner
+		return nil
+	}
+	grant, err := getGrant(reader, a.GetID(), user)
+	if grant != nil && grant.Guest == nil {
+		a.addRole(grant, grant.ExpiresNs)
+	}
+	if err != nil || a.Group != nil {
+		return err
+	}
+	return a.addGroupRoles(reader)
+}
+
+// addRole adds what grant permits until expiresNanos, which is 0 for never.
+func (a *Access) addRole(grant *pb.Grant, expiresNanos int64) {
+	role := getGrantedRole(grant)
+	if role == RoleManager && (a.Role < RoleManager || isSooner(a.managerExpiresNanos, expiresNanos)) {
+		a.managerExpiresNanos = expiresNanos
+	}
+	a.Role, a.withSnapshots = max(a.Role, role), a.withSnapshots || grant.WithSnapshots
 }
 
 // GetOwnedCollection returns the collection with name if user owns it.
@@ -110,8 +186,8 @@ func GetOwnedCollection(reader kv.Reader, user, name string) (*pb.Collection, er
 	if err != nil {
 		return nil, err
 	}
-	if access.Collection == nil {
-		return nil, errcode.New(errcode.Invalid, "%q is a project, expected a collection", name)
+	if err := access.RequireCollection(RoleOwner); err != nil {
+		return nil, err
 	}
 	return access.Collection, nil
 }
@@ -185,27 +261,107 @@ func ListFrozenProjects(reader kv.Reader, collectionID uint64) ([]*pb.Project, e
 	return projects, err
 }
 
-// ListAccess returns the names on which user has a role, in order. reader must be a snapshot.
-func ListAccess(reader kv.Reader, user string) ([]*Access, error) {
-	var list []*Access
-	prefix := makeUserKey(user, "")
+// listIndexedNames returns the names that tableUser has for holder, in order.
+func listIndexedNames(reader kv.Reader, holder string) (indexed []string, _ error) {
+	prefix := makeUserKey(holder, "")
 	err := kv.ScanPrefix(reader, prefix, func(key, _ []byte) error {
-		access, err := GetAccess(reader, user, string(key[len(prefix):]))
-		list = append(list, access)
-		return err
+		indexed = append(indexed, string(key[len(prefix):]))
+		return nil
 	})
+	return indexed, err
+}
+
+// ListDirectAccess returns, in order, the collections, projects and groups that user owns or has been granted in
+// person. reader must be a snapshot.
+func ListDirectAccess(reader kv.Reader, user string) ([]*Access, error) {
+	indexed, err := listIndexedNames(reader, user)
+	list := make([]*Access, len(indexed))
+	for i := 0; i < len(indexed) && err == nil; i++ {
+		list[i], err = GetAccess(reader, user, indexed[i])
+	}
 	return list, err
 }
 
-// ListGrants returns the grants of a project in order of user.
-func ListGrants(reader kv.Reader, projectID uint64) ([]*pb.Grant, error) {
-	var grants []*pb.Grant
-	err := kv.ScanPrefix(reader, makeKey(tableGrant, projectID), func(key, value []byte) error {
+// ListAccess returns the collections and projects on which user has a role, in order. reader must be a snapshot.
+func ListAccess(reader kv.Reader, user string) (list []*Access, _ error) {
+	direct, err := ListDirectAccess(reader, user)
+	if err != nil {
+		return nil, err
+	}
+	accessByName := map[string]*Access{}
+	for _, access := range direct {
+		if access.Group == nil {
+			accessByName[access.Name] = access
+		}
+	}
+	for _, access := range direct {
+		if access.Group == nil || access.Group.IsSuspended {
+			continue
+		}
+		granted, err := listIndexedNames(reader, getGroupHolder(access.Group.Id))
+		for i := 0; i < len(granted) && err == nil; i++ {
+			if accessByName[granted[i]] == nil {
+				accessByName[granted[i]], err = GetAccess(reader, user, granted[i])
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(accessByName)) {
+		list = append(list, accessByName[name])
+	}
+	return list, nil
+}
+
+// scanGrants visits the stored grants of the name with id whose Grant.User begins with prefix, in order.
+func scanGrants(reader kv.Reader, id uint64, prefix string, visit func(*pb.Grant) error) error {
+	return kv.ScanPrefix(reader, makeGrantKey(id, prefix), func(key, value []byte) error {
 		grant := &pb.Grant{}
+		if err := decodeValue(key, value, grant); err != nil {
+			return err
+		}
+		return visit(grant)
+	})
+}
+
+// listStoredGrants returns what scanGrants visits.
+func listStoredGrants(reader kv.Reader, id uint64, prefix string) (grants []*pb.Grant, _ error) {
+	err := scanGrants(reader, id, prefix, func(grant *pb.Grant) error {
 		grants = append(grants, grant)
-		return decodeValue(key, value, grant)
+		return nil
 	})
 	return grants, err
+}
+
+// ListGrants returns the grants of a collection or project, or the members of a group, in order of user. It omits the
+// grants of deleted groups and of ended guests, and the hashes of guests' secrets.
+func ListGrants(reader kv.Reader, id uint64) (grants []*pb.Grant, _ error) {
+	stored, err := listStoredGrants(reader, id, "")
+	for i := 0; i < len(stored) && err == nil; i++ {
+		grant, isValid := stored[i], false
+		if isValid, err = isGrantValid(reader, id, grant); !isValid {
+			continue
+		}
+		if guest := grant.Guest; guest != nil {
+			creator := &pb.Subject{Site: guest.Creator.GetSite(), Name: guest.Creator.GetName()}
+			grant.Guest = &pb.Guest{Tag: guest.Tag, Label: guest.Label, Creator: creator}
+		}
+		grants = append(grants, grant)
+	}
+	return grants, err
+}
+
+// isGrantValid is false for the grant of a deleted group, and for a guest that has ended.
+func isGrantValid(reader kv.Reader, id uint64, grant *pb.Grant) (bool, error) {
+	switch {
+	case grant.GroupId != 0:
+		group, err := findGroup(reader, grant.GroupId)
+		return group != nil, err
+	case grant.Guest != nil:
+		return isGuestValid(reader, id, grant.Guest)
+	}
+	return true, nil
 }
 
 // ListProjectIDs returns the projects that hold or have held files of a collection. It reads every project.

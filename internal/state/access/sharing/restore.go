@@ -1,6 +1,8 @@
 package sharing
 
 import (
+	"cmp"
+
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -14,13 +16,15 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry) error {
 		return err
 	}
 	m := &mutation{tx: tx, entry: entry, command: &pb.SharingCommand{}}
-	return kv.ScanPrefix(tx, makeKey(tableProject), func(key, value []byte) error {
+	err := kv.ScanPrefix(tx, makeKey(tableProject), func(key, value []byte) error {
 		project := &pb.Project{}
 		if err := decodeValue(key, value, project); err != nil {
 			return err
 		}
 		project.Version = entry.Index
 		_, err := m.saveRevocation(project, &pb.AuditRecord{Action: "restore"})
-		return err
+		// The survivors may have known of a transfer, or of a disabled creator.
+		return cmp.Or(err, m.endInvalidProjectGuests(&Access{Name: project.Name, Project: project}))
 	})
+	return cmp.Or(err, suspendGroups(tx))
 }

@@ -79,7 +79,7 @@ func (n *NameMerger) MergeSurvivors(survivors []membership.Survivor) (descriptio
 				appliedIndex, change.LogIndex = 0, n.Entry.Index
 			}
 			if err == nil && appliedIndex == 0 {
-				err = errors.Join(n.repeatCollectionChange(change), n.repeatProjectTransfer(change))
+				err = errors.Join(n.repeatCollectionChange(change), n.repeatProjectTransfer(change), n.repeatGroupTransfer(change))
 			}
 			if err != nil {
 				return nil, err
@@ -207,7 +207,8 @@ func (n *NameMerger) repeatCollectionChange(change *pb.NameChange) (err error) {
 	}
 	switch {
 	case change.NewOwner != "":
-		err = n.moveName(collection.Name, &collection.Owner, change.NewOwner)
+		err = errors.Join(n.newMutation(change).deleteGrant(&Access{Name: collection.Name, Collection: collection}, change.NewOwner),
+			n.moveName(collection.Name, &collection.Owner, change.NewOwner))
 	case change.MoveCount != 0 && change.MoveCount <= collection.MoveCount:
 		return nil
 	default:
@@ -229,12 +230,24 @@ func (n *NameMerger) repeatCollectionChange(change *pb.NameChange) (err error) {
 
 func (n *NameMerger) repeatProjectTransfer(change *pb.NameChange) error {
 	project, err := FindProject(n.Tx, change.NameId)
-	if project == nil || change.NewOwner == "" {
+	if project == nil || project.Deleted || change.NewOwner == "" {
 		return err
 	}
 	m := n.newMutation(change)
-	err = errors.Join(m.deleteGrant(project, change.NewOwner), n.moveName(project.Name, &project.Owner, change.NewOwner))
+	err = errors.Join(m.deleteGrant(&Access{Name: project.Name, Project: project}, change.NewOwner),
+		n.moveName(project.Name, &project.Owner, change.NewOwner))
 	record := &pb.AuditRecord{Action: "transfer", Name: project.Name, IsProject: true, TargetUser: change.NewOwner}
 	return errors.Join(err, m.appendHistory(project.Id, record),
 		kv.SetMessage(n.Tx, makeKey(tableProject, project.Id), project))
+}
+
+func (n *NameMerger) repeatGroupTransfer(change *pb.NameChange) error {
+	group, err := findGroup(n.Tx, change.NameId)
+	if group == nil || change.NewOwner == "" {
+		return err
+	}
+	m := n.newMutation(change)
+	return errors.Join(m.deleteGrant(&Access{Name: group.Name, Group: group}, change.NewOwner),
+		n.moveName(group.Name, &group.Owner, change.NewOwner),
+		m.saveGroup(group, &pb.AuditRecord{Action: "transfer", TargetUser: change.NewOwner}))
 }

@@ -1,4 +1,4 @@
-// Package sharing is the part of the access state machine that holds collections, projects and
+// Package sharing is the part of the access state machine that holds collections, projects, groups and
 // grants. It checks the acting user's role on every command, and answers an outsider as it does
 // for a name that does not exist.
 //
@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -44,6 +45,16 @@ const (
 	tableSweepFence = 'S' // collection ID -> log index in the durability group
 	tableTag        = 'T' // project ID, tag name -> Tag
 	tableWithdrawal = 'W' // project ID, version -> ProjectWithdrawal
+)
+
+// Collections and groups also have grants, expiries, revocations and a history, under their IDs.
+const (
+	tableDescription     = 'I' // project ID -> ProjectDescription
+	tableDeletedProject  = 'N' // name -> ID of the last deleted project that had it
+	tableGroup           = 'G' // group ID -> UserGroup
+	tableGuest           = 'V' // guest:ID -> project ID, also after the guest has ended
+	tableGuestPolicy     = 'P' // collection ID, or 0 and a site -> GuestPolicy as one byte
+	tableTransferRequest = 'R' // collection ID -> AuditRecord
 )
 
 func makeKey(table byte, ids ...uint64) []byte {
@@ -88,7 +99,7 @@ func (m *mutation) applyCommand() (*pb.SharingResult, error) {
 	if fence := m.command.GetFenceSweep(); fence != nil {
 		return &pb.SharingResult{}, m.fenceSweep(fence)
 	}
-	if err := names.ValidateName(m.command.GetName()); err != nil {
+	if err := m.validateName(); err != nil {
 		return nil, err
 	}
 	if actor := m.command.GetActor(); actor != nil {
@@ -98,6 +109,9 @@ func (m *mutation) applyCommand() (*pb.SharingResult, error) {
 	}
 	if approval := m.command.GetApproveTransfer(); approval != nil {
 		return m.approveTransfer(approval)
+	}
+	if m.isSitePolicy() {
+		return m.setSiteGuestPolicy(m.command.GetSetGuestPolicy())
 	}
 	if err := RequireEnabledUser(m.tx, m.command.User); err != nil {
 		return nil, err
@@ -127,9 +141,40 @@ func (m *mutation) applyCommand() (*pb.SharingResult, error) {
 		return m.deleteTag(variant.DeleteTag)
 	case *pb.SharingCommand_TransferName:
 		return m.transferName(variant.TransferName)
+	case *pb.SharingCommand_CreateGroup:
+		return m.createGroup()
+	case *pb.SharingCommand_DeleteGroup:
+		return m.deleteGroup()
+	case *pb.SharingCommand_DescribeProject:
+		return m.describeProject(variant.DescribeProject)
+	case *pb.SharingCommand_DeleteProject:
+		return m.deleteProject()
+	case *pb.SharingCommand_AddGuest:
+		return m.addGuest(variant.AddGuest)
+	case *pb.SharingCommand_SetGuestPolicy:
+		return m.setCollectionGuestPolicy(variant.SetGuestPolicy)
 	default:
 		return nil, errcode.New(errcode.Invalid, "sharing command %d has an unknown type", m.entry.Index)
 	}
+}
+
+// validateName accepts group:NAME only for the commands that apply to groups.
+func (m *mutation) validateName() error {
+	switch m.command.Command.(type) {
+	case *pb.SharingCommand_CreateGroup, *pb.SharingCommand_DeleteGroup:
+		if !names.IsGroup(m.command.Name) {
+			return errcode.New(errcode.Invalid, "name %.80q lacks the prefix %q", m.command.Name, names.GroupPrefix)
+		}
+		return names.ValidateOwnedName(m.command.Name)
+	case *pb.SharingCommand_AddGrant, *pb.SharingCommand_RevokeGrant, *pb.SharingCommand_TransferName, *pb.SharingCommand_ApproveTransfer:
+		if m.entry.Version >= version.V4 {
+			return names.ValidateOwnedName(m.command.Name)
+		}
+	}
+	if m.isSitePolicy() {
+		return nil
+	}
+	return names.ValidateName(m.command.Name)
 }
 
 // RequireEnabledUser returns errcode.NotFound for an unknown user and errcode.Denied for a

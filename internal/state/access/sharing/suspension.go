@@ -56,6 +56,12 @@ func FindAccess(reader kv.Reader, user, name string) (*Access, error) {
 	return findAccess(reader, user, name)
 }
 
+// NewSuspendedError returns the refusal of a suspended name for a user who may know of it.
+func NewSuspendedError(kind, name, owner string) error {
+	return errcode.New(errcode.Denied, "%s %q is suspended after a restore of the metadata, until its owner %s checks it "+
+		"with 'fedstore restore status' and runs 'fedstore restore confirm'", kind, name, owner)
+}
+
 // GetOwner returns the owner of the collection or project.
 func (a *Access) GetOwner() string { return a.getOwner() }
 
@@ -151,6 +157,10 @@ func (m *mutation) confirmNames(history *pb.History, ownedNames []string) (*pb.C
 func (m *mutation) confirmName(history *pb.History, access *Access) error {
 	if err := m.tx.Set(makeKey(tableConfirmation, history.FirstIndex, access.GetID()), nil); err != nil {
 		return err
+	}
+	if access.Group != nil {
+		access.Group.IsSuspended = false
+		return m.saveGroup(access.Group, &pb.AuditRecord{Action: "confirm"})
 	}
 	return m.appendHistory(access.GetID(),
 		&pb.AuditRecord{Action: "confirm", Name: access.Name, IsProject: access.Project != nil})

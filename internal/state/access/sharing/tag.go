@@ -161,5 +161,6 @@ func (m *mutation) deleteTag(name string) (*pb.SharingResult, error) {
 	}
 	project.TagCount--
 	project.HoldVersion = project.Version + 1
-	return m.saveProject(project, &pb.AuditRecord{Action: "delete-tag", Tag: name})
+	result, err := m.saveProject(project, &pb.AuditRecord{Action: "delete-tag", Tag: name})
+	return result, cmp.Or(err, m.endInvalidProjectGuests(&Access{Name: project.Name, Project: project}))
 }

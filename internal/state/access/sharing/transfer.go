@@ -16,17 +16,47 @@ func (m *mutation) transferName(newOwner string) (*pb.SharingResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	if access.Collection != nil && access.Role == RoleManager {
+		return m.requestTransfer(access, newOwner)
+	}
 	if err := cmp.Or(access.RequireRole(RoleOwner), RequireEnabledUser(m.tx, newOwner)); err != nil {
 		return nil, err
 	}
 	return m.changeOwner(access, newOwner)
 }
 
-func (a *Access) getOwner() string { return cmp.Or(a.Collection.GetOwner(), a.Project.GetOwner()) }
+// requestTransfer records what a collection's manager asks of the owner or the administrators. It approves nothing.
+func (m *mutation) requestTransfer(access *Access, newOwner string) (*pb.SharingResult, error) {
+	if err := RequireEnabledUser(m.tx, newOwner); err != nil {
+		return nil, err
+	}
+	record := &pb.AuditRecord{Action: "request-transfer", TargetUser: newOwner}
+	_, err := m.saveName(access, record)
+	return &pb.SharingResult{IsTransferRequested: true}, cmp.Or(err, kv.SetMessage(m.tx, makeKey(tableTransferRequest, access.GetID()), record))
+}
+
+// FindTransferRequest returns the last request for the collection with access, or nil if its user is no longer a manager.
+func FindTransferRequest(reader kv.Reader, access *Access) (*pb.AuditRecord, error) {
+	record := &pb.AuditRecord{}
+	if found, err := kv.GetMessage(reader, makeKey(tableTransferRequest, access.GetID()), record); !found || err != nil {
+		return nil, err
+	}
+	if requester, err := findAccess(reader, record.User, access.Name); requester == nil || requester.Role != RoleManager {
+		return nil, err
+	}
+	return record, nil
+}
+
+func (a *Access) getOwner() string {
+	return cmp.Or(a.Collection.GetOwner(), a.Project.GetOwner(), a.Group.GetOwner())
+}
 
 func (m *mutation) changeOwner(access *Access, newOwner string) (*pb.SharingResult, error) {
-	if project := access.Project; project != nil {
-		if err := m.deleteGrant(project, newOwner); err != nil {
+	if err := m.deleteGrant(access, newOwner); err != nil {
+		return nil, err
+	}
+	if access.Project == nil && m.entry.Version >= version.V4 {
+		if err := cmp.Or(m.setFence(access, everyUser), m.tx.Delete(makeKey(tableTransferRequest, access.GetID()))); err != nil {
 			return nil, err
 		}
 	}
@@ -45,12 +75,18 @@ func (m *mutation) changeOwner(access *Access, newOwner string) (*pb.SharingResu
 		return nil, err
 	}
 	record := &pb.AuditRecord{Action: "transfer", TargetUser: newOwner}
-	if access.Project == nil {
+	previousOwner := access.getOwner()
+	switch {
+	case access.Collection != nil:
 		access.Collection.Owner = newOwner
 		return m.saveCollection(access.Collection, record)
+	case access.Group != nil:
+		access.Group.Owner = newOwner
+		return &pb.SharingResult{}, cmp.Or(m.saveGroup(access.Group, record), m.endInvalidGuests(access, previousOwner))
 	}
 	access.Project.Owner = newOwner
-	return m.saveRevocation(access.Project, record)
+	result, err := m.saveRevocation(access.Project, record)
+	return result, cmp.Or(err, m.endInvalidGuests(access, previousOwner))
 }
 
 func isSiteLost(directory *pb.Directory, siteName string) bool {
@@ -106,6 +142,11 @@ func (m *mutation) approveTransfer(approval *pb.TransferApproval) (*pb.SharingRe
 	}
 	if err := RequireEnabledUser(m.tx, approval.NewOwner); err != nil {
 		return nil, err
+	}
+	// The site's administrator could as well enable the user, and transfer the name with new credentials.
+	if suffix := "@" + approval.Site; m.entry.Version >= version.V4 &&
+		strings.HasSuffix(access.getOwner(), suffix) && strings.HasSuffix(approval.NewOwner, suffix) {
+		return m.changeOwner(access, approval.NewOwner)
 	}
 	prefix := makeKey(tableApproval, access.GetID())
 	stored := &pb.TransferApproval{Site: approval.Site, NewOwner: approval.NewOwner, TimeNs: m.entry.TimeNanos}
