@@ -146,7 +146,7 @@ linters:
             - {pkg: github.com/fedstore/fedstore/internal/server/core/catalog, desc: not a lower package of catalog}
         catalog-links:
           list-mode: lax
-          files: ["**/catalog/linktargets/**", "**/catalog/publishing/**", "!$test"]
+          files: ["**/catalog/linktargets/**", "**/catalog/publishing/**", "**/catalog/groups/**", "**/catalog/guests/**", "**/catalog/descriptions/**", "!$test"]
           allow:
             - github.com/fedstore/fedstore/internal/server/core/catalog/view
           deny:

@@ -1,4 +1,4 @@
-// Package catalog assembles the Catalog, Publishing and Tags services of a core from its subpackages.
+// Package catalog assembles the services of a core for names, files and access from its subpackages.
 package catalog
 
 import (
@@ -11,6 +11,9 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/audit"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/auditquery"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/authorization"
+	"github.com/fedstore/fedstore/internal/server/core/catalog/descriptions"
+	"github.com/fedstore/fedstore/internal/server/core/catalog/groups"
+	"github.com/fedstore/fedstore/internal/server/core/catalog/guests"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/linktargets"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/listing"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/projects"
@@ -34,6 +37,7 @@ type unimplementedServers struct {
 	pb.UnimplementedCatalogServer
 	pb.UnimplementedPublishingServer
 	pb.UnimplementedTagsServer
+	pb.UnimplementedProjectDeletionServer
 }
 
 type server struct {
@@ -63,6 +67,10 @@ func Register(core *view.Core) (pb.CatalogServer, node.Service) {
 	pb.RegisterCatalogServer(core.Runtime.Server, s)
 	pb.RegisterPublishingServer(core.Runtime.Server, s)
 	pb.RegisterTagsServer(core.Runtime.Server, s)
+	pb.RegisterProjectDeletionServer(core.Runtime.Server, s)
+	pb.RegisterGroupsServer(core.Runtime.Server, groups.NewService(core))
+	pb.RegisterGuestsServer(core.Runtime.Server, guests.NewService(core))
+	pb.RegisterDescriptionsServer(core.Runtime.Server, descriptions.NewService(core))
 	core.Runtime.Server.SetLookupHandler(s.ServeLookups)
 	return s, func(ctx context.Context) error { return runMaintenance(ctx, core) }
 }

@@ -42,7 +42,7 @@ func (s *service) ConfirmSite(ctx context.Context, request *pb.ConfirmSiteReques
 
 func (s *service) ConfirmNames(ctx context.Context, request *pb.ConfirmNamesRequest) (*pb.ConfirmationResult, error) {
 	for _, name := range request.Names {
-		if err := names.ValidateName(name); err != nil {
+		if err := names.ValidateOwnedName(name); err != nil {
 			return nil, err
 		}
 	}

@@ -44,8 +44,10 @@ func (n *nameCheck) checkReferences(ctx context.Context) error {
 		access, err := sharing.FindAccess(n.reader, n.user, name)
 		switch {
 		case access == nil || err != nil:
+		case access.Group != nil:
+			err = n.checkName(access)
 		case access.Project != nil:
-			project, tagName, err = access.Project, tag, n.checkProject(access)
+			project, tagName, err = access.Project, tag, n.checkName(access)
 		default:
 			collections = append(collections, access.Collection)
 		}
@@ -103,19 +105,15 @@ func (n *nameCheck) isRefused(id uint64, owner string) (bool, error) {
 	return sharing.IsSuspended(n.reader, n.history, id)
 }
 
-func newSuspendedError(kind, name, owner string) error {
-	return errcode.New(errcode.Denied, "%s %q is suspended after a restore of the metadata, until its owner %s checks it "+
-		"with 'fedstore restore status' and runs 'fedstore restore confirm'", kind, name, owner)
-}
-
-func (n *nameCheck) checkProject(access *sharing.Access) error {
-	if isRefused, err := n.isRefused(access.Project.Id, access.Project.Owner); err != nil || !isRefused {
+// checkName checks a project or a group.
+func (n *nameCheck) checkName(access *sharing.Access) error {
+	if isRefused, err := n.isRefused(access.GetID(), access.GetOwner()); err != nil || !isRefused {
 		return err
 	}
 	if access.Role == sharing.RoleNone {
 		return sharing.NewHiddenNameError(n.user, access.Name)
 	}
-	return newSuspendedError("project", access.Name, access.Project.Owner)
+	return sharing.NewSuspendedError(access.GetKind(), access.Name, access.GetOwner())
 }
 
 // checkCollection tells an outsider nothing about the collection with id. project is that of the request, or nil.
@@ -143,7 +141,7 @@ func (n *nameCheck) checkCollection(id uint64, project *pb.Project) error {
 	if err != nil {
 		return err
 	}
-	return newSuspendedError("collection", collection.Name, collection.Owner)
+	return sharing.NewSuspendedError("collection", collection.Name, collection.Owner)
 }
 
 // checkItems checks each collection that has items within the request's path, so that no result is silently partial.

@@ -62,6 +62,11 @@ var exemptionsByMethod = map[string]exemptions{
 
 	// With these, owners correct what they are to confirm. A transferred name stays suspended.
 	pb.Catalog_CreateProject_FullMethodName:         ignoresNames,
+	pb.Groups_CreateGroup_FullMethodName:            ignoresNames,
+	pb.Groups_DeleteGroup_FullMethodName:            ignoresNames,
+	pb.ProjectDeletion_DeleteProject_FullMethodName: servesOwner | ignoresItems,
+	pb.Descriptions_DescribeProject_FullMethodName:  servesOwner | ignoresItems,
+	pb.Guests_SetGuestPolicy_FullMethodName:         servesOwner,
 	pb.Catalog_TransferName_FullMethodName:          ignoresNames,
 	pb.Catalog_UnpublishCollection_FullMethodName:   ignoresNames,
 	pb.Publishing_RegisterCollection_FullMethodName: ignoresNames,
@@ -78,6 +83,8 @@ var exemptionsByMethod = map[string]exemptions{
 	pb.Catalog_ReadAudit_FullMethodName:             servesOwner,
 	pb.Catalog_ResolveFetch_FullMethodName:          servesOwner,
 	pb.Catalog_Stat_FullMethodName:                  servesOwner,
+	pb.Descriptions_GetDescription_FullMethodName:   servesOwner | ignoresItems,
+	pb.Groups_GetGrants_FullMethodName:              servesOwner | ignoresItems,
 	pb.Regions_ListRegionRules_FullMethodName:       servesOwner,
 	pb.Regions_ResolveRegions_FullMethodName:        servesOwner,
 	pb.Snapshots_ListSnapshots_FullMethodName:       servesOwner,
@@ -94,6 +101,10 @@ func getExemptions(fullMethodName string, request proto.Message) exemptions {
 	switch request := request.(type) {
 	case *pb.SetUserDisabledRequest:
 		if request.Disabled {
+			return ignoresAll
+		}
+	case *pb.SetGuestPolicyRequest:
+		if request.Policy == pb.GuestPolicy_GUEST_POLICY_FORBIDDEN {
 			return ignoresAll
 		}
 	case *pb.GetUserRequest:

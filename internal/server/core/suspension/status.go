@@ -86,7 +86,7 @@ func listOwnedNames(view kv.Reader, directory *pb.Directory, user principal.Prin
 	if err != nil {
 		return nil, err
 	}
-	list, err := sharing.ListAccess(view, user.GetAddress())
+	list, err := sharing.ListDirectAccess(view, user.GetAddress())
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +111,9 @@ func describeSite(view kv.Reader, site *pb.Site, status *pb.RestoreStatus) error
 		return err
 	}
 	status.Revocations = site.Revocations
+	if status.GuestPolicy, err = sharing.GetSiteGuestPolicy(view, site.Name); err != nil {
+		return err
+	}
 	if status.Agents, err = membership.ListPublishers(view, site.Name); err != nil {
 		return err
 	}
@@ -124,6 +127,12 @@ func describeSite(view kv.Reader, site *pb.Site, status *pb.RestoreStatus) error
 func describeName(view kv.Reader, directory *pb.Directory, access *sharing.Access, isForOwner bool) (_ *pb.RestoreStatus, err error) {
 	collection, project := access.Collection, access.Project
 	switch {
+	case access.Group != nil:
+		status := &pb.RestoreStatus{Group: access.Group}
+		if isForOwner {
+			status.Grants, err = sharing.ListGrants(view, access.GetID())
+		}
+		return status, err
 	case !isForOwner && project != nil:
 		return &pb.RestoreStatus{Project: &pb.Project{Name: project.Name, Owner: project.Owner}}, nil
 	case !isForOwner:
@@ -131,7 +140,8 @@ func describeName(view kv.Reader, directory *pb.Directory, access *sharing.Acces
 		return &pb.RestoreStatus{Collection: &pb.SuspendedCollection{Collection: redacted}}, nil
 	case project != nil:
 		project.Grants, err = sharing.ListGrants(view, project.Id)
-		return &pb.RestoreStatus{Project: project}, err
+		description, descriptionErr := sharing.GetDescription(view, project.Id)
+		return &pb.RestoreStatus{Project: project, IsListed: description.Listed}, cmp.Or(err, descriptionErr)
 	}
 	publisher, err := membership.GetPublisher(view, collection.AgentSite, collection.AgentName)
 	if err != nil && errcode.Get(err) != errcode.NotFound {
@@ -151,7 +161,9 @@ func describeName(view kv.Reader, directory *pb.Directory, access *sharing.Acces
 		}
 		suspended.HasFormerAgent = !isGone
 	}
-	return &pb.RestoreStatus{Collection: suspended}, nil
+	grants, err := sharing.ListGrants(view, collection.Id)
+	policy, policyErr := sharing.GetCollectionGuestPolicy(view, collection.Id)
+	return &pb.RestoreStatus{Collection: suspended, Grants: grants, GuestPolicy: policy}, cmp.Or(err, policyErr)
 }
 
 func (s *service) DescribeCollection(

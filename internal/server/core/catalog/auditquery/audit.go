@@ -201,11 +201,18 @@ func readAudit(ctx context.Context, r *view.Request, message *pb.ReadAuditReques
 	if err := r.ConfirmGroups(ctx, raftgroup.Access); err != nil {
 		return err
 	}
+	if names.IsGroup(message.Name) {
+		return readGroupHistory(ctx, r, message, send)
+	}
 	resolved, err := r.ResolveName(ctx, message.Name)
 	if err != nil {
 		return err
 	}
-	if err := resolved.RequireRole(sharing.RoleManager); err != nil {
+	requiredRole := sharing.RoleManager
+	if resolved.Collection != nil {
+		requiredRole = sharing.RoleOwner // Its audit names projects that its managers may not know.
+	}
+	if err := resolved.RequireRole(requiredRole); err != nil {
 		return err
 	}
 	historyIDs := []uint64{resolved.GetID()}

@@ -33,7 +33,7 @@ type auditFilter struct {
 	path []byte
 	// historyIDs are the name and, for a collection, its projects.
 	historyIDs []uint64
-	// creationNanos is set for a name that was created after a restore, and owners if that is a collection.
+	// creationNanos is set for a name that was created after a restore or a deletion, and owners if that is a collection.
 	creationNanos int64
 	owners        map[string]bool
 	// hasUnattributedRecords is set once a record is omitted that may be of the collection's owners.
@@ -205,11 +205,12 @@ func (f *auditFilter) isPublished(stageID uint64) (bool, error) {
 
 // loadCreation sets f.creationNanos and f.owners.
 func (f *auditFilter) loadCreation() error {
-	if !raftgroup.IsLaterHistory(f.resolved.GetID(), 0) {
-		return nil
+	reader := f.Replica.GetReader(raftgroup.Access)
+	isReused, err := sharing.HasDeletedProject(reader, f.resolved.Name)
+	if err != nil || !raftgroup.IsLaterHistory(f.resolved.GetID(), 0) && (!isReused || f.resolved.Project == nil) {
+		return err
 	}
 	f.owners = map[string]bool{}
-	reader := f.Replica.GetReader(raftgroup.Access)
 	return sharing.ScanHistory(reader, f.resolved.GetID(), func(record *pb.AuditRecord) error {
 		f.creationNanos = cmp.Or(f.creationNanos, record.TimeNs)
 		switch {

@@ -64,10 +64,11 @@ func (s *Service) authorizeRead(ctx context.Context, r *view.Request, message *p
 	if err := validateAuthorizeRequest(message); err != nil {
 		return nil, err
 	}
-	if err := r.ConfirmGroups(ctx, raftgroup.Access); err != nil {
+	subject := principal.FromSubject(message.Subject)
+	if err := r.ConfirmGroups(ctx, predictGroups(r, subject, message.Name)...); err != nil {
 		return nil, err
 	}
-	resolved, err := r.Resolutions.ResolveName(principal.FromSubject(message.Subject), message.Name)
+	resolved, err := r.Resolutions.ResolveName(subject, message.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -201,6 +202,9 @@ func (e *evaluation) markUnconfirmed(group raftgroup.ID) {
 func (e *evaluation) openCursor(ctx context.Context, collection *pb.Collection) (hashCursor, error) {
 	project := e.resolved.Project
 	if project == nil {
+		if err := e.confirmGranteeShard(ctx); err != nil {
+			return nil, err
+		}
 		return index.NewEntryCursor(e.GetShardReader(collection), collection.Id)
 	}
 	if err := e.WaitForItems(ctx, project, []raftgroup.ID{raftgroup.GetIndexID(collection.Shard)}); err != nil {
@@ -225,6 +229,9 @@ func (e *evaluation) checkFile(ctx context.Context, collection *pb.Collection, f
 	name, isProject, isOrigin := e.resolved.Name, e.resolved.Project != nil, e.purpose == pb.ReadPurpose_READ_PURPOSE_ORIGIN
 	if collection == nil || isOrigin && !isServedBy(collection, e.Caller) {
 		return view.NewRefusal(errcode.Denied, "%.200q of collection %d is not shared through %q", file.Path, file.CollectionId, name), nil
+	}
+	if !isProject && e.resolved.Role != sharing.RoleOwner {
+		return e.checkGrantedFile(ctx, collection, file)
 	}
 	if !isProject && !isOrigin {
 		return nil, nil // The owner reads every durable version.
@@ -325,6 +332,10 @@ func (e *evaluation) checkPackSeed(ctx context.Context, coverages *coverageCache
 			return scanCoverage(e.Replica.GetReader(raftgroup.Durability), stripeID, items)
 		})
 		if err != nil || !isCovered {
+			return err
+		}
+	} else if e.resolved.Role != sharing.RoleOwner {
+		if isCovered, err := e.scanGranteeCoverage(ctx, collection, stripeID); err != nil || !isCovered {
 			return err
 		}
 	}

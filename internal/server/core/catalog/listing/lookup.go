@@ -38,10 +38,14 @@ func getName(ctx context.Context, r *view.Request, message *pb.GetNameRequest) (
 	for _, collection := range resolved.Collections {
 		info.Collections = append(info.Collections, view.RedactCollection(collection, resolved.User))
 	}
+	if resolved.Guest != nil {
+		info.Project = &pb.Project{Id: resolved.Project.Id, Name: resolved.Name, ItemVersion: resolved.Project.ItemVersion}
+		return info, nil
+	}
 	if resolved.Project != nil {
 		// The grants are read after the version, so they are never older than it.
 		info.Project = proto.CloneOf(resolved.Project)
-		info.Project.Grants, err = sharing.ListGrants(r.Replica.GetReader(raftgroup.Access), resolved.Project.Id)
+		info.Project.Grants, err = sharing.ListVisibleGrants(r.Replica.GetReader(raftgroup.Access), resolved.Access)
 	}
 	if err == nil && message.ListsWithheld {
 		err = linktargets.ListWithheld(ctx, r, resolved, info)
@@ -79,13 +83,13 @@ func listNames(ctx context.Context, r *view.Request, consistency *pb.Consistency
 		// A restore may have revived a revoked grant, so a suspended name is listed only to its owner.
 		if isSuspended, err := sharing.IsSuspended(stateView, directory.GetHistory(), access.GetID()); err != nil {
 			return nil, err
-		} else if isSuspended && access.Role != sharing.RoleOwner {
+		} else if isSuspended && access.Role != sharing.RoleOwner || view.IsHiddenFromAgent(r.Caller, access) {
 			continue
 		}
 		if access.Project != nil {
 			response.Projects = append(response.Projects, access.Project)
 		} else {
-			response.Collections = append(response.Collections, access.Collection)
+			response.Collections = append(response.Collections, view.RedactCollection(access.Collection, user))
 		}
 	}
 	return response, nil

@@ -236,6 +236,11 @@ func ScanPages(ctx context.Context, r *view.Request, name string, consistency *p
 		if resolved.Project != nil && query.SelectsSnapshot() {
 			return newProjectTimeError(r.Core, resolved.Project)
 		}
+		if query.SelectsSnapshot() || query.IncludeVersions || query.isForProtect {
+			if err := resolved.RequireSnapshots(); err != nil {
+				return err
+			}
+		}
 		if err := query.pinVersion(resolved); err != nil {
 			return err
 		}
@@ -285,7 +290,10 @@ func explainAbsence(r *view.Request, resolved *view.Resolution, absent *Query) e
 		problem = fmt.Sprintf("is not in snapshot %d", *id)
 	}
 	// A fetch of a collection whose files are all gone must not succeed with no files.
-	if resolved.Project == nil && (len(absent.Path) > 0 || absent.includeExtents || absent.SnapshotID != nil) {
+	if resolved.RequireSnapshots() != nil && resolved.Collection.Unpublished {
+		return errcode.New(errcode.NotFound, "%q %s", target, problem)
+	}
+	if resolved.ReadsSnapshots() && (len(absent.Path) > 0 || absent.includeExtents || absent.SnapshotID != nil) {
 		advice, err := describeLastCopy(r.Core, resolved, absent.Path)
 		switch {
 		case err != nil:

@@ -49,8 +49,8 @@ func addItems(ctx context.Context, r *view.Request, message *pb.ProjectRequest) 
 			if err != nil {
 				return nil, err
 			}
-			if source.Collection == nil {
-				return nil, errcode.New(errcode.Invalid, "%q is a project, expected a collection", source.Name)
+			if err := source.RequireCollection(sharing.RoleOwner); err != nil {
+				return nil, err
 			}
 			collections[source.Name] = source.Collection
 		}

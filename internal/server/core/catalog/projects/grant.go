@@ -1,9 +1,13 @@
 package projects
 
 import (
+	"cmp"
 	"context"
+	"strings"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -18,8 +22,12 @@ func (s *Service) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb
 	}
 	grant := &pb.Grant{
 		User: message.Grant.GetUser(), Role: message.Grant.GetRole(), ExpiresNs: message.Grant.GetExpiresNs(),
+		WithSnapshots: message.Grant.GetWithSnapshots(),
 	}
-	if _, _, err := principal.ParseAddress(grant.User); err != nil {
+	if names.IsGuest(grant.User) {
+		return nil, errcode.New(errcode.Invalid, "the grant of %.80q cannot change: create another guest", grant.User)
+	}
+	if err := validateGrantRequest(ctx, r, message); err != nil {
 		return nil, err
 	}
 	return proposeProjectChange(ctx, s.core, r.Caller, message, &pb.SharingCommand{
@@ -36,7 +44,7 @@ func (s *Service) RevokeGrant(ctx context.Context, message *pb.ProjectRequest) (
 // repeated revocation from one that names the wrong user.
 func revokeGrant(ctx context.Context, r *view.Request, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
 	user := message.Grant.GetUser()
-	if _, _, err := principal.ParseAddress(user); err != nil {
+	if err := validateGrantRequest(ctx, r, message); err != nil {
 		return nil, err
 	}
 	_, accessErr := sharing.GetAccess(r.Replica.GetReader(raftgroup.Access), user, message.Project)
@@ -53,7 +61,11 @@ func revokeGrant(ctx context.Context, r *view.Request, message *pb.ProjectReques
 		return nil, err
 	}
 	reader := r.Replica.GetReader(raftgroup.Access)
-	err = sharing.ScanHistory(reader, response.Project.Id, func(record *pb.AuditRecord) error {
+	revoked, err := sharing.FindAccess(reader, "", message.Project)
+	if revoked == nil {
+		return response, err // The name has been deleted since.
+	}
+	err = sharing.ScanHistory(reader, revoked.GetID(), func(record *pb.AuditRecord) error {
 		if record.Action == "grant" && record.TargetUser == user {
 			response.WasNeverGranted = new(false)
 			return kv.ErrStopScan
@@ -61,4 +73,26 @@ func revokeGrant(ctx context.Context, r *view.Request, message *pb.ProjectReques
 		return nil
 	})
 	return response, err
+}
+
+func validateGrantRequest(ctx context.Context, r *view.Request, message *pb.ProjectRequest) error {
+	grantee := message.Grant.GetUser()
+	if err := cmp.Or(names.ValidateOwnedName(message.Project), names.ValidateGrantee(grantee)); err != nil {
+		return err
+	}
+	collectionID, err := sharing.GetCollectionID(r.Replica.GetReader(raftgroup.Access), message.Project)
+	if err != nil || names.IsGroup(message.Project) || names.IsGroup(grantee) || names.IsGuest(grantee) {
+		return cmp.Or(err, r.RequireVersion4(ctx, "a group or a guest"))
+	}
+	// Only the owner may learn that the name is a collection's.
+	if _, err := r.Resolutions.ResolveName(r.Caller, message.Project); collectionID != 0 && err == nil {
+		return r.RequireVersion4(ctx, "a grant on a collection")
+	}
+	return nil
+}
+
+// newRemainingAccessError reports a committed revocation or demotion that has not ended the user's role.
+func newRemainingAccessError(message *pb.ProjectRequest, groups []string) error {
+	return errcode.New(errcode.Denied, "the direct grant of %s on %q is changed as requested, but that user keeps the role through %s: "+
+		"remove the user there with 'fedstore group remove', or revoke the group", message.Grant.GetUser(), message.Project, strings.Join(groups, ", "))
 }

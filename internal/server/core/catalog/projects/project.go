@@ -29,7 +29,7 @@ func changeProject(ctx context.Context, core *view.Core, message *pb.ProjectRequ
 }
 
 func proposeProjectChange(ctx context.Context, core *view.Core, user principal.Principal, message *pb.ProjectRequest, command *pb.SharingCommand) (*pb.ProjectResponse, error) {
-	if err := names.ValidateName(message.Project); err != nil {
+	if err := names.ValidateOwnedName(message.Project); err != nil {
 		return nil, err
 	}
 	command.Actor = transport.ToSubject(user)
@@ -37,6 +37,9 @@ func proposeProjectChange(ctx context.Context, core *view.Core, user principal.P
 	result, position, err := core.ProposeSharing(ctx, message, command)
 	if err != nil {
 		return nil, err
+	}
+	if len(result.RemainingGroups) > 0 {
+		return nil, newRemainingAccessError(message, result.RemainingGroups)
 	}
 	return &pb.ProjectResponse{
 		Project: result.Project, FileCount: result.FileCount, ItemCounts: result.ItemCounts, Grant: result.Grant,

@@ -67,13 +67,8 @@ func (s *Service) DeleteTag(ctx context.Context, message *pb.TagRequest) (*pb.Ta
 	if err != nil {
 		return nil, err
 	}
-	tryEndHolds(ctx, r, result.Project, nil)
-	collections, err := sharing.ListProjectCollections(s.core.Replica.GetReader(raftgroup.Access), result.Project)
-	if err != nil {
+	if err := releaseItems(ctx, r, result.Project); err != nil {
 		return nil, err
-	}
-	for _, collection := range collections {
-		markForPruning(s.core, result.Project, collection)
 	}
 	return &pb.TagDeletion{Group: position.Group, Index: position.Index, HoldPosition: getHoldPosition(s.core)}, nil
 }

@@ -172,8 +172,8 @@ func findServingProjects(
 	if err != nil {
 		return nil, err
 	}
-	if source.Collection == nil {
-		return nil, errcode.New(errcode.Invalid, "%q is a project, expected a collection", source.Name)
+	if err := source.RequireCollection(sharing.RoleOwner); err != nil {
+		return nil, err
 	}
 	access := core.Replica.OpenView(raftgroup.Access)
 	defer access.Close()

@@ -17,7 +17,7 @@ func changeName(ctx context.Context, core *view.Core, message *pb.ChangeNameRequ
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := names.ValidateName(message.Name); err != nil {
+	if err := names.ValidateOwnedName(message.Name); err != nil {
 		return nil, nil, err
 	}
 	command.Name, command.Actor = message.Name, transport.ToSubject(r.Caller)
@@ -35,16 +35,20 @@ func (s *Service) TransferName(ctx context.Context, message *pb.ChangeNameReques
 		return approveTransfer(ctx, s.core, administrator, message)
 	}
 	command := &pb.SharingCommand{Command: &pb.SharingCommand_TransferName{TransferName: message.NewOwner}}
-	_, position, err := changeName(ctx, s.core, message, command, principal.RoleUser)
+	result, position, err := changeName(ctx, s.core, message, command, principal.RoleUser)
 	if err != nil {
 		return nil, err
+	}
+	if result.IsTransferRequested {
+		return nil, errcode.New(errcode.Denied, "the request is recorded; %q is transferred to %s when its owner runs the same "+
+			"command or, if the owner is disabled or at a lost site, when administrators do", message.Name, message.NewOwner)
 	}
 	return &pb.ChangeNameResponse{Positions: []*pb.Position{position}}, nil
 }
 
 // approveTransfer fails with errcode.Denied until enough sites have approved.
 func approveTransfer(ctx context.Context, core *view.Core, administrator principal.Principal, message *pb.ChangeNameRequest) (*pb.ChangeNameResponse, error) {
-	if err := names.ValidateName(message.Name); err != nil {
+	if err := names.ValidateOwnedName(message.Name); err != nil {
 		return nil, err
 	}
 	approval := &pb.SharingCommand_ApproveTransfer{ApproveTransfer: &pb.TransferApproval{Site: administrator.Site, NewOwner: message.NewOwner}}

@@ -176,11 +176,7 @@ func (c *resolutionCache) ResolveName(principal principal.Principal, name string
 	}
 	stateView := c.replica.OpenView(raftgroup.Access)
 	defer stateView.Close()
-	user, err := getUser(stateView, principal)
-	if err != nil {
-		return nil, err
-	}
-	access, err := sharing.GetAccess(stateView, user, name)
+	access, err := getAccess(stateView, principal, name, tagName)
 	if err != nil {
 		return nil, err
 	}
@@ -254,6 +250,9 @@ func (c *resolutionCache) loadResolution(reader kv.Reader, access *sharing.Acces
 	collections, err := sharing.ListProjectCollections(reader, access.Project)
 	if err != nil {
 		return nil, err
+	}
+	if guest := access.Guest; guest != nil {
+		collections = slices.DeleteFunc(collections, func(c *pb.Collection) bool { return !slices.Contains(guest.CollectionIds, c.Id) })
 	}
 	slices.SortFunc(collections, func(a, b *pb.Collection) int { return compareCollectionNames(a.Name, b.Name) })
 	stateView := sharing.GetView(access.Project, tag)

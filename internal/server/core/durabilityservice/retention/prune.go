@@ -32,7 +32,7 @@ func (s *Service) sendSnapshots(
 
 // ListSnapshots implements pb.SnapshotsServer.
 func (s *Service) ListSnapshots(request *pb.ListSnapshotsRequest, stream grpc.ServerStreamingServer[pb.SnapshotPage]) error {
-	collection, err := s.callers.RequireOwnedCollection(stream.Context(), request.Collection)
+	collection, err := s.callers.RequireSnapshotReader(stream.Context(), request.Collection)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,69 @@
+package authorization
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/dev/catalogtest"
+	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+)
+
+func grantCollection(t testing.TB, f *catalogtest.Fixture, name string, grant *pb.Grant) {
+	message := &pb.ProjectRequest{Project: name, Grant: grant, ReadVersion: math.MaxUint64}
+	_, err := f.ConnectClients(catalogtest.Alice).AddGrant(f.Ctx, message)
+	require.NoError(t, err)
+}
+
+func TestCollectionReaderGetsOnlyTheKeysAndSeedsOfPermittedVersions(t *testing.T) {
+	f, bob := catalogtest.NewFixture(t), catalogtest.Bob
+	id := f.RegisterCollection("data")
+	current, earlier, abandoned := catalogtest.NewFile(id, "a", 1), catalogtest.NewFile(id, "b", 2), catalogtest.NewFile(id, "c", 3)
+	f.PublishFiles(current, earlier)
+	currentID, earlierID := f.SaveFiles(current), f.SaveFiles(earlier)
+	items, payloadSize := durabilitytest.NewItems(catalogtest.NewFile(id, "bb", 4), abandoned)
+	items[1].Abandoned = true
+	partial, err := f.Stripes.ReserveStripe(77, id, payloadSize)
+	require.NoError(t, err)
+	_, err = f.Stripes.Execute(durabilitytest.NewCommitCommand(partial, items))
+	require.NoError(t, err)
+	f.PublishFiles(items[0].File)
+	all := []uint64{currentID, earlierID, partial.Id}
+
+	grantCollection(t, f, "data", &pb.Grant{User: bob.GetAddress()})
+	require.Equal(t, all[:2], f.GetPackSeeds(bob, "data", all...))
+	f.DeleteFile(id, "b")
+	require.Equal(t, all[:1], f.GetPackSeeds(bob, "data", all...))
+	for _, purpose := range []pb.ReadPurpose{catalogtest.Origin, catalogtest.Fragments, catalogtest.Keys} {
+		require.Equal(t, errcode.OK, f.GetFileCode(bob, "data", purpose, current, currentID))
+		require.Equal(t, errcode.Corrupt, f.GetFileCode(bob, "data", purpose, earlier, earlierID))
+		require.Equal(t, errcode.NotFound, f.GetFileCode(catalogtest.NewPrincipal(principal.RoleAgent, "bob-agent"), "data", purpose, current, currentID))
+	}
+	_, err = f.LocateRanges(bob, "data", earlier)
+	catalogtest.RequireCode(t, errcode.Corrupt, err)
+
+	grantCollection(t, f, "data", &pb.Grant{User: bob.GetAddress(), WithSnapshots: true})
+	require.Equal(t, all[:2], f.GetPackSeeds(bob, "data", all...))
+	require.Equal(t, errcode.OK, f.GetFileCode(bob, "data", catalogtest.Keys, earlier, 0))
+	require.Equal(t, errcode.Corrupt, f.GetFileCode(bob, "data", catalogtest.Keys, abandoned, 0))
+	require.Equal(t, all, f.GetPackSeeds(catalogtest.Alice, "data", all...))
+}
+
+func TestLaggingShardDoesNotProlongACollectionReadersAccess(t *testing.T) {
+	l := catalogtest.NewLearnerFixture(t)
+	file := catalogtest.NewFile(l.Voter.RegisterCollection("data"), "a", 1)
+	l.Voter.PublishFiles(file)
+	stripeID := l.Voter.SaveFiles(file)
+	grantCollection(t, l.Voter, "data", &pb.Grant{User: catalogtest.Bob.GetAddress()})
+	l.WaitUntilCurrent()
+	require.Equal(t, errcode.OK, l.GetFileCode(catalogtest.Bob, "data", catalogtest.Keys, file, 0))
+	l.PauseGroups(t, raftgroup.GetIndexID(0), raftgroup.GetIndexID(1))
+	l.Voter.DeleteFile(file.CollectionId, "a")
+	require.Equal(t, errcode.Corrupt, l.GetFileCode(catalogtest.Bob, "data", catalogtest.Keys, file, 0))
+	require.Empty(t, l.GetPackSeeds(catalogtest.Bob, "data", stripeID))
+}
