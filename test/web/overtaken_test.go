@@ -43,7 +43,7 @@ func TestS3AnswersAfterChanges(t *testing.T) {
 		require.Len(t, refusals, 2)
 		federation.RunAsUser(t, ownerSite, "grant", "study", sim.GetUser(readerSite))
 		for _, refusal := range refusals {
-			err := (&web.Client{Client: user}).CheckAbsence(t.Context(), "study", refusal)
+			err := (&web.Client{Client: user}).CheckAbsence(t.Context(), client.Target{Name: "study"}, refusal)
 			require.Equal(t, client.KindDenied, client.GetErrorKind(err), "%v", refusal)
 		}
 	})

@@ -85,7 +85,7 @@ func (c *call) listObjects() error {
 		return err
 	}
 	result := listResult{
-		Name: c.target.Name, Prefix: c.encodeKey(query.prefix), Delimiter: c.encodeOptionalKey(query.delimiter),
+		Name: c.bucket, Prefix: c.encodeKey(query.prefix), Delimiter: c.encodeOptionalKey(query.delimiter),
 		EncodingType: c.query.Get("encoding-type"), MaxKeys: query.maxKeyCount, IsTruncated: page.isTruncated,
 	}
 	if isVersion2 {
@@ -124,10 +124,10 @@ func (c *call) checkMarker(query listQuery, page listPage) error {
 		return nil
 	}
 	marker := newMarkerEntry(query, query.after, page.version)
-	history, err := c.versions.searchFiles(getDayPrefix(c.key), c.key, c.target.Name, marker)
+	history, err := c.versions.searchFiles(getDayPrefix(c.key), c.key, c.bucket, marker)
 	if history.hasOtherVersion || c.versions.mayLackRecords(c.key) {
 		return newError(http.StatusPreconditionFailed, "PreconditionFailed", "project %q may have changed since these keys "+
-			"listed it up to %q; %s, or page with continuation tokens", c.target.Name, query.after, newKeysRemedy)
+			"listed it up to %q; %s, or page with continuation tokens", c.bucket, query.after, newKeysRemedy)
 	}
 	return err
 }
@@ -143,10 +143,10 @@ func (c *call) recordPage(query listQuery, page listPage) error {
 	if page.isTruncated && page.version.ProjectID != 0 {
 		entries = append(entries, newMarkerEntry(query, page.lastItem, page.version))
 	}
-	if _, err := c.versions.recordVersions(c.key, c.target.Name, entries...); err != nil {
+	if _, err := c.versions.recordVersions(c.key, c.bucket, entries...); err != nil {
 		return err
 	}
-	return c.versions.recordListedFiles(c.key, c.target.Name, page.files...)
+	return c.versions.recordListedFiles(c.key, c.bucket, page.files...)
 }
 
 func (c *call) parseListQuery(isVersion2 bool) (listQuery, error) {
@@ -197,7 +197,7 @@ func parseToken(token string) (lastItem string, version client.ProjectVersion, e
 // delimiter "/" it lists one level, so the cost does not depend on the size of the subdirectories.
 func (c *call) readPage(query listQuery) (page listPage, _ error) {
 	ctx := c.request.Context()
-	directory := client.Target{Name: c.target.Name, Path: query.prefix[:max(strings.LastIndexByte(query.prefix, '/'), 0)]}
+	directory := client.Target{Name: c.target.Name, Tag: c.target.Tag, Path: query.prefix[:max(strings.LastIndexByte(query.prefix, '/'), 0)]}
 	// The index refuses a start that no path could have, and takes a final slash as the end of that
 	// subtree. An earlier start only repeats entries that are filtered below.
 	start, _, _ := strings.Cut(max(query.after, getPredecessor(query.prefix)), "\x00")
@@ -208,7 +208,7 @@ func (c *call) readPage(query listQuery) (page listPage, _ error) {
 	page.lastItem, page.version = query.after, query.version
 	for entry, err := range c.user.List(ctx, directory, options) {
 		if err != nil {
-			if err = c.user.CheckAbsence(ctx, c.target.Name, err); err != nil {
+			if err = c.user.CheckAbsence(ctx, c.target, err); err != nil {
 				return listPage{}, err
 			}
 			break

@@ -11,7 +11,7 @@ import (
 )
 
 func (c *call) newNoSuchKeyError() error {
-	return newError(http.StatusNotFound, "NoSuchKey", "%q is not a regular file in %q", c.target.Path, c.target.Name)
+	return newError(http.StatusNotFound, "NoSuchKey", "%q is not a regular file in %q", c.target.Path, c.bucket)
 }
 
 func (c *call) headObject() error {
@@ -20,7 +20,7 @@ func (c *call) headObject() error {
 		return cmp.Or(err, c.newNoSuchKeyError())
 	}
 	if entry.Withdrawn {
-		return newError(http.StatusForbidden, "AccessDenied", "%q has been withdrawn from %q", entry.Path, c.target.Name)
+		return newError(http.StatusForbidden, "AccessDenied", "%q has been withdrawn from %q", entry.Path, c.bucket)
 	}
 	reply, err := c.planReply(entry)
 	if err == nil {
@@ -34,7 +34,7 @@ func (c *call) getObject() error {
 	ctx := c.request.Context()
 	file, err := c.user.OpenFile(ctx, c.target, client.OpenOptions{})
 	if err != nil {
-		return cmp.Or(c.user.CheckAbsence(ctx, c.target.Name, err), c.newNoSuchKeyError())
+		return cmp.Or(c.user.CheckAbsence(ctx, c.target, err), c.newNoSuchKeyError())
 	}
 	reply, err := c.planReply(&file.Entry)
 	if err != nil {
@@ -90,7 +90,7 @@ func (c *call) planReply(entry *client.Entry) (web.Reply, error) {
 			return web.Reply{}, err
 		}
 	}
-	hasOtherVersion, err := c.versions.recordVersions(c.key, c.target.Name, *entry)
+	hasOtherVersion, err := c.versions.recordVersions(c.key, c.bucket, *entry)
 	if err != nil {
 		return web.Reply{}, err
 	}
@@ -106,11 +106,11 @@ const newKeysRemedy = "run `fedstore s3 credentials` for new keys"
 
 // mayHaveListedOtherVersion precedes the record of reply.
 func (c *call) mayHaveListedOtherVersion(entry *client.Entry, reply web.Reply) (bool, error) {
-	listed, err := c.versions.findListedVersion(c.key, c.target.Name, *entry)
+	listed, err := c.versions.findListedVersion(c.key, c.bucket, *entry)
 	if err != nil || listed != (versionHistory{}) || !reply.IsPartial || !c.versions.isListingLogFull(c.key) {
 		return listed.hasOtherVersion, err
 	}
 	// The range may be planned from a size that was listed without a record.
-	sent, err := c.versions.searchFiles(getDayPrefix(c.key), c.key, c.target.Name, *entry)
+	sent, err := c.versions.searchFiles(getDayPrefix(c.key), c.key, c.bucket, *entry)
 	return !sent.isLatest, err
 }

@@ -1,5 +1,5 @@
 // Package s3 is a read-only S3 endpoint with path-style addressing. Each collection and project
-// that a user may read is a bucket, and its regular files are the objects.
+// that a user may read is a bucket, and so is each tag. Their regular files are the objects.
 //
 // Every request is authorized by a linearizable read, and no reply holds an unverified byte.
 package s3
@@ -61,7 +61,9 @@ type call struct {
 	query    url.Values
 	key      accessKey
 	user     *web.Client
-	target   client.Target
+	// bucket is target.Name, or PROJECT_TAG.
+	bucket string
+	target client.Target
 }
 
 func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -111,6 +113,11 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 		return err
 	}
 	c.target = parseTarget(request)
+	c.bucket = c.target.Name
+	// No name has an underscore, and S3 clients accept that in a bucket, unlike "@".
+	if project, tag, _ := strings.Cut(c.bucket, "_"); tag != "" {
+		c.target.Name, c.target.Tag = project, tag
+	}
 	switch {
 	case c.target == client.Target{}:
 		return c.listBuckets()
@@ -121,7 +128,7 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 	case query.Has("tagging"):
 		return c.sendBucketProperty("Tagging", struct{ TagSet struct{} }{})
 	case c.target.Path == "" && request.Method == http.MethodHead:
-		return c.user.CheckName(request.Context(), c.target.Name)
+		return c.user.CheckName(request.Context(), c.target)
 	case c.target.Path == "":
 		return c.listObjects()
 	case request.Method == http.MethodHead:
@@ -133,7 +140,7 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 
 // sendBucketProperty answers for a property that no bucket or object has.
 func (c *call) sendBucketProperty(element string, value any) error {
-	if err := c.user.CheckName(c.request.Context(), c.target.Name); err != nil {
+	if err := c.user.CheckName(c.request.Context(), c.target); err != nil {
 		return err
 	}
 	writeXML(c.response, http.StatusOK, element, value)

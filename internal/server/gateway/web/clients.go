@@ -157,7 +157,7 @@ func (c *Client) closeIfIdle() {
 func (c *Client) FindFile(ctx context.Context, target client.Target) (*client.Entry, error) {
 	for entry, err := range c.List(ctx, target, client.ListOptions{Linearizable: true}) {
 		if err != nil {
-			return nil, c.CheckAbsence(ctx, target.Name, err)
+			return nil, c.CheckAbsence(ctx, target, err)
 		}
 		if entry.Path == target.Path && entry.Type == client.TypeFile {
 			return &entry, nil
@@ -167,22 +167,22 @@ func (c *Client) FindFile(ctx context.Context, target client.Target) (*client.En
 	return nil, nil
 }
 
-// CheckAbsence returns nil if err, from a call on a path of name, only means that no such path exists.
-func (c *Client) CheckAbsence(ctx context.Context, name string, err error) error {
+// CheckAbsence returns nil if err, from a call on a path of the name and tag of target, only means that no such path exists.
+func (c *Client) CheckAbsence(ctx context.Context, target client.Target, err error) error {
 	if !isAbsence(err) {
 		return err
 	}
 	// CheckName would miss that a grant has followed err.
-	if sharing.IsHiddenNameError(err, c.GetUser(), name) {
+	if sharing.IsHiddenNameError(err, c.GetUser(), target.Name) {
 		return errcode.New(errcode.Denied, "%w", err)
 	}
-	return c.CheckName(ctx, name)
+	return c.CheckName(ctx, target)
 }
 
-// CheckName returns client.KindDenied if name is absent or hidden, so that a revocation never looks
+// CheckName returns client.KindDenied if the name or tag of target is absent or hidden, so that a revocation never looks
 // like an empty listing.
-func (c *Client) CheckName(ctx context.Context, name string) error {
-	for _, err := range c.List(ctx, client.Target{Name: name}, client.ListOptions{Linearizable: true, StartAfter: afterAllPaths}) {
+func (c *Client) CheckName(ctx context.Context, target client.Target) error {
+	for _, err := range c.List(ctx, client.Target{Name: target.Name, Tag: target.Tag}, client.ListOptions{Linearizable: true, StartAfter: afterAllPaths}) {
 		if isAbsence(err) {
 			return errcode.New(errcode.Denied, "%w", err)
 		}
