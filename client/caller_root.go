@@ -11,7 +11,7 @@ import (
 // getCallerRoot returns the identity of the collection's root on this machine, if the profile has enrolled its
 // agent and so expects it to see that directory. Otherwise it returns nil.
 func (c *Client) getCallerRoot(collection *pb.Collection) (*pb.DirectoryIdentity, error) {
-	if collection.AgentSite != c.profile.Principal.Site || collection.AgentName != c.profile.AgentName {
+	if collection.AgentSite != c.profile.Principal.Site || collection.AgentName != c.profile.AgentName || len(collection.Root) == 0 {
 		return nil, nil
 	}
 	if agentKey, err := c.profile.GetAgentKey(); len(agentKey) == 0 {

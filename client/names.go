@@ -22,7 +22,7 @@ func (c *Client) Unpublish(ctx context.Context, collection string) error {
 	return c.changeName(ctx, c.catalog.UnpublishCollection, &pb.ChangeNameRequest{Name: collection})
 }
 
-// Transfer makes newOwner, NAME@SITE, the owner of a collection or project.
+// Transfer makes newOwner, NAME@SITE, the owner of a collection, a project or group:NAME.
 func (c *Client) Transfer(ctx context.Context, name, newOwner string) error {
 	if err := validateText("user", newOwner); err != nil {
 		return err
@@ -33,13 +33,11 @@ func (c *Client) Transfer(ctx context.Context, name, newOwner string) error {
 func (c *Client) changeName(
 	ctx context.Context, call func(context.Context, *pb.ChangeNameRequest, ...grpc.CallOption) (*pb.ChangeNameResponse, error), request *pb.ChangeNameRequest,
 ) error {
-	if err := names.ValidateName(request.GetName()); err != nil {
+	if err := names.ValidateOwnedName(request.GetName()); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
-	defer cancel()
 	request.RequestId = newRequestID()
-	reply, err := call(ctx, request)
+	reply, err := callCore(ctx, c, call, request)
 	if err != nil {
 		return err
 	}
@@ -120,7 +118,12 @@ func (c *Client) ReadAudit(ctx context.Context, name string, since time.Time, vi
 func (c *Client) ReadPathAudit(
 	ctx context.Context, target Target, since time.Time, visit func(AuditRecord) error,
 ) (unreachableSites []string, err error) {
-	if err := target.validateFields(); err != nil {
+	if names.IsGroup(target.Name) {
+		target, err = Target{Name: target.Name}, names.ValidateOwnedName(target.Name)
+	} else {
+		err = target.validateFields()
+	}
+	if err != nil {
 		return nil, err
 	}
 	name, hasVisited := target.Name, false

@@ -30,9 +30,7 @@ type Project struct {
 
 func toProject(project *pb.Project) Project {
 	converted := Project{Name: project.GetName(), Owner: project.GetOwner(), Version: project.GetVersion(), Frozen: project.GetFrozen()}
-	for _, grant := range project.GetGrants() {
-		converted.Grants = append(converted.Grants, toGrant(grant))
-	}
+	converted.Grants = toGrants(project.GetGrants())
 	return converted
 }
 
@@ -78,7 +76,11 @@ func (c *Client) changeProject(ctx context.Context, call projectCall, request *p
 
 // callProject is changeProject for a call that has its own timeout.
 func (c *Client) callProject(ctx context.Context, call projectCall, request *pb.ProjectRequest) (*pb.ProjectResponse, error) {
-	if _, _, err := names.ParseTaggedName(request.GetProject()); err != nil {
+	_, _, err := names.ParseTaggedName(request.GetProject())
+	if names.IsGroup(request.GetProject()) {
+		err = names.ValidateOwnedName(request.GetProject())
+	}
+	if err != nil {
 		return nil, err
 	}
 	request.RequestId = newRequestID()
@@ -101,7 +103,7 @@ func (c *Client) readCurrentProject(ctx context.Context, name string) (*pb.Proje
 	return info.GetProject(), err
 }
 
-// guardCall makes call carry the version that project has now. A grant or addition then fails if a
+// guardCall makes call carry the version that project has now. An addition then fails if a
 // revocation of its users or paths commits in between, so that a delayed request cannot restore access.
 // The read precedes the first request, since a later one could see a revocation of that request.
 func (c *Client) guardCall(ctx context.Context, project string, call projectCall) projectCall {
@@ -130,4 +132,9 @@ func validateText(parameter string, values ...string) error {
 		}
 	}
 	return nil
+}
+
+// DeleteProject ends every grant, guest and tag of a project, and frees its name unless it ever had a tag or was frozen.
+func (c *Client) DeleteProject(ctx context.Context, name string) error {
+	return c.changeName(ctx, pb.NewProjectDeletionClient(c.profile.Core).DeleteProject, &pb.ChangeNameRequest{Name: name})
 }

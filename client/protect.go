@@ -156,7 +156,8 @@ func (r *protectRun) visitCollections(ctx context.Context, info *pb.NameInfo) (f
 		}
 		r.visitedCollections[collection.GetId()] = true
 		agent := [2]string{collection.GetAgentSite(), collection.GetAgentName()}
-		if collection.GetOwner() != r.client.GetUser() {
+		// The agent decides whether the user manages a collection that the target names.
+		if collection.GetOwner() != r.client.GetUser() && info.GetProject() != nil {
 			earlierCount := r.failures.count
 			firstErr = cmp.Or(firstErr, r.checkForeignCollection(ctx, collection))
 			if r.failures.count == earlierCount {
@@ -205,9 +206,6 @@ func (r *protectRun) verifyCopies(ctx context.Context, collection *pb.Collection
 // the requested region and retention, so that success holds for the whole target.
 func (r *protectRun) checkForeignCollection(ctx context.Context, collection *pb.Collection) error {
 	refusal := errcode.New(errcode.Denied, "only the owner of collection %q, %s, may protect it", collection.GetName(), collection.GetOwner())
-	if collection.GetName() == r.target.Name {
-		return refusal
-	}
 	path, hasLinks := cmp.Or(r.target.Path, collection.GetName()), false
 	err := r.scanForeignFiles(ctx, path, refusal, func(entry Entry, failure error) {
 		hasLinks = hasLinks || entry.Type == TypeSymlink && failure == nil

@@ -21,13 +21,17 @@ import (
 // agentRecordTimeout bounds the wait for an agent, which reconnects within seconds of its site's confirmation.
 const agentRecordTimeout = 20 * time.Second
 
-// SuspendedName is a collection or project that its owner has not confirmed since a restore of the metadata.
+// SuspendedName is a collection, project or group that its owner has not confirmed since a restore of the metadata.
 type SuspendedName struct {
-	Name      string
-	IsProject bool
-	// Grants are those of a project. The other fields describe a collection.
+	Name               string
+	IsProject, IsGroup bool
+	// Grants include the guests of a project, and are the members of a group.
 	Grants []Grant
+	// IsListed is that of a project's Description.
+	IsListed bool
 
+	// The other fields describe a collection.
+	Guests GuestPolicy
 	// Agent is NAME@SITE.
 	Agent, Root, Region string
 	IsUnpublished       bool
@@ -128,7 +132,7 @@ func (c *Client) ConfirmRestore(
 			failures = append(failures, fmt.Errorf("collection %q stays suspended: %w", name.Name, name.AgentError))
 			continue
 		}
-		if !options.KeepSharing && (name.IsProject || len(name.Shares) > 0) {
+		if !options.KeepSharing && (name.IsProject || name.IsGroup || len(name.Shares)+len(name.Grants) > 0 || name.Guests == GuestsAllowed) {
 			sharingNames = append(sharingNames, name.Name)
 			continue
 		}
@@ -156,17 +160,17 @@ func (r *restoreReview) readStatus(ctx context.Context, selected []string) (list
 		func(part *pb.RestoreStatus) {
 			r.history = cmp.Or(r.history, part.History)
 			collection := part.Collection.GetCollection()
-			name := SuspendedName{Name: part.Project.GetName(), IsProject: true}
-			for _, grant := range part.Project.GetGrants() {
-				name.Grants = append(name.Grants, toGrant(grant))
+			name := SuspendedName{
+				Name: cmp.Or(part.Project.GetName(), part.Group.GetName()), IsProject: part.Project != nil, IsGroup: part.Group != nil, IsListed: part.IsListed,
 			}
 			if collection != nil {
 				name = SuspendedName{
 					Name: collection.Name, Agent: collection.AgentName + "@" + collection.AgentSite,
 					Root: string(collection.Root), Region: collection.Region, IsUnpublished: collection.Unpublished,
-					Excludes: names.MergeExclusions(nil, collection.Excludes, nil),
+					Excludes: names.MergeExclusions(nil, collection.Excludes, nil), Guests: guestPolicies[part.GuestPolicy],
 				}
 			}
+			name.Grants = toGrants(slices.Concat(part.Project.GetGrants(), part.Grants))
 			hasRecord := part.Collection.GetHasAgent() || part.Collection.GetHasFormerAgent() && part.Collection.MayBeNarrowed
 			if hasRecord && !r.options.WithoutAgent {
 				r.collections[name.Name] = part.Collection
@@ -197,7 +201,7 @@ func (r *restoreReview) describeNames(ctx context.Context, selected []string, ap
 	list, err = r.readStatus(ctx, selected)
 	list = slices.DeleteFunc(list, func(name SuspendedName) bool { return records[name.Name].Name == "" })
 	for i := 0; i < len(list) && err == nil; i++ {
-		if name := &list[i]; !name.IsProject {
+		if name := &list[i]; !name.IsProject && !name.IsGroup {
 			name.PathRegions, name.AgentError = records[name.Name].PathRegions, records[name.Name].AgentError
 			err = r.addDetails(ctx, name)
 		}
@@ -206,12 +210,9 @@ func (r *restoreReview) describeNames(ctx context.Context, selected []string, ap
 }
 
 func (r *restoreReview) requireOwner(ctx context.Context, name string) error {
-	if err := names.ValidateName(name); err != nil {
-		return err
-	}
-	info, err := r.client.getName(ctx, name)
-	if project := info.GetProject(); project != nil && project.Owner != r.client.GetUser() {
-		return errcode.New(errcode.Denied, "only the owner of project %q, %s, may confirm it", name, project.Owner)
+	list, err := r.client.GetGrants(ctx, name)
+	if err == nil && list.Owner != r.client.GetUser() {
+		return errcode.New(errcode.Denied, "only the owner of %q, %s, may confirm it", name, list.Owner)
 	}
 	return err
 }

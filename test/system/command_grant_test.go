@@ -36,6 +36,9 @@ func (w *world) chooseActor(name string) string {
 }
 
 func (s state) requireActive(user string) verdict {
+	if slices.Contains(groups, user) {
+		return mustSucceed
+	}
 	return max(s.requireValue(newFact(kindDisabled, user), ""), s.requireValue(newFact(kindRevoked, user), ""),
 		s.requireValue(newFact(kindExpelled, getSite(user)), ""))
 }
@@ -46,13 +49,22 @@ func (s state) requireOwner(user, name string) verdict {
 
 // requireRole accepts the owner too.
 func (s state) requireRole(user, name string, roles ...string) verdict {
-	return min(s.requireOwner(user, name), max(s.requireActive(user), s.requireValue(newPathFact(kindGrant, name, user), roles...)))
+	isGranted := min(s.requireValue(newPathFact(kindGrant, name, user), roles...), s.requireGroupRole(user, name, roles...))
+	return min(s.requireOwner(user, name), max(s.requireActive(user), isGranted))
 }
 
 func (w *world) newGrant(user, project, grantee, role string) *operation {
 	o := w.newUserOperation(user, []string{project}, "grant", project, grantee, "--role", role)
 	o.apply = func(s state) verdict {
 		result := max(s.requireRole(user, project, "manager"), min(mayFail, s.requireActive(grantee)), mayFailIf(user == grantee))
+		if slices.Contains(groups, grantee) || slices.Contains(collections, project) {
+			result = max(result, s.requireVersion4(), s.requireOwner(user, project))
+		}
+		if slices.Contains(groups, grantee) {
+			result = max(result, s.requireValue(newFact(kindOwner, grantee), owners...))
+		}
+		// A demotion takes effect, and fails while a group keeps the role.
+		result = max(result, mayFailIf(s.requireGroupRole(grantee, project, "manager") != mustFail || s.requireValue(newFact(kindOwner, project), grantee) != mustFail))
 		s[newPathFact(kindGrant, project, grantee)] = role
 		return result
 	}
@@ -65,6 +77,11 @@ func (w *world) newRevoke(user, project, grantee string) *operation {
 	o.apply = func(s state) verdict {
 		grant := newPathFact(kindGrant, project, grantee)
 		result := max(s.requireRole(user, project, "manager"), mayFailIf(user == grantee || s[grant] == "" || s[grant] == unknown))
+		if slices.Contains(groups, project) && user == grantee {
+			result = mayFail // A member may leave.
+		}
+		// The revocation takes effect, and fails while a group gives access.
+		result = max(result, mayFailIf(s.requireGroupRole(grantee, project, "reader", "manager") != mustFail))
 		delete(s, grant)
 		return result
 	}

@@ -156,10 +156,12 @@ func (w *world) newProjectCreate(user, project string) *operation {
 	o := w.newUserOperation(user, []string{project}, "project", "create", project)
 	o.apply = func(s state) verdict {
 		owner := newFact(kindOwner, project)
-		result := max(s.requireActive(user), s.requireValue(owner, "", user), mayFailIf(s[owner] == user))
+		result := max(s.requireActive(user), s.requireValue(owner, "", user), mayFailIf(s[owner] == user),
+			s.requireValue(newFact(kindReserved, project), ""))
 		s[owner] = user
 		return result
 	}
+	o.buildOpposite = func() *operation { return w.newProjectDelete(user, project) }
 	return o
 }
 

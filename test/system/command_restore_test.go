@@ -156,6 +156,7 @@ func (w *world) revertState(backup savedBackup) state {
 		}
 		reverted[key] = current[key]
 	}
+	reverted.revertDeletions(current, backup.state)
 	for version := range w.pastVersions {
 		if !slices.Contains(backup.retained, version) {
 			reverted[version.getFact(kindReleased)] = unknown
@@ -170,7 +171,7 @@ func (w *world) revertState(backup savedBackup) state {
 // confirmRestore requires that each read is refused until its site, collection and project are confirmed.
 func (w *world) confirmRestore(sites []string) *operation {
 	withoutAccess := maps.Clone(w.state)
-	maps.DeleteFunc(withoutAccess, func(key fact, _ string) bool { return key.kind == kindGrant })
+	maps.DeleteFunc(withoutAccess, func(key fact, _ string) bool { return key.kind == kindGrant || key.kind == kindListed })
 	withoutGrants := maps.Clone(withoutAccess)
 	maps.DeleteFunc(withoutAccess, func(key fact, _ string) bool { return key.kind == kindOwner })
 	time.Sleep(lateEffectDelay)

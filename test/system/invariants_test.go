@@ -99,6 +99,7 @@ func (w *world) checkEndedAccess(s state, names []string) {
 	if probes.Wait(); w.t.Failed() {
 		w.t.FailNow()
 	}
+	w.checkSearch(s, names)
 }
 
 // checkLinkTargets requires that each item of project was added by name, or is needed by a link that was.

@@ -20,7 +20,7 @@ const (
 	kindUnpublished = "unpublished" // COLLECTION
 	kindSnapshot    = "snapshot"    // COLLECTION, ID: it is not pruned
 	kindFrozen      = "frozen"      // PROJECT
-	kindGrant       = "grant"       // PROJECT, USER: the role
+	kindGrant       = "grant"       // PROJECT, COLLECTION or GROUP, and a user or group: the role
 	kindTag         = "tag"         // PROJECT, TAG
 	kindItem        = "item"        // PROJECT or PROJECT@TAG, COLLECTION/PATH: the content, unless it is withdrawn
 )
@@ -106,9 +106,16 @@ func (w *world) observeState() observation {
 			activeOwnerCount++
 		}
 	}
-	for _, name := range slices.Concat(collections, projects) {
-		if activeOwnerCount == len(owners) {
-			observed.addScope(kindOwner, name)
+	for _, name := range slices.Concat(collections, projects, groups) {
+		if activeOwnerCount < len(owners) {
+			break
+		}
+		// A deleted name has none of these facts.
+		for _, kind := range []string{kindOwner, kindGrant, kindTag, kindFrozen, kindListed} {
+			observed.addScope(kind, name)
+		}
+		for _, tag := range append([]string{""}, tags...) {
+			observed.addScope(kindItem, strings.TrimSuffix(name+"@"+tag, "@"))
 		}
 	}
 	return observed
@@ -134,6 +141,9 @@ func (w *world) observeUser(observed observation, user string) (isActive bool) {
 	w.requireThat(err == nil || result.ExitCode == exitDenied, "%s: %v", user, err)
 	if observed.addValue(newFact(kindRevoked, user), formatFlag(err != nil)); err != nil {
 		return false
+	}
+	if slices.Contains(owners, user) {
+		w.observeGroups(observed, user)
 	}
 	type listedName struct {
 		Name, Type, Owner   string
@@ -176,6 +186,7 @@ func (w *world) observeProject(observed observation, profile, project string) {
 	for _, grant := range queryLines[shownProject](w, profile, "project", "show", project)[0].Grants {
 		observed.addValue(newPathFact(kindGrant, project, grant.User), grant.Role)
 	}
+	observed.addValue(newFact(kindListed, project), formatFlag(queryLines[struct{ Listed bool }](w, profile, "project", "describe", project)[0].Listed))
 	observed.addScope(kindTag, project)
 	for _, listed := range queryLines[struct{ Tag string }](w, profile, "project", "tag", project) {
 		observed.addValue(newPathFact(kindTag, project, listed.Tag), isSet)
@@ -194,6 +205,7 @@ func (w *world) observeProject(observed observation, profile, project string) {
 }
 
 func (w *world) observeCollection(observed observation, profile, collection string) {
+	w.observeGrants(observed, profile, collection)
 	observed.addScope(kindSnapshot, collection)
 	type listedSnapshot struct {
 		ID       uint64

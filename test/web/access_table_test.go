@@ -23,6 +23,10 @@ import (
 const accessTable = `
 	command             cat     agent   stores  s3      console s3-2    console-2 grant   publish approval
 	revoke              denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
+	group-remove        denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
+	group-delete        denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
+	revoke-group        denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
+	project-delete      denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
 	project-remove      denied  denied  denied  denied  denied  denied  denied    kept    kept    kept
 	unpublish           denied  denied  kept    denied  denied  denied  denied    kept    kept    kept
 	transfer            denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
@@ -61,7 +65,22 @@ func newApprovals(t *testing.T, f *simtest.Federation, arguments ...string) func
 	}
 }
 
+// newGroupChange first replaces the reader's grant with one through a group.
+func newGroupChange(arguments ...string) accessChange {
+	return accessChange{false, func(t *testing.T, f *simtest.Federation) func() {
+		f.RunAsUser(t, ownerSite, "revoke", "study", sim.GetUser(readerSite))
+		f.RunAsUser(t, ownerSite, "group", "create", "lab")
+		f.RunAsUser(t, ownerSite, "group", "add", "lab", sim.GetUser(readerSite))
+		f.RunAsUser(t, ownerSite, "grant", "study", "group:lab", "--role", "manager")
+		return func() { f.RunAsUser(t, ownerSite, arguments...) }
+	}}
+}
+
 var accessChanges = map[string]accessChange{
+	"group-remove":       newGroupChange("group", "remove", "lab", sim.GetUser(readerSite)),
+	"group-delete":       newGroupChange("group", "delete", "lab"),
+	"revoke-group":       newGroupChange("revoke", "study", "group:lab"),
+	"project-delete":     newOwnerChange("project", "delete", "study"),
 	"revoke":             newOwnerChange("revoke", "study", sim.GetUser(readerSite)),
 	"project-remove":     newOwnerChange("project", "remove", "study", "data/saved", "data/unsaved"),
 	"unpublish":          newOwnerChange("unpublish", "data"),
@@ -189,7 +208,7 @@ func TestEveryEndOfAccessHoldsAtEveryInterface(t *testing.T) {
 			checkCells(t, "restarted", probes, after)
 
 			restoreBackup(t, f, backupPath)
-			if row[0] != "revoke" && row[0] != "transfer" {
+			if !slices.Contains([]string{"revoke", "transfer", "group-remove", "group-delete", "revoke-group"}, row[0]) {
 				repeatGrant(t, f)
 			}
 			after["approval"] = "denied" // A restore ends every pending approval.

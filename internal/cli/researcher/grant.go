@@ -19,10 +19,33 @@ import (
 )
 
 func describeGrant(grant client.Grant) string {
-	if grant.Expiry.IsZero() {
-		return fmt.Sprintf("%s (%s)", grant.User, grant.Role)
+	details := []string{string(grant.Role)}
+	if grant.WithSnapshots {
+		details = append(details, "with snapshots")
 	}
-	return fmt.Sprintf("%s (%s, until %s)", grant.User, grant.Role, grant.Expiry.UTC().Format(time.RFC3339))
+	if grant.Tag != "" {
+		details = append(details, "tag "+grant.Tag)
+	}
+	if !grant.Expiry.IsZero() {
+		details = append(details, "until "+grant.Expiry.UTC().Format(time.RFC3339))
+	}
+	return fmt.Sprintf("%s (%s)", grant.User, strings.Join(details, ", "))
+}
+
+func (c commands) printGrant(name string, grant client.Grant, text string) error {
+	return c.PrintResult(struct {
+		Name string `json:"name"`
+		grantJSON
+		WithSnapshots bool `json:"with_snapshots,omitempty"`
+	}{name, grantJSON{User: grant.User, Role: grant.Role, Expires: command.FormatTime(grant.Expiry)}, grant.WithSnapshots}, names.EscapeText(text))
+}
+
+func (c commands) printGrants(ctx context.Context, user *client.Client, name string) error {
+	list, err := user.GetGrants(ctx, name)
+	for i := 0; i < len(list.Grants) && err == nil; i++ {
+		err = c.printGrant(name, list.Grants[i], describeGrant(list.Grants[i]))
+	}
+	return err
 }
 
 // grantExpiry is the value of --expires.
@@ -49,21 +72,31 @@ func (grantExpiry) Type() string { return "duration" }
 
 func (c commands) newGrantCommand() *cobra.Command {
 	var requested client.Grant
-	subcommand := c.newCommand("grant PROJECT USER", "Give NAME@SITE access to a project", cobra.ExactArgs(2),
+	var isListing bool
+	checkArguments := func(subcommand *cobra.Command, arguments []string) error {
+		if isListing {
+			return cobra.ExactArgs(1)(subcommand, arguments)
+		}
+		requested.RemovesSnapshots = subcommand.Flags().Changed("with-snapshots") && !requested.WithSnapshots
+		return cobra.ExactArgs(2)(subcommand, arguments)
+	}
+	subcommand := c.newCommand("grant NAME USER", "Give NAME@SITE or group:GROUP access to a project or collection", checkArguments,
 		func(ctx context.Context, user *client.Client, arguments []string) error {
+			if isListing {
+				return c.printGrants(ctx, user, arguments[0])
+			}
 			requested.User = arguments[1]
 			grant, err := user.SetGrant(ctx, arguments[0], requested)
 			if err != nil {
 				return err
 			}
-			return c.PrintResult(struct {
-				Name string `json:"name"`
-				grantJSON
-			}{arguments[0], grantJSON{User: grant.User, Role: grant.Role, Expires: command.FormatTime(grant.Expiry)}},
-				names.EscapeText(arguments[0]+": granted to "+describeGrant(grant)))
+			return c.printGrant(arguments[0], grant, arguments[0]+": granted to "+describeGrant(grant))
 		})
+	subcommand.Flags().BoolVar(&isListing, "list", false, "show the grants of NAME; it takes no USER")
+	subcommand.Flags().BoolVar(&requested.WithSnapshots, "with-snapshots", false,
+		"let a collection's reader also read its earlier versions (default: as before, else only its current files)")
 	subcommand.Flags().StringVar((*string)(&requested.Role), "role", "",
-		"reader, or manager, who also grants and revokes (default: as before, else reader)")
+		"reader, or manager, who also revokes, and grants a project or protects a collection (default: as before, else reader)")
 	subcommand.Flags().Var(grantExpiry{&requested}, "expires",
 		"revoke the grant after a duration such as 30d, at a time, or never (default: as before, else never)")
 	return subcommand
@@ -83,7 +116,7 @@ func (c commands) printNamesakes(ctx context.Context, user *client.Client, proje
 }
 
 func (c commands) newRevokeCommand() *cobra.Command {
-	return c.newCommand("revoke PROJECT USER", "End a user's access; no new fetch succeeds afterwards", cobra.ExactArgs(2),
+	return c.newCommand("revoke NAME USER", "End the access of a user or of group:GROUP; no new fetch succeeds afterwards", cobra.ExactArgs(2),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			err := user.RevokeGrant(ctx, arguments[0], arguments[1])
 			if err == nil || client.GetErrorKind(err) == client.KindNotFound {
@@ -97,7 +130,7 @@ func (c commands) newRevokeCommand() *cobra.Command {
 }
 
 func (c commands) newTransferCommand() *cobra.Command {
-	return c.newCommand("transfer NAME USER", "Change the owner of a collection or project", cobra.ExactArgs(2),
+	return c.newCommand("transfer NAME USER", "Change the owner of a collection, a project or group:GROUP", cobra.ExactArgs(2),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			if err := user.Transfer(ctx, arguments[0], arguments[1]); err != nil {
 				return err
@@ -177,6 +210,9 @@ func (c commands) newAuditCommand() *cobra.Command {
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			name, path, _ := strings.Cut(arguments[0], ":")
 			target, err := client.ParseTarget(name + ":" + path)
+			if names.IsGroup(arguments[0]) {
+				name, target, err = arguments[0], client.Target{Name: arguments[0]}, nil
+			}
 			if err != nil {
 				return err
 			}

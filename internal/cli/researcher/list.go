@@ -132,8 +132,14 @@ func (c commands) printListing(ctx context.Context, user *client.Client, target 
 func (c commands) newListCommand() *cobra.Command {
 	var selected listing
 	var tag string
+	var owner string
 	list := c.newCommand("ls [NAME:PATH]", "List files, or your collections and projects", cobra.MaximumNArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
+			if owner != "" && (len(arguments) > 0 || tag != "") {
+				return errcode.New(errcode.Invalid, "--owner lists names, and takes neither NAME:PATH nor --tag")
+			} else if owner != "" {
+				return c.printOwnedNames(ctx, user, owner)
+			}
 			if len(arguments) == 0 && tag != "" {
 				return errcode.New(errcode.Invalid, "--tag needs a PROJECT:PATH to list")
 			}
@@ -149,6 +155,7 @@ func (c commands) newListCommand() *cobra.Command {
 			selected.isLong = selected.isLong || selected.options.Versions
 			return c.printListing(ctx, user, target, selected)
 		})
+	list.Flags().StringVar(&owner, "owner", "", "for an administrator: list the collections, projects and groups of this user of your site")
 	list.Flags().BoolVarP(&selected.options.Recursive, "recursive", "r", false, "list the whole subtree")
 	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), L (copy lost), M (missing), W (withdrawn), S (superseded), size, mtime and hash")
 	list.Flags().BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")

@@ -27,10 +27,12 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 		c.newGrantCommand(), c.newRevokeCommand(), c.newTransferCommand(), c.newAuditCommand(),
 		addTagFlag(c.newFetchCommand(), new(string)), addTagFlag(c.newCatCommand(), new(string)),
 	)
+	c.addGroupCommands(root)
+	c.addDescriptionCommands(root)
 	command.GetGroup(root, "snapshot", "List, compare and prune the trees that protect has saved").AddCommand(
 		c.newSnapshotListCommand(), c.newSnapshotDiffCommand(), c.newSnapshotPruneCommand(),
 	)
-	command.GetGroup(root, "project", "Build projects from specific files").AddCommand(
+	getProjectGroup(root).AddCommand(
 		c.newProjectCreateCommand(), c.newProjectShowCommand(), c.newProjectAddCommand(), c.newProjectRemoveCommand(),
 		c.newProjectUpdateCommand(), c.newProjectFreezeCommand(), c.newProjectManifestCommand(),
 		c.newProjectCheckCommand(),

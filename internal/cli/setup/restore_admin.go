@@ -51,6 +51,7 @@ type siteRestoreStatus struct {
 	RevokedCredentials []string          `json:"revoked_credentials"`
 	SuspendedSites     []string          `json:"suspended_sites"`
 	NameCounts         map[string]uint32 `json:"suspended_name_counts"`
+	ForbidsGuests      bool              `json:"forbids_guests"`
 }
 
 func (r *restoreCommand) runForSite(ctx context.Context, admin *profile.Profile) error {
@@ -62,7 +63,7 @@ func (r *restoreCommand) runForSite(ctx context.Context, admin *profile.Profile)
 	status := siteRestoreStatus{
 		Site: site, Suspended: slices.Contains(reply.SuspendedSites, site), Users: []restoredUser{}, Agents: []restoredAgent{},
 		RevokedCredentials: []string{}, SuspendedSites: append([]string{}, reply.SuspendedSites...),
-		NameCounts: maps.Collect(maps.All(reply.NameCounts)),
+		NameCounts: maps.Collect(maps.All(reply.NameCounts)), ForbidsGuests: reply.GuestPolicy == pb.GuestPolicy_GUEST_POLICY_FORBIDDEN,
 	}
 	lines := []string{"site " + site + " is not suspended"}
 	if status.Suspended && r.confirms {
@@ -75,8 +76,11 @@ func (r *restoreCommand) runForSite(ctx context.Context, admin *profile.Profile)
 		status.Suspended, lines[0] = false, "confirmed site "+site
 		status.SuspendedSites = slices.DeleteFunc(status.SuspendedSites, func(other string) bool { return other == site })
 	} else if status.Suspended {
-		lines[0] = "site " + site + " is suspended; repeat any later 'user disable', 'user revoke-credentials' and " +
+		lines[0] = "site " + site + " is suspended; repeat any later 'user disable', 'user revoke-credentials', 'guest forbid' and " +
 			"'site create-admin --revoke-others', then run 'fedstore restore confirm --config FILE'"
+	}
+	if status.ForbidsGuests {
+		lines = append(lines, "  guests are forbidden")
 	}
 	for _, user := range reply.Users {
 		status.Users, lines = append(status.Users, restoredUser{user.Address, user.Disabled}), append(lines, "  user "+user.Address)
@@ -125,6 +129,8 @@ func (r *restoreCommand) runForAbsentOwners(ctx context.Context, admin *profile.
 		name := absentOwnerName{part.Project.GetName(), "project", part.Project.GetOwner()}
 		if collection := part.Collection.GetCollection(); collection != nil {
 			name = absentOwnerName{collection.Name, "collection", collection.Owner}
+		} else if group := part.Group; group != nil {
+			name = absentOwnerName{group.Name, "group", group.Owner}
 		}
 		status.Names, lines = append(status.Names, name), append(lines, "  "+name.Type+" "+name.Name+" of "+name.Owner)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"strings"
 	"unicode/utf8"
 
@@ -25,7 +26,9 @@ type suspendedNameRecord struct {
 	Type      string `json:"type"`
 	Suspended bool   `json:"suspended"`
 
-	Grants []grantRecord `json:"grants,omitzero"`
+	Grants []grantRecord      `json:"grants,omitzero"`
+	Listed bool               `json:"listed,omitzero"`
+	Guests client.GuestPolicy `json:"guests,omitzero"`
 
 	Agent       string        `json:"agent,omitzero"`
 	AgentError  string        `json:"agent_error,omitzero"`
@@ -38,9 +41,12 @@ type suspendedNameRecord struct {
 }
 
 type grantRecord struct {
-	User    string      `json:"user"`
-	Role    client.Role `json:"role"`
-	Expires string      `json:"expires,omitzero"`
+	User          string      `json:"user"`
+	Role          client.Role `json:"role"`
+	Expires       string      `json:"expires,omitzero"`
+	WithSnapshots bool        `json:"with_snapshots,omitzero"`
+	Tag           string      `json:"tag,omitzero"`
+	Label         string      `json:"label,omitzero"`
 }
 
 type pathRecord struct {
@@ -79,7 +85,7 @@ func (r *restoreCommand) runForUser(ctx context.Context, caller *profile.Profile
 	}
 	for _, name := range list {
 		describe, state := describeSuspendedCollection, "suspended"
-		if name.IsProject {
+		if name.IsProject || name.IsGroup {
 			describe = describeSuspendedProject
 		}
 		if r.confirms {
@@ -99,17 +105,35 @@ func (r *restoreCommand) runForUser(ctx context.Context, caller *profile.Profile
 	return err
 }
 
+// describeSuspendedProject also describes a group.
 func describeSuspendedProject(name client.SuspendedName) (record suspendedNameRecord, lines []string) {
-	record = suspendedNameRecord{Type: "project", Grants: []grantRecord{}}
-	for _, grant := range name.Grants {
-		record.Grants = append(record.Grants, grantRecord{grant.User, grant.Role, command.FormatTime(grant.Expiry)})
+	record = suspendedNameRecord{Type: "project", Grants: []grantRecord{}, Listed: name.IsListed}
+	if name.IsGroup {
+		record.Type = "group"
+	}
+	if name.IsListed {
+		lines = append(lines, "listed for every user")
+	}
+	return record, append(lines, record.addGrants(name.Grants)...)
+}
+
+// addGrants returns a line for each of grants.
+func (r *suspendedNameRecord) addGrants(grants []client.Grant) (lines []string) {
+	for _, grant := range grants {
+		r.Grants = append(r.Grants, grantRecord{grant.User, grant.Role, command.FormatTime(grant.Expiry), grant.WithSnapshots, grant.Tag, grant.Label})
 		line := "granted to " + grant.User + " as " + string(grant.Role)
+		if grant.WithSnapshots {
+			line += " with snapshots"
+		}
+		if grant.Tag != "" {
+			line += fmt.Sprintf(" of tag %s, labelled %q,", grant.Tag, grant.Label)
+		}
 		if !grant.Expiry.IsZero() {
 			line += " until " + command.FormatTime(grant.Expiry)
 		}
 		lines = append(lines, line)
 	}
-	return record, lines
+	return lines
 }
 
 func describeSuspendedCollection(name client.SuspendedName) (record suspendedNameRecord, lines []string) {
@@ -124,6 +148,10 @@ func describeSuspendedCollection(name client.SuspendedName) (record suspendedNam
 	if name.AgentError != nil {
 		record.AgentError, lines = name.AgentError.Error(), append(lines, "cannot be confirmed: "+name.AgentError.Error())
 	}
+	if record.Guests = name.Guests; name.Guests != "" {
+		lines = append(lines, "guests are "+string(name.Guests))
+	}
+	lines = append(lines, record.addGrants(name.Grants)...)
 	for _, pattern := range name.Excludes {
 		lines = append(lines, "excludes "+pattern)
 	}
