@@ -60,6 +60,13 @@ func WithInterceptor(ctx context.Context, interceptor Interceptor) context.Conte
 	return context.WithValue(ctx, interceptorKey{}, interceptor)
 }
 
+type submissionKey struct{}
+
+// WithSubmissionObserver returns a context in which Propose calls observe once its command precedes all later ones.
+func WithSubmissionObserver(ctx context.Context, observe func()) context.Context {
+	return context.WithValue(ctx, submissionKey{}, observe)
+}
+
 // Propose commits a command and returns its result; a rejection is the state machine's error. It
 // follows leader changes by itself. After errcode.Unavailable the command may still be applied.
 // The local state need not include the command yet: see WaitApplied.
@@ -67,7 +74,11 @@ func (n *Node) Propose(ctx context.Context, proposal Proposal) (Result, error) {
 	if intercept, _ := ctx.Value(interceptorKey{}).(Interceptor); intercept != nil {
 		return intercept(WithInterceptor(ctx, nil), proposal)
 	}
-	return n.ProposeAsync(ctx, proposal).Wait(ctx)
+	future := n.ProposeAsync(ctx, proposal)
+	if observe, _ := ctx.Value(submissionKey{}).(func()); observe != nil {
+		observe()
+	}
+	return future.Wait(ctx)
 }
 
 // ProposeAsync starts Propose. The commands of successive calls for one group are applied in that

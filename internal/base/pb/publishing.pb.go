@@ -338,9 +338,12 @@ type ChangeBatch struct {
 	// Of the symbolic links in files. The core ignores them before federation version 4.
 	LinkTargets []*LinkTarget `protobuf:"bytes,200,rep,name=link_targets,json=linkTargets,proto3" json:"link_targets,omitempty"`
 	// The Collection.move_count that the scan assumed. The core refuses any other.
-	MoveCount     uint64 `protobuf:"varint,40,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MoveCount uint64 `protobuf:"varint,40,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	// If set, the batch's command has read the access group linearizably at this index, at most 2 s before the batch was
+	// made. A core that has applied it needs no read of its own.
+	ConfirmedAccessIndex uint64 `protobuf:"varint,90,opt,name=confirmed_access_index,json=confirmedAccessIndex,proto3" json:"confirmed_access_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
@@ -425,6 +428,13 @@ func (x *ChangeBatch) GetLinkTargets() []*LinkTarget {
 func (x *ChangeBatch) GetMoveCount() uint64 {
 	if x != nil {
 		return x.MoveCount
+	}
+	return 0
+}
+
+func (x *ChangeBatch) GetConfirmedAccessIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedAccessIndex
 	}
 	return 0
 }
@@ -514,7 +524,7 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\x14registration_indexes\x18\a \x03(\v28.fedstore.v1.BeginEpochResponse.RegistrationIndexesEntryR\x13registrationIndexes\x1aF\n" +
 	"\x18RegistrationIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcc\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x82\x03\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -524,7 +534,8 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\vincarnation\x18\x06 \x01(\x04H\x00R\vincarnation\x88\x01\x01\x12;\n" +
 	"\flink_targets\x18\xc8\x01 \x03(\v2\x17.fedstore.v1.LinkTargetR\vlinkTargets\x12\x1d\n" +
 	"\n" +
-	"move_count\x18( \x01(\x04R\tmoveCountB\x0e\n" +
+	"move_count\x18( \x01(\x04R\tmoveCount\x124\n" +
+	"\x16confirmed_access_index\x18Z \x01(\x04R\x14confirmedAccessIndexB\x0e\n" +
 	"\f_incarnation\"f\n" +
 	"\x15ChangeAcknowledgement\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x121\n" +

@@ -650,8 +650,10 @@ type OpenStageResponse struct {
 	StageId uint64                 `protobuf:"varint,1,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
 	// The paths that have been released since first_stage_id was opened.
 	ReleasedPaths [][]byte `protobuf:"bytes,2,rep,name=released_paths,json=releasedPaths,proto3" json:"released_paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// An index of the access group that includes all that preceded the call. Apply does not set it.
+	ConfirmedAccessIndex uint64 `protobuf:"varint,30,opt,name=confirmed_access_index,json=confirmedAccessIndex,proto3" json:"confirmed_access_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *OpenStageResponse) Reset() {
@@ -696,6 +698,13 @@ func (x *OpenStageResponse) GetReleasedPaths() [][]byte {
 		return x.ReleasedPaths
 	}
 	return nil
+}
+
+func (x *OpenStageResponse) GetConfirmedAccessIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedAccessIndex
+	}
+	return 0
 }
 
 type StageEntriesCommand struct {
@@ -1527,8 +1536,12 @@ type StageScanRequest struct {
 	Candidates *PathList `protobuf:"bytes,10,opt,name=candidates,proto3" json:"candidates,omitempty"`
 	// Directories that the tree must have, without their contents, because a link's text passes through them.
 	TraversedDirectories [][]byte `protobuf:"bytes,11,rep,name=traversed_directories,json=traversedDirectories,proto3" json:"traversed_directories,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From federation version 4 on: only the paths from start_path up to, but without, end_path are compared, so that
+	// failed_paths can omit the others. An empty end_path is no bound.
+	StartPath     []byte `protobuf:"bytes,30,opt,name=start_path,json=startPath,proto3" json:"start_path,omitempty"`
+	EndPath       []byte `protobuf:"bytes,31,opt,name=end_path,json=endPath,proto3" json:"end_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageScanRequest) Reset() {
@@ -1634,6 +1647,20 @@ func (x *StageScanRequest) GetCandidates() *PathList {
 func (x *StageScanRequest) GetTraversedDirectories() [][]byte {
 	if x != nil {
 		return x.TraversedDirectories
+	}
+	return nil
+}
+
+func (x *StageScanRequest) GetStartPath() []byte {
+	if x != nil {
+		return x.StartPath
+	}
+	return nil
+}
+
+func (x *StageScanRequest) GetEndPath() []byte {
+	if x != nil {
+		return x.EndPath
 	}
 	return nil
 }
@@ -1782,11 +1809,14 @@ func (x *StageScanProgress) GetReusedBytes() uint64 {
 }
 
 type CommitSnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
-	StageId       uint64                 `protobuf:"varint,2,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	StageId      uint64                 `protobuf:"varint,2,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
+	// From federation version 4 on: uploaded stripes whose CommitStripe calls are running. The stage's commit is
+	// proposed behind theirs. The call records nothing as missing, and may end without a snapshot.
+	CommittingStripeIds []uint64 `protobuf:"varint,30,rep,packed,name=committing_stripe_ids,json=committingStripeIds,proto3" json:"committing_stripe_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CommitSnapshotRequest) Reset() {
@@ -1831,6 +1861,13 @@ func (x *CommitSnapshotRequest) GetStageId() uint64 {
 		return x.StageId
 	}
 	return 0
+}
+
+func (x *CommitSnapshotRequest) GetCommittingStripeIds() []uint64 {
+	if x != nil {
+		return x.CommittingStripeIds
+	}
+	return nil
 }
 
 // CommitSnapshotProgress ends with snapshot or is_aborted. Earlier messages only show progress.
@@ -2252,10 +2289,11 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12&\n" +
 	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\x12$\n" +
-	"\x0efirst_stage_id\x18\x05 \x01(\x04R\ffirstStageId\"U\n" +
+	"\x0efirst_stage_id\x18\x05 \x01(\x04R\ffirstStageId\"\x8b\x01\n" +
 	"\x11OpenStageResponse\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12%\n" +
-	"\x0ereleased_paths\x18\x02 \x03(\fR\rreleasedPaths\"\x85\x01\n" +
+	"\x0ereleased_paths\x18\x02 \x03(\fR\rreleasedPaths\x124\n" +
+	"\x16confirmed_access_index\x18\x1e \x01(\x04R\x14confirmedAccessIndex\"\x85\x01\n" +
 	"\x13StageEntriesCommand\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12%\n" +
 	"\x0epacked_entries\x18\x02 \x01(\fR\rpackedEntries\x12,\n" +
@@ -2316,7 +2354,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"is_aborted\x18\x02 \x01(\bR\tisAborted\x12'\n" +
 	"\x0fpending_indexes\x18\x03 \x03(\rR\x0ependingIndexes\x123\n" +
 	"\tsnapshots\x18\x04 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots\x12\x17\n" +
-	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\xbc\x03\n" +
+	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\xf6\x03\n" +
 	"\x10StageScanRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\x12\x14\n" +
@@ -2332,7 +2370,10 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"candidates\x18\n" +
 	" \x01(\v2\x15.fedstore.v1.PathListR\n" +
 	"candidates\x123\n" +
-	"\x15traversed_directories\x18\v \x03(\fR\x14traversedDirectories\" \n" +
+	"\x15traversed_directories\x18\v \x03(\fR\x14traversedDirectories\x12\x1d\n" +
+	"\n" +
+	"start_path\x18\x1e \x01(\fR\tstartPath\x12\x19\n" +
+	"\bend_path\x18\x1f \x01(\fR\aendPath\" \n" +
 	"\bPathList\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\"\xb0\x02\n" +
 	"\x11StageScanProgress\x12=\n" +
@@ -2344,10 +2385,11 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\vis_compared\x18\xbe\x01 \x01(\bR\n" +
 	"isCompared\x12+\n" +
 	"\x11reused_file_count\x18\xbf\x01 \x01(\x04R\x0freusedFileCount\x12\"\n" +
-	"\freused_bytes\x18\xc0\x01 \x01(\x04R\vreusedBytes\"W\n" +
+	"\freused_bytes\x18\xc0\x01 \x01(\x04R\vreusedBytes\"\x8b\x01\n" +
 	"\x15CommitSnapshotRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
-	"\bstage_id\x18\x02 \x01(\x04R\astageId\"\xf7\x01\n" +
+	"\bstage_id\x18\x02 \x01(\x04R\astageId\x122\n" +
+	"\x15committing_stripe_ids\x18\x1e \x03(\x04R\x13committingStripeIds\"\xf7\x01\n" +
 	"\x16CommitSnapshotProgress\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.fedstore.v1.SnapshotR\bsnapshot\x12\x1d\n" +
 	"\n" +

@@ -65,8 +65,7 @@ func (a *agent) requireOwner(ctx context.Context) error {
 	if err := a.requireUnconfirmedOwner(ctx); err != nil {
 		return err
 	}
-	_, err := a.registry.Catalog.ListNames(ctx, &pb.Consistency{Linearizable: true})
-	return err
+	return a.registry.ConfirmOwner(ctx)
 }
 
 // requireUnconfirmedOwner accepts a disabled owner, and needs no majority.
@@ -85,7 +84,7 @@ func (a *agent) requireUnconfirmedOwner(ctx context.Context) error {
 // Protect implements pb.AgentServer.
 func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServer) error {
 	ctx := stream.Context()
-	if err := a.requireOwner(ctx); err != nil {
+	if err := a.requireUnconfirmedOwner(ctx); err != nil {
 		return err
 	}
 	return a.jobs.RunProtect(ctx, request, stream)

@@ -39,9 +39,24 @@ func (a *agent) Republish(request *pb.PublishRequest, stream pb.Agent_RepublishS
 // Publish implements pb.AgentServer.
 func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServer) error {
 	ctx := stream.Context()
-	if err := a.requireOwner(ctx); err != nil {
+	if err := a.requireUnconfirmedOwner(ctx); err != nil {
 		return err
 	}
+	// In other cases the first step with an effect is the registration, which the log refuses for a disabled owner.
+	if request.DryRun || request.Move || request.Region != "" {
+		if err := a.registry.ConfirmOwner(ctx); err != nil {
+			return err
+		}
+		return a.runPublish(ctx, request, stream)
+	}
+	err := a.runPublish(ctx, request, stream)
+	if err != nil && errcode.Get(err) != errcode.Unavailable {
+		return cmp.Or(a.registry.ConfirmOwner(ctx), err) // A disabled owner must not learn what else is wrong.
+	}
+	return err
+}
+
+func (a *agent) runPublish(ctx context.Context, request *pb.PublishRequest, stream pb.Agent_PublishServer) error {
 	if key := request.ExpectedPublicKey; len(key) > 0 && !bytes.Equal(key, a.runtime.Credentials.GetPublicKey()) {
 		return errcode.New(errcode.Conflict, "agent %s is not the one that this profile enrolled, and may run on another "+
 			"machine; enrol one here with another --name, or run 'fedstore agent use %[1]s' to publish that machine's files",
@@ -94,7 +109,11 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 		if _, err := current.Session.Flush(ctx); err != nil {
 			return err
 		}
-		collection, isEmpty, err := a.registry.RegisterCollection(ctx, request, root, reporter.addPosition)
+		var confirmation indexer.Confirmation
+		collection, isEmpty, err := a.registry.RegisterCollection(ctx, request, root, func(position *pb.Position, isCreated bool) {
+			confirmation = indexer.NewConfirmation(position.GetIndex())
+			reporter.addPosition(position, isCreated)
+		})
 		if err != nil {
 			return err
 		}
@@ -125,6 +144,7 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 		}
 		position, err := updater.UpdateIndex(ctx, indexer.Update{
 			Epoch: current, Collection: collection, IsIndexEmpty: isEmpty, ConfirmsEpoch: !isEmpty, Targets: scan.WholeTree, Job: job,
+			Confirmation: confirmation,
 		})
 		reporter.addPosition(position, false)
 		if err != nil {

@@ -233,3 +233,9 @@ func (r *Registry) FindCollection(name string) *pb.Collection {
 	}
 	return nil
 }
+
+// ConfirmOwner requires that a majority confirms the agent's owner as enabled.
+func (r *Registry) ConfirmOwner(ctx context.Context) error {
+	_, err := r.Catalog.ListNames(ctx, &pb.Consistency{Linearizable: true})
+	return err
+}

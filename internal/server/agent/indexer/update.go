@@ -29,6 +29,8 @@ const (
 	maxUpdateAttemptCount = 3
 	// batchDelay is the longest time that a change waits for its batch to fill.
 	batchDelay = 50 * time.Millisecond
+	// confirmationLifetime is the limit of pb.ChangeBatch.confirmed_access_index.
+	confirmationLifetime = 2 * time.Second
 )
 
 // Service keeps the index of the agent's collections current.
@@ -78,11 +80,31 @@ type Update struct {
 	// ConfirmsEpoch sends a batch even if nothing changed, to prove that no other process has written
 	// the index.
 	ConfirmsEpoch bool
+	// Confirmation, if set, saves the first batches a round trip.
+	Confirmation Confirmation
 	// ObserveChanges, if set, is called concurrently with what goes to the index.
 	ObserveChanges func([]statcache.Change)
 	// Job needs only its options, Counts and report functions.
 	Job     scan.Job
 	Targets map[string]scan.Scope
+}
+
+// Confirmation is a linearizable read of the access group that belongs to a command.
+type Confirmation struct {
+	accessIndex uint64
+	expiry      time.Time
+}
+
+// NewConfirmation takes an index that a read has just returned, or 0.
+func NewConfirmation(accessIndex uint64) Confirmation {
+	return Confirmation{accessIndex, time.Now().Add(confirmationLifetime)}
+}
+
+func (c Confirmation) getAccessIndex() uint64 {
+	if time.Now().After(c.expiry) {
+		return 0
+	}
+	return c.accessIndex
 }
 
 // GetUpdater returns the updater of name, which need not be a collection yet.
@@ -223,7 +245,7 @@ func (u *Updater) UpdateIndex(ctx context.Context, update Update) (*pb.Position,
 		return nil, job.Tasks.RunTask(ctx, scanPaths)
 	}
 	session := update.Epoch.Session
-	batches := &batcher{updater: u, epoch: update.Epoch, collection: update.Collection}
+	batches := &batcher{updater: u, epoch: update.Epoch, collection: update.Collection, confirmation: update.Confirmation}
 	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
 		if update.ObserveChanges != nil {
 			update.ObserveChanges(changes)
@@ -277,9 +299,10 @@ func (x *Service) FindPrivatePaths(root string) ([]string, error) {
 
 // batcher packs the changes of concurrent scan workers into batches.
 type batcher struct {
-	updater    *Updater
-	epoch      *collections.Epoch
-	collection *pb.Collection
+	updater      *Updater
+	epoch        *collections.Epoch
+	collection   *pb.Collection
+	confirmation Confirmation
 
 	mutex   sync.Mutex
 	builder publisher.Builder
@@ -321,6 +344,7 @@ func (b *batcher) sendPending(ctx context.Context) error {
 func (b *batcher) sendBatch(ctx context.Context) error {
 	batch, changes := b.builder.TakeBatch(b.collection.Id), b.changes
 	batch.Incarnation, batch.MoveCount, b.changes = new(b.collection.Incarnation), b.collection.MoveCount, nil
+	batch.ConfirmedAccessIndex = b.confirmation.getAccessIndex()
 	if b.err == nil {
 		b.err = b.epoch.Session.Send(ctx, batch, func() { b.storeBatch(batch, changes) })
 	}
@@ -341,6 +365,7 @@ func (b *batcher) storeBatch(batch *pb.ChangeBatch, changes []statcache.Change) 
 }
 
 // SendEmptyBatch queues a batch that the core refuses after a restore, an unpublish or another process's epoch.
-func (u *Updater) SendEmptyBatch(ctx context.Context, current *collections.Epoch, collection *pb.Collection) error {
-	return (&batcher{updater: u, epoch: current, collection: collection}).sendBatch(ctx)
+func (u *Updater) SendEmptyBatch(ctx context.Context, update Update) error {
+	batches := &batcher{updater: u, epoch: update.Epoch, collection: update.Collection, confirmation: update.Confirmation}
+	return batches.sendBatch(ctx)
 }

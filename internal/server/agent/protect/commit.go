@@ -63,7 +63,12 @@ func (p *jobPipeline) commitItems(
 		if err := verifyLabelSalts(request.Items, payload.seed); err != nil {
 			return nil, err
 		}
+		endCommit := func() {}
+		if p.job.BeginCommit != nil {
+			endCommit = p.job.BeginCommit(request.StripeId, request.Items)
+		}
 		response, err := p.session.commitStripe(ctx, request)
+		endCommit()
 		if len(response.GetRefusedItemIndexes()) == 0 {
 			return response, err
 		}

@@ -58,6 +58,8 @@ type Job struct {
 	IsOvertaken func(*pb.FileVersion) bool
 	// BeginLinks, if set, precedes IsOvertaken for files. end follows the call that links them.
 	BeginLinks func(files []*pb.FileVersion) (end func())
+	// BeginCommit, if set, precedes each call that commits items in a stripe. end follows the call.
+	BeginCommit func(stripeID uint64, items []*pb.PackItem) (end func())
 	// Report receives the job's cumulative counts when they change. Calls do not overlap, and the
 	// last one precedes the return of Run.
 	Report func(*pb.ProtectProgress)

@@ -5,7 +5,6 @@ package protectjob
 import (
 	"cmp"
 	"context"
-	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/agent/collections"
 	"github.com/fedstore/fedstore/internal/server/agent/indexer"
 	"github.com/fedstore/fedstore/internal/server/agent/originals"
@@ -63,6 +63,10 @@ type protectJob struct {
 	request  *pb.ProtectRequest
 	source   *originals.Source
 	reporter *protectReporter
+	// isOwnerConfirmed is set once a majority has confirmed the owner as enabled.
+	isOwnerConfirmed bool
+	// confirmation is that of the last stage that was opened.
+	confirmation indexer.Confirmation
 }
 
 // protectTarget is the part of a request that lies in one collection.
@@ -72,28 +76,52 @@ type protectTarget struct {
 	links *regions.LinkRegions
 	// unverified is set for a project. It has the files that this pass must verify and retain.
 	unverified *fileQueue
-	// isOvertaken is protect.Job.IsOvertaken.
-	isOvertaken func(*pb.FileVersion) bool
-	// beginLinks is protect.Job.BeginLinks.
-	beginLinks func([]*pb.FileVersion) (end func())
 }
 
-// RunProtect runs request for the agent's owner, and reports to stream.
+// RunProtect runs request for the agent's owner, and reports to stream. It fails unless that user is enabled.
 func (s *Service) RunProtect(ctx context.Context, request *pb.ProtectRequest, stream pb.Agent_ProtectServer) error {
-	targets, err := s.findProtectTargets(ctx, request)
+	job := &protectJob{
+		service: s, request: request, source: s.originals.NewSource(originals.PurposeProtect), reporter: newProtectReporter(stream),
+	}
+	defer job.source.CloseRoots()
+	err := job.runJob(protect.WithAttemptObserver(ctx, job.reporter.recordAttempt))
+	if err != nil && errcode.Get(err) != errcode.Unavailable {
+		return cmp.Or(job.confirmOwner(ctx), err) // A disabled owner must not learn what else is wrong.
+	}
+	return err
+}
+
+func (j *protectJob) confirmOwner(ctx context.Context) (err error) {
+	if !j.isOwnerConfirmed {
+		err = j.service.registry.ConfirmOwner(ctx)
+		j.isOwnerConfirmed = err == nil
+	}
+	return err
+}
+
+func (j *protectJob) runJob(ctx context.Context) error {
+	targets, err := j.service.findProtectTargets(ctx, j.request)
 	if err != nil {
 		return err
 	}
-	if err := s.registry.CheckCallerRoot(string(targets[0].Collection.Root), request.CallerRoot); err != nil {
+	if err := j.service.registry.CheckCallerRoot(string(targets[0].Collection.Root), j.request.CallerRoot); err != nil {
 		return err
 	}
-	job := &protectJob{service: s, request: request, source: s.originals.NewSource(originals.PurposeProtect), reporter: newProtectReporter(stream)}
-	defer job.source.CloseRoots()
-	ctx = protect.WithAttemptObserver(ctx, job.reporter.recordAttempt)
-	if request.Name != targets[0].Collection.Name {
-		return job.saveProject(ctx, targets)
+	if j.request.Name != targets[0].Collection.Name {
+		j.isOwnerConfirmed = true // by findProtectTargets
+		return j.saveProject(ctx, targets)
 	}
-	return job.visitTargets(ctx, targets, job.saveTarget)
+	// Otherwise the first step opens a stage, which confirms the owner.
+	if j.request.Region != "" {
+		if err := j.confirmOwner(ctx); err != nil {
+			return err
+		}
+	}
+	return j.visitTargets(ctx, targets, j.saveTarget)
+}
+
+func (s *Service) isVersionActive(required uint32) bool {
+	return version.Decode(s.runtime.Trust.GetDirectory().GetFederationVersion()) >= required
 }
 
 // visitTargets reports progress for each call of visit, and returns the first error. It ends early if that is
@@ -111,14 +139,6 @@ func (j *protectJob) visitTargets(
 		endCollection()
 	}
 	return err
-}
-
-// getImmediateRetention returns the retention that the copies of target get when they are uploaded or pinned.
-func (j *protectJob) getImmediateRetention(target *protectTarget) (retainUntilNanos int64) {
-	if target.unverified != nil {
-		return 0
-	}
-	return j.request.RetainUntilNs
 }
 
 func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) error {
@@ -141,7 +161,7 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 	policy.ReportPosition = j.reporter.addPosition
 	if isProject {
 		policy.LinkErr = policy.BindProjectLinks(ctx, j.reporter.addFailure)
-		err = cmp.Or(policy.LinkErr, j.saveListedFiles(ctx, target, policy, pb.SessionPurpose_SESSION_PURPOSE_PROJECT))
+		err = cmp.Or(policy.LinkErr, j.saveListedFiles(ctx, target, policy))
 	} else {
 		err = j.saveSnapshot(ctx, target, policy)
 	}
@@ -149,19 +169,6 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 		return policy.CancelIfRefused(ctx, err)
 	}
 	return policy.ConfirmRegions(ctx)
-}
-
-// saveFiles uploads files, which ascend by path as far as possible.
-func (j *protectJob) saveFiles(
-	ctx context.Context, target *protectTarget, policy *regions.Policy, purpose pb.SessionPurpose,
-	files iter.Seq2[*pb.FileVersion, error],
-) error {
-	files = policy.OmitRefusedFiles(files, j.reporter.addFailure)
-	return policy.SaveFiles(ctx, protect.Job{
-		Runtime: j.service.runtime, Source: j.source, Collection: target.Collection, Purpose: purpose,
-		RetainUntilNanos: j.getImmediateRetention(target), Files: files, Report: j.reporter.beginUploads(),
-		IsOvertaken: target.isOvertaken, BeginLinks: target.beginLinks,
-	})
 }
 
 // requirePublished asks the core, because the agent may not know of an unpublish yet.

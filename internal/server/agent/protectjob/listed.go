@@ -3,7 +3,8 @@ package protectjob
 import (
 	"cmp"
 	"context"
-	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -14,8 +15,13 @@ import (
 	"github.com/fedstore/fedstore/internal/server/agent/regions"
 )
 
-// retentionBatchSize keeps a request with the longest paths near 2 MiB.
-const retentionBatchSize = 512
+const (
+	// A batch has at most maxBatchFileCount files, and ends once their paths have maxBatchPathBytes.
+	maxBatchFileCount = 2048
+	maxBatchPathBytes = 1 << 20
+	// maxCopyCallCount is the number of batches that are pinned or verified at once.
+	maxCopyCallCount = 8
+)
 
 // markProtectedPaths keeps an unprotect that timed out earlier from releasing paths later. It must precede the
 // comparison of paths with their copies, which then sees any release that came first.
@@ -27,15 +33,16 @@ func (j *protectJob) markProtectedPaths(ctx context.Context, collectionID uint64
 	return err
 }
 
-// fileBatch passes files to send in batches of at most retentionBatchSize.
+// fileBatch passes files to send in batches.
 type fileBatch struct {
-	send  func([]*pb.FileVersion) error
-	files []*pb.FileVersion
+	send      func([]*pb.FileVersion) error
+	files     []*pb.FileVersion
+	pathBytes int
 }
 
 func (b *fileBatch) addFile(file *pb.FileVersion) error {
-	b.files = append(b.files, file)
-	if len(b.files) < retentionBatchSize {
+	b.files, b.pathBytes = append(b.files, file), b.pathBytes+len(file.Path)
+	if len(b.files) < maxBatchFileCount && b.pathBytes < maxBatchPathBytes {
 		return nil
 	}
 	return b.flushFiles()
@@ -46,7 +53,7 @@ func (b *fileBatch) flushFiles() error {
 	if len(files) == 0 {
 		return nil
 	}
-	b.files = nil
+	b.files, b.pathBytes = nil, 0
 	return b.send(files)
 }
 
@@ -67,14 +74,12 @@ func (j *protectJob) extendRetention(
 	return response, err
 }
 
-// newRetentionBatches returns a batch for each pb.PinKind.
-func (j *protectJob) newRetentionBatches(ctx context.Context, retainUntilNanos int64, pinsCopies bool) []*fileBatch {
+// newPinBatches returns a batch for each pb.PinKind.
+func (j *protectJob) newPinBatches(ctx context.Context) []*fileBatch {
 	batches := make([]*fileBatch, len(pb.PinKind_name))
 	for kind := range batches {
 		batches[kind] = &fileBatch{send: func(files []*pb.FileVersion) error {
-			_, err := j.extendRetention(ctx, &pb.ExtendRetentionRequest{
-				Files: files, RetainUntilNs: retainUntilNanos, PinsCopies: pinsCopies, PinKind: pb.PinKind(kind),
-			})
+			_, err := j.extendRetention(ctx, &pb.ExtendRetentionRequest{Files: files, PinsCopies: true, PinKind: pb.PinKind(kind)})
 			return err
 		}}
 	}
@@ -85,7 +90,7 @@ func (j *protectJob) newRetentionBatches(ctx context.Context, retainUntilNanos i
 // of target itself would restart each unprotect of other files.
 func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget) error {
 	var paths [][]byte
-	byteCount, batchesByKind := 0, j.newRetentionBatches(ctx, 0, true)
+	byteCount, batchesByKind := 0, j.newPinBatches(ctx)
 	releasedByKind := make([][]*pb.FileVersion, len(batchesByKind))
 	// saveTarget reports the refusal. No other error prevents the cancellation of a release.
 	isRegionRefused := once.NewValue(func() bool {
@@ -97,15 +102,15 @@ func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget
 			return err
 		}
 		for kind, files := range releasedByKind {
-			for batch := range slices.Chunk(files, retentionBatchSize) {
-				if err := batchesByKind[kind].send(batch); err != nil {
+			for _, file := range files {
+				if err := batchesByKind[kind].addFile(file); err != nil {
 					return err
 				}
 			}
 		}
 		clear(releasedByKind)
 		paths, byteCount = nil, 0
-		return nil
+		return flushBatches(batchesByKind)
 	}
 	for entry, err := range linktree.ListItems(ctx, j.service.registry, j.newListRequest(target), target.Linked) {
 		if errcode.Get(err) == errcode.NotFound {
@@ -140,62 +145,83 @@ func (j *protectJob) newListRequest(target *protectTarget) *pb.ListRequest {
 	return &pb.ListRequest{Name: j.request.Name, Path: target.Path, IsForProtect: true}
 }
 
-// saveListedFiles saves the versions that the requested name lists within target, and changes no snapshot.
-func (j *protectJob) saveListedFiles(
-	ctx context.Context, target *protectTarget, policy *regions.Policy, purpose pb.SessionPurpose,
-) error {
-	pinsCopies, retainUntilNanos := purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT, j.getImmediateRetention(target)
-	batchesByKind := j.newRetentionBatches(ctx, retainUntilNanos, pinsCopies)
-	unverified := &fileBatch{send: target.unverified.addFiles}
+// saveListedFiles runs the stages plan and upload for the versions that a project pins within target.
+func (j *protectJob) saveListedFiles(ctx context.Context, target *protectTarget, policy *regions.Policy) error {
 	listing, endListing := j.service.getLocks(target.Collection.Name).projectUploads.beginListing()
 	defer endListing()
-	target.isOvertaken, target.beginLinks = listing.isOvertaken, listing.beginPinCall
+	uploads, planContext := j.startUploads(ctx, target, policy, protect.Job{
+		Purpose: pb.SessionPurpose_SESSION_PURPOSE_PROJECT, IsOvertaken: listing.isOvertaken, BeginLinks: listing.beginPinCall,
+	})
+	// The uploads that have been planned finish even if a pin fails.
+	err := j.planListedFiles(planContext, target, policy, listing, uploads)
+	uploads.endPlan(nil)
+	return uploads.waitForUploads(err)
+}
+
+// planListedFiles pins the listed versions that have a copy, and passes the others to uploads.
+func (j *protectJob) planListedFiles(
+	ctx context.Context, target *protectTarget, policy *regions.Policy, listing *uploadListing, uploads *uploadStage,
+) error {
+	pins, ctx := errgroup.WithContext(ctx)
+	pins.SetLimit(maxCopyCallCount)
+	batchesByKind := j.newPinBatches(ctx)
 	listing.redirectOvertakenPins(batchesByKind)
+	pinBatches := make([]*fileBatch, len(batchesByKind))
+	for kind, batch := range batchesByKind {
+		pinBatches[kind] = &fileBatch{send: func(files []*pb.FileVersion) error {
+			pins.Go(func() error { return batch.send(files) })
+			return ctx.Err()
+		}}
+	}
+	unsaved, unverified := &fileBatch{send: uploads.addFiles}, &fileBatch{send: target.unverified.addFiles}
 	var offlineErr error
-	listUnsavedFiles := func(yield func(*pb.FileVersion, error) bool) {
-		for entry, err := range linktree.ListItems(ctx, j.service.registry, j.newListRequest(target), target.Linked) {
-			// A project still names a collection after all its items have been removed.
-			if errcode.Get(err) == errcode.NotFound && len(j.request.Path) == 0 && len(target.Path) > 0 {
-				return
-			}
-			j.reporter.workCount.Add(1)
-			if entry.GetIsCopyOffline() && offlineErr == nil {
-				offlineErr = newOfflineError(entry.Path)
-			}
-			if err == nil && pinsCopies && !entry.Superseded {
-				listing.addCurrentVersion(entry.File)
-				err = listing.waitForEarlierPins(ctx, entry.File)
-			}
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			// The origin cannot supply a superseded version, so its copy is pinned even if it is released.
-			usesCopy := entry.Durable || pinsCopies && entry.PinKind != pb.PinKind_PIN_KIND_CURRENT
-			needsPin := pinsCopies && (!entry.IsPinned || !entry.Durable || listing.hasEarlierUpload(entry.File.Path))
-			if policy.LinkErr != nil && !usesCopy && !regions.HasCopy(entry) {
-				continue
-			}
-			if usesCopy && (needsPin || entry.RetainUntilNs < retainUntilNanos) {
-				err = batchesByKind[entry.PinKind].addFile(entry.File)
-			}
-			isSaved := entry.Durable && !entry.IsUnverified && entry.RetainUntilNs >= j.request.RetainUntilNs
-			if err == nil && !isSaved && target.unverified != nil {
-				err = unverified.addFile(entry.File)
-			}
-			if usesCopy {
-				j.reporter.addExistingCopy(entry)
-			} else if pinsCopies {
-				listing.addPath(entry.File.Path)
-			}
-			if (err != nil || !usesCopy) && (!yield(entry.File, err) || err != nil) {
-				return
+	planEntry := func(entry *pb.Entry) error {
+		j.reporter.workCount.Add(1)
+		if entry.IsCopyOffline && offlineErr == nil {
+			offlineErr = newOfflineError(entry.Path)
+		}
+		if !entry.Superseded {
+			listing.addCurrentVersion(entry.File)
+			if err := listing.waitForEarlierPins(ctx, entry.File); err != nil {
+				return err
 			}
 		}
-		if err := flushBatches(append(batchesByKind, unverified)); err != nil {
-			yield(nil, err)
+		// The origin cannot supply a superseded version, so its copy is pinned even if it is released.
+		usesCopy := entry.Durable || entry.PinKind != pb.PinKind_PIN_KIND_CURRENT
+		if policy.LinkErr != nil && !usesCopy && !regions.HasCopy(entry) {
+			return nil
+		}
+		if isSaved := entry.Durable && !entry.IsUnverified && entry.RetainUntilNs >= j.request.RetainUntilNs; !isSaved {
+			if err := unverified.addFile(entry.File); err != nil {
+				return err
+			}
+		}
+		if !usesCopy {
+			listing.addPath(entry.File.Path)
+			return unsaved.addFile(entry.File)
+		}
+		j.reporter.addExistingCopy(entry)
+		if !entry.IsPinned || !entry.Durable || listing.hasEarlierUpload(entry.File.Path) {
+			return pinBatches[entry.PinKind].addFile(entry.File)
+		}
+		return nil
+	}
+	var err error
+	for entry, listErr := range linktree.ListItems(ctx, j.service.registry, j.newListRequest(target), target.Linked) {
+		// A project still names a collection after all its items have been removed.
+		if errcode.Get(listErr) == errcode.NotFound && len(j.request.Path) == 0 && len(target.Path) > 0 {
+			break
+		}
+		if err = listErr; err == nil {
+			err = planEntry(entry)
+		}
+		if err != nil {
+			break
 		}
 	}
-	err := j.saveFiles(ctx, target, policy, purpose, listUnsavedFiles)
-	return cmp.Or(err, offlineErr)
+	if err = cmp.Or(err, unsaved.flushFiles()); err == nil {
+		uploads.endFirstPart()
+		err = flushBatches(append(pinBatches, unverified))
+	}
+	return cmp.Or(pins.Wait(), err, offlineErr)
 }

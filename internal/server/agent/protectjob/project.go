@@ -11,12 +11,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
-const (
-	// maxProjectPassCount bounds the uploads of a file whose copies keep losing sites or disks.
-	maxProjectPassCount = 4
-	// maxVerificationCallCount is the number of batches that are verified at once.
-	maxVerificationCallCount = 16
-)
+// maxProjectPassCount bounds the uploads of a file whose copies keep losing sites or disks.
+const maxProjectPassCount = 4
 
 // saveProject first cancels the releases of all targets, which needs no original, and verifies the new copies last.
 // It saves again those that have lost a site or a disk meanwhile.
@@ -81,7 +77,7 @@ func (j *protectJob) verifyCopies(
 	ctx context.Context, queue *fileQueue, visit func([]*pb.FileVersion, *pb.ExtendRetentionResponse),
 ) error {
 	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(maxVerificationCallCount)
+	calls.SetLimit(maxCopyCallCount)
 	batch := fileBatch{send: func(files []*pb.FileVersion) error {
 		calls.Go(func() error {
 			response, err := j.extendRetention(ctx,

@@ -1,14 +1,19 @@
 package protectjob
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/agent/collections"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/indexer"
@@ -16,10 +21,12 @@ import (
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
-// maxFailedPathBytes keeps a pb.StageScanRequest under gRPC's limit of 4 MiB, beside maxScannedPathBytes.
 const (
+	// maxFailedPathBytes keeps a pb.StageScanRequest under gRPC's limit of 4 MiB, beside maxScannedPathBytes.
 	maxFailedPathBytes  = 2 << 20
 	maxScannedPathBytes = 1 << 20
+	// maxTotalFailedPathBytes bounds the memory of a scan, at about three million unreadable paths.
+	maxTotalFailedPathBytes = 128 << 20
 )
 
 var errEpochEnded = errors.New("the index may have been restored or written by another process")
@@ -40,16 +47,46 @@ func (f *failedPaths) addPath(path string) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.byteCount += len(path) + 4; f.byteCount <= maxFailedPathBytes {
+	if f.byteCount += len(path) + 4; f.byteCount <= maxTotalFailedPathBytes {
 		f.paths = append(f.paths, []byte(path))
+	}
+}
+
+// splitRequest passes request to visit with the failed paths. If they are too many for one message, it passes copies for
+// consecutive ranges of paths. No scan may be running.
+func (f *failedPaths) splitRequest(request *pb.StageScanRequest, visit func(*pb.StageScanRequest) error) error {
+	slices.SortFunc(f.paths, bytes.Compare)
+	f.paths = slices.CompactFunc(f.paths, bytes.Equal)
+	for start := 0; ; {
+		part := proto.CloneOf(request)
+		if start > 0 {
+			part.StartPath = f.paths[start]
+			// An earlier path can have descendants in this range only if it is a prefix of its start.
+			for length := range len(part.StartPath) {
+				if _, isFailed := slices.BinarySearchFunc(f.paths, part.StartPath[:length], bytes.Compare); isFailed {
+					part.FailedPaths = append(part.FailedPaths, part.StartPath[:length])
+				}
+			}
+		}
+		for byteCount := 0; start < len(f.paths) && byteCount < maxFailedPathBytes; start++ {
+			part.FailedPaths, byteCount = append(part.FailedPaths, f.paths[start]), byteCount+len(f.paths[start])+4
+		}
+		if start < len(f.paths) {
+			part.EndPath = f.paths[start]
+		}
+		if err := visit(part); err != nil || start == len(f.paths) {
+			return err
+		}
 	}
 }
 
 // scanTarget makes the index current for target and for what its symbolic links need. It passes the
 // scanned paths to visit in batches, and nothing changes the index until the last call has returned. A
-// nil result of confirmScan proves that no other process did either. compare may be nil.
+// nil result of confirmScan proves that no other process did either. compare may be nil. visit may call
+// endComparison once the core has read the index, so that the proof need not wait for the staging.
 func (j *protectJob) scanTarget(
-	ctx context.Context, target *protectTarget, compare previewFunc, visit func(*pb.StageScanRequest) error,
+	ctx context.Context, target *protectTarget, compare previewFunc,
+	visit func(_ *pb.StageScanRequest, endComparison func()) error,
 ) (confirmScan func(context.Context) error, _ error) {
 	name := target.Collection.Name
 	u := j.service.indexer.GetUpdater(name)
@@ -63,11 +100,20 @@ func (j *protectJob) scanTarget(
 			return newUnpublishedError(name)
 		}
 		j.reporter.discardFindings()
-		update := indexer.Update{Epoch: current, Collection: collection}
-		if err := j.scanInEpoch(ctx, update, target, compare, visit); err != nil {
+		update := indexer.Update{Epoch: current, Collection: collection, Confirmation: j.confirmation}
+		var sendErr error
+		isProofSent := false
+		sendProof := func() { sendErr, isProofSent = cmp.Or(sendErr, u.SendEmptyBatch(ctx, update)), true }
+		err := j.scanInEpoch(ctx, update, target, compare, func(request *pb.StageScanRequest) error {
+			isProofSent = false
+			return visit(request, sendProof)
+		})
+		if err != nil {
 			return err
 		}
-		sendErr := u.SendEmptyBatch(ctx, current, collection)
+		if !isProofSent {
+			sendProof()
+		}
 		confirmScan = func(ctx context.Context) error {
 			_, err := current.Session.Flush(ctx)
 			if err = cmp.Or(sendErr, err); err != nil && current.HasEnded() {
@@ -97,13 +143,13 @@ func (j *protectJob) scanInEpoch(
 	update.Job.ReportOmission = j.reporter.addOmission
 	var candidates *pb.PathList
 	visitPaths := func(paths, traversedDirectories []string) error {
-		if failed.byteCount > maxFailedPathBytes {
-			return errcode.New(errcode.Other, "the scan could not read over %d paths, so no snapshot is recorded", len(failed.paths))
+		if failed.byteCount > maxTotalFailedPathBytes || failed.byteCount > maxFailedPathBytes && !j.service.isVersionActive(version.V4) {
+			return errcode.New(errcode.Other, "the scan could not read at least %d paths, so no snapshot is recorded", len(failed.paths))
 		}
 		position, err := update.Epoch.Session.Flush(ctx)
 		j.reporter.addPosition(position)
 		for len(paths)+len(traversedDirectories) > 0 && err == nil {
-			request := &pb.StageScanRequest{CollectionId: update.Collection.Id, FailedPaths: failed.paths, IndexPosition: position}
+			request := &pb.StageScanRequest{CollectionId: update.Collection.Id, IndexPosition: position}
 			request.Candidates, candidates = candidates, nil
 			byteCount := 0
 			takePaths := func(source *[]string) (taken [][]byte) {
@@ -114,7 +160,7 @@ func (j *protectJob) scanInEpoch(
 			}
 			request.Paths = takePaths(&paths)
 			request.TraversedDirectories = takePaths(&traversedDirectories)
-			err = visit(request)
+			err = failed.splitRequest(request, visit)
 		}
 		return err
 	}

@@ -11,15 +11,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/server/agent/collections"
+	"github.com/fedstore/fedstore/internal/server/agent/indexer"
+	"github.com/fedstore/fedstore/internal/server/agent/protect"
 	"github.com/fedstore/fedstore/internal/server/agent/regions"
 )
 
@@ -113,32 +115,45 @@ func (w *snapshotWriter) openStage(ctx context.Context) (*pb.OpenStageResponse, 
 		CollectionId: w.target.Collection.Id, RequestId: []byte(rand.Text()), Path: w.target.Path,
 		RetainUntilNs: w.request.RetainUntilNs, FirstStageId: w.firstStageID,
 	})
+	w.isOwnerConfirmed = w.isOwnerConfirmed || err == nil
+	w.confirmation = indexer.NewConfirmation(stage.GetConfirmedAccessIndex())
 	w.firstStageID = cmp.Or(w.firstStageID, stage.GetStageId())
 	return stage, err
 }
 
+// writeStage runs the stages scan, plan, upload and commit.
 func (w *snapshotWriter) writeStage(
 	ctx context.Context, stage *pb.OpenStageResponse, observeUnsaved func(*pb.FileVersion),
 ) error {
-	// The uploads take their files from a queue, so that the index is locked only while it is compared.
-	// The first ends with the comparison, so that its last stripe does not wait for the staging. The second
-	// has what turns up later, such as the targets of links.
-	queues := []*fileQueue{newFileQueue(w.service.runtime.Config.StateDirectories), newFileQueue(w.service.runtime.Config.StateDirectories)}
-	unsaved := queues[0]
-	for _, queue := range queues {
-		defer queue.discardFile()
-	}
-	countReused := w.reporter.beginStage()
-	uploads, uploadContext := errgroup.WithContext(ctx)
-	uploads.Go(func() error {
-		for _, queue := range queues {
-			err := w.saveFiles(ctx, w.target, w.policy, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, queue.listFiles)
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+	uploads, planContext := w.startUploads(ctx, w.target, w.policy, protect.Job{
+		Purpose: pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, RetainUntilNanos: w.request.RetainUntilNs,
 	})
+	confirmPlan, err := w.planStage(planContext, ctx, stage, uploads, observeUnsaved)
+	uploads.endPlan(err)
+	var earlyResult *pb.CommitSnapshotProgress
+	if err == nil {
+		if err = confirmPlan(); err == nil {
+			earlyResult = w.commitBehindStripes(planContext, stage.StageId, uploads.waitForLastCommits())
+		}
+	}
+	if err := uploads.waitForUploads(err); err != nil {
+		return err
+	}
+	w.reportReleasedPaths(stage)
+	if earlyResult != nil {
+		return w.recordCommit(earlyResult)
+	}
+	// After the commit, a repeated call would find nothing to count.
+	w.reporter.sendProgress(false)
+	return w.commitStage(ctx, stage.StageId)
+}
+
+// planStage scans the target until scanContext ends, stages its differences, and passes the unsaved files to uploads. The
+// stage may be committed only if confirmPlan succeeds.
+func (w *snapshotWriter) planStage(
+	scanContext, ctx context.Context, stage *pb.OpenStageResponse, uploads *uploadStage, observeUnsaved func(*pb.FileVersion),
+) (confirmPlan func() error, _ error) {
+	countReused := w.reporter.beginStage()
 	var offlinePath atomic.Pointer[[]byte]
 	checkProgress := func(progress *pb.StageScanProgress) {
 		if progress.OfflinePath != nil {
@@ -154,33 +169,33 @@ func (w *snapshotWriter) writeStage(
 			return visit(progress.DifferingPaths)
 		})
 	}
-	confirmScan, scanErr := w.scanTarget(uploadContext, w.target, compare, func(request *pb.StageScanRequest) error {
+	confirmScan, err := w.scanTarget(scanContext, w.target, compare, func(request *pb.StageScanRequest, endComparison func()) error {
 		request.StageId, request.OmittedPaths, request.RetainUntilNs = stage.StageId, stage.ReleasedPaths, w.request.RetainUntilNs
 		return w.stageScan(ctx, request, func(progress *pb.StageScanProgress) error {
 			checkProgress(progress)
 			countReused(progress)
 			if progress.IsCompared {
-				queues[0].closeQueue(nil)
-				unsaved = queues[1]
+				uploads.endFirstPart() // Its last stripe need not wait for the staging.
+				endComparison()
 			}
 			for _, file := range progress.UnsavedFiles {
 				observeUnsaved(file)
 			}
-			return unsaved.addFiles(progress.UnsavedFiles)
+			return uploads.addFiles(progress.UnsavedFiles)
 		})
 	})
-	for _, queue := range queues {
-		queue.closeQueue(scanErr)
-	}
-	if err := cmp.Or(uploads.Wait(), scanErr); err != nil {
-		return err
-	}
-	if err := confirmScan(ctx); err != nil {
-		return err
-	}
-	if path := offlinePath.Load(); path != nil {
-		return newOfflineError(*path)
-	}
+	return func() error {
+		if err := confirmScan(ctx); err != nil {
+			return err
+		}
+		if path := offlinePath.Load(); path != nil {
+			return newOfflineError(*path)
+		}
+		return nil
+	}, err
+}
+
+func (w *snapshotWriter) reportReleasedPaths(stage *pb.OpenStageResponse) {
 	for _, path := range stage.ReleasedPaths {
 		if w.isScanned(path) {
 			if names.IsWithin(w.target.Path, path) {
@@ -190,9 +205,34 @@ func (w *snapshotWriter) writeStage(
 				"left out, because unprotect released it during this protect; run protect again to save it"))
 		}
 	}
-	// After the commit, a repeated call would find nothing to count.
-	w.reporter.sendProgress(false)
-	return w.commitStage(ctx, stage.StageId)
+}
+
+// commitBehindStripes lets the commit of a stage share its round trips with those of its last stripes. It returns nil
+// unless that has ended the stage, and commitStage must then follow the uploads.
+func (w *snapshotWriter) commitBehindStripes(ctx context.Context, stageID uint64, stripeIDs []uint64) *pb.CommitSnapshotProgress {
+	// An earlier core would record the files of those stripes as missing.
+	if len(stripeIDs) == 0 || !w.service.isVersionActive(version.V4) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
+	defer cancel()
+	stream, err := w.snapshots.CommitSnapshot(ctx, &pb.CommitSnapshotRequest{
+		CollectionId: w.target.Collection.Id, StageId: stageID, CommittingStripeIds: stripeIDs,
+	})
+	if err != nil {
+		return nil
+	}
+	result, _ := stream.Recv() // commitStage reports an error that persists.
+	return result
+}
+
+func (w *snapshotWriter) recordCommit(progress *pb.CommitSnapshotProgress) error {
+	w.reporter.workCount.Add(1)
+	w.reporter.addCommit(progress)
+	if progress.IsAborted {
+		return errStageAborted
+	}
+	return nil
 }
 
 // isScanned reports whether the released subtree at path overlaps the target or one of its link targets.
@@ -294,10 +334,8 @@ func (w *snapshotWriter) commitStage(ctx context.Context, stageID uint64) error 
 		return w.snapshots.CommitSnapshot(ctx, request, observeAttempt)
 	}
 	return watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.CommitSnapshotProgress) error {
-		w.reporter.workCount.Add(1)
-		w.reporter.addCommit(progress)
-		if progress.IsAborted {
-			return errStageAborted
+		if err := w.recordCommit(progress); err != nil {
+			return err
 		}
 		// An interrupted call may have recorded missing entries without naming them. The next stage saves or names them.
 		if isInterrupted.Load() && progress.Snapshot.GetCounts().GetMissingCount() > 0 {

@@ -12,7 +12,8 @@ import (
 )
 
 // confirmBatches returns receive, except that each batch follows a linearizable read of the access group that
-// began after its arrival. The batches that arrive during one read share the next. ctx must end.
+// began after its arrival. The batches that arrive during one read share the next, and one that names a
+// recent read needs none. ctx must end.
 func confirmBatches(
 	ctx context.Context, core *view.Core, receive func() (*pb.ChangeBatch, error),
 ) func() (*pb.ChangeBatch, error) {
@@ -45,6 +46,9 @@ func confirmBatches(
 		window.Release(getWeight(batch))
 		if confirmedCount > 0 {
 			confirmedCount--
+			return batch, nil
+		}
+		if index := batch.ConfirmedAccessIndex; index != 0 && index <= core.Replica.GetAppliedIndex(raftgroup.Access) {
 			return batch, nil
 		}
 		confirmedCount = len(received)

@@ -2,6 +2,8 @@
 package callers
 
 import (
+	"sync"
+
 	"github.com/fedstore/fedstore/internal/server/core/audit"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 )
@@ -11,6 +13,8 @@ type Authorizer struct {
 	site     string
 	replica  *local.Replica
 	auditLog *audit.Log
+	// jobStarts has, by publisher ID, the time.Time at which the confirmation of its last job began.
+	jobStarts sync.Map
 }
 
 // NewAuthorizer returns the Authorizer of the core of site.

@@ -20,11 +20,18 @@ import (
 func (a *Authorizer) RequireOwnCollection(
 	ctx context.Context, collectionID uint64, fileCount int,
 ) (*pb.Collection, error) {
-	if fileCount > region.MaxBatchSize {
-		return nil, errcode.New(errcode.Invalid, "the request has %d paths; the maximum is %d",
-			fileCount, region.MaxBatchSize)
+	if err := CheckPathCount(fileCount); err != nil {
+		return nil, err
 	}
 	return a.RequireAgentCollection(ctx, collectionID)
+}
+
+// CheckPathCount returns errcode.Invalid if a request about regions has too many paths.
+func CheckPathCount(pathCount int) error {
+	if pathCount > region.MaxBatchSize {
+		return errcode.New(errcode.Invalid, "the request has %d paths; the maximum is %d", pathCount, region.MaxBatchSize)
+	}
+	return nil
 }
 
 // RecordChange adds a change of durable copies to the site's audit log.

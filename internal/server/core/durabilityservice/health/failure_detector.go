@@ -1,14 +1,15 @@
 package health
 
 import (
+	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/state/downtime"
@@ -42,7 +43,7 @@ func (m *Monitor) WaitForFailureDetector(ctx context.Context) error {
 // WaitForHolders is WaitForFailureDetector and waitForDisks for the stores of some copies. It is the last check before
 // they count as saved, and reads them only if a node or a disk is silent or has changed.
 func (m *Monitor) WaitForHolders(ctx context.Context, scanCopies CopyScanner) error {
-	listHolders := sync.OnceValues(func() (holderDisks, error) { return m.listHolders(scanCopies) })
+	listHolders := once.NewValues(func() (holderDisks, error) { return m.listHolders(scanCopies) })
 	isHolder := func(store *pb.StorageStore) (bool, error) {
 		holders, err := listHolders()
 		return holders[store.Id] != nil, err
@@ -53,6 +54,29 @@ func (m *Monitor) WaitForHolders(ctx context.Context, scanCopies CopyScanner) er
 		waits.Go(func() error { return m.waitForDisks(ctx, storage, store, listHolders) })
 		return waits.Wait()
 	})
+}
+
+// WaitForHoldersAfter is WaitForHolders for the state that waitForCatchUp brings. It asks the stores meanwhile, and again
+// if that state has another disk.
+func (m *Monitor) WaitForHoldersAfter(ctx context.Context, waitForCatchUp func() error, scanCopies CopyScanner) error {
+	checked, err := m.replica.LoadSiteTable()
+	if err != nil {
+		return err
+	}
+	err = m.WaitForHolders(ctx, func(visit func(kv.Reader, *pb.DurableCopy) error) error {
+		if err := waitForCatchUp(); err != nil {
+			return err
+		}
+		return scanCopies(visit)
+	})
+	if err := cmp.Or(waitForCatchUp(), err); err != nil {
+		return err
+	}
+	current, err := m.replica.LoadSiteTable()
+	if err != nil || HaveSameDisks(checked, current) {
+		return err
+	}
+	return m.WaitForHolders(ctx, scanCopies)
 }
 
 // listHolders returns the disks that hold a fragment of one of the copies.

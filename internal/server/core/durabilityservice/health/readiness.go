@@ -106,7 +106,15 @@ func checkQuorums(mirroredSites []string, groups []consensus.GroupStatus) error 
 
 // WaitForLossTolerance precedes each command that saves a file without committing a stripe.
 func (m *Monitor) WaitForLossTolerance(ctx context.Context) error {
+	return m.WaitForLossToleranceAfter(ctx, func() error { return nil })
+}
+
+// WaitForLossToleranceAfter is WaitForLossTolerance for the state that waitForCatchUp brings. It asks the peers meanwhile.
+func (m *Monitor) WaitForLossToleranceAfter(ctx context.Context, waitForCatchUp func() error) error {
 	return m.WaitForLivePeers(ctx, func(isLive func(SiteNode) bool) error {
+		if err := waitForCatchUp(); err != nil {
+			return err
+		}
 		key, err := m.GetWriteKey()
 		if err != nil {
 			return err

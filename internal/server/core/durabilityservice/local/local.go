@@ -7,5 +7,6 @@ import "github.com/fedstore/fedstore/internal/consensus"
 // Replica adds the reads and proposals of the durability group to a consensus.Node.
 type Replica struct {
 	*consensus.Node
-	admissions admissionWindows
+	admissions      admissionWindows
+	stripeProposals stripeProposals
 }

@@ -2,8 +2,10 @@ package snapshots
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -14,15 +16,27 @@ import (
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
-// OpenStage implements pb.SnapshotsServer.
+// OpenStage implements pb.SnapshotsServer. A stage without a retention saves and releases nothing, so its proposal need
+// not wait for the confirmation of its caller. The reply does.
 func (s *Service) OpenStage(ctx context.Context, request *pb.OpenStageRequest) (*pb.OpenStageResponse, error) {
-	if _, err := s.callers.RequireAgentCollection(ctx, request.CollectionId); err != nil {
+	startTime := time.Now()
+	check, err := s.callers.StartAgentCheck(ctx, request.CollectionId)
+	if err == nil && request.RetainUntilNs != 0 {
+		err = check.Confirm()
+	}
+	if err != nil {
 		return nil, err
 	}
+	s.health.OpenConnections()
 	result, _, err := s.replica.ProposeSnapshotCommand(ctx, &pb.SnapshotCommand{
 		CollectionId: request.CollectionId, Command: &pb.SnapshotCommand_OpenStage{OpenStage: request},
 	})
-	return result.GetOpened(), err
+	if err := cmp.Or(check.Confirm(), err); err != nil {
+		return nil, err
+	}
+	s.callers.RecordJobStart(check.Publisher, startTime)
+	result.Opened.ConfirmedAccessIndex = s.replica.GetAppliedIndex(raftgroup.Access)
+	return result.Opened, nil
 }
 
 // CommitSnapshot implements pb.SnapshotsServer.
@@ -30,14 +44,20 @@ func (s *Service) CommitSnapshot(
 	request *pb.CommitSnapshotRequest, stream grpc.ServerStreamingServer[pb.CommitSnapshotProgress],
 ) error {
 	ctx := stream.Context()
-	collection, err := s.callers.RequireAgentCollection(ctx, request.CollectionId)
+	check, err := s.callers.StartAgentCheck(ctx, request.CollectionId)
 	if err != nil {
 		return err
 	}
-	if err := s.prepareCommit(ctx, collection, request.StageId); err != nil {
-		return err
+	if len(request.CommittingStripeIds) > 0 {
+		if s.prepareEarlyCommit(ctx, check, request) != nil {
+			return errCommitDeferred
+		}
+		if isFinished, err := s.proposeCommit(ctx, request, stream.Send); err != nil || isFinished {
+			return err
+		}
+		return errCommitDeferred
 	}
-	if err := s.waitForClaimHolders(ctx, request, stream.Send); err != nil {
+	if err := s.prepareCommit(ctx, check, request, stream.Send); err != nil {
 		return err
 	}
 	if degraded, err := s.countDegradedClaims(request, stream.Send); err != nil {
@@ -46,23 +66,8 @@ func (s *Service) CommitSnapshot(
 		return stream.Send(&pb.CommitSnapshotProgress{IsAborted: true, Degraded: degraded})
 	}
 	for range local.MaxPlanAttempts {
-		result, logIndex, err := s.replica.ProposeSnapshotCommand(ctx, &pb.SnapshotCommand{
-			CollectionId: collection.Id, Command: &pb.SnapshotCommand_CommitStage{CommitStage: request.StageId},
-		})
-		if err == nil {
-			err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
-		}
-		switch {
-		case err != nil:
+		if isFinished, err := s.proposeCommit(ctx, request, stream.Send); err != nil || isFinished {
 			return err
-		case result.IsAborted:
-			return stream.Send(&pb.CommitSnapshotProgress{IsAborted: true})
-		case len(result.Snapshots) > 0:
-			if err := s.confirmSnapshot(ctx, collection, request.StageId, result.Snapshots[0]); err != nil {
-				return err
-			}
-			position := &pb.Position{Group: raftgroup.Durability, Index: logIndex}
-			return stream.Send(&pb.CommitSnapshotProgress{Snapshot: result.Snapshots[0], Position: position})
 		}
 		if err := s.stageMissingEntries(ctx, request, stream.Send); err != nil {
 			return err
@@ -71,36 +76,40 @@ func (s *Service) CommitSnapshot(
 	return errcode.New(errcode.Unavailable, "stage %d still has entries whose content is not saved", request.StageId)
 }
 
-// prepareCommit waits until the stage's entries, if it has any, would survive the promised failure.
-func (s *Service) prepareCommit(ctx context.Context, collection *pb.Collection, stageID uint64) error {
-	// Another core may have staged the entries.
-	if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
-		return err
+// proposeCommit sends the result unless the stage still has pending entries.
+func (s *Service) proposeCommit(
+	ctx context.Context, request *pb.CommitSnapshotRequest, send func(*pb.CommitSnapshotProgress) error,
+) (isFinished bool, _ error) {
+	result, logIndex, err := s.replica.ProposeSnapshotCommand(ctx, &pb.SnapshotCommand{
+		CollectionId: request.CollectionId, Command: &pb.SnapshotCommand_CommitStage{CommitStage: request.StageId},
+	})
+	if err == nil {
+		err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
 	}
-	state, err := contentstate.GetSnapshotState(s.replica.GetReader(raftgroup.Durability), collection.Id)
-	stage := state.GetOpenStage()
-	if err != nil || stage.GetId() != stageID {
-		return err
+	switch {
+	case err != nil:
+		return false, err
+	case result.IsAborted:
+		return true, send(&pb.CommitSnapshotProgress{IsAborted: true})
+	case len(result.Snapshots) == 0:
+		return false, nil
 	}
-	if stage.RetainUntilNs != 0 {
-		if err := s.callers.RecordChange(collection.Owner, "retain", collection, [][]byte{stage.Path}); err != nil {
-			return err
-		}
-	} else if stage.SweepDueNs == 0 {
-		return nil
+	if err := s.confirmSnapshot(ctx, request, result.Snapshots[0]); err != nil {
+		return false, err
 	}
-	return s.health.WaitForLossTolerance(ctx)
+	position := &pb.Position{Group: raftgroup.Durability, Index: logIndex}
+	return true, send(&pb.CommitSnapshotProgress{Snapshot: result.Snapshots[0], Position: position})
 }
 
 // confirmSnapshot returns once a majority of the voters has committed the stage, as confirmCommit does.
-func (s *Service) confirmSnapshot(ctx context.Context, collection *pb.Collection, stageID uint64, committed *pb.Snapshot) error {
+func (s *Service) confirmSnapshot(ctx context.Context, request *pb.CommitSnapshotRequest, committed *pb.Snapshot) error {
 	view := s.replica.OpenView(raftgroup.Durability)
-	state, err := contentstate.GetSnapshotState(view, collection.Id)
+	state, err := contentstate.GetSnapshotState(view, request.CollectionId)
 	view.Close()
 	if err != nil {
 		return err
 	}
-	if state.LastCommittedStageId < stageID {
+	if state.LastCommittedStageId < request.StageId {
 		return errcode.New(errcode.Unavailable, "the replica of site %s does not have snapshot %d", s.site, committed.Id)
 	}
 	return s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, view.AppliedIndex)

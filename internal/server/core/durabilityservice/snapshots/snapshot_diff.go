@@ -51,7 +51,7 @@ type scanDiff struct {
 // StageScan implements pb.SnapshotsServer.
 func (s *Service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStreamingServer[pb.StageScanProgress]) error {
 	ctx := stream.Context()
-	collection, err := s.callers.RequireAgentCollection(ctx, request.CollectionId)
+	collection, err := s.callers.RequireJobCollection(ctx, request.CollectionId)
 	for _, path := range slices.Concat(request.Paths, request.FailedPaths, request.OmittedPaths,
 		request.Candidates.GetPaths(), request.TraversedDirectories) {
 		err = cmp.Or(err, names.ValidatePrefix(path))
@@ -314,15 +314,28 @@ func (p *diffPage) hasRoom(path []byte) bool {
 	return p.batch.CanAdd(path) && p.visitedCount < local.MaxPagePathCount && p.pathBytes < index.MaxBatchPathBytes
 }
 
+func (p *diffPage) isPastEnd(path []byte) bool {
+	return len(p.request.EndPath) > 0 && bytes.Compare(path, p.request.EndPath) >= 0
+}
+
 // compareScope reports false if the page ended before the scope did.
 func (p *diffPage) compareScope(scope *diffScope) (isDone bool, _ error) {
 	if scope.isAncestor || scope.isTraversed {
+		if bytes.Compare(scope.path, p.request.StartPath) < 0 || p.isPastEnd(scope.path) {
+			return true, nil
+		}
 		if !p.hasRoom(scope.path) {
 			return false, nil
 		}
 		return true, p.compareAncestor(scope.path, scope.isTraversed)
 	}
+	if scope.start == nil {
+		scope.start = p.request.StartPath
+	}
 	for path := range names.WalkSubtree(p, scope.path, scope.start) {
+		if p.isPastEnd(path) {
+			break
+		}
 		if !p.hasRoom(path) {
 			scope.start = bytes.Clone(path)
 			return false, nil

@@ -44,12 +44,9 @@ func (s *Service) countDegradedClaims(
 // waitForClaimHolders is WaitForHolders for the copies that countDegradedClaims checks.
 func (s *Service) waitForClaimHolders(
 	ctx context.Context, request *pb.CommitSnapshotRequest, send func(*pb.CommitSnapshotProgress) error,
+	waitForCatchUp func() error,
 ) error {
-	state, err := contentstate.GetSnapshotState(s.replica.GetReader(raftgroup.Durability), request.CollectionId)
-	if err != nil || state.OpenStage.GetSweepDueNs() == 0 {
-		return err // The stage has no entry.
-	}
-	return s.health.WaitForHolders(ctx, func(visit func(kv.Reader, *pb.DurableCopy) error) error {
+	return s.health.WaitForHoldersAfter(ctx, waitForCatchUp, func(visit func(kv.Reader, *pb.DurableCopy) error) error {
 		view := s.replica.OpenView(raftgroup.Durability)
 		defer view.Close()
 		return scanClaims(view, request, send, func(_ *pb.SnapshotState, durableCopy *pb.DurableCopy) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
@@ -19,7 +20,12 @@ func TestLaggingCoreDoesNotTakeAStageForEmpty(t *testing.T) {
 	_, stageID, err := f.replica.ProposeSnapshotCommand(t.Context(),
 		&pb.SnapshotCommand{CollectionId: collection.Id, Command: opening})
 	require.NoError(t, err)
-	require.NoError(t, f.prepareCommit(f.GetContext(), collection, stageID), "an empty stage saves nothing")
+	prepareCommit := func(ctx context.Context) error {
+		check := callers.AgentCheck{Collection: collection, Confirm: func() error { return nil }}
+		request := &pb.CommitSnapshotRequest{CollectionId: collection.Id, StageId: stageID}
+		return f.prepareCommit(ctx, check, request, func(*pb.CommitSnapshotProgress) error { return nil })
+	}
+	require.NoError(t, prepareCommit(f.GetContext()), "an empty stage saves nothing")
 
 	committed, resumed := make(chan struct{}), make(chan struct{})
 	f.ObserveDurability.Store(new(sync.OnceFunc(func() {
@@ -35,5 +41,5 @@ func TestLaggingCoreDoesNotTakeAStageForEmpty(t *testing.T) {
 	<-committed
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	require.Error(t, f.prepareCommit(ctx, collection, stageID), "the fixture has one voter")
+	require.Error(t, prepareCommit(ctx), "the fixture has one voter")
 }

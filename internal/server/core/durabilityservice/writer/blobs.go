@@ -39,7 +39,7 @@ func checkFiles(files []*pb.FileVersion, maxCount int) error {
 
 // PlanBlobs implements pb.BlobsServer.
 func (s *Service) PlanBlobs(ctx context.Context, request *pb.PlanBlobsRequest) (*pb.PlanBlobsResponse, error) {
-	collection, err := s.callers.RequireAgentCollection(ctx, request.CollectionId)
+	collection, err := s.callers.RequireJobCollection(ctx, request.CollectionId)
 	if err := cmp.Or(err, checkFiles(request.Files, pack.MaxItemCount)); err != nil {
 		return nil, err
 	}

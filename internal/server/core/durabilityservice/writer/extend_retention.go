@@ -3,10 +3,13 @@ package writer
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
@@ -16,20 +19,18 @@ import (
 func (s *Service) ExtendRetention(
 	ctx context.Context, request *pb.ExtendRetentionRequest,
 ) (*pb.ExtendRetentionResponse, error) {
-	publisher, err := s.callers.RequirePublisher(ctx)
-	if err != nil || len(request.Files) == 0 {
+	if len(request.Files) == 0 {
+		_, err := s.callers.RequirePublisher(ctx)
 		return &pb.ExtendRetentionResponse{}, err
 	}
-	collection, err := s.callers.RequireCollection(ctx, publisher, request.Files[0].CollectionId)
+	check, err := s.callers.StartAgentCheck(ctx, request.Files[0].CollectionId)
 	if err != nil {
 		return nil, err
 	}
+	collection := check.Collection
 	command := &pb.UpdateCopiesCommand{
 		Action: pb.CopyAction_COPY_ACTION_RETAIN, RetainUntilNs: request.RetainUntilNs, PinsCopies: request.PinsCopies,
 		PinKind: request.PinKind, VerifiesCopies: request.VerifiesCopies,
-	}
-	if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
-		return nil, err
 	}
 	var paths [][]byte
 	for _, file := range request.Files {
@@ -42,21 +43,8 @@ func (s *Service) ExtendRetention(
 			Type: file.Type, Mode: file.Mode, MtimeNs: file.MtimeNs,
 		})
 	}
-	if command.VerifiesCopies {
-		if err := s.health.WaitForHolders(ctx, s.newUnsavedCopyScanner(command.Files)); err != nil {
-			return nil, err
-		}
-	}
-	// A degraded pin cancels a release, and saves nothing.
-	if command.PinKind != pb.PinKind_PIN_KIND_DEGRADED {
-		if err := s.health.WaitForLossTolerance(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if !command.VerifiesCopies || command.RetainUntilNs != 0 {
-		if err := s.callers.RecordChange(publisher.Owner, "retain", collection, paths); err != nil {
-			return nil, err
-		}
+	if err := s.prepareRetention(ctx, check, command, paths); err != nil {
+		return nil, err
 	}
 	result, logIndex, err := s.replica.ProposeCommand(ctx, local.NewUpdateCopiesCommand(command))
 	if err != nil {
@@ -73,6 +61,34 @@ func (s *Service) ExtendRetention(
 		Position: &pb.Position{Group: raftgroup.Durability, Index: logIndex},
 	}
 	return response, s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
+}
+
+// prepareRetention runs the checks of command, and records it, in one round trip.
+func (s *Service) prepareRetention(
+	ctx context.Context, check callers.AgentCheck, command *pb.UpdateCopiesCommand, paths [][]byte,
+) error {
+	waitForCatchUp := s.callers.StartCatchUp(ctx, check)
+	record := startRecord(s.health.CheckWriteKey() == nil && command.RetainUntilNs == 0, func() error {
+		if command.VerifiesCopies && command.RetainUntilNs == 0 {
+			return nil
+		}
+		return s.callers.RecordChange(check.Collection.Owner, "retain", check.Collection, paths)
+	})
+	checks, checkContext := errgroup.WithContext(ctx)
+	checks.Go(waitForCatchUp)
+	if command.VerifiesCopies {
+		checks.Go(func() error {
+			return s.health.WaitForHoldersAfter(checkContext, waitForCatchUp, s.newUnsavedCopyScanner(command.Files))
+		})
+	}
+	// A degraded pin cancels a release, and saves nothing.
+	if command.PinKind != pb.PinKind_PIN_KIND_DEGRADED {
+		checks.Go(func() error { return s.health.WaitForLossToleranceAfter(checkContext, waitForCatchUp) })
+	}
+	if err := checks.Wait(); err != nil {
+		return err
+	}
+	return record()
 }
 
 // newUnsavedCopyScanner scans those copies of files, which belong to one collection, that are not saved yet.

@@ -11,30 +11,39 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
-// waitForRules admits a publisher, and waits for minLogIndex or, if that is 0, for a linearizable read.
-func (s *Service) waitForRules(ctx context.Context, minLogIndex uint64) error {
-	if _, err := s.callers.RequirePublisher(ctx); err != nil {
-		return err
+// waitForRules returns a collection of the calling agent, and waits for minLogIndex or, if that is 0, for a linearizable read.
+func (s *Service) waitForRules(ctx context.Context, collectionID, minLogIndex uint64) (*pb.Collection, error) {
+	if minLogIndex != 0 {
+		collection, err := s.callers.RequireJobCollection(ctx, collectionID)
+		if err != nil {
+			return nil, err
+		}
+		return collection, s.replica.WaitApplied(ctx, raftgroup.Durability, minLogIndex)
 	}
-	if minLogIndex == 0 {
-		return s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability)
+	if _, err := s.callers.RequireUnconfirmedPublisher(ctx); err != nil {
+		return nil, err
 	}
-	return s.replica.WaitApplied(ctx, raftgroup.Durability, minLogIndex)
+	if err := s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability); err != nil {
+		return nil, err
+	}
+	publisher, err := s.callers.RequireUnconfirmedPublisher(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.callers.RequireCollection(ctx, publisher, collectionID)
 }
 
 // ResolveRegions implements pb.RegionsServer.
 func (s *Service) ResolveRegions(
 	ctx context.Context, request *pb.ResolveRegionsRequest,
 ) (*pb.ResolveRegionsResponse, error) {
-	if err := s.waitForRules(ctx, request.MinLogIndex); err != nil {
-		return nil, err
-	}
-	collection, err := s.callers.RequireOwnCollection(ctx, request.CollectionId, len(request.Files))
-	if err != nil {
+	collection, err := s.waitForRules(ctx, request.CollectionId, request.MinLogIndex)
+	if err := cmp.Or(err, callers.CheckPathCount(len(request.Files))); err != nil {
 		return nil, err
 	}
 	state, rules, err := s.replica.OpenRules(collection.Id)
@@ -74,10 +83,7 @@ func (s *Service) ResolveRegions(
 func (s *Service) ListRegionRules(
 	ctx context.Context, request *pb.ListRegionRulesRequest,
 ) (*pb.ListRegionRulesResponse, error) {
-	if err := s.waitForRules(ctx, request.MinLogIndex); err != nil {
-		return nil, err
-	}
-	collection, err := s.callers.RequireAgentCollection(ctx, request.CollectionId)
+	collection, err := s.waitForRules(ctx, request.CollectionId, request.MinLogIndex)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
@@ -25,7 +26,7 @@ import (
 
 // ReserveStripes implements pb.DurabilityServer.
 func (s *Service) ReserveStripes(ctx context.Context, request *pb.ReserveStripesRequest) (*pb.ReserveStripesResponse, error) {
-	publisher, err := s.callers.RequirePublisher(ctx)
+	publisher, err := s.callers.RequireJobPublisher(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -163,13 +164,16 @@ func planReassignment(state local.Snapshot, publisher *pb.Publisher, request *pb
 
 // CommitStripe implements pb.DurabilityServer.
 func (s *Service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
-	publisher, err := s.callers.RequirePublisher(ctx)
+	publisher, err := s.callers.RequireUnconfirmedPublisher(ctx)
 	if err != nil {
 		return nil, err
 	}
 	stripe, staleGroupIndexes, err := s.verifyCommit(publisher, request)
 	if err != nil || len(staleGroupIndexes) > 0 {
-		if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
+		if err := s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability); err != nil {
+			return nil, err
+		}
+		if _, err := s.callers.RequireUnconfirmedPublisher(ctx); err != nil {
 			return nil, err
 		}
 		if stripe, staleGroupIndexes, err = s.verifyCommit(publisher, request); err != nil {
@@ -197,17 +201,12 @@ func (s *Service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	if err := s.VerifyPackCapsule(ctx, stripe, request.PackCapsule); err != nil {
 		return nil, err
 	}
-	checkTolerance := func(isLive func(health.SiteNode) bool) error {
-		return s.health.CheckLossTolerance(stripe.KeyId, isLive)
-	}
-	if err := s.health.WaitForLivePeers(ctx, checkTolerance); err != nil {
+	if err := s.prepareCommit(ctx, stripe, request.Items); err != nil {
 		return nil, err
 	}
-	// The record comes first, because a commit takes effect even if its writer has left.
-	if err := s.recordProtect(ctx, publisher, stripe, request.Items); err != nil {
-		return nil, err
-	}
-	result, logIndex, err := s.proposeCommit(ctx, publisher, stripe, request)
+	proposalContext, endAnnouncement := s.replica.AnnounceStripeCommit(ctx, stripe.Id)
+	defer endAnnouncement()
+	result, logIndex, err := s.proposeCommit(proposalContext, publisher, stripe, request)
 	if err == nil && len(result.StaleGroupIndexes)+len(result.RefusedIndexes) == 0 {
 		err = s.confirmCommit(ctx, stripe.Id, logIndex)
 	}
@@ -222,11 +221,42 @@ func (s *Service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	}, nil
 }
 
+// prepareCommit confirms the caller, hears enough peers and writes the audit record, in one round trip. The record
+// precedes the proposal, because a commit takes effect even if its writer has left.
+func (s *Service) prepareCommit(ctx context.Context, stripe *pb.Stripe, items []*pb.PackItem) error {
+	check, err := s.callers.StartAgentCheck(ctx, stripe.CollectionId)
+	if err != nil {
+		return err
+	}
+	isLikely := s.health.CheckLossTolerance(stripe.KeyId, s.health.IsPresumedLive) == nil
+	record := startRecord(isLikely, func() error { return s.recordProtect(check.Collection, stripe, items) })
+	err = s.health.WaitForLivePeers(ctx, func(isLive func(health.SiteNode) bool) error {
+		if err := check.Confirm(); err != nil {
+			return err
+		}
+		return s.health.CheckLossTolerance(stripe.KeyId, isLive)
+	})
+	if err != nil {
+		return err
+	}
+	return record()
+}
+
+// startRecord returns a function that ends once write has. If the checks of its command are likely to pass, write begins at
+// once, so that the audit log's round trip overlaps theirs.
+func startRecord(isLikely bool, write func() error) (wait func() error) {
+	wait = once.NewValue(write)
+	if isLikely {
+		go func() { _ = wait() }()
+	}
+	return wait
+}
+
 // proposeCommit omits the hashes that a stage has replicated. If that is refused, it sends them all.
 func (s *Service) proposeCommit(
 	ctx context.Context, publisher *pb.Publisher, stripe *pb.Stripe, request *pb.CommitStripeRequest,
 ) (*pb.DurabilityResult, uint64, error) {
-	ProposeCommand := func(command *pb.CommitStripeCommand) (*pb.DurabilityResult, uint64, error) {
+	propose := func(command *pb.CommitStripeCommand) (*pb.DurabilityResult, uint64, error) {
 		return s.replica.ProposeCommand(ctx, &pb.DurabilityCommand{
 			SessionId: request.SessionId, PublisherId: publisher.Id,
 			Command: &pb.DurabilityCommand_CommitStripe{CommitStripe: command},
@@ -241,9 +271,9 @@ func (s *Service) proposeCommit(
 	if err != nil {
 		return nil, 0, err
 	}
-	result, logIndex, err := ProposeCommand(command)
+	result, logIndex, err := propose(command)
 	if command != complete && errcode.Get(err) == errcode.Conflict {
-		return ProposeCommand(complete)
+		return propose(complete)
 	}
 	return result, logIndex, err
 }
@@ -280,7 +310,7 @@ func (s *Service) checkExtentSalts(stripe *pb.Stripe, items []*pb.PackItem) erro
 }
 
 // recordProtect names each file once, with the stripe that holds its root or, in format 1, its beginning.
-func (s *Service) recordProtect(ctx context.Context, publisher *pb.Publisher, stripe *pb.Stripe, items []*pb.PackItem) error {
+func (s *Service) recordProtect(collection *pb.Collection, stripe *pb.Stripe, items []*pb.PackItem) error {
 	var paths [][]byte
 	for _, item := range items {
 		isNamed := item.GetRecord().GetRootSize() > 0 || item.GetRecord() == nil && item.GetExtent().GetFirstBlock() == 0
@@ -288,11 +318,10 @@ func (s *Service) recordProtect(ctx context.Context, publisher *pb.Publisher, st
 			paths = append(paths, item.GetFile().GetPath())
 		}
 	}
-	collection, err := s.callers.RequireCollection(ctx, publisher, stripe.CollectionId)
-	if err != nil || len(paths) == 0 || stripe.IsCompacted {
-		return err
+	if len(paths) == 0 || stripe.IsCompacted {
+		return nil
 	}
-	return s.callers.RecordChange(publisher.Owner, "protect", collection, paths)
+	return s.callers.RecordChange(collection.Owner, "protect", collection, paths)
 }
 
 // confirmCommit returns once a majority of the voters has the stripe committed. The result of the

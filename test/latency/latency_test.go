@@ -1,0 +1,164 @@
+// Package latency measures commands, mostly in virtual time, in which only links and timers take time. The measurements
+// run only with FEDSTORE_TEST_MEASURE=1, and log their results: use go test -v.
+package latency
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/test/virtual"
+)
+
+// learnerSite has no vote, so that each of its commits takes two round trips.
+const learnerSite = "site14"
+
+func TestMain(m *testing.M) { simtest.RunTests(m) }
+
+func skipUnlessMeasuring(t *testing.T) {
+	if os.Getenv("FEDSTORE_TEST_MEASURE") == "" {
+		t.Skip("FEDSTORE_TEST_MEASURE is not set")
+	}
+}
+
+func runMeasurement(t *testing.T, topology sim.Topology, measure func(*testing.T, *simtest.Federation)) {
+	skipUnlessMeasuring(t)
+	t.Parallel()
+	virtual.Run(t, topology, measure)
+}
+
+func timeCommand(t *testing.T, federation *simtest.Federation, site string, arguments ...string) time.Duration {
+	start := time.Now()
+	federation.RunAsUser(t, site, arguments...)
+	return time.Since(start)
+}
+
+// requireRestored compares the durable copy of the file at path of collection with expected.
+func requireRestored(t *testing.T, federation *simtest.Federation, site, collection, path string, expected []byte) {
+	result := federation.RunAsUser(t, site, "cat", collection+":"+path, "--source", "durable")
+	require.Equal(t, expected, []byte(result.Stdout))
+}
+
+func TestRoundTripsOfCommands(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	topology := sim.NewTopology(14)
+	topology.RoundTripMS = new(float64(roundTrip.Milliseconds()))
+	runMeasurement(t, topology, func(t *testing.T, federation *simtest.Federation) {
+		var labels []string
+		countsByLabel := map[string][]string{}
+		measure := func(label string, arguments ...string) {
+			time.Sleep(3 * time.Second)
+			if countsByLabel[label] == nil {
+				labels = append(labels, label)
+			}
+			count := float64(timeCommand(t, federation, learnerSite, arguments...)) / float64(roundTrip)
+			countsByLabel[label] = append(countsByLabel[label], fmt.Sprintf("%4.1f", count))
+		}
+		for run := range byte(5) {
+			name, project := fmt.Sprint("data", run), fmt.Sprint("study", run)
+			first, second := simtest.GenerateBytes(2*run, 64<<10), simtest.GenerateBytes(2*run+1, 64<<10)
+			root := federation.WriteFiles(t, name, map[string][]byte{"first": first})
+			measure("publish", "publish", root, "--name", name)
+			measure("project create", "project", "create", project)
+			measure("project add", "project", "add", project, name+":")
+			measure("grant", "grant", project, sim.GetUser("site13"))
+			measure("protect, indexed file", "protect", name+":")
+			measure("protect, unchanged", "protect", name+":")
+			require.NoError(t, os.WriteFile(filepath.Join(root, "second"), second, 0o644))
+			measure("protect, new file", "protect", name+":")
+			measure("protect PROJECT:, saved file", "protect", project+":")
+			requireRestored(t, federation, learnerSite, name, "first", first)
+			requireRestored(t, federation, learnerSite, name, "second", second)
+		}
+		for _, label := range labels {
+			t.Logf("round trips: %-30s %s", label, countsByLabel[label])
+		}
+	})
+}
+
+// TestProtectsDuringFailover starts a one-file protect every 500 ms at other sites than the one that fails.
+func TestProtectsDuringFailover(t *testing.T) {
+	for _, fault := range []string{"kill", "pause"} {
+		t.Run(fault, func(t *testing.T) {
+			runMeasurement(t, sim.NewTopology(14), func(t *testing.T, federation *simtest.Federation) {
+				const protectCount = 30
+				time.Sleep(30 * time.Second)
+				health, err := federation.GetHealth(t.Context(), learnerSite)
+				require.NoError(t, err)
+				leaderSite := slices.MaxFunc(health.Voters, func(a, b string) int { return health.Leaders[a] - health.Leaders[b] })
+				sites := slices.DeleteFunc(slices.Clone(health.KeyHolders), func(site string) bool { return site == leaderSite })
+				getSite := func(index int) string { return sites[index%len(sites)] }
+				getContent := func(index int) []byte { return simtest.GenerateBytes(byte(index), 64<<10) }
+				for index := range protectCount {
+					name := fmt.Sprint("data", index)
+					root := federation.WriteFiles(t, name, map[string][]byte{"file": getContent(index)})
+					federation.RunAsUser(t, getSite(index), "publish", root, "--name", name)
+				}
+				durations := make([]time.Duration, protectCount)
+				var protects sync.WaitGroup
+				for index := range protectCount {
+					protects.Go(func() {
+						durations[index] = timeCommand(t, federation, getSite(index), "protect", fmt.Sprint("data", index, ":")).
+							Round(10 * time.Millisecond)
+					})
+					if time.Sleep(500 * time.Millisecond); index == 3 && fault == "kill" {
+						require.NoError(t, federation.KillTarget(t.Context(), leaderSite))
+					} else if index == 3 {
+						require.NoError(t, federation.PauseTarget(t.Context(), leaderSite))
+					}
+				}
+				protects.Wait()
+				for index := range protectCount {
+					requireRestored(t, federation, getSite(index), fmt.Sprint("data", index), "file", getContent(index))
+				}
+				t.Logf("failover: slowest %s of %s", slices.Max(durations), durations)
+			})
+		})
+	}
+}
+
+// TestProtectsOnSlowLinks has 13 sites protect 8,000 files of 1 KB each, while the last site protects one file.
+func TestProtectsOnSlowLinks(t *testing.T) {
+	skipUnlessMeasuring(t)
+	const fileCount = 8000
+	topology := sim.NewTopology(14)
+	for index := range topology.Sites {
+		topology.Sites[index].LinkMbit = new(float64(20 + 10*(index%4)))
+	}
+	federation := simtest.Start(t, topology) // Virtual links have no rate.
+	samples := map[string][]byte{}
+	for index, site := range topology.Sites {
+		files, data := map[string][]byte{}, simtest.GenerateBytes(byte(index), fileCount*1000)
+		for number := range fileCount {
+			if number == 0 || site.Name != learnerSite {
+				files[fmt.Sprintf("%02d/%d", number/100, number)] = data[number*1000:][:1000]
+			}
+		}
+		samples[site.Name] = files["00/0"]
+		federation.RunAsUser(t, site.Name, "publish", federation.WriteFiles(t, site.Name, files), "--name", site.Name)
+	}
+	time.Sleep(10 * time.Second)
+	durations := make([]time.Duration, len(topology.Sites))
+	var protects sync.WaitGroup
+	for index, site := range topology.Sites {
+		if site.Name == learnerSite {
+			time.Sleep(2 * time.Second)
+		}
+		protects.Go(func() {
+			durations[index] = timeCommand(t, federation, site.Name, "protect", site.Name+":").Round(100 * time.Millisecond)
+		})
+	}
+	protects.Wait()
+	for site, expected := range samples {
+		requireRestored(t, federation, site, site, "00/0", expected)
+	}
+	t.Logf("slow links: slowest %s, one file %s, all %s", slices.Max(durations), durations[13], durations)
+}
