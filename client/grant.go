@@ -78,6 +78,8 @@ type GrantList struct {
 	Version uint64
 	// IsSuspended is set for a group that its owner has not confirmed since a restore.
 	IsSuspended bool
+	// CanRevoke is set if the user is the owner or a manager, in person or through a group.
+	CanRevoke bool
 }
 
 // GetGrants is a linearizable read of a project, a collection or group:NAME.
@@ -88,6 +90,7 @@ func (c *Client) GetGrants(ctx context.Context, name string) (GrantList, error) 
 	list, err := callCore(ctx, c, pb.NewGroupsClient(c.profile.Core).GetGrants, &pb.GetGrantsRequest{Name: name})
 	return GrantList{
 		Name: list.GetName(), Owner: list.GetOwner(), Grants: toGrants(list.GetGrants()), Version: list.GetVersion(), IsSuspended: list.GetIsSuspended(),
+		CanRevoke: list.GetCanRevoke(),
 	}, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -23,8 +24,8 @@ type GuestOptions struct {
 	ReadVersion uint64
 }
 
-// CreateGuest lets the holder of a new secret read one tag of project. It returns guest:ID, which RevokeGrant takes and
-// GetGrants lists, and the secret, which nothing stores.
+// CreateGuest lets the holder of a new secret read one tag of project. It returns guest:ID, which RevokeGrant takes,
+// and the secret, which nothing stores.
 func (c *Client) CreateGuest(ctx context.Context, project string, options GuestOptions) (guest, secret string, _ error) {
 	if err := cmp.Or(names.ValidateName(project), names.ValidateTag(options.Tag), validateText("label", options.Label)); err != nil {
 		return "", "", err
@@ -43,6 +44,15 @@ func (c *Client) CreateGuest(ctx context.Context, project string, options GuestO
 		return "", "", err
 	}
 	return names.GetGuestName(hash[:]), secret, c.positions.recordPositions(reply.Positions)
+}
+
+// ListGuests returns the grants of the guests of a project that the user manages.
+func (c *Client) ListGuests(ctx context.Context, project string) ([]Grant, error) {
+	list, err := c.GetGrants(ctx, project)
+	if err == nil && !list.CanRevoke {
+		return nil, errcode.New(errcode.Denied, "only the managers of %q see its guests", project)
+	}
+	return slices.DeleteFunc(list.Grants, func(grant Grant) bool { return !names.IsGuest(grant.User) }), err
 }
 
 // GuestPolicy says whether guests may read the files of a collection or of a site. Without one, a site allows them, and

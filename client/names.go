@@ -63,8 +63,11 @@ type ManifestOptions struct {
 func (c *Client) WriteVersionManifest(
 	ctx context.Context, project string, output io.Writer, options ManifestOptions,
 ) (fileCount uint64, manifestHash string, err error) {
-	if _, err := c.GetProject(ctx, project); err != nil {
-		return 0, "", err
+	// Only a project has a tag, and a guest may read nothing else.
+	if options.Tag == "" {
+		if _, err := c.GetProject(ctx, project); err != nil {
+			return 0, "", err
+		}
 	}
 	manifest, target := checksums.NewWriter(output), Target{Name: project, Tag: options.Tag}
 	for entry, err := range c.List(ctx, target, ListOptions{Recursive: true, Linearizable: true}) {

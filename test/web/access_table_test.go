@@ -21,20 +21,24 @@ import (
 // accessTable has a row for each way of ending the reader's access, and a column for each probe of openInterfaces.
 // "denied" never succeeds and is refused; "fails" never succeeds, but may time out; "kept" is not affected.
 const accessTable = `
-	command             cat     agent   stores  s3      console s3-2    console-2 grant   publish approval
-	revoke              denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
-	group-remove        denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
-	group-delete        denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
-	revoke-group        denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
-	project-delete      denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
-	project-remove      denied  denied  denied  denied  denied  denied  denied    kept    kept    kept
-	unpublish           denied  denied  kept    denied  denied  denied  denied    kept    kept    kept
-	transfer            denied  denied  denied  denied  denied  denied  denied    denied  kept    kept
-	disable             denied  denied  denied  denied  denied  denied  denied    denied  denied  kept
-	revoke-credentials  denied  denied  denied  denied  denied  denied  denied    denied  denied  kept
-	revoke-node         kept    kept    kept    kept    kept    denied  denied    kept    kept    kept
-	expel               denied  fails   fails   fails   fails   fails   fails     denied  fails   denied
-	replace-authority   denied  fails   fails   fails   fails   fails   fails     denied  fails   denied`
+	command             cat     agent   stores  s3      console s3-2    console-2 grant   publish approval guest
+	revoke              denied  denied  denied  denied  denied  denied  denied    denied  kept    kept     denied
+	group-remove        denied  denied  denied  denied  denied  denied  denied    denied  kept    kept     denied
+	group-delete        denied  denied  denied  denied  denied  denied  denied    denied  kept    kept     denied
+	revoke-group        denied  denied  denied  denied  denied  denied  denied    denied  kept    kept     denied
+	project-delete      denied  denied  denied  denied  denied  denied  denied    denied  kept    kept     denied
+	project-remove      denied  denied  denied  denied  denied  denied  denied    kept    kept    kept     denied
+	unpublish           denied  denied  kept    denied  denied  denied  denied    kept    kept    kept     denied
+	transfer            denied  denied  denied  denied  denied  denied  denied    denied  kept    kept     denied
+	disable             denied  denied  denied  denied  denied  denied  denied    denied  denied  kept     denied
+	revoke-credentials  denied  denied  denied  denied  denied  denied  denied    denied  denied  kept     denied
+	revoke-node         kept    kept    kept    kept    kept    denied  denied    kept    kept    kept     kept
+	expel               denied  fails   fails   fails   fails   fails   fails     denied  fails   denied   fails
+	replace-authority   denied  fails   fails   fails   fails   fails   fails     denied  fails   denied   fails
+	guest-revoke        kept    kept    kept    kept    kept    kept    kept      kept    kept    kept     denied
+	guest-forbid        kept    kept    kept    kept    kept    kept    kept      kept    kept    kept     denied
+	site-forbid         kept    kept    kept    kept    kept    kept    kept      kept    kept    kept     denied
+	tag-delete          kept    kept    kept    kept    kept    kept    kept      kept    kept    kept     denied`
 
 // unservedTimeout is how long a probe that may time out is given to succeed.
 const unservedTimeout = 3 * time.Second

@@ -63,8 +63,8 @@ func ValidateGrantee(grantee string) error {
 		return ValidateOwnedName(grantee)
 	}
 	if id, isGuest := strings.CutPrefix(grantee, GuestPrefix); isGuest {
-		if decoded, err := hex.DecodeString(id); err != nil || len(decoded) != guestIDSize {
-			return errcode.New(errcode.Invalid, "guest ID %.80q must have %d hexadecimal digits", id, 2*guestIDSize)
+		if decoded, err := hex.DecodeString(id); err != nil || len(decoded) != guestIDSize || id != strings.ToLower(id) {
+			return errcode.New(errcode.Invalid, "guest ID %.80q must have %d lowercase hexadecimal digits", id, 2*guestIDSize)
 		}
 		return nil
 	}

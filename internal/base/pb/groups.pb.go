@@ -74,7 +74,9 @@ type GrantList struct {
 	// The ProjectRequest.read_version of a grant that follows this read.
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// Set only for a group.
-	IsSuspended   bool `protobuf:"varint,5,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	IsSuspended bool `protobuf:"varint,5,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// The caller is the owner or a manager.
+	CanRevoke     bool `protobuf:"varint,6,opt,name=can_revoke,json=canRevoke,proto3" json:"can_revoke,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +142,13 @@ func (x *GrantList) GetVersion() uint64 {
 func (x *GrantList) GetIsSuspended() bool {
 	if x != nil {
 		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *GrantList) GetCanRevoke() bool {
+	if x != nil {
+		return x.CanRevoke
 	}
 	return false
 }
@@ -334,13 +343,15 @@ const file_fedstore_v1_groups_proto_rawDesc = "" +
 	"\n" +
 	"\x18fedstore/v1/groups.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/sharing.proto\"&\n" +
 	"\x10GetGrantsRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x9e\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xbd\x01\n" +
 	"\tGrantList\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12*\n" +
 	"\x06grants\x18\x03 \x03(\v2\x12.fedstore.v1.GrantR\x06grants\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12!\n" +
-	"\fis_suspended\x18\x05 \x01(\bR\visSuspended\"+\n" +
+	"\fis_suspended\x18\x05 \x01(\bR\visSuspended\x12\x1d\n" +
+	"\n" +
+	"can_revoke\x18\x06 \x01(\bR\tcanRevoke\"+\n" +
 	"\x15ListOwnedNamesRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\"\xfa\x01\n" +
 	"\tOwnedName\x127\n" +

@@ -1,4 +1,4 @@
-// Package webaccess has the commands that let S3 clients and browsers act as the profile's owner.
+// Package webaccess has the commands that let S3 clients and browsers act as the profile's owner, and that admit guests.
 package webaccess
 
 import (
@@ -29,6 +29,7 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 	command.GetGroup(root, "s3", "Read projects and collections with S3 clients").
 		AddCommand(newCredentialsCommand(environment), newProfileCommand(environment))
 	root.AddCommand(newConsoleCommand(environment))
+	addGuestCommands(root, environment)
 }
 
 func newCredentialsCommand(environment *command.Environment) *cobra.Command {
@@ -94,11 +95,15 @@ func newConsoleCommand(environment *command.Environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if block, _ := pem.Decode(link.Endpoint.GetCertificatePem()); block != nil && !environment.JSON {
-				environment.PrintMessage("The gateway's certificate is self-signed. Its SHA-256 fingerprint is %x.", sha256.Sum256(block.Bytes))
-			}
+			printFingerprint(environment, link.Endpoint)
 			return environment.PrintResult(map[string]string{"url": link.Url, "ca_file": certificatePath, "expires": formatTime(link.ExpiresNs)}, names.EscapeText(link.Url))
 		},
+	}
+}
+
+func printFingerprint(environment *command.Environment, endpoint *pb.WebEndpoint) {
+	if block, _ := pem.Decode(endpoint.GetCertificatePem()); block != nil && !environment.JSON {
+		environment.PrintMessage("The gateway's certificate is self-signed. Its SHA-256 fingerprint is %x.", sha256.Sum256(block.Bytes))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -19,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/profile"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/gateway/console"
+	"github.com/fedstore/fedstore/internal/server/gateway/guest"
 	"github.com/fedstore/fedstore/internal/server/gateway/s3"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 	"github.com/fedstore/fedstore/internal/server/node"
@@ -47,6 +49,7 @@ type webAccess struct {
 	versions *s3.VersionLog
 	buckets  *s3.Handler
 	console  *console.Console
+	guests   *guest.Handler
 }
 
 // newWebService serves S3 and the console on the gateway's own port.
@@ -67,6 +70,7 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.S
 	logServices := access.versions.NewServices(runtime)
 	access.buckets = s3.NewHandler(access.site, access.issuer, clients, access.versions, access.clock)
 	access.console = console.New(clients, access.findUser)
+	access.guests = guest.NewHandler(pb.NewGuestsClient(runtime.Core), clients)
 	pb.RegisterWebAccessServer(runtime.Server, access)
 	connections := transport.NewConnectionQueue(&net.TCPAddr{})
 	runtime.Server.SetWeb(&transport.Web{Config: tlsConfig, AddConnection: connections.Add})
@@ -112,6 +116,8 @@ func (a *webAccess) ServeHTTP(response http.ResponseWriter, request *http.Reques
 	switch {
 	case strings.HasPrefix(request.URL.Path, console.PathPrefix):
 		a.console.ServeHTTP(response, request)
+	case strings.HasPrefix(request.URL.Path, client.GuestPathPrefix):
+		a.guests.ServeHTTP(response, request)
 	case isBrowserAtRoot:
 		http.Redirect(response, request, console.PathPrefix+"/", http.StatusFound)
 	default:
@@ -174,6 +180,13 @@ func (a *webAccess) IssueConsoleLink(ctx context.Context, _ *pb.Empty) (*pb.Cons
 	}
 	path, expiry := a.console.IssueSignInPath(subject)
 	return &pb.ConsoleLink{Endpoint: a.endpoint, Url: a.endpoint.Url + path, ExpiresNs: expiry.UnixNano()}, nil
+}
+
+func (a *webAccess) GetWebEndpoint(ctx context.Context, _ *pb.Empty) (*pb.WebEndpoint, error) {
+	if _, err := a.requireOwnPrincipal(ctx, principal.RoleUser); err != nil {
+		return nil, err
+	}
+	return a.endpoint, nil
 }
 
 // RemoveWebSecrets makes a stopped gateway replace its S3 signing key and its self-signed certificate.

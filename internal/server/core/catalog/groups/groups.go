@@ -65,7 +65,7 @@ func (s *Service) GetGrants(ctx context.Context, message *pb.GetGrantsRequest) (
 		return nil, err
 	}
 	list := &pb.GrantList{Name: access.Name, Owner: access.GetOwner(), Version: state.AppliedIndex, IsSuspended: access.Group.GetIsSuspended()}
-	if access.Project != nil {
+	if list.CanRevoke = access.Role >= sharing.RoleManager; access.Project != nil {
 		list.Version = access.Project.Version
 	}
 	list.Grants, err = sharing.ListVisibleGrants(state, access)

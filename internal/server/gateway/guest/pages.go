@@ -1,0 +1,148 @@
+package guest
+
+import (
+	"bufio"
+	"cmp"
+	_ "embed"
+	"html/template"
+	"io"
+	"net/http"
+	"net/url"
+	"path"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+const (
+	pageEntryCount = 500
+	// streamBufferSize is what a reply has before its header is sent, so that an early failure gets a status.
+	streamBufferSize = 256 << 10
+	// streamWriteTimeout is how long a client may take for one buffer.
+	streamWriteTimeout = 3 * time.Minute
+	htmlType           = "text/html; charset=utf-8"
+)
+
+//go:embed pages.html
+var pageSource string
+
+var templates = template.Must(template.New("").Funcs(template.FuncMap{
+	"escapeText": names.EscapeText, "formatBytes": humanize.IBytes,
+	"formatDate": func(nanos int64) string { return time.Unix(0, nanos).UTC().Format(time.DateOnly) },
+}).Parse(pageSource))
+
+// page is the data of the templates "top" and "bottom".
+type page struct {
+	*pb.GuestSession
+	BasePath, Heading string
+	// IsLandingPage adds the description.
+	IsLandingPage bool
+	// ArchiveURL is empty for the list of all files, and NextURL on the last page.
+	ArchiveURL, NextURL string
+}
+
+// row is the data of the template "row". URL is empty for an entry that cannot be read.
+type row struct {
+	client.Entry
+	Name, URL string
+}
+
+// getURL returns the absolute path of a route for entryPath.
+func (c *call) getURL(route, entryPath string) string {
+	return (&url.URL{Path: c.basePath + "/" + route + "/" + entryPath}).EscapedPath()
+}
+
+func (c *call) writeRow(output io.Writer, entry client.Entry, name string) error {
+	data := row{Entry: entry, Name: name}
+	if entry.Type == client.TypeDirectory {
+		data.Name, data.URL = name+"/", c.getURL("files", entry.Path)+"/"
+	} else if entry.Type == client.TypeFile && !entry.Withdrawn {
+		data.URL = c.getURL("files", entry.Path)
+	}
+	return templates.ExecuteTemplate(output, "row", data)
+}
+
+// sendDirectory sends one page of the entries of directory, which is empty for the landing page.
+func (c *call) sendDirectory(directory string) error {
+	after := c.request.URL.Query().Get("after")
+	data := page{
+		GuestSession: c.session, BasePath: c.basePath, Heading: cmp.Or(directory, "Files"), IsLandingPage: directory == "",
+		ArchiveURL: c.getURL("archive", directory),
+	}
+	var entries []client.Entry
+	for entry, err := range c.guest.List(c.request.Context(), c.getTarget(directory), client.ListOptions{StartAfter: after, KeyOrder: true, Linearizable: true}) {
+		switch {
+		case err != nil:
+			return err
+		case entry.Path == directory && entry.Type != client.TypeDirectory:
+			return errcode.New(errcode.NotFound, "%q is not a directory", directory)
+		case entry.Path == directory || entry.GetKey() <= after:
+			continue
+		}
+		if len(entries) == pageEntryCount {
+			data.NextURL = "?after=" + url.QueryEscape(entries[pageEntryCount-1].GetKey())
+			break
+		}
+		entries = append(entries, entry)
+	}
+	return c.sendStream(htmlType, func(output io.Writer) error {
+		err := templates.ExecuteTemplate(output, "top", data)
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = c.writeRow(output, entries[i], path.Base(entries[i].Path))
+		}
+		return cmp.Or(err, templates.ExecuteTemplate(output, "bottom", data))
+	})
+}
+
+// sendAllFiles links every file from one page, because `wget -r` follows only five levels of links, and would omit a
+// deeper file without a message.
+func (c *call) sendAllFiles() error {
+	data := page{GuestSession: c.session, BasePath: c.basePath, Heading: "All files"}
+	return c.sendStream(htmlType, func(output io.Writer) error {
+		if err := templates.ExecuteTemplate(output, "top", data); err != nil {
+			return err
+		}
+		for entry, err := range c.guest.List(c.request.Context(), c.getTarget(""), client.ListOptions{Recursive: true, Linearizable: true}) {
+			if err == nil {
+				err = c.writeRow(output, entry, entry.Path)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return templates.ExecuteTemplate(output, "bottom", data)
+	})
+}
+
+// streamWriter extends the deadline of a reply as long as bytes flow.
+type streamWriter struct {
+	response  http.ResponseWriter
+	isStarted bool
+}
+
+func (w *streamWriter) Write(data []byte) (int, error) {
+	w.isStarted = true
+	_ = http.NewResponseController(w.response).SetWriteDeadline(time.Now().Add(streamWriteTimeout)) // Every connection has one.
+	return w.response.Write(data)
+}
+
+// sendStream sends what write writes. If it returns an error, it has sent nothing. A later failure aborts the
+// connection, so that the reply is visibly incomplete.
+func (c *call) sendStream(contentType string, write func(io.Writer) error) error {
+	c.response.Header().Set("Content-Type", contentType)
+	stream := &streamWriter{response: c.response}
+	buffered := bufio.NewWriterSize(stream, streamBufferSize)
+	err := write(buffered)
+	if err == nil {
+		err = buffered.Flush()
+	}
+	if err != nil && stream.isStarted {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
