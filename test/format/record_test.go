@@ -56,6 +56,7 @@ func TestRecordLog(t *testing.T) {
 	createProjects(t, federation)
 	replaceSite(t, federation)
 	runMoveCommands(t, federation)
+	runGroupCommands(t, federation)
 	runOtherCommands(t, federation)
 	terminateNode(t, federation, "core")
 	require.NoError(t, federation.Stop(t.Context()))

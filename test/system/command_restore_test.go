@@ -157,6 +157,12 @@ func (w *world) revertState(backup savedBackup) state {
 		reverted[key] = current[key]
 	}
 	reverted.revertDeletions(current, backup.state)
+	for _, guest := range reverted.listFacts(kindGuest) {
+		if current[guest] != isSet {
+			reverted[guest] = unknown // A survivor may know that its creator was revoked or has transferred the project.
+		}
+	}
+	reverted.endGuests()
 	for version := range w.pastVersions {
 		if !slices.Contains(backup.retained, version) {
 			reverted[version.getFact(kindReleased)] = unknown
@@ -171,7 +177,9 @@ func (w *world) revertState(backup savedBackup) state {
 // confirmRestore requires that each read is refused until its site, collection and project are confirmed.
 func (w *world) confirmRestore(sites []string) *operation {
 	withoutAccess := maps.Clone(w.state)
-	maps.DeleteFunc(withoutAccess, func(key fact, _ string) bool { return key.kind == kindGrant || key.kind == kindListed })
+	maps.DeleteFunc(withoutAccess, func(key fact, _ string) bool {
+		return slices.Contains([]string{kindGrant, kindListed, kindGuest}, key.kind)
+	})
 	withoutGrants := maps.Clone(withoutAccess)
 	maps.DeleteFunc(withoutAccess, func(key fact, _ string) bool { return key.kind == kindOwner })
 	time.Sleep(lateEffectDelay)

@@ -20,7 +20,7 @@ var readOnlyCommands = []string{
 	"agent list", "audit", "cat", "completion", "core status", "disk list", "fetch", "find", "fsck", "help", "ls", "project check", "project diff",
 	"project list", "project manifest", "project show", "restore status", "site export", "site list", "site requests", "snapshot diff", "snapshot list",
 	"stat", "status", "stripe list", "user list", "version", "whoami",
-	"group list", "group show", "project cite", "search",
+	"group list", "guest list", "group show", "project cite", "search",
 	// These derive a secret from the profile.
 	"console", "s3 credentials", "s3 profile",
 	// These create a federation or run its nodes.

@@ -12,6 +12,7 @@ import (
 // checkInvariants checks the promises for names, or for all names if it is empty.
 func (w *world) checkInvariants(names []string) {
 	w.checkEndedAccess(w.state, names)
+	w.checkGuests(w.state, names, true)
 	w.checkCopies()
 	w.checkFragments()
 	for _, name := range slices.Concat(collections, projects) {
@@ -100,6 +101,7 @@ func (w *world) checkEndedAccess(s state, names []string) {
 		w.t.FailNow()
 	}
 	w.checkSearch(s, names)
+	w.checkGuests(s, names, false)
 }
 
 // checkLinkTargets requires that each item of project was added by name, or is needed by a link that was.

@@ -111,7 +111,7 @@ func (w *world) observeState() observation {
 			break
 		}
 		// A deleted name has none of these facts.
-		for _, kind := range []string{kindOwner, kindGrant, kindTag, kindFrozen, kindListed} {
+		for _, kind := range []string{kindOwner, kindGrant, kindTag, kindFrozen, kindListed, kindGuest} {
 			observed.addScope(kind, name)
 		}
 		for _, tag := range append([]string{""}, tags...) {
@@ -184,8 +184,11 @@ func (w *world) observeProject(observed observation, profile, project string) {
 	type shownProject struct{ Grants []struct{ User, Role string } }
 	observed.addScope(kindGrant, project)
 	for _, grant := range queryLines[shownProject](w, profile, "project", "show", project)[0].Grants {
-		observed.addValue(newPathFact(kindGrant, project, grant.User), grant.Role)
+		if !strings.HasPrefix(grant.User, "guest:") {
+			observed.addValue(newPathFact(kindGrant, project, grant.User), grant.Role)
+		}
 	}
+	w.observeGuests(observed, profile, project)
 	observed.addValue(newFact(kindListed, project), formatFlag(queryLines[struct{ Listed bool }](w, profile, "project", "describe", project)[0].Listed))
 	observed.addScope(kindTag, project)
 	for _, listed := range queryLines[struct{ Tag string }](w, profile, "project", "tag", project) {

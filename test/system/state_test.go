@@ -73,6 +73,7 @@ func applyOrder(initial state, operations []*operation) []state {
 		var next []state
 		for _, before := range candidates {
 			if after := maps.Clone(before); current.apply == nil || current.apply(after) != mustFail {
+				after.endGuests()
 				next = append(next, after)
 			}
 			if current.result.ExitCode != 0 {

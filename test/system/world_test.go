@@ -56,6 +56,9 @@ type world struct {
 	// revokedProfiles are copies of profiles whose credentials have been revoked.
 	revokedProfiles []string
 	backups         []savedBackup
+	// guestLinks has each guest whose URL was printed, and guestIDs each that was listed.
+	guestLinks map[fact]guestLink
+	guestIDs   map[fact]string
 	// mayHaveLostStripes is set by the restore of a backup whose stripes may have been deleted since.
 	mayHaveLostStripes bool
 	// costs has the last run of each command that had no fault.
@@ -89,7 +92,7 @@ func runWorld(t *testing.T, startsAtVersion3 bool, test func(*world)) {
 		w := &world{
 			Federation: federation, t: t, state: state{}, random: rand.New(rand.NewPCG(0, 0)), startTime: time.Now(),
 			trees: map[string]tree{}, pastVersions: map[fileVersion]bool{}, regions: map[string][]string{},
-			costs: map[string]cost{},
+			costs: map[string]cost{}, guestLinks: map[fact]guestLink{}, guestIDs: map[fact]string{},
 		}
 		for index, site := range topology.Sites {
 			if w.regions[site.Name] = site.Regions; index >= len(owners) {

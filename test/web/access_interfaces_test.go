@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -37,12 +38,18 @@ func newHTTPProbe(client *http.Client, newRequest func() *http.Request) accessPr
 }
 
 // newGatewayProbes takes keys and a session from whichever gateway of the reader's site runs.
-func newGatewayProbes(t *testing.T, f *simtest.Federation) (s3, console accessProbe, endpoint string) {
+func newGatewayProbes(t *testing.T, f *simtest.Federation, root client.Target) (s3, console, archive accessProbe, endpoint string) {
 	keys, session := newS3Client(t, f, readerSite), openConsole(t, f, f.GetUserProfile(readerSite))
-	download, err := http.NewRequest(http.MethodGet, session.baseURL+"/download/study?path=data/unsaved", nil)
+	file := path.Join(root.Path, "unsaved")
+	s3 = newHTTPProbe(keys.http, func() *http.Request { return keys.signRequest(t, http.MethodGet, "/"+root.Name+"/"+file) })
+	return s3, newURLProbe(t, session.client, session.baseURL+"/download/"+root.Name+"?path="+file),
+		newURLProbe(t, session.client, session.baseURL+"/archive/"+root.Name+"?path="+root.Path), keys.Endpoint
+}
+
+func newURLProbe(t *testing.T, client *http.Client, url string) accessProbe {
+	request, err := http.NewRequest(http.MethodGet, url, nil)
 	require.NoError(t, err)
-	s3 = newHTTPProbe(keys.http, func() *http.Request { return keys.signRequest(t, http.MethodGet, "/study/data/unsaved") })
-	return s3, newHTTPProbe(session.client, func() *http.Request { return download.Clone(t.Context()) }), keys.Endpoint
+	return newHTTPProbe(client, func() *http.Request { return request.Clone(t.Context()) })
 }
 
 func startSecondGateway(t *testing.T, f *simtest.Federation) {
@@ -68,8 +75,9 @@ func newApprovalProbe(t *testing.T, f *simtest.Federation) accessProbe {
 	}
 }
 
-// openInterfaces obtains every credential and handle that the reader can keep. The keys are the table's columns.
-func openInterfaces(t *testing.T, f *simtest.Federation) map[string]accessProbe {
+// openInterfaces obtains every credential and handle that the reader can keep. The keys are the table's columns. root has
+// the files that are read.
+func openInterfaces(t *testing.T, f *simtest.Federation, root client.Target) map[string]accessProbe {
 	profile := f.GetUserProfile(readerSite)
 	newCommandProbe := func(arguments ...string) accessProbe {
 		return func(ctx context.Context) (bool, error) {
@@ -81,8 +89,8 @@ func openInterfaces(t *testing.T, f *simtest.Federation) map[string]accessProbe 
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = user.Close() })
 	// An open file needs no lookup, so the agent or the stores must refuse it.
-	newFileProbe := func(path string, source client.Source) accessProbe {
-		file, err := user.OpenFile(t.Context(), client.Target{Name: "study", Path: path}, client.OpenOptions{Source: source})
+	newFileProbe := func(name string, source client.Source) accessProbe {
+		file, err := user.OpenFile(t.Context(), client.Target{Name: root.Name, Path: path.Join(root.Path, name)}, client.OpenOptions{Source: source})
 		require.NoError(t, err)
 		return func(ctx context.Context) (bool, error) {
 			_, err := file.WriteRange(ctx, io.Discard, 0, client.ToEnd)
@@ -91,18 +99,20 @@ func openInterfaces(t *testing.T, f *simtest.Federation) map[string]accessProbe 
 		}
 	}
 	probes := map[string]accessProbe{
-		"cat":     newCommandProbe("cat", "study:data/unsaved"),
+		"cat":     newCommandProbe("cat", root.Name+":"+path.Join(root.Path, "unsaved")),
 		"grant":   newCommandProbe("grant", "study", sim.GetUser("site03")),
 		"publish": newCommandProbe("publish", f.WriteFiles(t, "own", map[string][]byte{"file": nil}), "--name", "own"),
-		"agent":   newFileProbe("data/unsaved", client.SourceOrigin),
-		"stores":  newFileProbe("data/saved", client.SourceDurable),
+		"agent":   newFileProbe("unsaved", client.SourceOrigin),
+		"stores":  newFileProbe("saved", client.SourceDurable),
 	}
 	probes["approval"] = newApprovalProbe(t, f)
+	guest := createGuest(t, f, readerSite, "v1")
+	probes["guest"] = newURLProbe(t, guest.http, guest.URL+"/files/data/unsaved")
 	var endpoints [2]string
-	probes["s3"], probes["console"], endpoints[0] = newGatewayProbes(t, f)
+	probes["s3"], probes["console"], probes["archive"], endpoints[0] = newGatewayProbes(t, f, root)
 	startSecondGateway(t, f)
 	require.NoError(t, f.PauseTarget(t.Context(), readerSite+"-gateway"))
-	probes["s3-2"], probes["console-2"], endpoints[1] = newGatewayProbes(t, f)
+	probes["s3-2"], probes["console-2"], _, endpoints[1] = newGatewayProbes(t, f, root)
 	require.NoError(t, f.ResumeTarget(t.Context(), readerSite+"-gateway"))
 	require.NotEqual(t, endpoints[0], endpoints[1])
 	return probes

@@ -13,32 +13,35 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 // accessTable has a row for each way of ending the reader's access, and a column for each probe of openInterfaces.
+// The reader manages the project, and has created the guest.
 // "denied" never succeeds and is refused; "fails" never succeeds, but may time out; "kept" is not affected.
 const accessTable = `
-	command             cat     agent   stores  s3      console s3-2    console-2 grant   publish approval guest
-	revoke              denied  denied  denied  denied  denied  denied  denied    denied  kept    kept     denied
-	group-remove        denied  denied  denied  denied  denied  denied  denied    denied  kept    kept     denied
-	group-delete        denied  denied  denied  denied  denied  denied  denied    denied  kept    kept     denied
-	revoke-group        denied  denied  denied  denied  denied  denied  denied    denied  kept    kept     denied
-	project-delete      denied  denied  denied  denied  denied  denied  denied    denied  kept    kept     denied
-	project-remove      denied  denied  denied  denied  denied  denied  denied    kept    kept    kept     denied
-	unpublish           denied  denied  kept    denied  denied  denied  denied    kept    kept    kept     denied
-	transfer            denied  denied  denied  denied  denied  denied  denied    denied  kept    kept     denied
-	disable             denied  denied  denied  denied  denied  denied  denied    denied  denied  kept     denied
-	revoke-credentials  denied  denied  denied  denied  denied  denied  denied    denied  denied  kept     denied
-	revoke-node         kept    kept    kept    kept    kept    denied  denied    kept    kept    kept     kept
-	expel               denied  fails   fails   fails   fails   fails   fails     denied  fails   denied   fails
-	replace-authority   denied  fails   fails   fails   fails   fails   fails     denied  fails   denied   fails
-	guest-revoke        kept    kept    kept    kept    kept    kept    kept      kept    kept    kept     denied
-	guest-forbid        kept    kept    kept    kept    kept    kept    kept      kept    kept    kept     denied
-	site-forbid         kept    kept    kept    kept    kept    kept    kept      kept    kept    kept     denied
-	tag-delete          kept    kept    kept    kept    kept    kept    kept      kept    kept    kept     denied`
+	command            cat    agent  stores s3     console archive s3-2   console-2 grant  publish approval guest
+	revoke             denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
+	group-remove       denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
+	group-delete       denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
+	revoke-group       denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
+	revoke-collection  denied denied denied denied denied  denied  denied denied    kept   kept    kept     kept
+	project-delete     denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
+	project-remove     denied denied denied denied denied  denied  denied denied    kept   kept    kept     denied
+	unpublish          denied denied kept   denied denied  denied  denied denied    kept   kept    kept     denied
+	transfer           denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
+	disable            denied denied denied denied denied  denied  denied denied    denied denied  kept     denied
+	revoke-credentials denied denied denied denied denied  denied  denied denied    denied denied  kept     denied
+	revoke-node        kept   kept   kept   kept   kept    kept    denied denied    kept   kept    kept     kept
+	expel              denied fails  fails  fails  fails   fails   fails  fails     denied fails   denied   fails
+	replace-authority  denied fails  fails  fails  fails   fails   fails  fails     denied fails   denied   fails
+	guest-revoke       kept   kept   kept   kept   kept    kept    kept   kept      kept   kept    kept     denied
+	guest-forbid       kept   kept   kept   kept   kept    kept    kept   kept      kept   kept    kept     denied
+	site-forbid        kept   kept   kept   kept   kept    kept    kept   kept      kept   kept    kept     denied
+	tag-delete         kept   kept   kept   kept   kept    kept    kept   kept      kept   kept    kept     denied`
 
 // unservedTimeout is how long a probe that may time out is given to succeed.
 const unservedTimeout = 3 * time.Second
@@ -72,18 +75,28 @@ func newApprovals(t *testing.T, f *simtest.Federation, arguments ...string) func
 // newGroupChange first replaces the reader's grant with one through a group.
 func newGroupChange(arguments ...string) accessChange {
 	return accessChange{false, func(t *testing.T, f *simtest.Federation) func() {
-		f.RunAsUser(t, ownerSite, "revoke", "study", sim.GetUser(readerSite))
 		f.RunAsUser(t, ownerSite, "group", "create", "lab")
 		f.RunAsUser(t, ownerSite, "group", "add", "lab", sim.GetUser(readerSite))
 		f.RunAsUser(t, ownerSite, "grant", "study", "group:lab", "--role", "manager")
+		f.RequireExit(t, 3, f.GetUserProfile(ownerSite), "revoke", "study", sim.GetUser(readerSite))
 		return func() { f.RunAsUser(t, ownerSite, arguments...) }
 	}}
 }
 
 var accessChanges = map[string]accessChange{
-	"group-remove":       newGroupChange("group", "remove", "lab", sim.GetUser(readerSite)),
-	"group-delete":       newGroupChange("group", "delete", "lab"),
-	"revoke-group":       newGroupChange("revoke", "study", "group:lab"),
+	"group-remove":      newGroupChange("group", "remove", "lab", sim.GetUser(readerSite)),
+	"group-delete":      newGroupChange("group", "delete", "lab"),
+	"revoke-group":      newGroupChange("revoke", "study", "group:lab"),
+	"revoke-collection": newOwnerChange("revoke", "data", sim.GetUser(readerSite)),
+	"guest-forbid":      newOwnerChange("guest", "forbid", "data"),
+	"tag-delete":        newOwnerChange("project", "tag", "study", "v1", "--delete"),
+	"site-forbid": {false, func(t *testing.T, f *simtest.Federation) func() {
+		return func() { f.RunAsAdmin(t, ownerSite, "guest", "forbid") }
+	}},
+	"guest-revoke": {false, func(t *testing.T, f *simtest.Federation) func() {
+		guest := simtest.DecodeLines[guestLink](t, f.RunAsUser(t, ownerSite, "guest", "list", "study", "--json"))[0]
+		return func() { f.RunAsUser(t, ownerSite, "guest", "revoke", "study", guest.ID) }
+	}},
 	"project-delete":     newOwnerChange("project", "delete", "study"),
 	"revoke":             newOwnerChange("revoke", "study", sim.GetUser(readerSite)),
 	"project-remove":     newOwnerChange("project", "remove", "study", "data/saved", "data/unsaved"),
@@ -97,6 +110,7 @@ var accessChanges = map[string]accessChange{
 		}
 	}},
 	"transfer": {true, func(t *testing.T, f *simtest.Federation) func() {
+		f.RunAsUser(t, ownerSite, "guest", "allow", "data")
 		f.RunAsUser(t, ownerSite, "transfer", "study", sim.GetUser(readerSite))
 		return func() { f.RunAsUser(t, readerSite, "transfer", "study", sim.GetUser(ownerSite)) }
 	}},
@@ -187,7 +201,13 @@ func TestEveryEndOfAccessHoldsAtEveryInterface(t *testing.T) {
 			f := startFederation(t, 5, map[string][]byte{"saved": []byte("saved"), "unsaved": []byte("unsaved")})
 			f.RunAsUser(t, ownerSite, "protect", "data:saved")
 			f.RunAsUser(t, ownerSite, "grant", "study", sim.GetUser(readerSite), "--role", "manager")
-			probes, change := openInterfaces(t, f), accessChanges[row[0]]
+			f.RunAsUser(t, ownerSite, "project", "tag", "study", "v1", "--allow-unprotected")
+			root := client.Target{Name: "study", Path: "data"}
+			if row[0] == "revoke-collection" {
+				root = client.Target{Name: "data"}
+				f.RunAsUser(t, ownerSite, "grant", "data", sim.GetUser(readerSite))
+			}
+			probes, change := openInterfaces(t, f, root), accessChanges[row[0]]
 			require.ElementsMatch(t, columns, slices.Collect(maps.Keys(probes)))
 			endAccess := change.prepareChange(t, f)
 			checkCells(t, "before", probes, before)
@@ -208,7 +228,7 @@ func TestEveryEndOfAccessHoldsAtEveryInterface(t *testing.T) {
 
 			require.NoError(t, f.KillTarget(t.Context(), readerSite))
 			require.NoError(t, f.StartTarget(t.Context(), readerSite))
-			after["console"] = "fails" // A restart ends every session.
+			after["console"], after["archive"] = "fails", "fails" // A restart ends every session.
 			checkCells(t, "restarted", probes, after)
 
 			restoreBackup(t, f, backupPath)
