@@ -48,13 +48,17 @@ func (c *BlobCursor) LoadBlobs(collectionID uint64, hashes []content.Hash) error
 
 // LoadFileBlobs is LoadBlobs for the hashes of those of files that belong to collectionID.
 func (c *BlobCursor) LoadFileBlobs(collectionID uint64, files []*pb.FileVersion) error {
+	return c.LoadBlobs(collectionID, listFileHashes(collectionID, files))
+}
+
+func listFileHashes(collectionID uint64, files []*pb.FileVersion) []content.Hash {
 	hashes := make([]content.Hash, 0, len(files))
 	for _, file := range files {
 		if file.CollectionId == collectionID && len(file.Hash) == keyspace.HashSize {
 			hashes = append(hashes, content.Hash(file.Hash))
 		}
 	}
-	return c.LoadBlobs(collectionID, hashes)
+	return hashes
 }
 
 // loadItemBlobs is LoadBlobs for the items of a stripe that have a record.

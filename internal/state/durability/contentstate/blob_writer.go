@@ -24,11 +24,18 @@ type blobWriter struct {
 	references   referenceChanges
 	// successorIDs are the results of addSuccessors, in ascending order.
 	successorIDs []uint64
+	// tracedIDsByKey has the hash traces that loadDeletedFiles has read.
+	tracedIDsByKey map[blobKey][]uint64
+	// isStripeGone caches the function of that name. No stripe is deleted before references are applied.
+	isStripeGone map[uint64]bool
 }
 
 // newBlobWriter returns a writer whose cursor the caller must close.
 func (t *Transaction) newBlobWriter() *blobWriter {
-	return &blobWriter{t, NewBlobCursor(t.Tx), map[blobKey]*Blob{}, referenceChanges{}, nil}
+	return &blobWriter{
+		Transaction: t, cursor: NewBlobCursor(t.Tx), changedByKey: map[blobKey]*Blob{}, references: referenceChanges{},
+		isStripeGone: map[uint64]bool{},
+	}
 }
 
 // findBlob returns the header with the changes of this command, or nil.

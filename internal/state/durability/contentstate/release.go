@@ -75,8 +75,8 @@ func (t *Transaction) UpdateCopies(command *pb.UpdateCopiesCommand) error {
 	t.Result.RetainUntilNs = map[uint32]int64{}
 	blobs := t.newBlobWriter()
 	defer blobs.cursor.Close()
-	if command.Action == pb.CopyAction_COPY_ACTION_DELETE && len(command.Files) > 0 {
-		if err := blobs.cursor.LoadFileBlobs(command.Files[0].CollectionId, command.Files); err != nil {
+	if command.Action == pb.CopyAction_COPY_ACTION_DELETE {
+		if err := blobs.loadDeletedFiles(command.Files); err != nil {
 			return err
 		}
 	}

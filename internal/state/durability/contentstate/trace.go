@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
@@ -39,32 +40,52 @@ func listTracedStripeIDs(reader kv.Reader, collectionID uint64, hash []byte) (st
 }
 
 // savePathTraces records the stripes of blob for a path that loses its copy. An empty file has no data.
-func (t *Transaction) savePathTraces(blob *Blob, path []byte) error {
-	stripeIDs, err := blob.ListStripeIDs(t.Tx)
+func (w *blobWriter) savePathTraces(blob *Blob, path []byte) error {
+	stripeIDs, err := blob.ListStripeIDs(w.Tx)
 	if err != nil {
 		return err
 	}
-	return t.saveHolderTraces(blob, path, stripeIDs)
+	return w.saveHolderTraces(blob, path, stripeIDs)
 }
 
 // saveHolderTraces records stripeIDs for path, and the stripes that blob has left.
-func (t *Transaction) saveHolderTraces(blob *Blob, path []byte, stripeIDs []uint64) error {
+func (w *blobWriter) saveHolderTraces(blob *Blob, path []byte, stripeIDs []uint64) (err error) {
 	if blob.Size == 0 {
 		return nil
 	}
-	tracedIDs, err := listTracedStripeIDs(t.Tx, blob.CollectionID, blob.Hash)
+	tracedIDs, isLoaded := w.tracedIDsByKey[newBlobKey(blob.CollectionID, blob.Hash)]
+	if !isLoaded {
+		tracedIDs, err = listTracedStripeIDs(w.Tx, blob.CollectionID, blob.Hash)
+	}
 	prefix := append(encodePathTracePrefix(blob.CollectionID, path), 0)
 	for _, stripeID := range append(stripeIDs, tracedIDs...) {
 		// A sweep that is deleting the hash trace of a stripe that is gone would miss this trace, and none follows it.
-		isGone := false
-		if err == nil && t.Entry.Version >= version.V3 {
-			isGone, err = isStripeGone(t.Tx, stripeID)
+		isGone, isKnown := w.isStripeGone[stripeID]
+		if err == nil && w.Entry.Version >= version.V3 && !isKnown {
+			isGone, err = isStripeGone(w.Tx, stripeID)
+			w.isStripeGone[stripeID] = isGone
 		}
 		if err == nil && !isGone {
-			err = t.SetValue(keyspace.AppendNumbers(bytes.Clone(prefix), stripeID), nil)
+			err = w.SetValue(keyspace.AppendNumbers(bytes.Clone(prefix), stripeID), nil)
 		}
 	}
 	return err
+}
+
+// loadDeletedFiles reads, in key order, what detachCopy will need for files. No hash trace may be written before that.
+func (w *blobWriter) loadDeletedFiles(files []*pb.FileVersion) (err error) {
+	if len(files) == 0 {
+		return nil
+	}
+	collectionID := files[0].CollectionId
+	hashes := sortHashes(listFileHashes(collectionID, files))
+	w.tracedIDsByKey = make(map[blobKey][]uint64, len(hashes))
+	for _, hash := range hashes {
+		if w.tracedIDsByKey[newBlobKey(collectionID, hash[:])], err = listTracedStripeIDs(w.Tx, collectionID, hash[:]); err != nil {
+			return err
+		}
+	}
+	return w.cursor.LoadBlobs(collectionID, hashes)
 }
 
 // traceSweepInterval lets one sweep serve many stripes.

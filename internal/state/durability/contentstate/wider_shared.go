@@ -52,5 +52,5 @@ func (w *copyWriter) leaveSharedBlob(durableCopy *pb.DurableCopy, saved copyCont
 	durableCopy.IsBlob = false
 	blob.CopyCount--
 	w.blobs.markChanged(blob)
-	return w.saveHolderTraces(blob, durableCopy.File.Path, nil)
+	return w.blobs.saveHolderTraces(blob, durableCopy.File.Path, nil)
 }
