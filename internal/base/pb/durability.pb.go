@@ -777,9 +777,11 @@ type CommitStripeRequest struct {
 	FragmentHashes   [][]byte                `protobuf:"bytes,5,rep,name=fragment_hashes,json=fragmentHashes,proto3" json:"fragment_hashes,omitempty"`
 	Acknowledgements []*GroupAcknowledgement `protobuf:"bytes,6,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	// That of the session. It decides with which commands the commit is ordered.
-	Purpose       SessionPurpose `protobuf:"varint,70,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Purpose SessionPurpose `protobuf:"varint,70,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
+	// Stripes with parts of these items, whose commits the writer has just sent to this core. This one follows them in the log.
+	PrecedingStripeIds []uint64 `protobuf:"varint,310,rep,packed,name=preceding_stripe_ids,json=precedingStripeIds,proto3" json:"preceding_stripe_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CommitStripeRequest) Reset() {
@@ -861,6 +863,13 @@ func (x *CommitStripeRequest) GetPurpose() SessionPurpose {
 	return SessionPurpose_SESSION_PURPOSE_BASE
 }
 
+func (x *CommitStripeRequest) GetPrecedingStripeIds() []uint64 {
+	if x != nil {
+		return x.PrecedingStripeIds
+	}
+	return nil
+}
+
 type CommitStripeResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	LogIndex uint64                 `protobuf:"varint,1,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
@@ -870,8 +879,10 @@ type CommitStripeResponse struct {
 	// When not empty the stripe did not commit: the base or a part of these items is gone, not fully
 	// redundant or not legal. The writer marks them as abandoned, commits again, and sends them without reuse.
 	RefusedItemIndexes []uint32 `protobuf:"varint,130,rep,packed,name=refused_item_indexes,json=refusedItemIndexes,proto3" json:"refused_item_indexes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Nothing was proposed, because one of preceding_stripe_ids has not been.
+	IsDeferred    bool `protobuf:"varint,310,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitStripeResponse) Reset() {
@@ -923,6 +934,13 @@ func (x *CommitStripeResponse) GetRefusedItemIndexes() []uint32 {
 		return x.RefusedItemIndexes
 	}
 	return nil
+}
+
+func (x *CommitStripeResponse) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
 }
 
 type SessionRequest struct {
@@ -2330,7 +2348,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\rgroup_indexes\x18\x04 \x03(\rR\fgroupIndexes\x12\x1f\n" +
 	"\vavoid_sites\x18\x05 \x03(\tR\n" +
 	"avoidSites\x12\x1a\n" +
-	"\boptional\x18\x06 \x01(\bR\boptional\"\xd0\x02\n" +
+	"\boptional\x18\x06 \x01(\bR\boptional\"\x83\x03\n" +
 	"\x13CommitStripeRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1b\n" +
@@ -2339,11 +2357,14 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x05items\x18\x04 \x03(\v2\x15.fedstore.v1.PackItemR\x05items\x12'\n" +
 	"\x0ffragment_hashes\x18\x05 \x03(\fR\x0efragmentHashes\x12M\n" +
 	"\x10acknowledgements\x18\x06 \x03(\v2!.fedstore.v1.GroupAcknowledgementR\x10acknowledgements\x125\n" +
-	"\apurpose\x18F \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\"\x96\x01\n" +
+	"\apurpose\x18F \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\x121\n" +
+	"\x14preceding_stripe_ids\x18\xb6\x02 \x03(\x04R\x12precedingStripeIds\"\xb8\x01\n" +
 	"\x14CommitStripeResponse\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x121\n" +
-	"\x14refused_item_indexes\x18\x82\x01 \x03(\rR\x12refusedItemIndexes\"/\n" +
+	"\x14refused_item_indexes\x18\x82\x01 \x03(\rR\x12refusedItemIndexes\x12 \n" +
+	"\vis_deferred\x18\xb6\x02 \x01(\bR\n" +
+	"isDeferred\"/\n" +
 	"\x0eSessionRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\"P\n" +
