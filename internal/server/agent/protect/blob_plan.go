@@ -20,7 +20,7 @@ import (
 const (
 	// maxWindowBytes bounds the content of the units that are examined together.
 	maxWindowBytes = blob.PageBlockCount * content.BlockSize
-	// maxRetainingPlanCount plans keep their examined blocks in memory: two being sent, and the next.
+	// maxRetainingPlanCount plans keep their examined blocks in memory: two being encoded, and the next.
 	maxRetainingPlanCount = 3
 	// maxPlannedBlockCount bounds the table entries of one plan, of about 200 bytes each.
 	maxPlannedBlockCount = 1 << 16
@@ -30,6 +30,8 @@ const (
 	describedRangeSize = 24
 	// lookAheadBatchCount batches are looked up while an earlier one is examined.
 	lookAheadBatchCount = 4
+	// maxOpenWindowCount windows of whole files are examined at once, if together they have at most maxWindowBytes.
+	maxOpenWindowCount = 8
 )
 
 // planCost is what a plan or a unit uses of the limits of a stripe.
@@ -67,6 +69,20 @@ func (u *planUnit) getCost() planCost {
 	return cost
 }
 
+// unitWindow is consecutive units that are examined together.
+type unitWindow struct {
+	units        []*planUnit
+	contentBytes uint64
+	// links follow units in the job.
+	links []*sourceFile
+	tasks errgroup.Group
+}
+
+// hasWholeFiles reports whether no unit depends on the examination of another.
+func (w *unitWindow) hasWholeFiles() bool {
+	return !slices.ContainsFunc(w.units, func(unit *planUnit) bool { return unit.top.Tier > 1 || !unit.hasRoot() })
+}
+
 // blobPlanner packs the records of a job's blobs into stripes. A stripe's size must be known before its
 // reservation, so the planner examines the blocks of the next stripe while earlier ones are sent.
 type blobPlanner struct {
@@ -75,12 +91,15 @@ type blobPlanner struct {
 	sendPlan func(context.Context, *stripePlan) error
 	// retention bounds the retained blocks of the plans that have been sent.
 	retention *semaphore.Weighted
+	// examiners bounds the tasks of all windows.
+	examiners *semaphore.Weighted
 	// linkBatches has an element for every plan, in order.
 	linkBatches chan linkBatch
 
 	// window has the units that have not been examined.
-	window      []*planUnit
-	windowBytes uint64
+	window *unitWindow
+	// openWindows are being examined, and are packed in order.
+	openWindows []*unitWindow
 
 	// The remaining fields describe the open plan. The last record of each of files is in it.
 	files   []*blobFile
@@ -93,8 +112,9 @@ type blobPlanner struct {
 // the job's files, it saves the files before the error.
 func (p *jobPipeline) planBlobs(ctx context.Context, sendPlan func(context.Context, *stripePlan) error) error {
 	planner := &blobPlanner{
-		pipeline: p, lookup: &blobLookup{pipeline: p}, sendPlan: sendPlan, signals: newPlanSignals(),
+		pipeline: p, lookup: &blobLookup{pipeline: p}, sendPlan: sendPlan, signals: newPlanSignals(), window: &unitWindow{},
 		retention: semaphore.NewWeighted(maxRetainingPlanCount * int64(p.limits.maxRetainedBytes)),
+		examiners: semaphore.NewWeighted(int64(getWorkerCount())),
 	}
 	err := planner.planRound(ctx, p.job.Files)
 	for err == nil && !p.retries.isEmpty() {
@@ -118,8 +138,13 @@ func (b *blobPlanner) planRound(ctx context.Context, files iter.Seq2[*pb.FileVer
 	stages.Go(func() error { return b.pipeline.linkBatches(ctx, b.linkBatches) })
 	stages.Go(func() error {
 		defer close(b.linkBatches)
+		defer b.abandonWindows()
 		for batch := range batches {
-			if err := b.addBatch(ctx, batch); err != nil {
+			err := b.addBatch(ctx, batch)
+			for err == nil && len(batches) == 0 && len(b.openWindows) > 0 {
+				err = b.packOldestWindow(ctx)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -138,10 +163,10 @@ func (b *blobPlanner) addBatch(ctx context.Context, batch *fileBatch) error {
 		if unit.top.Tier > 1 {
 			size = 0
 		}
-		if b.windowBytes+size > maxWindowBytes {
-			packError = b.packWindow(ctx)
+		if b.window.contentBytes+size > maxWindowBytes {
+			packError = b.startWindow(ctx)
 		}
-		b.window, b.windowBytes = append(b.window, unit), b.windowBytes+size
+		b.window.units, b.window.contentBytes = append(b.window.units, unit), b.window.contentBytes+size
 		return packError
 	}
 	for _, file := range batch.files {
@@ -153,13 +178,8 @@ func (b *blobPlanner) addBatch(ctx context.Context, batch *fileBatch) error {
 			return err
 		}
 	}
-	if err := b.packWindow(ctx); err != nil {
-		return err
-	}
-	if b.links = append(b.links, batch.links...); len(b.links) >= maxLinkCount {
-		return b.closePlan(ctx)
-	}
-	return nil
+	b.window.links = batch.links
+	return b.startWindow(ctx)
 }
 
 // handleFileError returns an error only if the job has ended.
@@ -177,34 +197,71 @@ func (b *blobPlanner) handleFileError(ctx context.Context, file *blobFile, err e
 	return nil
 }
 
-func (b *blobPlanner) packWindow(ctx context.Context) error {
-	units := b.window
-	b.window, b.windowBytes = nil, 0
-	var tasks errgroup.Group
-	tasks.SetLimit(getWorkerCount())
-	for taskUnits := range slices.Chunk(units, len(units)/(4*getWorkerCount())+1) {
-		tasks.Go(func() error {
-			for _, unit := range taskUnits {
-				if unit.file.hasFailed.Load() {
-					continue
-				}
-				if err := b.handleFileError(ctx, unit.file, unit.examineUnit(ctx, b.pipeline.job.Source)); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+// startWindow starts the examination of b.window. It also packs that, unless it has only whole files.
+func (b *blobPlanner) startWindow(ctx context.Context) error {
+	window, hasWholeFiles := b.window, b.window.hasWholeFiles()
+	b.window = &unitWindow{}
+	for len(b.openWindows) > 0 && (!hasWholeFiles || !b.hasRoomFor(window)) {
+		if err := b.packOldestWindow(ctx); err != nil {
+			return err
+		}
 	}
-	if err := tasks.Wait(); err != nil {
-		return err
+	for units := range slices.Chunk(window.units, len(window.units)/getWorkerCount()+1) {
+		window.tasks.Go(func() error { return b.examineUnits(ctx, units) })
 	}
-	b.pipeline.progress.reportActivity()
+	if b.openWindows = append(b.openWindows, window); hasWholeFiles {
+		return nil
+	}
+	return b.packOldestWindow(ctx)
+}
+
+func (b *blobPlanner) hasRoomFor(window *unitWindow) bool {
+	contentBytes := window.contentBytes
+	for _, open := range b.openWindows {
+		contentBytes += open.contentBytes
+	}
+	return len(b.openWindows) < maxOpenWindowCount && contentBytes <= maxWindowBytes
+}
+
+func (b *blobPlanner) examineUnits(ctx context.Context, units []*planUnit) error {
+	if b.examiners.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	defer b.examiners.Release(1)
 	for _, unit := range units {
-		if err := b.packUnit(ctx, unit); err != nil {
+		if unit.file.hasFailed.Load() {
+			continue
+		}
+		if err := b.handleFileError(ctx, unit.file, unit.examineUnit(ctx, b.pipeline.job.Source)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (b *blobPlanner) packOldestWindow(ctx context.Context) error {
+	window := b.openWindows[0]
+	b.openWindows = slices.Delete(b.openWindows, 0, 1)
+	if err := window.tasks.Wait(); err != nil {
+		return err
+	}
+	b.pipeline.progress.reportActivity()
+	for _, unit := range window.units {
+		if err := b.packUnit(ctx, unit); err != nil {
+			return err
+		}
+	}
+	if b.links = append(b.links, window.links...); len(b.links) >= maxLinkCount {
+		return b.closePlan(ctx)
+	}
+	return nil
+}
+
+// abandonWindows waits for the examinations that an error has left.
+func (b *blobPlanner) abandonWindows() {
+	for _, window := range b.openWindows {
+		_ = window.tasks.Wait()
+	}
 }
 
 // packUnit adds the unit to its file's record in the open plan, or in the next if it does not fit.
@@ -260,14 +317,7 @@ func (b *blobPlanner) closePlan(ctx context.Context) error {
 	if err := b.retention.Acquire(ctx, weight); err != nil {
 		return context.Cause(ctx)
 	}
-	plan.releaseRetained = sync.OnceFunc(func() {
-		for _, run := range plan.runs {
-			for _, s := range run.record.segments {
-				s.retained.Store(nil)
-			}
-		}
-		b.retention.Release(weight)
-	})
+	plan.releaseRetention = sync.OnceFunc(func() { b.retention.Release(weight) })
 	if err := b.sendPlan(ctx, plan); err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 // uploadAndCommit makes one write attempt of a stripe, under a new seed.
 //
 // A root is sealed with the keys that its parts have while they are still being sent, so that it needs no
-// stripe of its own. It commits after them, and is obsolete if one of them was written again.
+// stripe of its own. Its commit follows theirs in the log, and it is obsolete if one of them was written again.
 func (p *jobPipeline) uploadAndCommit(ctx context.Context, reserved *reservedStripe, signals *stripeSignals) error {
 	plan, reservation := reserved.plan, reserved.reservation
 	if err := plan.waitForParts(ctx, func(part *planSignals) oneTimeSignal { return part.sealed }); err != nil {
@@ -32,14 +32,11 @@ func (p *jobPipeline) uploadAndCommit(ctx context.Context, reserved *reservedStr
 	}
 	var items []*pb.PackItem
 	commit := func(request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
-		if err := plan.waitForParts(ctx, func(part *planSignals) oneTimeSignal { return part.finished }); err != nil {
-			return nil, err
-		}
 		var err error
 		if request.PackCapsule, err = getVerifiedPackCapsule(payload.sealer, stripeID, payload.seed); err != nil {
 			return nil, err
 		}
-		response, err := p.commitItems(ctx, request, payload)
+		response, err := p.commitItems(ctx, request, plan, payload)
 		items = request.Items
 		return response, err
 	}
@@ -50,11 +47,22 @@ func (p *jobPipeline) uploadAndCommit(ctx context.Context, reserved *reservedStr
 	return nil
 }
 
-// commitItems sets the items of request, and proposes it until none of them is refused.
+// commitItems sets the items of request, and proposes it until none of them is refused. The first request does not
+// wait for the replies to the commits of parts, since a file of many stripes would chain their round trips.
 func (p *jobPipeline) commitItems(
-	ctx context.Context, request *pb.CommitStripeRequest, payload *payload,
+	ctx context.Context, request *pb.CommitStripeRequest, plan *stripePlan, payload *payload,
 ) (*pb.CommitStripeResponse, error) {
-	for {
+	for isEarly := hasVersion4(p.job.Runtime); ; isEarly = false {
+		err := plan.waitForParts(ctx, func(part *planSignals) oneTimeSignal {
+			if isEarly {
+				return part.committing
+			}
+			return part.finished
+		})
+		if err != nil {
+			return nil, err
+		}
+		request.PrecedingStripeIds = plan.listUnfinishedPartStripes()
 		request.Items = payload.getItems()
 		savesNothing := !slices.ContainsFunc(request.Items, func(item *pb.PackItem) bool { return !item.GetAbandoned() })
 		if savesNothing || !payload.hasCurrentParts() {
@@ -67,8 +75,14 @@ func (p *jobPipeline) commitItems(
 		if p.job.BeginCommit != nil {
 			endCommit = p.job.BeginCommit(request.StripeId, request.Items)
 		}
+		if plan.signals != nil {
+			plan.signals.committing.fire()
+		}
 		response, err := p.session.commitStripe(ctx, request)
 		endCommit()
+		if len(request.PrecedingStripeIds) > 0 && (response.GetIsDeferred() || len(response.GetRefusedItemIndexes()) > 0) {
+			continue // A part has not committed yet.
+		}
 		if len(response.GetRefusedItemIndexes()) == 0 {
 			return response, err
 		}

@@ -35,6 +35,9 @@ const (
 	minStreamCount       = 8
 	// maxLaneCount fills 10 Gbit/s with the default layout, in about 500 MiB of buffers.
 	maxLaneCount = 7
+	// A stripe of less than minPacedPayloadSize is sent in less time than its reservation takes, so it does not delay
+	// that of its successor.
+	minPacedPayloadSize = 8 << 20
 )
 
 // Job describes one run over files of one collection.
@@ -110,6 +113,15 @@ type oneTimeSignal struct {
 func newSignal() oneTimeSignal {
 	done := make(chan struct{})
 	return oneTimeSignal{done, sync.OnceFunc(func() { close(done) })}
+}
+
+func (s oneTimeSignal) hasFired() bool {
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
 }
 
 func (s oneTimeSignal) wait(ctx context.Context) error {
@@ -231,42 +243,48 @@ func (l *laneGroup) runLane(ctx context.Context) {
 		if !isOpen {
 			return
 		}
-		var stripe *reservedStripe
-		err := openStripes.Acquire(l.startContext, 1)
-		if err == nil {
-			stripe, err = l.pipeline.reserveStripe(l.startContext, plan)
-		}
-		if err != nil {
+		if err := openStripes.Acquire(l.startContext, 1); err != nil {
 			l.fail(err)
 			plan.finishPlan(err)
 			return
 		}
-		if stripe == nil {
-			plan.finishPlan(nil)
-			openStripes.Release(1)
-			continue
-		}
-		l.observeReservation(stripe.reservation.GetStripes()[0])
-		<-previous.encoded.done
-		<-beforePrevious.mostlySent.done
-		signals := newStripeSignals()
-		if plan.releaseRetained != nil {
-			l.running.Go(func() {
-				<-signals.mostlySent.done
-				plan.releaseRetained()
-			})
+		signals, predecessors := newStripeSignals(), [2]*stripeSignals{previous, beforePrevious}
+		if plan.payloadSize < minPacedPayloadSize {
+			signals.nearEnd.fire()
 		}
 		previous, beforePrevious = signals, previous
 		l.running.Go(func() {
 			defer openStripes.Release(1)
 			defer signals.markDone()
-			err := l.pipeline.writeStripe(ctx, stripe, signals)
+			err := l.runPlan(ctx, plan, signals, predecessors)
 			if err != nil {
 				l.fail(err)
 			}
 			plan.finishPlan(err)
 		})
 	}
+}
+
+// runPlan reserves a stripe, and writes it once the last of its lane is encoded and the one before is mostly sent.
+func (l *laneGroup) runPlan(ctx context.Context, plan *stripePlan, signals *stripeSignals, predecessors [2]*stripeSignals) error {
+	// The refusal of a later reservation must not cancel this one, which may have got the last room.
+	stripe, err := l.pipeline.reserveStripe(ctx, plan)
+	if err != nil {
+		return err
+	}
+	if stripe != nil {
+		l.observeReservation(stripe.reservation.GetStripes()[0])
+	}
+	<-predecessors[0].encoded.done
+	<-predecessors[1].mostlySent.done
+	if plan.releaseRetention != nil {
+		l.running.Go(func() {
+			// Each retained block is released as it is encoded.
+			<-signals.encoded.done
+			plan.releaseRetention()
+		})
+	}
+	return l.pipeline.writeStripe(ctx, stripe, signals)
 }
 
 func (p *jobPipeline) sendPlans(ctx context.Context, plans chan<- *stripePlan) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -204,6 +205,9 @@ func (s *Service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	if err := s.prepareCommit(ctx, stripe, request.Items); err != nil {
 		return nil, err
 	}
+	if !s.waitForPrecedingCommits(ctx, request.PrecedingStripeIds) {
+		return &pb.CommitStripeResponse{IsDeferred: true}, nil
+	}
 	proposalContext, endAnnouncement := s.replica.AnnounceStripeCommit(ctx, stripe.Id)
 	defer endAnnouncement()
 	result, logIndex, err := s.proposeCommit(proposalContext, publisher, stripe, request)
@@ -219,6 +223,17 @@ func (s *Service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	return &pb.CommitStripeResponse{
 		LogIndex: logIndex, StaleGroupIndexes: result.StaleGroupIndexes, RefusedItemIndexes: result.RefusedIndexes,
 	}, nil
+}
+
+// precedingCommitTimeout is short, because the evidence of prepareCommit ages meanwhile. The preceding commits began
+// the same checks earlier.
+const precedingCommitTimeout = 200 * time.Millisecond
+
+// waitForPrecedingCommits reports whether this core's next proposal will follow the commits of stripeIDs.
+func (s *Service) waitForPrecedingCommits(ctx context.Context, stripeIDs []uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, precedingCommitTimeout)
+	defer cancel()
+	return s.replica.WaitForStripeCommits(ctx, stripeIDs) == nil
 }
 
 // prepareCommit confirms the caller, hears enough peers and writes the audit record, in one round trip. The record
