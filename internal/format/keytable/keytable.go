@@ -147,7 +147,7 @@ func WriteSection(target []byte, publicKey *threshold.PublicKey, stripeID uint64
 	for i, entry := range entries {
 		binary.BigEndian.PutUint32(target[i*offsetSize:], entry.Offset)
 	}
-	root, capsules := ParseSection(stripeID, len(entries), target).getRoot(), publicKey.NewBatch()
+	root, capsules := ParseSection(stripeID, len(entries), target).getRoot(), publicKey.NewBatch(len(entries)/(fanOut-1))
 	err := root.visitNodes(root.deriveKey(pack.Key(seed)), func(n Node, key pack.Key) error {
 		secret, label := (*threshold.Secret)(&key), AppendLabel(nil, n.GetRange())
 		if !capsules.AddCheck(capsules.AppendCapsule(n.GetCapsule()[:0], secret, label), secret, label) {

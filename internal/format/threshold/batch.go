@@ -48,8 +48,10 @@ type capsuleCheck struct {
 	points            [capsulePointCount]edwards25519.Point
 }
 
-// NewBatch returns an empty batch.
-func (k *PublicKey) NewBatch() *CapsuleBatch { return &CapsuleBatch{key: k} }
+// NewBatch returns an empty batch with room for capsuleCount checks, of about 1 KiB each.
+func (k *PublicKey) NewBatch(capsuleCount int) *CapsuleBatch {
+	return &CapsuleBatch{key: k, checks: make([]capsuleCheck, 0, capsuleCount)}
+}
 
 // AppendCapsule is PublicKey.AppendCapsule.
 func (b *CapsuleBatch) AppendCapsule(dst []byte, secret *Secret, label []byte) []byte {

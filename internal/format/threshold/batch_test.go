@@ -17,7 +17,7 @@ func newTestKey(t testing.TB) *PublicKey {
 
 // runBatch passes the points of the capsule at faultyIndex to injectFault, and encodes that capsule from the result.
 func runBatch(key *PublicKey, capsuleCount, faultyIndex int, injectFault func(*capsulePoints)) bool {
-	batch, isAccepted := key.NewBatch(), true
+	batch, isAccepted := key.NewBatch(capsuleCount), true
 	for i := range capsuleCount {
 		secret, label := &Secret{byte(i), byte(i >> 8)}, fmt.Appendf(nil, "label %d", i)
 		capsule := batch.AppendCapsule(nil, secret, label)
@@ -62,7 +62,7 @@ func TestBatchDetectsEachWrongPoint(t *testing.T) {
 
 func TestBatchDetectsWrongBytesSecretsAndLabels(t *testing.T) {
 	key, secret, label := newTestKey(t), &Secret{1}, []byte("label")
-	batch := key.NewBatch()
+	batch := key.NewBatch(0)
 	capsule := batch.AppendCapsule(nil, secret, label)
 	require.Equal(t, key.AppendCapsule(nil, secret, label), capsule)
 	require.True(t, batch.AddCheck(capsule, secret, label) && batch.Verify())

@@ -120,7 +120,7 @@ func (p *payload) fillRange(ctx context.Context, target *checkedRange) error {
 	first := sort.Search(len(p.records), func(index int) bool { return p.records[index].extent.Offset+p.records[index].size > offset })
 	limit := sort.Search(len(p.records), func(index int) bool { return p.records[index].extent.Offset >= end })
 	fillRecords := func(first, limit int) error {
-		capsules := p.sealer.GetPublicKey().NewBatch()
+		capsules := p.sealer.GetPublicKey().NewBatch(limit - first)
 		for index := first; index < limit; index++ {
 			if err := p.fillRecord(ctx, &p.records[index], target, capsules); err != nil {
 				return err

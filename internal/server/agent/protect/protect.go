@@ -21,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
@@ -38,6 +39,9 @@ const (
 	// A stripe of less than minPacedPayloadSize is sent in less time than its reservation takes, so it does not delay
 	// that of its successor.
 	minPacedPayloadSize = 8 << 20
+	// maxOpenRecordCount bounds a job's records from their plan to their commit, which take about 3 kB each. It covers the
+	// two stripes that a core admits, and those being reserved and sent.
+	maxOpenRecordCount = 7 * pack.MaxItemCount
 )
 
 // Job describes one run over files of one collection.
@@ -288,7 +292,12 @@ func (l *laneGroup) runPlan(ctx context.Context, plan *stripePlan, signals *stri
 }
 
 func (p *jobPipeline) sendPlans(ctx context.Context, plans chan<- *stripePlan) error {
+	openRecords := semaphore.NewWeighted(maxOpenRecordCount)
 	sendPlan := func(ctx context.Context, plan *stripePlan) error {
+		if openRecords.Acquire(ctx, int64(len(plan.runs))) != nil {
+			return context.Cause(ctx)
+		}
+		plan.releaseRecords = func() { openRecords.Release(int64(len(plan.runs))) }
 		p.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes += plan.payloadSize })
 		return sendOrCancel(ctx, plans, plan)
 	}

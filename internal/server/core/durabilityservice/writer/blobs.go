@@ -76,6 +76,9 @@ func (s *Service) planFiles(
 	defer func() { err = errors.Join(err, tree.Close()) }()
 	blobs := contentstate.NewBlobCursor(state)
 	defer blobs.Close()
+	if err := blobs.LoadFileBlobs(collection.Id, request.Files); err != nil {
+		return nil, err
+	}
 	response, planBytes := &pb.PlanBlobsResponse{Plans: map[uint32]*pb.BlobPlan{}}, 0
 	for i, file := range request.Files {
 		plan, err := judge.PlanBlob(tree, blobs, file, cmp.Or(request.Region, collection.Region))
