@@ -103,7 +103,11 @@ func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) (
 		if request.ReportFallback != nil {
 			d.reportFallback = func(err error) { fallbackOnce.Do(func() { request.ReportFallback(err) }) }
 		}
-		err = d.fetchVersion(ctx)
+		if !d.isMirrorCurrent(ctx) {
+			if err = d.fetchVersion(ctx); err == nil {
+				d.recordCompletion()
+			}
+		}
 		output = d.output
 		canRetry := isOvertaken(err)
 		if destination.IsFull(err) && d.tree != nil {
@@ -180,9 +184,7 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 	return err
 }
 
-// openTree opens the output directory at the first entry.
-func (d *directoryFetch) openTree(ctx context.Context) (err error) {
-	isProject := d.pin.IsProject()
+func (d *directoryFetch) openOutput(isProject bool) (err error) {
 	if d.output == nil {
 		options := destination.Options{
 			Overwrite: d.request.Overwrite, AppliesUmask: isProject && !d.request.PreserveModes, RecordsWrites: isProject,
@@ -196,6 +198,13 @@ func (d *directoryFetch) openTree(ctx context.Context) (err error) {
 			d.output.LoadReceipts(getQueryID(d.query))
 		}
 	}
+	return err
+}
+
+// openTree opens the output directory at the first entry.
+func (d *directoryFetch) openTree(ctx context.Context) error {
+	isProject := d.pin.IsProject()
+	err := d.openOutput(isProject)
 	if err == nil && d.tree == nil {
 		options := destination.TreeOptions{
 			Path: d.query.GetPath(), IsFiltered: d.filter.isFiltered(), ReportFailure: d.reportPathFailure,

@@ -2,7 +2,9 @@ package fetch
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -122,4 +124,42 @@ func (d *directoryFetch) removeUnlisted() error {
 			d.request.ReportLeftover(path)
 		}
 	})
+}
+
+// getVersionID identifies what a mirror of a project's version writes.
+func (d *directoryFetch) getVersionID(version *pb.ListingVersion) []byte {
+	hash := content.Sum(fmt.Appendf(nil, "%q %q %d %d %t %t", d.query.GetName(), d.query.GetPath(),
+		version.GetProjectId(), version.GetItemVersion(), d.request.Overwrite, d.request.PreserveModes))
+	return hash[:]
+}
+
+// isMirrorCurrent reports, without a listing, whether neither a project nor its mirror has changed since the last run.
+// It leaves every failure to that listing.
+func (d *directoryFetch) isMirrorCurrent(ctx context.Context) bool {
+	if !d.request.Mirror || d.source == SourceDurable || d.output != nil || d.query.GetAtNs() != 0 || d.query.SnapshotId != nil ||
+		!destination.IsMirror(d.request.OutputDirectory) {
+		return false
+	}
+	pin := d.newVersionPin()
+	if pin.checkCurrentVersion(ctx, d.getIdleTimeout()) != nil || !pin.IsProject() || d.openOutput(true) != nil ||
+		!d.output.Mirror.HasCompleted(d.getVersionID(pin.Version)) {
+		return false
+	}
+	fileCount, totalBytes, isUnchanged := d.output.Mirror.CountUnchangedFiles(ctx, d.query.GetPath())
+	if c := d.counters; isUnchanged {
+		for _, counter := range []*atomic.Uint64{&c.PlannedFileCount, &c.FileCount, &c.SkippedCount} {
+			counter.Store(fileCount)
+		}
+		for _, counter := range []*atomic.Uint64{&c.PlannedBytes, &c.TotalBytes, &c.PresentBytes} {
+			counter.Store(totalBytes)
+		}
+	}
+	return isUnchanged
+}
+
+// recordCompletion follows a listing that has ended at the project's current version.
+func (d *directoryFetch) recordCompletion() {
+	if d.request.Mirror && d.pin.IsProject() && d.counters.FailedCount.Load() == 0 {
+		d.output.Mirror.RecordCompletion(d.getVersionID(d.pin.Version))
+	}
 }

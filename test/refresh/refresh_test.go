@@ -133,6 +133,32 @@ func TestOnlyChangedBlocksAreTransferred(t *testing.T) {
 	})
 }
 
+func TestUnchangedProjectIsNotListedButLocalChangesAreFound(t *testing.T) {
+	runFixture(t, map[string][]byte{"a/file": []byte("file"), "b/other": []byte("other")}, func(f *fixture) {
+		require.NoError(f.t, os.Mkdir(filepath.Join(f.source, "empty"), 0o755))
+		require.NoError(f.t, os.MkdirAll(filepath.Join(f.copy, "empty"), 0o755))
+		f.refreshCopy(0)
+		countListings := func() int {
+			return bytes.Count(f.RunAsUser(f.t, ownerSite, "audit", "study", "--json").Stdout, []byte(`"fetch"`))
+		}
+		expectedCount := countListings()
+		require.Equal(f.t, result{FileCount: 2, SkippedCount: 2}, f.runMirror(0))
+		require.Equal(f.t, expectedCount, countListings())
+
+		for _, name := range []string{"a/file", "empty", "b"} {
+			require.NoError(f.t, os.RemoveAll(filepath.Join(f.copy, name)))
+			f.runMirror(0)
+			f.requireEqualTrees()
+		}
+		f.writeFile(f.copy, "a/file", []byte("FILE"))
+		f.runMirror(1)
+		f.runMirror(1)
+		f.runMirror(0, "--overwrite")
+		f.RunAsUser(f.t, ownerSite, "revoke", "study", sim.GetUser(readerSite))
+		f.RequireExit(f.t, 3, f.GetUserProfile(readerSite), "fetch", "study:", filepath.Dir(f.copy), "--mirror", "--overwrite")
+	})
+}
+
 func TestFilesAndEditsOfTheReaderStay(t *testing.T) {
 	files := map[string][]byte{}
 	for _, name := range []string{"found", "changed", "dropped/edited", "dropped/plain", "same-attributes", "kept"} {

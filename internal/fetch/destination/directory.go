@@ -118,6 +118,7 @@ func (d *Directory) openInParent(parent *openDirectory, mode openMode) (*openDir
 		return nil, fmt.Errorf("restrict directory %q to mode %04o: %w", d.path, d.version.GetMode(), err)
 	}
 	d.isRestricted = true
+	d.tree.Mirror.recordDirectory(d.path, false)
 	d.tree.writeLog.addEntry(openedDirectory, d.path, 0, time.Time{})
 	return open, nil
 }
@@ -133,7 +134,7 @@ func (d *Directory) findOrCreate(parent *openDirectory, mode openMode) (fs.FileI
 		if err := parent.root.Mkdir(name, creationMode); err == nil {
 			d.isCreated = true
 			d.tree.writeLog.addEntry(createdDirectory, d.path, 0, time.Time{})
-			d.tree.Mirror.recordDirectory(d.path)
+			d.tree.Mirror.recordDirectory(d.path, true)
 		} else if !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}

@@ -150,13 +150,17 @@ func (m *Mirror) Sync() error {
 }
 
 func (m *Mirror) ownsDirectory(directoryPath string) bool {
-	return m != nil && IsDirectory(m.state.GetRecord(directoryPath).GetVersion())
+	if m == nil {
+		return false
+	}
+	record := m.state.GetRecord(directoryPath)
+	return record.GetIsOwn() && IsDirectory(record.Version)
 }
 
-func (m *Mirror) recordDirectory(directoryPath string) {
-	if m != nil {
+func (m *Mirror) recordDirectory(directoryPath string, isCreated bool) {
+	if m != nil && (isCreated || !IsDirectory(m.state.GetRecord(directoryPath).GetVersion())) {
 		version := &pb.FileVersion{Type: pb.EntryType_ENTRY_TYPE_DIRECTORY}
-		m.state.SetRecord(&pb.MirrorRecord{Path: []byte(directoryPath), Version: version, IsOwn: true})
+		m.state.SetRecord(&pb.MirrorRecord{Path: []byte(directoryPath), Version: version, IsOwn: isCreated})
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
+// removalBatchSize bounds the paths of files that are sorted at a time.
+const removalBatchSize = 1 << 16
+
 // GetDeletedCount returns the number of files and symbolic links that m has removed.
 func (m *Mirror) GetDeletedCount() uint64 { return m.deletedCount.Load() }
 
@@ -47,23 +50,32 @@ type unlistedRemover struct {
 func (t *Tree) RemoveUnlisted(reportKept func(path []byte)) error {
 	r := &unlistedRemover{Tree: t}
 	defer r.leaveParent()
-	var directories []string
-	err := t.Mirror.state.ScanUnlisted(func(record *pb.MirrorRecord) error {
-		if !names.IsWithin(record.Path, t.treeOptions.Path) {
-			return nil
-		} else if IsDirectory(record.Version) {
-			directories = append(directories, string(record.Path))
-			return nil
+	var files, directories []string
+	removePaths := func(paths []string) error {
+		slices.Sort(paths) // That visits each directory once, and after its entries.
+		for _, entryPath := range slices.Backward(paths) {
+			if err := r.removePath(entryPath, reportKept); err != nil {
+				return err
+			}
 		}
-		return r.removePath(string(record.Path), reportKept)
-	})
-	slices.Sort(directories)
-	for _, directory := range slices.Backward(directories) {
-		if err == nil {
-			err = r.removePath(directory, reportKept)
-		}
+		return nil
 	}
-	return err
+	err := t.Mirror.state.ScanUnlisted(func(record *pb.MirrorRecord) (err error) {
+		switch {
+		case !names.IsWithin(record.Path, t.treeOptions.Path):
+		case IsDirectory(record.Version):
+			directories = append(directories, string(record.Path))
+		default:
+			if files = append(files, string(record.Path)); len(files) == removalBatchSize {
+				files, err = nil, removePaths(files)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return removePaths(append(files, directories...))
 }
 
 func (r *unlistedRemover) removePath(entryPath string, reportKept func(path []byte)) error {

@@ -56,7 +56,7 @@ func (r *Root) NewTree(ctx context.Context, options TreeOptions) *Tree {
 	r.hasTree, r.receipts.isRetained = true, false
 	r.writeLog.beginListing()
 	if r.Mirror != nil {
-		r.Mirror.state.BeginListing()
+		r.Mirror.beginListing()
 	}
 	t := &Tree{Root: r, ctx: ctx, treeOptions: options, failedDirectories: map[string]*pb.FileVersion{}}
 	t.topNode = &Directory{tree: t, path: ".", isCreated: r.wasAbsent}
