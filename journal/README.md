@@ -5,7 +5,8 @@ Why fedstore is built as it is, with the attempts that failed. An entry describe
 
 ## Bugs
 
-Each file has the trigger, the cause and the fix of one bug, and is named after its symptom.
+Each file has the trigger, the cause and the fix of one bug, and is named after its symptom. The scripts that have left
+`test/reproductions` are at commit 581b360. Each had passed on version 4, and its entry names a Go test.
 
 | Area | Subject |
 |---|---|
@@ -29,6 +30,7 @@ Cases without a fix are in [one list](open-cases-of-version-4.md).
 
 ## Decisions
 
+- [A mirror owns what it wrote](decisions/fetch-mirror.md)
 - [A model test of the whole system](decisions/whole-system-model.md)
 - [A prune keeps the versions that projects pin](decisions/prune-keeps-pinned-versions.md)
 - [A relay between cores](decisions/core-relay.md)
@@ -93,6 +95,8 @@ Cases without a fix are in [one list](open-cases-of-version-4.md).
 - [Scheduling repairs](decisions/repair-scheduling.md)
 - [Self-verifying blocks, and a relay that does not terminate TLS](decisions/block-proofs-and-relay.md)
 - [Snapshots over loose copies](decisions/snapshots.md)
+- [Splitting `durabilityservice`](decisions/durabilityservice_packages.md)
+- [Splitting the state machine of `durability`](decisions/durability-packages.md)
 - [Staged project items, and lookups that never wait for a shard](decisions/projects-and-lookups.md)
 - [Tags, withdrawals and holds](decisions/tags-and-holds.md)
 - [Testing a release against its predecessor's state and log](decisions/format-tests.md)
@@ -104,6 +108,8 @@ Cases without a fix are in [one list](open-cases-of-version-4.md).
 - [The cost of small incompressible files](decisions/small-files.md)
 - [The fetch pipeline](decisions/fetch-pipeline.md)
 - [The output directory](decisions/output-directory.md)
+- [The packages of the catalog](decisions/catalog-packages.md)
+- [The packages of the store](decisions/store-packages.md)
 - [The promise check](decisions/promise-check.md)
 - [The protect pipeline, and what it costs](decisions/protect-pipeline.md)
 - [Transport](decisions/transport.md)
