@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -48,6 +50,8 @@ type ItemOptions struct {
 	// ConfirmWithheld makes AddItems pin nothing, and share the withheld items of all versions as they were pinned.
 	ConfirmWithheld bool
 	Links           LinkPolicy
+	// ReadVersion, if set, is the Project.Version that the user has seen. AddItems fails if a removal of its paths followed it.
+	ReadVersion uint64
 	// ReportFailure, if set, is called for each path that selects no file, or that cannot be changed.
 	ReportFailure func(FileFailure)
 	// ReportWarning, if set, is called for each removed path that an addition leaves out, and for each
@@ -102,7 +106,11 @@ func (c *Client) AddItems(
 	change := c.newItemChange(project, options)
 	change.mayScan = true
 	call := change.newCall(c.catalog.StreamAddItems)
-	return change.sendPaths(ctx, c.guardCall(ctx, project, call), paths)
+	guarded := c.guardCall(ctx, project, func(ctx context.Context, request *pb.ProjectRequest, _ ...grpc.CallOption) (*pb.ProjectResponse, error) {
+		request.ReadVersion = cmp.Or(options.ReadVersion, request.ReadVersion)
+		return call(ctx, request)
+	})
+	return change.sendPaths(ctx, guarded, paths)
 }
 
 // AddFiles is AddItems, and returns the number of files.

@@ -20,6 +20,8 @@ type Tree struct {
 	// UnreadableCount counts the entries for which Entry.IsUnreadable is true. FirstUnreadable is the path of one.
 	UnreadableCount uint64
 	FirstUnreadable string
+	// UncopiedCollections have a file in the tree that only its origin can deliver.
+	UncopiedCollections []string
 
 	client *Client
 	target Target
@@ -36,10 +38,12 @@ type TreeOptions struct {
 	Version ProjectVersion
 }
 
+// HasCopy reports whether the entry has a durable copy, even one that is released or offline.
+func (e Entry) HasCopy() bool { return e.Durable || e.CopyOffline || !e.DeleteAfter.IsZero() }
+
 // IsUnreadable reports whether the entry is withdrawn, or neither its origin nor a copy has its content.
 func (e Entry) IsUnreadable() bool {
-	hasCopy := e.Durable || e.CopyOffline || !e.DeleteAfter.IsZero()
-	return e.Withdrawn || e.Missing || e.isCopyDeleted || e.Type != TypeDirectory && e.Superseded && !hasCopy
+	return e.Withdrawn || e.Missing || e.isCopyDeleted || e.Type != TypeDirectory && e.Superseded && !e.HasCopy()
 }
 
 func hashEntry(listing hash.Hash, entry Entry) {
@@ -65,6 +69,13 @@ func (c *Client) OpenTree(ctx context.Context, target Target, options TreeOption
 		case entry.Type != TypeDirectory:
 			tree.FileCount, tree.TotalBytes = tree.FileCount+1, tree.TotalBytes+entry.Size
 			hashEntry(listing, entry)
+			collection := target.Name
+			if options.Version.ProjectID != 0 {
+				collection, _, _ = strings.Cut(entry.Path, "/")
+			}
+			if !entry.HasCopy() && !slices.Contains(tree.UncopiedCollections, collection) {
+				tree.UncopiedCollections = append(tree.UncopiedCollections, collection)
+			}
 		}
 	}
 	tree.query, tree.listingHash = newFetchQuery(target, listOptions.At, options.SnapshotID), listing.Sum(nil)

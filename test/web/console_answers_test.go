@@ -102,7 +102,7 @@ func TestConsoleAnswers(t *testing.T) {
 	})
 	t.Run("pages have one version", func(t *testing.T) {
 		page := string(session.sendRequest(t, http.MethodGet, "/browse/study?path=data/many").body)
-		next := html.UnescapeString(regexp.MustCompile(`id="next" href="/_console([^"]*)"`).FindStringSubmatch(page)[1])
+		next := html.UnescapeString(regexp.MustCompile(`rel="next" href="/_console([^"]*)"`).FindStringSubmatch(page)[1])
 		require.Contains(t, string(session.sendRequest(t, http.MethodGet, next).body), "<bdi>200</bdi>")
 		federation.RunAsUser(t, ownerSite, "project", "remove", "study", "data/many/000")
 		assert.Equal(t, http.StatusConflict, session.sendRequest(t, http.MethodGet, next).status)
@@ -146,7 +146,7 @@ func TestConsoleAgreesWithStatusInBrowser(t *testing.T) {
 		openPage(t, federation.GetUserProfile(readerSite), "/browse/study?path=data")("#entries", "kept until 2")
 	})
 	t.Run("stopped stores", func(t *testing.T) {
-		waitForText := openPage(t, federation.GetAdminProfile(readerSite), "/sites")
+		waitForText := openPage(t, federation.GetAdminProfile(readerSite), "/sites?refresh=1")
 		waitForText("#repair", "Nothing to repair")
 		require.NoError(t, federation.KillTarget(t.Context(), "site05-store"))
 		waitForText("#repair", "degraded stripes wait")
@@ -158,6 +158,6 @@ func TestConsoleAgreesWithStatusInBrowser(t *testing.T) {
 	})
 	t.Run("partition", func(t *testing.T) {
 		require.NoError(t, federation.ReplacePartitions([]string{readerSite}))
-		openPage(t, federation.GetUserProfile(readerSite), "/sites")(".notice", "cannot reach a majority")
+		openPage(t, federation.GetUserProfile(readerSite), "/sites?refresh=1")(".notice", "cannot reach a majority")
 	})
 }

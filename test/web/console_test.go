@@ -84,7 +84,7 @@ func TestConsoleInBrowser(t *testing.T) {
 	})
 
 	link, _ = requestLink(t, federation, federation.GetAdminProfile(readerSite))
-	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(link.URL)))
+	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(link.URL), chromedp.Click("#refresh")))
 	waitForText("#stripes", "1 saved, 0 degraded")
 	waitForText("#site-site05 .badge", "up")
 	require.NoError(t, federation.KillTarget(ctx, "site05"))
@@ -123,10 +123,10 @@ func TestConsoleSessions(t *testing.T) {
 
 	header := requireReply(http.StatusOK, http.MethodGet, download).header
 	require.Equal(t, []string{"application/octet-stream", "attachment; filename=page.html"}, []string{header.Get("Content-Type"), header.Get("Content-Disposition")})
-	require.Contains(t, string(requireReply(http.StatusOK, http.MethodGet, baseURL+"/browse/study?path=data").body), "after=data%2fdirectory199%2f")
+	require.Contains(t, string(requireReply(http.StatusOK, http.MethodGet, baseURL+"/browse/study?path=data").body), "after=data%2Fdirectory199%2F")
 	secondPage := string(requireReply(http.StatusOK, http.MethodGet, baseURL+"/browse/study?path=data&after=data/directory199/").body)
 	require.NotContains(t, secondPage, "directory199")
-	require.Contains(t, secondPage, `path=data%2f%ff%1b"><bdi>\xff\x1b</bdi>`)
+	require.Contains(t, secondPage, `path=data%2F%FF%1B"><bdi>\xff\x1b</bdi>`)
 	require.Equal(t, []byte{1}, requireReply(http.StatusOK, http.MethodGet, baseURL+"/download/study?path=data%2f%ff%1b").body)
 	require.NotContains(t, string(requireReply(http.StatusOK, http.MethodGet, baseURL+"/sites").body), "Stripes")
 	requireReply(http.StatusNotFound, http.MethodGet, baseURL+"/browse/data")

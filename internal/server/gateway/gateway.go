@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/relay"
+	"github.com/fedstore/fedstore/internal/server/gateway/console"
 	"github.com/fedstore/fedstore/internal/server/gateway/keyholder"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
@@ -26,7 +27,9 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	}
 	authority.SetClock(&runtime.Trust.Clock)
 	service := &enrollment{runtime: runtime, authority: authority, core: pb.NewMembershipClient(runtime.Core)}
+	var browserProvider console.IdentityProvider
 	if runtime.Config.OIDC != nil {
+		browserProvider = browserSignIn{service}
 		service.provider = newProvider(runtime.Config.OIDC, runtime.Dialer.GetProxy())
 	}
 	pb.RegisterEnrollmentServer(runtime.Server, service)
@@ -38,7 +41,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		samples.AddGauge("connected_agents", "Agents that the gateway can relay to.", float64(hub.CountConnectedAgents()))
 		return nil
 	})
-	serveWeb, err := newWebService(runtime, authority)
+	serveWeb, err := newWebService(runtime, authority, browserProvider)
 	if err != nil {
 		return nil, err
 	}

@@ -49,6 +49,7 @@ type account struct {
 	userName     string
 	digest       [sha256.Size]byte // of the issuer and subject, which never change
 	refreshToken string            // empty if the provider issues none
+	nonce        string            // of the ID token
 }
 
 func newProvider(configuration *config.OIDC, proxy transport.Proxy) *provider {
@@ -75,20 +76,9 @@ func (e *enrollment) SignIn(request *pb.SignInRequest, stream grpc.ServerStreami
 		e.runtime.Logger.Info("sign-in failed", "error", err)
 		return err
 	}
-	user.Name = authenticated.userName
 	ctx, cancel := context.WithTimeout(stream.Context(), coreTimeout)
 	defer cancel()
-	signIn := &pb.SignInUserRequest{
-		Name: user.Name, AccountDigest: authenticated.digest[:], Create: e.provider.config.CreateUsers,
-	}
-	if e.canStoreSessions() {
-		signIn.SealedSession = e.authority.SealSecret(signIn.AccountDigest, authenticated.refreshToken)
-	}
-	record, err := e.core.SignInUser(ctx, signIn)
-	if err != nil {
-		return err
-	}
-	if err := e.setGeneration(ctx, &user, record.Version); err != nil {
+	if user, err = e.signInAccount(ctx, authenticated, e.canStoreSessions()); err != nil {
 		return err
 	}
 	response, err := e.issueSessionCertificate(ctx, user, request.PublicKey, authenticated.refreshToken)
@@ -96,6 +86,22 @@ func (e *enrollment) SignIn(request *pb.SignInRequest, stream grpc.ServerStreami
 		return err
 	}
 	return stream.Send(&pb.SignInProgress{Step: &pb.SignInProgress_Enrollment{Enrollment: response}})
+}
+
+// signInAccount binds or checks the user of an account, and returns that user with the current generation of credentials.
+func (e *enrollment) signInAccount(ctx context.Context, authenticated account, storesSession bool) (principal.Principal, error) {
+	user := principal.Principal{Site: e.runtime.Principal.Site, Role: principal.RoleUser, Name: authenticated.userName}
+	signIn := &pb.SignInUserRequest{
+		Name: user.Name, AccountDigest: authenticated.digest[:], Create: e.provider.config.CreateUsers,
+	}
+	if storesSession {
+		signIn.SealedSession = e.authority.SealSecret(signIn.AccountDigest, authenticated.refreshToken)
+	}
+	record, err := e.core.SignInUser(ctx, signIn)
+	if err == nil {
+		err = e.setGeneration(ctx, &user, record.Version)
+	}
+	return user, err
 }
 
 // runDeviceFlow authenticates a person as RFC 8628 describes. It reads the provider's metadata
@@ -212,7 +218,7 @@ func (p *provider) verifyToken(ctx context.Context, discovered *oidc.Provider, t
 	}
 	userName, err := p.getUserName(claims)
 	digest := sha256.Sum256(fmt.Appendf(nil, "%x %x", idToken.Issuer, idToken.Subject))
-	return account{userName: userName, digest: digest, refreshToken: token.RefreshToken}, err
+	return account{userName: userName, digest: digest, refreshToken: token.RefreshToken, nonce: idToken.Nonce}, err
 }
 
 func (p *provider) getUsernameClaim() string {

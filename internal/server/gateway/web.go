@@ -53,7 +53,7 @@ type webAccess struct {
 }
 
 // newWebService serves S3 and the console on the gateway's own port.
-func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.Service, error) {
+func newWebService(runtime *node.Runtime, authority *identity.Authority, provider console.IdentityProvider) (node.Service, error) {
 	access := &webAccess{site: runtime.Principal.Site, endpoint: &pb.WebEndpoint{Url: "https://" + runtime.Config.AdvertiseAddress}}
 	access.clock, access.core = &runtime.Trust.Clock, pb.NewMembershipClient(runtime.Core)
 	tlsConfig, err := access.loadCertificate(runtime)
@@ -69,8 +69,8 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.S
 	access.versions = s3.NewVersionLog(runtime.Config.StateDirectories, access.clock)
 	logServices := access.versions.NewServices(runtime)
 	access.buckets = s3.NewHandler(access.site, access.issuer, clients, access.versions, access.clock)
-	access.console = console.New(clients, access.findUser)
 	access.guests = guest.NewHandler(pb.NewGuestsClient(runtime.Core), clients)
+	access.console = console.New(console.Options{Clients: clients, FindUser: access.findUser, URL: access.endpoint.Url, Provider: provider})
 	pb.RegisterWebAccessServer(runtime.Server, access)
 	connections := transport.NewConnectionQueue(&net.TCPAddr{})
 	runtime.Server.SetWeb(&transport.Web{Config: tlsConfig, AddConnection: connections.Add})

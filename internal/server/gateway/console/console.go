@@ -1,8 +1,8 @@
-// Package console is the gateway's web console. Researchers browse and download their projects and
-// collections; administrators also see stripes, repair and traffic.
+// Package console is the gateway's web console. Researchers find, download and share their files; administrators see
+// whether data is at risk.
 //
-// It only reads. Its pages are rendered on the server with html/template and contain no script.
-// A browser signs in with a single-use link that the holder of a profile has requested.
+// Its pages are rendered on the server with html/template and contain no script. A browser signs in through the site's
+// identity provider, or with a single-use link that the holder of a profile has requested.
 package console
 
 import (
@@ -12,11 +12,10 @@ import (
 	"embed"
 	"html/template"
 	"net/http"
+	"net/url"
+	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
-	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
@@ -24,27 +23,36 @@ import (
 
 const (
 	// PathPrefix begins every path of the console. It cannot be the name of a bucket.
-	PathPrefix = "/_console"
-	// cookieName has the prefix with which browsers insist on HTTPS and on this very host.
-	cookieName     = "__Host-fedstore-session"
+	PathPrefix     = "/_console"
 	securityPolicy = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
 
-	linkLifetime    = 5 * time.Minute
-	sessionLifetime = 12 * time.Hour
+	// readTimeout bounds the reads of a page, and outlasts the election of a leader.
+	readTimeout = 8 * time.Second
+	// detailTimeout bounds the wait for what a page can do without.
+	detailTimeout = 500 * time.Millisecond
 )
 
 //go:embed assets
 var assets embed.FS
 
+// Options configure a Console.
+type Options struct {
+	Clients *web.Clients
+	// FindUser reads linearizably, and returns nil if no majority answers.
+	FindUser func(ctx context.Context, name string) *pb.User
+	// URL is the gateway's, without a path.
+	URL string
+	// Provider is nil if the site has none.
+	Provider IdentityProvider
+}
+
 // Console is an http.Handler for the paths beneath PathPrefix.
 type Console struct {
-	clients         *web.Clients
+	options         Options
 	routes          http.Handler
 	templates       *template.Template
 	links, sessions tokenTable
 	history         *history
-	// findUser reads linearizably, and returns nil if no majority answers.
-	findUser func(ctx context.Context, name string) *pb.User
 }
 
 // page is the data of every template.
@@ -57,27 +65,52 @@ type page struct {
 	Content        any
 }
 
-// pageHandler serves a signed-in viewer. If it returns an error, it has sent nothing.
-type pageHandler func(response http.ResponseWriter, request *http.Request, viewer *web.Client) error
+// exchange is one request of a signed-in viewer.
+type exchange struct {
+	console  *Console
+	response http.ResponseWriter
+	request  *http.Request
+	viewer   *web.Client
+}
 
-// New returns a console that acts through clients.
-func New(clients *web.Clients, findUser func(ctx context.Context, name string) *pb.User) *Console {
-	c := &Console{clients: clients, history: newHistory(clients), findUser: findUser}
-	c.templates = template.Must(template.New("").Funcs(template.FuncMap{
-		"escapeText": names.EscapeText, "escapeName": escapeName, "formatBytes": humanize.IBytes, "formatTime": formatTime,
-		"formatCount": func(count uint64) string { return humanize.Comma(int64(count)) },
-	}).ParseFS(assets, "assets/*.html"))
+// handler serves an exchange. If it returns an error, it has sent nothing.
+type handler func(ctx context.Context, e *exchange) error
+
+// New returns a console.
+func New(options Options) *Console {
+	c := &Console{options: options, history: newHistory(options.Clients)}
+	c.templates = template.Must(template.New("").Funcs(templateFunctions).ParseFS(assets, "assets/*.html"))
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET "+PathPrefix+"/style.css", func(response http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(response, request, assets, "assets/style.css")
 	})
-	routes.HandleFunc("GET "+PathPrefix+"/sign-in", c.signIn)
+	routes.HandleFunc("GET "+PathPrefix+"/sign-in", c.redeemLink)
+	routes.HandleFunc("GET "+PathPrefix+"/sign-in/start", c.startProviderSignIn)
+	routes.HandleFunc("GET "+callbackPath, c.finishProviderSignIn)
 	routes.HandleFunc("POST "+PathPrefix+"/sign-out", c.signOut)
-	for pattern, handler := range map[string]pageHandler{
-		"/{$}": c.showHome, "/sites": c.showSites,
-		"/browse/{name}": c.showDirectory, "/download/{name}": c.downloadFile, "/archive/{name}": c.downloadArchive,
+	for pattern, serve := range map[string]handler{
+		"GET /":                 showUnknownPage,
+		"GET /{$}":              showHome,
+		"GET /sites":            showSites,
+		"GET /search":           withReadTimeout(showSearch),
+		"GET /groups":           withReadTimeout(showGroups),
+		"GET /browse/{name}":    withReadTimeout(showDirectory),
+		"GET /versions/{name}":  withReadTimeout(showVersions),
+		"GET /about/{name}":     withReadTimeout(showDescription),
+		"GET /sharing/{name}":   withReadTimeout(showGrants),
+		"GET /activity/{name}":  showActivity,
+		"GET /find/{name}":      findFiles,
+		"GET /download/{name}":  downloadFile,
+		"GET /archive/{name}":   downloadArchive,
+		"POST /select/{name}":   withReadTimeout(showSelection),
+		"POST /create/{name}":   acceptForm(createProject),
+		"POST /add/{name}":      acceptForm(addToProject),
+		"POST /grant/{name}":    acceptForm(setGrant),
+		"POST /revoke/{name}":   acceptForm(revokeGrant),
+		"POST /describe/{name}": acceptForm(describeProject),
+		"POST /groups":          acceptForm(createGroup),
 	} {
-		routes.Handle("GET "+PathPrefix+pattern, c.requireSession(handler))
+		routes.Handle(strings.Replace(pattern, " ", " "+PathPrefix, 1), c.requireSession(serve))
 	}
 	c.routes = http.NewCrossOriginProtection().Handler(routes)
 	return c
@@ -92,68 +125,52 @@ func (c *Console) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Referrer-Policy", "same-origin")
 	header.Set("Cache-Control", "no-store")
+	if path := request.URL.Path; strings.HasSuffix(path, "/") && strings.HasPrefix(path[:len(path)-1], PathPrefix+"/") {
+		http.Redirect(response, request, (&url.URL{Path: path[:len(path)-1], RawQuery: request.URL.RawQuery}).String(), http.StatusFound)
+		return
+	}
 	c.routes.ServeHTTP(response, request)
 }
 
-// IssueSignInPath returns a path that signs one browser in as principal, whom the caller has
-// authenticated.
-func (c *Console) IssueSignInPath(principal principal.Principal) (path string, expiry time.Time) {
-	return PathPrefix + "/sign-in?token=" + c.links.addToken(principal, linkLifetime), time.Now().Add(linkLifetime)
-}
-
-func (c *Console) signIn(response http.ResponseWriter, request *http.Request) {
-	token := request.URL.Query().Get("token")
-	if _, isValid := c.links.findToken(token); isValid && request.Method == http.MethodHead {
-		return // Link checkers send HEAD, which must leave the link valid.
+func withReadTimeout(serve handler) handler {
+	return func(ctx context.Context, e *exchange) error {
+		ctx, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		return serve(ctx, e)
 	}
-	principal, isValid := c.links.takeToken(token)
-	if !isValid {
-		c.renderPage(response, http.StatusUnauthorized, "sign-in", page{Title: "Sign in", Content: "This link has been used or has expired."})
-		return
-	}
-	c.sessions.takeToken(getSessionToken(request)) // The browser could no longer sign out of it.
-	setSessionCookie(response, c.sessions.addToken(principal, sessionLifetime), int(sessionLifetime.Seconds()))
-	http.Redirect(response, request, PathPrefix+"/", http.StatusSeeOther)
 }
 
-func (c *Console) signOut(response http.ResponseWriter, request *http.Request) {
-	c.sessions.takeToken(getSessionToken(request))
-	setSessionCookie(response, "", -1)
-	http.Redirect(response, request, PathPrefix+"/", http.StatusSeeOther)
-}
-
-func setSessionCookie(response http.ResponseWriter, token string, maxAgeSeconds int) {
-	http.SetCookie(response, &http.Cookie{Name: cookieName, Value: token, Path: "/", MaxAge: maxAgeSeconds, Secure: true, HttpOnly: true, SameSite: http.SameSiteLaxMode})
-}
-
-func getSessionToken(request *http.Request) string {
-	if cookie, err := request.Cookie(cookieName); err == nil {
-		return cookie.Value
-	}
-	return ""
-}
-
-func (c *Console) requireSession(handler pageHandler) http.HandlerFunc {
+func (c *Console) requireSession(serve handler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		principal, isValid := c.sessions.findToken(getSessionToken(request))
 		if !isValid {
-			c.renderPage(response, http.StatusUnauthorized, "sign-in", page{Title: "Sign in"})
+			c.renderSignIn(response, request, http.StatusUnauthorized, "")
 			return
 		}
-		viewer, err := c.clients.Acquire(principal)
+		viewer, err := c.options.Clients.Acquire(principal)
 		if err == nil {
 			defer viewer.Release()
 			// Some pages make no call that a core could refuse.
 			err = cmp.Or(viewer.VerifyGateway(request.Context()), viewer.VerifyNotRevoked())
 		}
 		if err == nil {
-			err = handler(response, request, viewer)
+			err = serve(request.Context(), &exchange{c, response, request, viewer})
 		}
 		if err != nil {
 			status := web.GetStatusCode(err)
-			c.renderPage(response, status, "error", page{Title: http.StatusText(status), Viewer: principal, Content: err.Error()})
+			c.renderPage(response, status, "error", page{Title: http.StatusText(status), Viewer: principal, Content: explainError(request, err)})
 		}
 	}
+}
+
+func (e *exchange) newPage(title string, content any) page {
+	return page{Title: title, Viewer: e.viewer.Profile.Principal, Content: content}
+}
+
+// renderPage always returns nil, as the result of a handler.
+func (e *exchange) renderPage(templateName, title string, content any) error {
+	e.console.renderPage(e.response, http.StatusOK, templateName, e.newPage(title, content))
+	return nil
 }
 
 func (c *Console) renderPage(response http.ResponseWriter, status int, templateName string, data page) {
@@ -165,12 +182,4 @@ func (c *Console) renderPage(response http.ResponseWriter, status int, templateN
 	response.Header().Set("Content-Type", "text/html; charset=utf-8")
 	response.WriteHeader(status)
 	_, _ = body.WriteTo(response)
-}
-
-// formatTime returns "" for the zero time.
-func formatTime(moment time.Time) string {
-	if moment.IsZero() {
-		return ""
-	}
-	return moment.UTC().Format("2006-01-02 15:04 UTC")
 }

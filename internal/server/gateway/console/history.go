@@ -22,11 +22,13 @@ const (
 	statusTimeout = 10 * time.Second
 )
 
-// sample is the state of the federation at one time. It is immutable.
+// sample is the state of the federation at one time.
 type sample struct {
 	time time.Time
 	// status is nil if no core answered.
 	status *pb.FederationStatus
+	// storage is the last list that a core gave. Only the latest sample keeps it.
+	storage []*pb.StorageSite
 	// sites has the sites of which some node answered.
 	sites map[string]siteSample
 }
@@ -102,6 +104,9 @@ func (h *history) addSample(next sample) bool {
 		h.samples, h.started = nil, nil
 		return false
 	}
+	if len(h.samples) > 0 {
+		h.samples[len(h.samples)-1].storage = nil
+	}
 	h.samples = slices.DeleteFunc(append(h.samples, next), func(old sample) bool { return next.time.Sub(old.time) > historyDuration })
 	return true
 }
@@ -149,7 +154,7 @@ func (s *sampler) takeSample(ctx context.Context) sample {
 		}
 		next.sites[target.Peer.Site] = site
 	}
-	s.previous = reports
+	s.previous, next.storage = reports, s.stores
 	return next
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statustext"
-	"github.com/fedstore/fedstore/internal/server/gateway/web"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -30,6 +29,8 @@ type sitesView struct {
 	Sites   []siteRow
 	UpCount int
 	Notices []string
+	// IsRefreshing is off by default, since a reload resets the keyboard focus.
+	IsRefreshing bool
 	// Operations is nil for a researcher.
 	Operations *operationsView
 }
@@ -49,6 +50,7 @@ type siteRow struct {
 }
 
 type operationsView struct {
+	Risk riskView
 	// Status is nil if no core answered.
 	Status                     *pb.FederationStatus
 	Margins                    []marginRow
@@ -63,8 +65,8 @@ type marginRow struct {
 	Count        uint64
 }
 
-func (c *Console) showSites(response http.ResponseWriter, request *http.Request, viewer *web.Client) error {
-	var view sitesView
+func showSites(ctx context.Context, e *exchange) error {
+	viewer, view := e.viewer, sitesView{IsRefreshing: e.request.URL.Query().Has("refresh")}
 	for _, site := range viewer.Profile.Trust.GetDirectory().GetSites() {
 		row := siteRow{Name: site.Name, State: membership.FormatState(site.State), Regions: strings.Join(site.Regions, ", "), PledgedBytes: site.PledgeBytes}
 		if end := time.Unix(0, site.AwayEndNs); end.After(time.Now()) {
@@ -75,17 +77,18 @@ func (c *Console) showSites(response http.ResponseWriter, request *http.Request,
 	slices.SortFunc(view.Sites, func(a, b siteRow) int { return strings.Compare(a.Name, b.Name) })
 	subject := viewer.Profile.Principal
 	if subject.Role == principal.RoleAdmin {
-		if samples := c.history.getSamples(request.Context(), subject); len(samples) > 0 {
+		if samples := e.console.history.getSamples(ctx, subject); len(samples) > 0 {
 			view.Operations = newOperationsView(samples)
+			view.Operations.Risk = assessRisk(view.Operations.Status, viewer.Profile.Trust.GetDirectory(), samples[len(samples)-1].storage)
 			view.Notices = listNotices(view.Operations.Status)
 			addSiteDetails(view.Sites, samples)
 		}
-	} else if user := c.findUser(request.Context(), subject.Name); user == nil {
+	} else if user := e.console.options.FindUser(ctx, subject.Name); user == nil {
 		view.Notices = []string{"This gateway cannot reach a majority of the cores; this is the last state that it knows."}
 	} else if user.Disabled {
 		return errcode.New(errcode.Denied, "user %s is disabled", subject.GetAddress())
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	// Without an answer, the page has a notice, or the core is of 6960906.
 	outages, _ := pb.NewStorageMaintenanceClient(viewer.Profile.Core).ListStoreOutages(ctx, &pb.Empty{})
@@ -97,7 +100,11 @@ func (c *Console) showSites(response http.ResponseWriter, request *http.Request,
 			view.UpCount++
 		}
 	}
-	c.renderPage(response, http.StatusOK, "sites", page{Title: "Sites", Viewer: subject, RefreshSeconds: refreshSeconds, Content: view})
+	data := e.newPage("Sites", view)
+	if view.IsRefreshing {
+		data.RefreshSeconds = refreshSeconds
+	}
+	e.console.renderPage(e.response, http.StatusOK, "sites", data)
 	return nil
 }
 
@@ -144,9 +151,6 @@ func listNotices(status *pb.FederationStatus) (notices []string) {
 	}
 	if len(status.Mismatches) > 0 {
 		notices = append(notices, "Replicas have diverged, so no fragment is deleted; run 'fedstore status'.")
-	}
-	if count := status.GetStripes().GetUnreadable(); count > 0 {
-		notices = append(notices, fmt.Sprintf("%d of %d stripes are unreadable.", count, status.Stripes.Total))
 	}
 	if count := status.GetStripes().GetUnconfirmed(); count > 0 {
 		notices = append(notices, "Unconfirmed stripes: "+statustext.DescribeUnconfirmed(count))

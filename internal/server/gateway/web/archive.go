@@ -52,6 +52,9 @@ func (c *Client) SendArchive(response http.ResponseWriter, request *http.Request
 		}
 		rootName += "-incomplete"
 	}
+	if err := c.VerifyOrigins(ctx, target.Name, tree.UncopiedCollections...); err != nil {
+		return err
+	}
 	body := &bodyWriter{response: response, writeHeader: func(response http.ResponseWriter) {
 		header := response.Header()
 		header.Set("Accept-Ranges", "none")

@@ -1,0 +1,78 @@
+package console
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"path"
+	"strings"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/server/gateway/web"
+)
+
+type link struct{ Label, URL string }
+
+type errorView struct {
+	Message string
+	// Details is the error's own text, if Message replaces it.
+	Details string
+	Links   []link
+}
+
+func showUnknownPage(context.Context, *exchange) error {
+	return errcode.New(errcode.NotFound, "the console has no page with this address")
+}
+
+// explainError says what has happened in a researcher's terms, and how to go on.
+func explainError(request *http.Request, err error) errorView {
+	view, retry := errorView{Message: err.Error()}, *request.URL
+	isForm, query := request.Method == http.MethodPost, retry.Query()
+	switch code := errcode.Get(err); {
+	case errors.Is(err, client.ErrOutdatedCommand):
+		view.Message = "Nothing was changed, because someone has made a conflicting change since this form was shown."
+	case errors.Is(err, web.ErrUnreadableEntries):
+		query.Set("incomplete", "1")
+		retry.RawQuery = query.Encode()
+		view.Links = []link{{"Download the other files", retry.RequestURI()}}
+	case errors.Is(err, web.ErrOriginOffline):
+		view.Links = []link{{"Try again", retry.RequestURI()}}
+	case code == errcode.Corrupt && query.Has("version"):
+		query.Del("version")
+		retry.RawQuery = query.Encode()
+		view.Message = "The project has changed since the previous page, so files may have been added before this point or removed."
+		view.Links = []link{{"Continue with the new version", retry.RequestURI()}}
+	case code == errcode.Unavailable && isForm:
+		view.Message, view.Details = "Part of the federation does not answer, so this change may or may not have been made. "+
+			"It is safe to reload this page, which submits the form again.", view.Message
+	case code == errcode.Unavailable:
+		view.Message, view.Details = "Part of the federation does not answer at the moment. Sites shows what is down.", view.Message
+		view.Links = []link{{"Try again", retry.RequestURI()}, {"Sites", PathPrefix + "/sites"}}
+	}
+	if name := request.PathValue("name"); name != "" {
+		view.Links = append(view.Links, getReturnLink(request, name))
+	}
+	view.Links = append(view.Links, link{"Home", PathPrefix + "/"})
+	return view
+}
+
+// getReturnLink leads to the page that has the link or form of request.
+func getReturnLink(request *http.Request, name string) link {
+	switch pageName, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, PathPrefix+"/"), "/"); pageName {
+	case "grant", "revoke":
+		return link{"Show the current access", getPageURL("sharing", name)}
+	case "describe":
+		return link{"Show the current description", getPageURL("about", name)}
+	case "download":
+		if location, err := parseLocation(request); err == nil {
+			directory, _ := path.Split(location.Path)
+			return link{"Back to the directory", location.WithPath(strings.TrimSuffix(directory, "/")).GetURL("browse")}
+		}
+	case "archive", "select", "create", "add":
+		if location, err := parseLocation(request); err == nil {
+			return link{"Back to the directory", location.GetURL("browse")}
+		}
+	}
+	return link{"Files of " + name, getPageURL("browse", name)}
+}

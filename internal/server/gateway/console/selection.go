@@ -1,0 +1,107 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+)
+
+// maxReportedFailureCount bounds the paths that an error page names.
+const maxReportedFailureCount = 20
+
+// selection is the files and directories of a collection that a form has checked.
+type selection struct {
+	location
+	Targets []client.Target
+}
+
+// parseSelection decodes the fields "item", which are percent-encoded like the field "at".
+func parseSelection(e *exchange) (selected selection, err error) {
+	if selected.location, err = parseLocation(e.request); err != nil {
+		return selected, err
+	}
+	for _, item := range e.request.PostForm["item"] {
+		path, err := url.QueryUnescape(item)
+		if err != nil {
+			return selected, errcode.New(errcode.Invalid, "item %.200q: %w", item, err)
+		}
+		selected.Targets = append(selected.Targets, client.Target{Name: selected.Name, Path: path})
+	}
+	if len(selected.Targets) == 0 {
+		return selected, errcode.New(errcode.Invalid, "no file or directory is selected")
+	}
+	return selected, nil
+}
+
+// showSelection changes nothing. It answers a POST, since a URL cannot hold a page of paths.
+func showSelection(ctx context.Context, e *exchange) (err error) {
+	var view struct {
+		Header nameHeader
+		selection
+		Forms    formSource
+		Projects []client.Project
+	}
+	if err := e.parseForm(); err != nil {
+		return err
+	}
+	if view.selection, err = parseSelection(e); err != nil {
+		return err
+	}
+	if view.Forms, err = e.prepareForms(ctx); err != nil {
+		return err
+	}
+	if view.Header, err = e.loadHeader(ctx, "browse"); err != nil {
+		return err
+	}
+	if _, view.Projects, err = e.viewer.ListNames(ctx); err != nil {
+		return err
+	}
+	view.Projects = slices.DeleteFunc(view.Projects, func(project client.Project) bool { return project.Frozen })
+	return e.renderPage("selection", "Share files of "+view.Name, view)
+}
+
+// addSelection calls add with the form's selection, and names the paths that fail.
+func addSelection(e *exchange, add func([]client.Target, client.ItemOptions) error) error {
+	selected, err := parseSelection(e)
+	if err != nil {
+		return err
+	}
+	var failures []string
+	options := client.ItemOptions{SnapshotID: selected.SnapshotID, Links: client.LinkPolicy(e.getField("links"))}
+	options.ReportFailure = func(failure client.FileFailure) {
+		if len(failures) < maxReportedFailureCount {
+			failures = append(failures, fmt.Sprintf("%s: %s", escapeName(failure.Path), escapeText(failure.Err.Error())))
+		}
+	}
+	if err = add(selected.Targets, options); err != nil && len(failures) > 0 {
+		code := errcode.Get(err)
+		if code == errcode.Other { // The paths have different failures, or a link was refused.
+			code = errcode.Conflict
+		}
+		return errcode.New(code, "%w\n%s", err, strings.Join(failures, "\n"))
+	}
+	return err
+}
+
+func createProject(ctx context.Context, e *exchange) (string, error) {
+	project := e.getField("project")
+	return getPageURL("sharing", project), addSelection(e, func(targets []client.Target, options client.ItemOptions) error {
+		return e.viewer.CreateProjectFromFiles(ctx, project, targets, options)
+	})
+}
+
+// addToProject reads the field "project" as NAME:VERSION.
+func addToProject(ctx context.Context, e *exchange) (string, error) {
+	project, versionText, _ := strings.Cut(e.getField("project"), ":")
+	return getPageURL("sharing", project), addSelection(e, func(targets []client.Target, options client.ItemOptions) (err error) {
+		if options.ReadVersion, err = parseVersion(versionText); err == nil {
+			_, err = e.viewer.AddItems(ctx, project, targets, options)
+		}
+		return err
+	})
+}

@@ -1,0 +1,100 @@
+package console
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+)
+
+type grantsView struct {
+	Header nameHeader
+	client.GrantList
+	Forms formSource
+	// Groups are the viewer's.
+	Groups []client.Group
+	// The core decides what a form may do. These only hide the forms that it would refuse.
+	CanGrant, CanRevoke bool
+}
+
+// showGrants shows who can read a project or collection, or the members of a group.
+func showGrants(ctx context.Context, e *exchange) (err error) {
+	name, user := e.request.PathValue("name"), e.viewer.GetUser()
+	var view grantsView
+	if view.Forms, err = e.prepareForms(ctx); err != nil {
+		return err
+	}
+	if view.GrantList, err = e.viewer.GetGrants(ctx, name); err != nil {
+		return err
+	}
+	if names.IsGroup(name) {
+		view.Header = nameHeader{Name: name, Owner: view.Owner, Tab: "sharing", IsGroup: true, IsOwner: view.Owner == user}
+	} else if view.Header, err = e.loadHeader(ctx, "sharing"); err != nil {
+		return err
+	} else if view.Groups, err = e.viewer.ListGroups(ctx); err != nil {
+		return err
+	}
+	view.CanRevoke = view.Header.IsOwner || slices.ContainsFunc(view.Grants, func(grant client.Grant) bool {
+		return grant.Role == client.RoleManager &&
+			(grant.User == user || slices.ContainsFunc(view.Groups, func(group client.Group) bool { return group.Name == grant.User }))
+	})
+	view.CanGrant = view.Header.IsOwner || view.CanRevoke && (view.Header.IsProject || view.Header.IsGroup)
+	return e.renderPage("sharing", "Access to "+name, view)
+}
+
+// parseExpiry returns the end of a day in UTC, or the zero time for "".
+func parseExpiry(date string) (time.Time, error) {
+	if date == "" {
+		return time.Time{}, nil
+	}
+	start, err := time.Parse(time.DateOnly, date)
+	if err != nil {
+		return time.Time{}, errcode.New(errcode.Invalid, "the last day is %.40q, expected YYYY-MM-DD", date)
+	}
+	return start.Add(24*time.Hour - time.Second), nil
+}
+
+func setGrant(ctx context.Context, e *exchange) (_ string, err error) {
+	name := e.request.PathValue("name")
+	grant := client.Grant{User: e.getField("user"), Role: client.Role(e.getField("role")), WithSnapshots: e.getField("snapshots") != ""}
+	grant.RemovesSnapshots = !grant.WithSnapshots
+	if grant.Expiry, err = parseExpiry(e.getField("expiry")); err != nil {
+		return "", err
+	}
+	if grant.ReadVersion, err = parseVersion(e.getField("version")); err != nil {
+		return "", err
+	}
+	_, err = e.viewer.SetGrant(ctx, name, grant)
+	return getPageURL("sharing", name), err
+}
+
+func revokeGrant(ctx context.Context, e *exchange) (string, error) {
+	name, user := e.request.PathValue("name"), e.getField("user")
+	err := e.viewer.RevokeGrant(ctx, name, user)
+	if user == e.viewer.GetUser() {
+		return PathPrefix + "/", err
+	}
+	return getPageURL("sharing", name), err
+}
+
+func showGroups(ctx context.Context, e *exchange) (err error) {
+	var view struct {
+		Groups []client.Group
+		Forms  formSource
+	}
+	if view.Forms, err = e.prepareForms(ctx); err != nil {
+		return err
+	}
+	if view.Groups, err = e.viewer.ListGroups(ctx); err != nil {
+		return err
+	}
+	return e.renderPage("groups", "Groups", view)
+}
+
+func createGroup(ctx context.Context, e *exchange) (string, error) {
+	name := names.JoinGroupName(e.getField("group"))
+	return getPageURL("sharing", name), e.viewer.CreateGroup(ctx, name)
+}
