@@ -59,7 +59,9 @@ func (t Target) getTaggedName() string { return names.JoinTaggedName(t.Name, t.T
 
 // holdProject tags the current version of project, or freezes it if tag is empty.
 func (c *Client) holdProject(ctx context.Context, project, tag string, options HoldOptions) (created Tag, _ error) {
-	ctx = commandorder.BeginCommand(ctx)
+	if commandorder.GetCommand(ctx) == nil {
+		ctx = commandorder.BeginCommand(ctx)
+	}
 	request := &pb.HoldProjectRequest{Project: project, Tag: tag, AllowUnprotected: options.AllowUnprotected}
 	failures := &failureSummary{report: deduplicateFailures(options.ReportFailure)}
 	open := func(ctx context.Context) (pb.Tags_HoldProjectClient, error) {

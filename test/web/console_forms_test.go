@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/html"
@@ -270,5 +271,39 @@ func TestFormsNeedTheirSessionAndRole(t *testing.T) {
 		require.Contains(t, creation.submitFields(http.StatusConflict, "project", "links").getText("error"), "data/link")
 		creation.submitFields(http.StatusOK, "project", "links", "links", "content")
 		require.Equal(t, []byte{1}, federation.RunAsUser(t, ownerSite, "cat", "links:data/a").Stdout)
+	})
+}
+
+func TestConsoleTagsAVersionForAGuest(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, sim.NewTopology(5), func(t *testing.T, federation *simtest.Federation) {
+		shareFiles(t, federation, federation.WriteFiles(t, "data", map[string][]byte{"a": {1}, "b": {2}}))
+		owner := openConsole(t, federation, federation.GetUserProfile(ownerSite))
+		getTagForm := func() consoleForm { return owner.openPage(t, http.StatusOK, "/versions/study").getForm("Create tag") }
+		outdated := getTagForm()
+		require.Contains(t, outdated.submitFields(http.StatusForbidden, "tag", "v1").getText("error"), "data/b")
+		federation.RunAsUser(t, ownerSite, "protect", "data:")
+		federation.RunAsUser(t, ownerSite, "project", "remove", "study", "data/b")
+		outdated.submitFields(http.StatusConflict, "tag", "v1")
+		tag := getTagForm()
+		for range 2 {
+			require.Contains(t, tag.submitFields(http.StatusOK, "tag", "v1").getText("description"), "with 1 file")
+		}
+
+		invitation := owner.openPage(t, http.StatusOK, "/sharing/study").getForm("Create link")
+		invitation.submitFields(http.StatusBadRequest, "tag", "v1")
+		fields := []string{"tag", "v1", "label", "<b>reviewer", "expiry", time.Now().AddDate(0, 1, 0).Format(time.DateOnly)}
+		guest := consoleSession{owner.client, invitation.submitFields(http.StatusOK, fields...).getText("guest-url")}
+		require.Equal(t, []byte{1}, guest.sendRequest(t, http.MethodGet, "/files/data/a").body)
+		federation.RunAsUser(t, ownerSite, "revoke", "study", sim.GetUser(readerSite))
+		grants := owner.openPage(t, http.StatusOK, "/sharing/study")
+		require.Contains(t, grants.getText("grants"), "<b>reviewer")
+		grants.getForm("Revoke").submitFields(http.StatusOK)
+		require.NotEqual(t, guest.baseURL, invitation.submitFields(http.StatusOK, fields...).getText("guest-url"))
+		require.Equal(t, http.StatusNotFound, guest.sendRequest(t, http.MethodGet, "/files/data/a").status)
+
+		federation.RunAsUser(t, ownerSite, "project", "tag", "study", "v1", "--delete")
+		tag.submitFields(http.StatusConflict, "tag", "v1")
+		owner.openPage(t, http.StatusNotFound, "/about/study?tag=v1")
 	})
 }

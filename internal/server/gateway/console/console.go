@@ -108,6 +108,8 @@ func New(options Options) *Console {
 		"POST /grant/{name}":    acceptForm(setGrant),
 		"POST /revoke/{name}":   acceptForm(revokeGrant),
 		"POST /describe/{name}": acceptForm(describeProject),
+		"POST /tag/{name}":      acceptForm(createTag),
+		"POST /guest/{name}":    acceptForm(createGuest),
 		"POST /groups":          acceptForm(createGroup),
 	} {
 		routes.Handle(strings.Replace(pattern, " ", " "+PathPrefix, 1), c.requireSession(serve))

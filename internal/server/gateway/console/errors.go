@@ -60,8 +60,10 @@ func explainError(request *http.Request, err error) errorView {
 // getReturnLink leads to the page that has the link or form of request.
 func getReturnLink(request *http.Request, name string) link {
 	switch pageName, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, PathPrefix+"/"), "/"); pageName {
-	case "grant", "revoke":
+	case "grant", "revoke", "guest":
 		return link{"Show the current access", getPageURL("sharing", name)}
+	case "tag":
+		return link{"Show the current tags", getPageURL("versions", name)}
 	case "describe":
 		return link{"Show the current description", getPageURL("about", name)}
 	case "download":
@@ -75,4 +77,28 @@ func getReturnLink(request *http.Request, name string) link {
 		}
 	}
 	return link{"Files of " + name, getPageURL("browse", name)}
+}
+
+// maxListedFailureCount bounds the paths that an error page names.
+const maxListedFailureCount = 20
+
+// failureList collects the paths for which a change fails.
+type failureList struct{ lines []string }
+
+func (l *failureList) addFailure(failure client.FileFailure) {
+	if len(l.lines) < maxListedFailureCount {
+		l.lines = append(l.lines, escapeName(failure.Path)+": "+escapeText(failure.Err.Error()))
+	}
+}
+
+// wrapError adds the paths to err, which may be nil.
+func (l *failureList) wrapError(err error) error {
+	if err == nil || len(l.lines) == 0 {
+		return err
+	}
+	code := errcode.Get(err)
+	if code == errcode.Other { // The paths have different failures, or a link was refused.
+		code = errcode.Conflict
+	}
+	return errcode.New(code, "%w\n%s", err, strings.Join(l.lines, "\n"))
 }

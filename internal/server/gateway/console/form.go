@@ -61,7 +61,7 @@ func parseVersion(text string) (uint64, error) {
 	return version, nil
 }
 
-// acceptForm runs change as the command of its form, and redirects to the URL that change returns.
+// acceptForm runs change as the command of its form, and redirects to the URL that change returns, unless that is empty.
 func acceptForm(change func(ctx context.Context, e *exchange) (nextURL string, _ error)) handler {
 	return func(ctx context.Context, e *exchange) error {
 		if err := e.parseForm(); err != nil {
@@ -75,7 +75,7 @@ func acceptForm(change func(ctx context.Context, e *exchange) (nextURL string, _
 		}
 		return client.RunPreparedCommand(ctx, command, func(ctx context.Context) error {
 			nextURL, err := change(ctx, e)
-			if err == nil {
+			if err == nil && nextURL != "" {
 				http.Redirect(e.response, e.request, nextURL, http.StatusSeeOther)
 			}
 			return err

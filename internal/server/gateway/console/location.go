@@ -121,6 +121,8 @@ type nameHeader struct {
 	IsProject, IsGroup, IsFrozen, IsOwner bool
 	// IsHidden is set for a listed project on which the viewer has no grant.
 	IsHidden bool
+	// ItemVersion is that of a project.
+	ItemVersion uint64
 }
 
 // loadHeader reads the nearest replica, so the page's other reads must authorize it.
@@ -131,7 +133,7 @@ func (e *exchange) loadHeader(ctx context.Context, tab string) (nameHeader, erro
 	}
 	info, err := pb.NewCatalogClient(e.viewer.Profile.Core).GetName(ctx, &pb.GetNameRequest{Name: header.Name})
 	if project := info.GetProject(); project != nil {
-		header.Owner, header.IsProject, header.IsFrozen = project.Owner, true, project.Frozen
+		header.Owner, header.IsProject, header.IsFrozen, header.ItemVersion = project.Owner, true, project.Frozen, project.ItemVersion
 	} else if collections := info.GetCollections(); len(collections) > 0 {
 		header.Owner = collections[0].Owner
 	}

@@ -2,7 +2,6 @@ package console
 
 import (
 	"context"
-	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -10,9 +9,6 @@ import (
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 )
-
-// maxReportedFailureCount bounds the paths that an error page names.
-const maxReportedFailureCount = 20
 
 // selection is the files and directories of a collection that a form has checked.
 type selection struct {
@@ -71,21 +67,10 @@ func addSelection(e *exchange, add func([]client.Target, client.ItemOptions) err
 	if err != nil {
 		return err
 	}
-	var failures []string
-	options := client.ItemOptions{SnapshotID: selected.SnapshotID, Links: client.LinkPolicy(e.getField("links"))}
-	options.ReportFailure = func(failure client.FileFailure) {
-		if len(failures) < maxReportedFailureCount {
-			failures = append(failures, fmt.Sprintf("%s: %s", escapeName(failure.Path), escapeText(failure.Err.Error())))
-		}
-	}
-	if err = add(selected.Targets, options); err != nil && len(failures) > 0 {
-		code := errcode.Get(err)
-		if code == errcode.Other { // The paths have different failures, or a link was refused.
-			code = errcode.Conflict
-		}
-		return errcode.New(code, "%w\n%s", err, strings.Join(failures, "\n"))
-	}
-	return err
+	var failures failureList
+	return failures.wrapError(add(selected.Targets, client.ItemOptions{
+		SnapshotID: selected.SnapshotID, Links: client.LinkPolicy(e.getField("links")), ReportFailure: failures.addFailure,
+	}))
 }
 
 func createProject(ctx context.Context, e *exchange) (string, error) {

@@ -16,6 +16,8 @@ type grantsView struct {
 	Forms formSource
 	// Groups are the viewer's.
 	Groups []client.Group
+	// Tags are those for which the viewer can create a guest, latest first.
+	Tags []client.Tag
 	// The core decides what a form may do. These only hide the forms that it would refuse.
 	CanGrant, CanRevoke bool
 }
@@ -42,6 +44,12 @@ func showGrants(ctx context.Context, e *exchange) (err error) {
 			(grant.User == user || slices.ContainsFunc(view.Groups, func(group client.Group) bool { return group.Name == grant.User }))
 	})
 	view.CanGrant = view.Header.IsOwner || view.CanRevoke && (view.Header.IsProject || view.Header.IsGroup)
+	if view.CanGrant && view.Header.IsProject {
+		if view.Tags, err = e.viewer.ListTags(ctx, name); err != nil {
+			return err
+		}
+		slices.Reverse(view.Tags)
+	}
 	return e.renderPage("sharing", "Access to "+name, view)
 }
 
@@ -78,6 +86,27 @@ func revokeGrant(ctx context.Context, e *exchange) (string, error) {
 		return PathPrefix + "/", err
 	}
 	return getPageURL("sharing", name), err
+}
+
+// createGuest answers with the guest's URL itself, since a redirection would have to store or expose the secret.
+func createGuest(ctx context.Context, e *exchange) (_ string, err error) {
+	var view struct {
+		client.GuestOptions
+		Project, URL string
+	}
+	view.Project, view.Tag, view.Label = e.request.PathValue("name"), e.getField("tag"), e.getField("label")
+	if view.Expiry, err = parseExpiry(e.getField("expiry")); err != nil {
+		return "", err
+	}
+	if view.ReadVersion, err = parseVersion(e.getField("version")); err != nil {
+		return "", err
+	}
+	_, secret, err := e.viewer.CreateGuest(ctx, view.Project, view.GuestOptions)
+	if err != nil {
+		return "", err
+	}
+	view.URL = e.console.options.URL + client.GuestPathPrefix + secret
+	return "", e.renderPage("guest", "New guest of "+view.Project, view)
 }
 
 func showGroups(ctx context.Context, e *exchange) (err error) {
