@@ -581,8 +581,9 @@ type MaintenanceTimes struct {
 	ReconciliationEndNs int64 `protobuf:"varint,2,opt,name=reconciliation_end_ns,json=reconciliationEndNs,proto3" json:"reconciliation_end_ns,omitempty"`
 	ScrubEndNs          int64 `protobuf:"varint,3,opt,name=scrub_end_ns,json=scrubEndNs,proto3" json:"scrub_end_ns,omitempty"`
 	// The files that the last reconciliation kept although no manifest references them.
-	PreservedCount uint64 `protobuf:"varint,120,opt,name=preserved_count,json=preservedCount,proto3" json:"preserved_count,omitempty"`
-	PreservedBytes uint64 `protobuf:"varint,121,opt,name=preserved_bytes,json=preservedBytes,proto3" json:"preserved_bytes,omitempty"`
+	PreservedCount uint64        `protobuf:"varint,120,opt,name=preserved_count,json=preservedCount,proto3" json:"preserved_count,omitempty"`
+	PreservedBytes uint64        `protobuf:"varint,121,opt,name=preserved_bytes,json=preservedBytes,proto3" json:"preserved_bytes,omitempty"`
+	Disks          []*DiskHealth `protobuf:"bytes,410,rep,name=disks,proto3" json:"disks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -652,6 +653,84 @@ func (x *MaintenanceTimes) GetPreservedBytes() uint64 {
 	return 0
 }
 
+func (x *MaintenanceTimes) GetDisks() []*DiskHealth {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+type DiskHealth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Duration of its last probe.
+	LatencyNs int64 `protobuf:"varint,2,opt,name=latency_ns,json=latencyNs,proto3" json:"latency_ns,omitempty"`
+	// Failed writes and probes, and damaged fragments, since the store started.
+	ErrorCount uint64 `protobuf:"varint,3,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
+	// Set during a scrub: the part that is done, from 0 to 1.
+	ScrubProgress *float64 `protobuf:"fixed64,4,opt,name=scrub_progress,json=scrubProgress,proto3,oneof" json:"scrub_progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskHealth) Reset() {
+	*x = DiskHealth{}
+	mi := &file_fedstore_v1_common_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskHealth) ProtoMessage() {}
+
+func (x *DiskHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_common_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskHealth.ProtoReflect.Descriptor instead.
+func (*DiskHealth) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_common_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DiskHealth) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DiskHealth) GetLatencyNs() int64 {
+	if x != nil {
+		return x.LatencyNs
+	}
+	return 0
+}
+
+func (x *DiskHealth) GetErrorCount() uint64 {
+	if x != nil {
+		return x.ErrorCount
+	}
+	return 0
+}
+
+func (x *DiskHealth) GetScrubProgress() float64 {
+	if x != nil && x.ScrubProgress != nil {
+		return *x.ScrubProgress
+	}
+	return 0
+}
+
 var File_fedstore_v1_common_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_common_proto_rawDesc = "" +
@@ -692,14 +771,24 @@ const file_fedstore_v1_common_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1f\n" +
 	"\vis_critical\x18\x03 \x01(\bR\n" +
 	"isCritical\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\tR\x04node\"\xd0\x01\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\"\x80\x02\n" +
 	"\x10MaintenanceTimes\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x122\n" +
 	"\x15reconciliation_end_ns\x18\x02 \x01(\x03R\x13reconciliationEndNs\x12 \n" +
 	"\fscrub_end_ns\x18\x03 \x01(\x03R\n" +
 	"scrubEndNs\x12'\n" +
 	"\x0fpreserved_count\x18x \x01(\x04R\x0epreservedCount\x12'\n" +
-	"\x0fpreserved_bytes\x18y \x01(\x04R\x0epreservedBytes*s\n" +
+	"\x0fpreserved_bytes\x18y \x01(\x04R\x0epreservedBytes\x12.\n" +
+	"\x05disks\x18\x9a\x03 \x03(\v2\x17.fedstore.v1.DiskHealthR\x05disks\"\x9b\x01\n" +
+	"\n" +
+	"DiskHealth\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
+	"\n" +
+	"latency_ns\x18\x02 \x01(\x03R\tlatencyNs\x12\x1f\n" +
+	"\verror_count\x18\x03 \x01(\x04R\n" +
+	"errorCount\x12*\n" +
+	"\x0escrub_progress\x18\x04 \x01(\x01H\x00R\rscrubProgress\x88\x01\x01B\x11\n" +
+	"\x0f_scrub_progress*s\n" +
 	"\tEntryType\x12\x13\n" +
 	"\x0fENTRY_TYPE_FILE\x10\x00\x12\x18\n" +
 	"\x14ENTRY_TYPE_DIRECTORY\x10\x01\x12\x16\n" +
@@ -719,7 +808,7 @@ func file_fedstore_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fedstore_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fedstore_v1_common_proto_goTypes = []any{
 	(EntryType)(0),           // 0: fedstore.v1.EntryType
 	(*Empty)(nil),            // 1: fedstore.v1.Empty
@@ -731,15 +820,17 @@ var file_fedstore_v1_common_proto_goTypes = []any{
 	(*Subject)(nil),          // 7: fedstore.v1.Subject
 	(*Warning)(nil),          // 8: fedstore.v1.Warning
 	(*MaintenanceTimes)(nil), // 9: fedstore.v1.MaintenanceTimes
+	(*DiskHealth)(nil),       // 10: fedstore.v1.DiskHealth
 }
 var file_fedstore_v1_common_proto_depIdxs = []int32{
-	0, // 0: fedstore.v1.FileVersion.type:type_name -> fedstore.v1.EntryType
-	2, // 1: fedstore.v1.FileFailure.failure:type_name -> fedstore.v1.Failure
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0,  // 0: fedstore.v1.FileVersion.type:type_name -> fedstore.v1.EntryType
+	2,  // 1: fedstore.v1.FileFailure.failure:type_name -> fedstore.v1.Failure
+	10, // 2: fedstore.v1.MaintenanceTimes.disks:type_name -> fedstore.v1.DiskHealth
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_common_proto_init() }
@@ -748,13 +839,14 @@ func file_fedstore_v1_common_proto_init() {
 		return
 	}
 	file_fedstore_v1_options_proto_init()
+	file_fedstore_v1_common_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_common_proto_rawDesc), len(file_fedstore_v1_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

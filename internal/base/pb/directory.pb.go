@@ -122,7 +122,8 @@ type Site struct {
 	// Its administrator has not confirmed its users and agents since the last restore.
 	IsSuspended bool `protobuf:"varint,80,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	// When is_suspended was last cleared.
-	ConfirmationTimeNs int64 `protobuf:"varint,81,opt,name=confirmation_time_ns,json=confirmationTimeNs,proto3" json:"confirmation_time_ns,omitempty"`
+	ConfirmationTimeNs int64                `protobuf:"varint,81,opt,name=confirmation_time_ns,json=confirmationTimeNs,proto3" json:"confirmation_time_ns,omitempty"`
+	Maintenance        *MaintenanceSettings `protobuf:"bytes,410,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -332,6 +333,101 @@ func (x *Site) GetConfirmationTimeNs() int64 {
 	return 0
 }
 
+func (x *Site) GetMaintenance() *MaintenanceSettings {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
+}
+
+// MaintenanceSettings pauses and limits the background work of a site's stores. A rate of 0 selects the default.
+type MaintenanceSettings struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	RepairPauseEndNs      int64                  `protobuf:"varint,1,opt,name=repair_pause_end_ns,json=repairPauseEndNs,proto3" json:"repair_pause_end_ns,omitempty"`
+	RebalancingPauseEndNs int64                  `protobuf:"varint,2,opt,name=rebalancing_pause_end_ns,json=rebalancingPauseEndNs,proto3" json:"rebalancing_pause_end_ns,omitempty"`
+	ScrubPauseEndNs       int64                  `protobuf:"varint,3,opt,name=scrub_pause_end_ns,json=scrubPauseEndNs,proto3" json:"scrub_pause_end_ns,omitempty"`
+	// Bytes that repairs inside the site write.
+	LocalRepairBytesPerSecond uint64 `protobuf:"varint,4,opt,name=local_repair_bytes_per_second,json=localRepairBytesPerSecond,proto3" json:"local_repair_bytes_per_second,omitempty"`
+	// Bytes that rebalancing writes at the site.
+	RebalancingBytesPerSecond uint64 `protobuf:"varint,5,opt,name=rebalancing_bytes_per_second,json=rebalancingBytesPerSecond,proto3" json:"rebalancing_bytes_per_second,omitempty"`
+	// Bytes that a scrub reads from each disk.
+	ScrubBytesPerSecond uint64 `protobuf:"varint,6,opt,name=scrub_bytes_per_second,json=scrubBytesPerSecond,proto3" json:"scrub_bytes_per_second,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *MaintenanceSettings) Reset() {
+	*x = MaintenanceSettings{}
+	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintenanceSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintenanceSettings) ProtoMessage() {}
+
+func (x *MaintenanceSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintenanceSettings.ProtoReflect.Descriptor instead.
+func (*MaintenanceSettings) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MaintenanceSettings) GetRepairPauseEndNs() int64 {
+	if x != nil {
+		return x.RepairPauseEndNs
+	}
+	return 0
+}
+
+func (x *MaintenanceSettings) GetRebalancingPauseEndNs() int64 {
+	if x != nil {
+		return x.RebalancingPauseEndNs
+	}
+	return 0
+}
+
+func (x *MaintenanceSettings) GetScrubPauseEndNs() int64 {
+	if x != nil {
+		return x.ScrubPauseEndNs
+	}
+	return 0
+}
+
+func (x *MaintenanceSettings) GetLocalRepairBytesPerSecond() uint64 {
+	if x != nil {
+		return x.LocalRepairBytesPerSecond
+	}
+	return 0
+}
+
+func (x *MaintenanceSettings) GetRebalancingBytesPerSecond() uint64 {
+	if x != nil {
+		return x.RebalancingBytesPerSecond
+	}
+	return 0
+}
+
+func (x *MaintenanceSettings) GetScrubBytesPerSecond() uint64 {
+	if x != nil {
+		return x.ScrubBytesPerSecond
+	}
+	return 0
+}
+
 // Outage is a period of unannounced downtime, in the time of the log.
 type Outage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -343,7 +439,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +451,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +464,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Outage) GetStartNs() int64 {
@@ -399,7 +495,7 @@ type CredentialRevocation struct {
 
 func (x *CredentialRevocation) Reset() {
 	*x = CredentialRevocation{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +507,7 @@ func (x *CredentialRevocation) String() string {
 func (*CredentialRevocation) ProtoMessage() {}
 
 func (x *CredentialRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +520,7 @@ func (x *CredentialRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRevocation.ProtoReflect.Descriptor instead.
 func (*CredentialRevocation) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CredentialRevocation) GetRole() string {
@@ -485,7 +581,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +593,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +606,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Directory) GetFederationId() string {
@@ -641,7 +737,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +749,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +762,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *History) GetId() []byte {
@@ -709,7 +805,7 @@ type AncestorHistory struct {
 
 func (x *AncestorHistory) Reset() {
 	*x = AncestorHistory{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +817,7 @@ func (x *AncestorHistory) String() string {
 func (*AncestorHistory) ProtoMessage() {}
 
 func (x *AncestorHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +830,7 @@ func (x *AncestorHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AncestorHistory.ProtoReflect.Descriptor instead.
 func (*AncestorHistory) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AncestorHistory) GetId() []byte {
@@ -772,7 +868,7 @@ type SealedWithdrawal struct {
 
 func (x *SealedWithdrawal) Reset() {
 	*x = SealedWithdrawal{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +880,7 @@ func (x *SealedWithdrawal) String() string {
 func (*SealedWithdrawal) ProtoMessage() {}
 
 func (x *SealedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +893,7 @@ func (x *SealedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SealedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SealedWithdrawal) GetProjectId() uint64 {
@@ -842,7 +938,7 @@ type NameChange struct {
 
 func (x *NameChange) Reset() {
 	*x = NameChange{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +950,7 @@ func (x *NameChange) String() string {
 func (*NameChange) ProtoMessage() {}
 
 func (x *NameChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +963,7 @@ func (x *NameChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameChange.ProtoReflect.Descriptor instead.
 func (*NameChange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NameChange) GetNameId() uint64 {
@@ -925,7 +1021,7 @@ type SkippedIndexes struct {
 
 func (x *SkippedIndexes) Reset() {
 	*x = SkippedIndexes{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[8]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1033,7 @@ func (x *SkippedIndexes) String() string {
 func (*SkippedIndexes) ProtoMessage() {}
 
 func (x *SkippedIndexes) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[8]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1046,7 @@ func (x *SkippedIndexes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedIndexes.ProtoReflect.Descriptor instead.
 func (*SkippedIndexes) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SkippedIndexes) GetKnownIndex() uint64 {
@@ -988,7 +1084,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[9]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1096,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[9]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1109,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *User) GetAddress() string {
@@ -1081,7 +1177,7 @@ type Publisher struct {
 
 func (x *Publisher) Reset() {
 	*x = Publisher{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[10]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1189,7 @@ func (x *Publisher) String() string {
 func (*Publisher) ProtoMessage() {}
 
 func (x *Publisher) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[10]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1202,7 @@ func (x *Publisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publisher.ProtoReflect.Descriptor instead.
 func (*Publisher) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Publisher) GetId() uint64 {
@@ -1148,7 +1244,7 @@ var File_fedstore_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\x90\b\n" +
+	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\xdb\b\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12%\n" +
@@ -1175,7 +1271,15 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x16admin_revocation_index\x18? \x01(\x04B\x04\x88\xb5\x18\x03R\x14adminRevocationIndex\x12+\n" +
 	"\x0edisabled_users\x18F \x03(\tB\x04\x88\xb5\x18\x03R\rdisabledUsers\x12'\n" +
 	"\fis_suspended\x18P \x01(\bB\x04\x88\xb5\x18\x04R\visSuspended\x126\n" +
-	"\x14confirmation_time_ns\x18Q \x01(\x03B\x04\x88\xb5\x18\x04R\x12confirmationTimeNs\":\n" +
+	"\x14confirmation_time_ns\x18Q \x01(\x03B\x04\x88\xb5\x18\x04R\x12confirmationTimeNs\x12I\n" +
+	"\vmaintenance\x18\x9a\x03 \x01(\v2 .fedstore.v1.MaintenanceSettingsB\x04\x88\xb5\x18\x04R\vmaintenance\"\xe2\x02\n" +
+	"\x13MaintenanceSettings\x12-\n" +
+	"\x13repair_pause_end_ns\x18\x01 \x01(\x03R\x10repairPauseEndNs\x127\n" +
+	"\x18rebalancing_pause_end_ns\x18\x02 \x01(\x03R\x15rebalancingPauseEndNs\x12+\n" +
+	"\x12scrub_pause_end_ns\x18\x03 \x01(\x03R\x0fscrubPauseEndNs\x12@\n" +
+	"\x1dlocal_repair_bytes_per_second\x18\x04 \x01(\x04R\x19localRepairBytesPerSecond\x12?\n" +
+	"\x1crebalancing_bytes_per_second\x18\x05 \x01(\x04R\x19rebalancingBytesPerSecond\x123\n" +
+	"\x16scrub_bytes_per_second\x18\x06 \x01(\x04R\x13scrubBytesPerSecond\":\n" +
 	"\x06Outage\x12\x19\n" +
 	"\bstart_ns\x18\x01 \x01(\x03R\astartNs\x12\x15\n" +
 	"\x06end_ns\x18\x02 \x01(\x03R\x05endNs\"e\n" +
@@ -1267,36 +1371,38 @@ func file_fedstore_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fedstore_v1_directory_proto_goTypes = []any{
 	(SiteState)(0),               // 0: fedstore.v1.SiteState
 	(*Site)(nil),                 // 1: fedstore.v1.Site
-	(*Outage)(nil),               // 2: fedstore.v1.Outage
-	(*CredentialRevocation)(nil), // 3: fedstore.v1.CredentialRevocation
-	(*Directory)(nil),            // 4: fedstore.v1.Directory
-	(*History)(nil),              // 5: fedstore.v1.History
-	(*AncestorHistory)(nil),      // 6: fedstore.v1.AncestorHistory
-	(*SealedWithdrawal)(nil),     // 7: fedstore.v1.SealedWithdrawal
-	(*NameChange)(nil),           // 8: fedstore.v1.NameChange
-	(*SkippedIndexes)(nil),       // 9: fedstore.v1.SkippedIndexes
-	(*User)(nil),                 // 10: fedstore.v1.User
-	(*Publisher)(nil),            // 11: fedstore.v1.Publisher
+	(*MaintenanceSettings)(nil),  // 2: fedstore.v1.MaintenanceSettings
+	(*Outage)(nil),               // 3: fedstore.v1.Outage
+	(*CredentialRevocation)(nil), // 4: fedstore.v1.CredentialRevocation
+	(*Directory)(nil),            // 5: fedstore.v1.Directory
+	(*History)(nil),              // 6: fedstore.v1.History
+	(*AncestorHistory)(nil),      // 7: fedstore.v1.AncestorHistory
+	(*SealedWithdrawal)(nil),     // 8: fedstore.v1.SealedWithdrawal
+	(*NameChange)(nil),           // 9: fedstore.v1.NameChange
+	(*SkippedIndexes)(nil),       // 10: fedstore.v1.SkippedIndexes
+	(*User)(nil),                 // 11: fedstore.v1.User
+	(*Publisher)(nil),            // 12: fedstore.v1.Publisher
 }
 var file_fedstore_v1_directory_proto_depIdxs = []int32{
-	0, // 0: fedstore.v1.Site.state:type_name -> fedstore.v1.SiteState
-	3, // 1: fedstore.v1.Site.revocations:type_name -> fedstore.v1.CredentialRevocation
-	2, // 2: fedstore.v1.Site.outages:type_name -> fedstore.v1.Outage
-	1, // 3: fedstore.v1.Directory.sites:type_name -> fedstore.v1.Site
-	9, // 4: fedstore.v1.Directory.skipped_indexes:type_name -> fedstore.v1.SkippedIndexes
-	8, // 5: fedstore.v1.Directory.name_changes:type_name -> fedstore.v1.NameChange
-	7, // 6: fedstore.v1.Directory.sealed_withdrawals:type_name -> fedstore.v1.SealedWithdrawal
-	5, // 7: fedstore.v1.Directory.history:type_name -> fedstore.v1.History
-	6, // 8: fedstore.v1.History.ancestors:type_name -> fedstore.v1.AncestorHistory
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: fedstore.v1.Site.state:type_name -> fedstore.v1.SiteState
+	4,  // 1: fedstore.v1.Site.revocations:type_name -> fedstore.v1.CredentialRevocation
+	3,  // 2: fedstore.v1.Site.outages:type_name -> fedstore.v1.Outage
+	2,  // 3: fedstore.v1.Site.maintenance:type_name -> fedstore.v1.MaintenanceSettings
+	1,  // 4: fedstore.v1.Directory.sites:type_name -> fedstore.v1.Site
+	10, // 5: fedstore.v1.Directory.skipped_indexes:type_name -> fedstore.v1.SkippedIndexes
+	9,  // 6: fedstore.v1.Directory.name_changes:type_name -> fedstore.v1.NameChange
+	8,  // 7: fedstore.v1.Directory.sealed_withdrawals:type_name -> fedstore.v1.SealedWithdrawal
+	6,  // 8: fedstore.v1.Directory.history:type_name -> fedstore.v1.History
+	7,  // 9: fedstore.v1.History.ancestors:type_name -> fedstore.v1.AncestorHistory
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_directory_proto_init() }
@@ -1311,7 +1417,7 @@ func file_fedstore_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_directory_proto_rawDesc), len(file_fedstore_v1_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1601,7 +1601,11 @@ type StripeCounts struct {
 	// Readable stripes, indexed by the number of further site losses that they survive: 0, 1 or 2.
 	ByMargin []uint64 `protobuf:"varint,5,rep,packed,name=by_margin,json=byMargin,proto3" json:"by_margin,omitempty"`
 	// With a readable group on an unconfirmed disk. The other counts treat that group as unreadable.
-	Unconfirmed   uint64 `protobuf:"varint,120,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed uint64 `protobuf:"varint,120,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Not 0 if the stripes were counted in the background, this long ago.
+	AgeNs int64 `protobuf:"varint,410,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	// The first count since a failure is still running. The counts are the worst that counters allow.
+	IsEstimate    bool `protobuf:"varint,411,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1678,6 +1682,20 @@ func (x *StripeCounts) GetUnconfirmed() uint64 {
 	return 0
 }
 
+func (x *StripeCounts) GetAgeNs() int64 {
+	if x != nil {
+		return x.AgeNs
+	}
+	return 0
+}
+
+func (x *StripeCounts) GetIsEstimate() bool {
+	if x != nil {
+		return x.IsEstimate
+	}
+	return false
+}
+
 type SiteStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1698,9 +1716,15 @@ type SiteStatus struct {
 	// Of its core's newest own backup; 0 if there is none or it is unknown.
 	BackupTimeNs int64 `protobuf:"varint,30,opt,name=backup_time_ns,json=backupTimeNs,proto3" json:"backup_time_ns,omitempty"`
 	// The part of the pledge that its working disks hold, or could take as whole groups.
-	UsableBytes   uint64 `protobuf:"varint,31,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UsableBytes uint64 `protobuf:"varint,31,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"`
+	// The most that repair takes of an idle link. repair_bytes_per_second is the least.
+	MaxRepairBytesPerSecond uint64               `protobuf:"varint,410,opt,name=max_repair_bytes_per_second,json=maxRepairBytesPerSecond,proto3" json:"max_repair_bytes_per_second,omitempty"`
+	MaintenanceSettings     *MaintenanceSettings `protobuf:"bytes,411,opt,name=maintenance_settings,json=maintenanceSettings,proto3" json:"maintenance_settings,omitempty"`
+	// How long the repair of its loss would take on idle links, if every original is intact, and if none is.
+	RegenerationSeconds float64 `protobuf:"fixed64,412,opt,name=regeneration_seconds,json=regenerationSeconds,proto3" json:"regeneration_seconds,omitempty"`
+	DecodeSeconds       float64 `protobuf:"fixed64,413,opt,name=decode_seconds,json=decodeSeconds,proto3" json:"decode_seconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -1827,6 +1851,34 @@ func (x *SiteStatus) GetBackupTimeNs() int64 {
 func (x *SiteStatus) GetUsableBytes() uint64 {
 	if x != nil {
 		return x.UsableBytes
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetMaxRepairBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MaxRepairBytesPerSecond
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetMaintenanceSettings() *MaintenanceSettings {
+	if x != nil {
+		return x.MaintenanceSettings
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetRegenerationSeconds() float64 {
+	if x != nil {
+		return x.RegenerationSeconds
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetDecodeSeconds() float64 {
+	if x != nil {
+		return x.DecodeSeconds
 	}
 	return 0
 }
@@ -2190,9 +2242,11 @@ type RepairStatus struct {
 	// Over the last minute or, if shorter, since repair started.
 	BytesPerSecond uint64 `protobuf:"varint,5,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	// The length of that period. A core of 6960906 omits it.
-	RateWindowNs  int64 `protobuf:"varint,6,opt,name=rate_window_ns,json=rateWindowNs,proto3" json:"rate_window_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RateWindowNs int64 `protobuf:"varint,6,opt,name=rate_window_ns,json=rateWindowNs,proto3" json:"rate_window_ns,omitempty"`
+	// Fragment bytes that rebalancing would move.
+	RebalancingBytes uint64 `protobuf:"varint,410,opt,name=rebalancing_bytes,json=rebalancingBytes,proto3" json:"rebalancing_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RepairStatus) Reset() {
@@ -2263,6 +2317,13 @@ func (x *RepairStatus) GetBytesPerSecond() uint64 {
 func (x *RepairStatus) GetRateWindowNs() int64 {
 	if x != nil {
 		return x.RateWindowNs
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetRebalancingBytes() uint64 {
+	if x != nil {
+		return x.RebalancingBytes
 	}
 	return 0
 }
@@ -2419,7 +2480,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"startAfter\";\n" +
 	"\n" +
 	"StripePage\x12-\n" +
-	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\"\xbb\x01\n" +
+	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\"\xf5\x01\n" +
 	"\fStripeCounts\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x1a\n" +
 	"\breserved\x18\x02 \x01(\x04R\breserved\x12\x1a\n" +
@@ -2428,7 +2489,10 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"unreadable\x18\x04 \x01(\x04R\n" +
 	"unreadable\x12\x1b\n" +
 	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\x12 \n" +
-	"\vunconfirmed\x18x \x01(\x04R\vunconfirmed\"\xb2\x04\n" +
+	"\vunconfirmed\x18x \x01(\x04R\vunconfirmed\x12\x16\n" +
+	"\x06age_ns\x18\x9a\x03 \x01(\x03R\x05ageNs\x12 \n" +
+	"\vis_estimate\x18\x9b\x03 \x01(\bR\n" +
+	"isEstimate\"\xa3\x06\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -2447,7 +2511,11 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12?\n" +
 	"\vmaintenance\x18\f \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12$\n" +
 	"\x0ebackup_time_ns\x18\x1e \x01(\x03R\fbackupTimeNs\x12!\n" +
-	"\fusable_bytes\x18\x1f \x01(\x04R\vusableBytes\"\xe6\a\n" +
+	"\fusable_bytes\x18\x1f \x01(\x04R\vusableBytes\x12=\n" +
+	"\x1bmax_repair_bytes_per_second\x18\x9a\x03 \x01(\x04R\x17maxRepairBytesPerSecond\x12T\n" +
+	"\x14maintenance_settings\x18\x9b\x03 \x01(\v2 .fedstore.v1.MaintenanceSettingsR\x13maintenanceSettings\x122\n" +
+	"\x14regeneration_seconds\x18\x9c\x03 \x01(\x01R\x13regenerationSeconds\x12&\n" +
+	"\x0edecode_seconds\x18\x9d\x03 \x01(\x01R\rdecodeSeconds\"\xe6\a\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +
@@ -2490,14 +2558,15 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12*\n" +
 	"\x11first_deletion_ns\x18\x03 \x01(\x03R\x0ffirstDeletionNs\x12 \n" +
-	"\vcollections\x18\x04 \x03(\tR\vcollections\"\x90\x02\n" +
+	"\vcollections\x18\x04 \x03(\tR\vcollections\"\xbe\x02\n" +
 	"\fRepairStatus\x12.\n" +
 	"\x13pending_group_count\x18\x01 \x01(\x04R\x11pendingGroupCount\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x120\n" +
 	"\x14repaired_group_count\x18\x03 \x01(\x04R\x12repairedGroupCount\x12%\n" +
 	"\x0erepaired_bytes\x18\x04 \x01(\x04R\rrepairedBytes\x12(\n" +
 	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond\x12$\n" +
-	"\x0erate_window_ns\x18\x06 \x01(\x03R\frateWindowNs2\xd8\b\n" +
+	"\x0erate_window_ns\x18\x06 \x01(\x03R\frateWindowNs\x12,\n" +
+	"\x11rebalancing_bytes\x18\x9a\x03 \x01(\x04R\x10rebalancingBytes2\xd8\b\n" +
 	"\n" +
 	"Durability\x12P\n" +
 	"\vReportStore\x12\x1f.fedstore.v1.ReportStoreRequest\x1a .fedstore.v1.ReportStoreResponse\x12R\n" +
@@ -2574,11 +2643,12 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*Group)(nil),                     // 41: fedstore.v1.Group
 	(SiteState)(0),                    // 42: fedstore.v1.SiteState
 	(*MaintenanceTimes)(nil),          // 43: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),                 // 44: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),           // 45: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                   // 46: fedstore.v1.Warning
-	(*CompactionStatus)(nil),          // 47: fedstore.v1.CompactionStatus
-	(*Empty)(nil),                     // 48: fedstore.v1.Empty
+	(*MaintenanceSettings)(nil),       // 44: fedstore.v1.MaintenanceSettings
+	(*KeyStatus)(nil),                 // 45: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),           // 46: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                   // 47: fedstore.v1.Warning
+	(*CompactionStatus)(nil),          // 48: fedstore.v1.CompactionStatus
+	(*Empty)(nil),                     // 49: fedstore.v1.Empty
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
@@ -2604,49 +2674,50 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	34, // 20: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
 	42, // 21: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
 	43, // 22: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	21, // 23: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	22, // 24: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	31, // 25: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	44, // 26: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	26, // 27: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	45, // 28: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	46, // 29: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	25, // 30: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	24, // 31: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
-	47, // 32: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
-	1,  // 33: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	4,  // 34: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.ListDeletionsRequest
-	5,  // 35: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	6,  // 36: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	8,  // 37: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	9,  // 38: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	12, // 39: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	11, // 40: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	11, // 41: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	13, // 42: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	15, // 43: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
-	16, // 44: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	19, // 45: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	48, // 46: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 47: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	5,  // 48: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	48, // 49: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	7,  // 50: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	17, // 51: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	10, // 52: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	48, // 53: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	48, // 54: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	39, // 55: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	14, // 56: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.ExtendRetentionResponse
-	48, // 57: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
-	17, // 58: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	20, // 59: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	23, // 60: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	47, // [47:61] is the sub-list for method output_type
-	33, // [33:47] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	44, // 23: fedstore.v1.SiteStatus.maintenance_settings:type_name -> fedstore.v1.MaintenanceSettings
+	21, // 24: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	22, // 25: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	31, // 26: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	45, // 27: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	26, // 28: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	46, // 29: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	47, // 30: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	25, // 31: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	24, // 32: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
+	48, // 33: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
+	1,  // 34: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	4,  // 35: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.ListDeletionsRequest
+	5,  // 36: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	6,  // 37: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	8,  // 38: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	9,  // 39: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	12, // 40: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	11, // 41: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	11, // 42: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	13, // 43: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	15, // 44: fedstore.v1.Durability.MarkProtectedPaths:input_type -> fedstore.v1.MarkProtectedPathsRequest
+	16, // 45: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	19, // 46: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	49, // 47: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 48: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	5,  // 49: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	49, // 50: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	7,  // 51: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	17, // 52: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	10, // 53: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	49, // 54: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	49, // 55: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	39, // 56: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	14, // 57: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.ExtendRetentionResponse
+	49, // 58: fedstore.v1.Durability.MarkProtectedPaths:output_type -> fedstore.v1.Empty
+	17, // 59: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	20, // 60: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	23, // 61: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	48, // [48:62] is the sub-list for method output_type
+	34, // [34:48] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }

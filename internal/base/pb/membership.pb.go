@@ -1215,7 +1215,8 @@ type UpdateSiteRequest struct {
 	GatewayAddresses     []string               `protobuf:"bytes,5,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
 	LinkBytesPerSecond   *uint64                `protobuf:"varint,6,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3,oneof" json:"link_bytes_per_second,omitempty"`
 	// The last of gateway_addresses is of a gateway that has yet to start. The core clears it before it proposes.
-	IsAddingGateway bool `protobuf:"varint,7,opt,name=is_adding_gateway,json=isAddingGateway,proto3" json:"is_adding_gateway,omitempty"`
+	IsAddingGateway bool               `protobuf:"varint,7,opt,name=is_adding_gateway,json=isAddingGateway,proto3" json:"is_adding_gateway,omitempty"`
+	Maintenance     *MaintenanceUpdate `protobuf:"bytes,410,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1299,6 +1300,98 @@ func (x *UpdateSiteRequest) GetIsAddingGateway() bool {
 	return false
 }
 
+func (x *UpdateSiteRequest) GetMaintenance() *MaintenanceUpdate {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
+}
+
+// MaintenanceUpdate changes MaintenanceSettings. Each pause is a duration from now, and 0 ends it.
+type MaintenanceUpdate struct {
+	state                     protoimpl.MessageState `protogen:"open.v1"`
+	RepairPauseNs             *int64                 `protobuf:"varint,1,opt,name=repair_pause_ns,json=repairPauseNs,proto3,oneof" json:"repair_pause_ns,omitempty"`
+	RebalancingPauseNs        *int64                 `protobuf:"varint,2,opt,name=rebalancing_pause_ns,json=rebalancingPauseNs,proto3,oneof" json:"rebalancing_pause_ns,omitempty"`
+	ScrubPauseNs              *int64                 `protobuf:"varint,3,opt,name=scrub_pause_ns,json=scrubPauseNs,proto3,oneof" json:"scrub_pause_ns,omitempty"`
+	LocalRepairBytesPerSecond *uint64                `protobuf:"varint,4,opt,name=local_repair_bytes_per_second,json=localRepairBytesPerSecond,proto3,oneof" json:"local_repair_bytes_per_second,omitempty"`
+	RebalancingBytesPerSecond *uint64                `protobuf:"varint,5,opt,name=rebalancing_bytes_per_second,json=rebalancingBytesPerSecond,proto3,oneof" json:"rebalancing_bytes_per_second,omitempty"`
+	ScrubBytesPerSecond       *uint64                `protobuf:"varint,6,opt,name=scrub_bytes_per_second,json=scrubBytesPerSecond,proto3,oneof" json:"scrub_bytes_per_second,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
+}
+
+func (x *MaintenanceUpdate) Reset() {
+	*x = MaintenanceUpdate{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintenanceUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintenanceUpdate) ProtoMessage() {}
+
+func (x *MaintenanceUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintenanceUpdate.ProtoReflect.Descriptor instead.
+func (*MaintenanceUpdate) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *MaintenanceUpdate) GetRepairPauseNs() int64 {
+	if x != nil && x.RepairPauseNs != nil {
+		return *x.RepairPauseNs
+	}
+	return 0
+}
+
+func (x *MaintenanceUpdate) GetRebalancingPauseNs() int64 {
+	if x != nil && x.RebalancingPauseNs != nil {
+		return *x.RebalancingPauseNs
+	}
+	return 0
+}
+
+func (x *MaintenanceUpdate) GetScrubPauseNs() int64 {
+	if x != nil && x.ScrubPauseNs != nil {
+		return *x.ScrubPauseNs
+	}
+	return 0
+}
+
+func (x *MaintenanceUpdate) GetLocalRepairBytesPerSecond() uint64 {
+	if x != nil && x.LocalRepairBytesPerSecond != nil {
+		return *x.LocalRepairBytesPerSecond
+	}
+	return 0
+}
+
+func (x *MaintenanceUpdate) GetRebalancingBytesPerSecond() uint64 {
+	if x != nil && x.RebalancingBytesPerSecond != nil {
+		return *x.RebalancingBytesPerSecond
+	}
+	return 0
+}
+
+func (x *MaintenanceUpdate) GetScrubBytesPerSecond() uint64 {
+	if x != nil && x.ScrubBytesPerSecond != nil {
+		return *x.ScrubBytesPerSecond
+	}
+	return 0
+}
+
 // BookAbsenceRequest replaces the site's announced absence.
 type BookAbsenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1312,7 +1405,7 @@ type BookAbsenceRequest struct {
 
 func (x *BookAbsenceRequest) Reset() {
 	*x = BookAbsenceRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1417,7 @@ func (x *BookAbsenceRequest) String() string {
 func (*BookAbsenceRequest) ProtoMessage() {}
 
 func (x *BookAbsenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1430,7 @@ func (x *BookAbsenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookAbsenceRequest.ProtoReflect.Descriptor instead.
 func (*BookAbsenceRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BookAbsenceRequest) GetSite() string {
@@ -1378,7 +1471,7 @@ type AddUserRequest struct {
 
 func (x *AddUserRequest) Reset() {
 	*x = AddUserRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1483,7 @@ func (x *AddUserRequest) String() string {
 func (*AddUserRequest) ProtoMessage() {}
 
 func (x *AddUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1496,7 @@ func (x *AddUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUserRequest.ProtoReflect.Descriptor instead.
 func (*AddUserRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddUserRequest) GetName() string {
@@ -1453,7 +1546,7 @@ type SetUserDisabledRequest struct {
 
 func (x *SetUserDisabledRequest) Reset() {
 	*x = SetUserDisabledRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1558,7 @@ func (x *SetUserDisabledRequest) String() string {
 func (*SetUserDisabledRequest) ProtoMessage() {}
 
 func (x *SetUserDisabledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1571,7 @@ func (x *SetUserDisabledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserDisabledRequest.ProtoReflect.Descriptor instead.
 func (*SetUserDisabledRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetUserDisabledRequest) GetName() string {
@@ -1517,7 +1610,7 @@ type RevokeCredentialsRequest struct {
 
 func (x *RevokeCredentialsRequest) Reset() {
 	*x = RevokeCredentialsRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1622,7 @@ func (x *RevokeCredentialsRequest) String() string {
 func (*RevokeCredentialsRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1635,7 @@ func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokeCredentialsRequest) GetName() string {
@@ -1580,7 +1673,7 @@ type GetUserRequest struct {
 
 func (x *GetUserRequest) Reset() {
 	*x = GetUserRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1685,7 @@ func (x *GetUserRequest) String() string {
 func (*GetUserRequest) ProtoMessage() {}
 
 func (x *GetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1698,7 @@ func (x *GetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUserRequest.ProtoReflect.Descriptor instead.
 func (*GetUserRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetUserRequest) GetName() string {
@@ -1642,7 +1735,7 @@ type RedeemTokenRequest struct {
 
 func (x *RedeemTokenRequest) Reset() {
 	*x = RedeemTokenRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1747,7 @@ func (x *RedeemTokenRequest) String() string {
 func (*RedeemTokenRequest) ProtoMessage() {}
 
 func (x *RedeemTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1760,7 @@ func (x *RedeemTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemTokenRequest.ProtoReflect.Descriptor instead.
 func (*RedeemTokenRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RedeemTokenRequest) GetName() string {
@@ -1708,7 +1801,7 @@ type SignInUserRequest struct {
 
 func (x *SignInUserRequest) Reset() {
 	*x = SignInUserRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[21]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1813,7 @@ func (x *SignInUserRequest) String() string {
 func (*SignInUserRequest) ProtoMessage() {}
 
 func (x *SignInUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[21]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1826,7 @@ func (x *SignInUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignInUserRequest.ProtoReflect.Descriptor instead.
 func (*SignInUserRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SignInUserRequest) GetName() string {
@@ -1784,7 +1877,7 @@ type RegisterPublisherRequest struct {
 
 func (x *RegisterPublisherRequest) Reset() {
 	*x = RegisterPublisherRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[22]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1889,7 @@ func (x *RegisterPublisherRequest) String() string {
 func (*RegisterPublisherRequest) ProtoMessage() {}
 
 func (x *RegisterPublisherRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[22]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1902,7 @@ func (x *RegisterPublisherRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterPublisherRequest.ProtoReflect.Descriptor instead.
 func (*RegisterPublisherRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RegisterPublisherRequest) GetName() string {
@@ -1856,7 +1949,7 @@ type SiteRelease struct {
 
 func (x *SiteRelease) Reset() {
 	*x = SiteRelease{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[23]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1961,7 @@ func (x *SiteRelease) String() string {
 func (*SiteRelease) ProtoMessage() {}
 
 func (x *SiteRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[23]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1974,7 @@ func (x *SiteRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRelease.ProtoReflect.Descriptor instead.
 func (*SiteRelease) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SiteRelease) GetRelease() string {
@@ -2028,7 +2121,7 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"admissions\x18\x01 \x03(\v2\x1a.fedstore.v1.SiteAdmissionR\n" +
 	"admissions\"!\n" +
 	"\vSiteRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\xa2\x03\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\xeb\x03\n" +
 	"\x11UpdateSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12&\n" +
 	"\fpledge_bytes\x18\x02 \x01(\x04H\x00R\vpledgeBytes\x88\x01\x01\x12:\n" +
@@ -2036,11 +2129,25 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\fcore_address\x18\x04 \x01(\tH\x02R\vcoreAddress\x88\x01\x01\x12+\n" +
 	"\x11gateway_addresses\x18\x05 \x03(\tR\x10gatewayAddresses\x126\n" +
 	"\x15link_bytes_per_second\x18\x06 \x01(\x04H\x03R\x12linkBytesPerSecond\x88\x01\x01\x120\n" +
-	"\x11is_adding_gateway\x18\a \x01(\bB\x04\x88\xb5\x18\x02R\x0fisAddingGatewayB\x0f\n" +
+	"\x11is_adding_gateway\x18\a \x01(\bB\x04\x88\xb5\x18\x02R\x0fisAddingGateway\x12G\n" +
+	"\vmaintenance\x18\x9a\x03 \x01(\v2\x1e.fedstore.v1.MaintenanceUpdateB\x04\x88\xb5\x18\x04R\vmaintenanceB\x0f\n" +
 	"\r_pledge_bytesB\x1a\n" +
 	"\x18_repair_bytes_per_secondB\x0f\n" +
 	"\r_core_addressB\x18\n" +
-	"\x16_link_bytes_per_second\"d\n" +
+	"\x16_link_bytes_per_second\"\x87\x04\n" +
+	"\x11MaintenanceUpdate\x12+\n" +
+	"\x0frepair_pause_ns\x18\x01 \x01(\x03H\x00R\rrepairPauseNs\x88\x01\x01\x125\n" +
+	"\x14rebalancing_pause_ns\x18\x02 \x01(\x03H\x01R\x12rebalancingPauseNs\x88\x01\x01\x12)\n" +
+	"\x0escrub_pause_ns\x18\x03 \x01(\x03H\x02R\fscrubPauseNs\x88\x01\x01\x12E\n" +
+	"\x1dlocal_repair_bytes_per_second\x18\x04 \x01(\x04H\x03R\x19localRepairBytesPerSecond\x88\x01\x01\x12D\n" +
+	"\x1crebalancing_bytes_per_second\x18\x05 \x01(\x04H\x04R\x19rebalancingBytesPerSecond\x88\x01\x01\x128\n" +
+	"\x16scrub_bytes_per_second\x18\x06 \x01(\x04H\x05R\x13scrubBytesPerSecond\x88\x01\x01B\x12\n" +
+	"\x10_repair_pause_nsB\x17\n" +
+	"\x15_rebalancing_pause_nsB\x11\n" +
+	"\x0f_scrub_pause_nsB \n" +
+	"\x1e_local_repair_bytes_per_secondB\x1f\n" +
+	"\x1d_rebalancing_bytes_per_secondB\x19\n" +
+	"\x17_scrub_bytes_per_second\"d\n" +
 	"\x12BookAbsenceRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x19\n" +
 	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x1f\n" +
@@ -2132,7 +2239,7 @@ func file_fedstore_v1_membership_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_membership_proto_rawDescData
 }
 
-var file_fedstore_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_fedstore_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_fedstore_v1_membership_proto_goTypes = []any{
 	(*MembershipCommand)(nil),        // 0: fedstore.v1.MembershipCommand
 	(*ActivateVersionCommand)(nil),   // 1: fedstore.v1.ActivateVersionCommand
@@ -2149,109 +2256,111 @@ var file_fedstore_v1_membership_proto_goTypes = []any{
 	(*ListAdmissionsResponse)(nil),   // 12: fedstore.v1.ListAdmissionsResponse
 	(*SiteRequest)(nil),              // 13: fedstore.v1.SiteRequest
 	(*UpdateSiteRequest)(nil),        // 14: fedstore.v1.UpdateSiteRequest
-	(*BookAbsenceRequest)(nil),       // 15: fedstore.v1.BookAbsenceRequest
-	(*AddUserRequest)(nil),           // 16: fedstore.v1.AddUserRequest
-	(*SetUserDisabledRequest)(nil),   // 17: fedstore.v1.SetUserDisabledRequest
-	(*RevokeCredentialsRequest)(nil), // 18: fedstore.v1.RevokeCredentialsRequest
-	(*GetUserRequest)(nil),           // 19: fedstore.v1.GetUserRequest
-	(*RedeemTokenRequest)(nil),       // 20: fedstore.v1.RedeemTokenRequest
-	(*SignInUserRequest)(nil),        // 21: fedstore.v1.SignInUserRequest
-	(*RegisterPublisherRequest)(nil), // 22: fedstore.v1.RegisterPublisherRequest
-	(*SiteRelease)(nil),              // 23: fedstore.v1.SiteRelease
-	(*Directory)(nil),                // 24: fedstore.v1.Directory
-	(*ClaimEpochCommand)(nil),        // 25: fedstore.v1.ClaimEpochCommand
-	(*SelectInstanceRequest)(nil),    // 26: fedstore.v1.SelectInstanceRequest
-	(*RegisterNodeRequest)(nil),      // 27: fedstore.v1.RegisterNodeRequest
-	(*Subject)(nil),                  // 28: fedstore.v1.Subject
-	(SiteState)(0),                   // 29: fedstore.v1.SiteState
-	(*Site)(nil),                     // 30: fedstore.v1.Site
-	(*Warning)(nil),                  // 31: fedstore.v1.Warning
-	(*MaintenanceTimes)(nil),         // 32: fedstore.v1.MaintenanceTimes
-	(*Empty)(nil),                    // 33: fedstore.v1.Empty
-	(*Publisher)(nil),                // 34: fedstore.v1.Publisher
-	(*User)(nil),                     // 35: fedstore.v1.User
+	(*MaintenanceUpdate)(nil),        // 15: fedstore.v1.MaintenanceUpdate
+	(*BookAbsenceRequest)(nil),       // 16: fedstore.v1.BookAbsenceRequest
+	(*AddUserRequest)(nil),           // 17: fedstore.v1.AddUserRequest
+	(*SetUserDisabledRequest)(nil),   // 18: fedstore.v1.SetUserDisabledRequest
+	(*RevokeCredentialsRequest)(nil), // 19: fedstore.v1.RevokeCredentialsRequest
+	(*GetUserRequest)(nil),           // 20: fedstore.v1.GetUserRequest
+	(*RedeemTokenRequest)(nil),       // 21: fedstore.v1.RedeemTokenRequest
+	(*SignInUserRequest)(nil),        // 22: fedstore.v1.SignInUserRequest
+	(*RegisterPublisherRequest)(nil), // 23: fedstore.v1.RegisterPublisherRequest
+	(*SiteRelease)(nil),              // 24: fedstore.v1.SiteRelease
+	(*Directory)(nil),                // 25: fedstore.v1.Directory
+	(*ClaimEpochCommand)(nil),        // 26: fedstore.v1.ClaimEpochCommand
+	(*SelectInstanceRequest)(nil),    // 27: fedstore.v1.SelectInstanceRequest
+	(*RegisterNodeRequest)(nil),      // 28: fedstore.v1.RegisterNodeRequest
+	(*Subject)(nil),                  // 29: fedstore.v1.Subject
+	(SiteState)(0),                   // 30: fedstore.v1.SiteState
+	(*Site)(nil),                     // 31: fedstore.v1.Site
+	(*Warning)(nil),                  // 32: fedstore.v1.Warning
+	(*MaintenanceTimes)(nil),         // 33: fedstore.v1.MaintenanceTimes
+	(*Empty)(nil),                    // 34: fedstore.v1.Empty
+	(*Publisher)(nil),                // 35: fedstore.v1.Publisher
+	(*User)(nil),                     // 36: fedstore.v1.User
 }
 var file_fedstore_v1_membership_proto_depIdxs = []int32{
-	24, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
+	25, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
 	8,  // 1: fedstore.v1.MembershipCommand.invite_site:type_name -> fedstore.v1.InviteSiteRequest
 	9,  // 2: fedstore.v1.MembershipCommand.join_site:type_name -> fedstore.v1.JoinSiteRequest
 	11, // 3: fedstore.v1.MembershipCommand.approve_site:type_name -> fedstore.v1.ApproveSiteRequest
 	14, // 4: fedstore.v1.MembershipCommand.update_site:type_name -> fedstore.v1.UpdateSiteRequest
-	15, // 5: fedstore.v1.MembershipCommand.book_absence:type_name -> fedstore.v1.BookAbsenceRequest
+	16, // 5: fedstore.v1.MembershipCommand.book_absence:type_name -> fedstore.v1.BookAbsenceRequest
 	13, // 6: fedstore.v1.MembershipCommand.resume_site:type_name -> fedstore.v1.SiteRequest
 	13, // 7: fedstore.v1.MembershipCommand.leave_site:type_name -> fedstore.v1.SiteRequest
 	13, // 8: fedstore.v1.MembershipCommand.declare_site_lost:type_name -> fedstore.v1.SiteRequest
 	13, // 9: fedstore.v1.MembershipCommand.complete_leave:type_name -> fedstore.v1.SiteRequest
 	2,  // 10: fedstore.v1.MembershipCommand.set_site_state:type_name -> fedstore.v1.SetSiteStateCommand
 	3,  // 11: fedstore.v1.MembershipCommand.set_voters:type_name -> fedstore.v1.SetVotersCommand
-	16, // 12: fedstore.v1.MembershipCommand.add_user:type_name -> fedstore.v1.AddUserRequest
-	17, // 13: fedstore.v1.MembershipCommand.set_user_disabled:type_name -> fedstore.v1.SetUserDisabledRequest
-	20, // 14: fedstore.v1.MembershipCommand.redeem_token:type_name -> fedstore.v1.RedeemTokenRequest
-	22, // 15: fedstore.v1.MembershipCommand.register_publisher:type_name -> fedstore.v1.RegisterPublisherRequest
-	21, // 16: fedstore.v1.MembershipCommand.sign_in_user:type_name -> fedstore.v1.SignInUserRequest
-	18, // 17: fedstore.v1.MembershipCommand.revoke_credentials:type_name -> fedstore.v1.RevokeCredentialsRequest
-	25, // 18: fedstore.v1.MembershipCommand.claim_epoch:type_name -> fedstore.v1.ClaimEpochCommand
-	26, // 19: fedstore.v1.MembershipCommand.select_instance:type_name -> fedstore.v1.SelectInstanceRequest
-	27, // 20: fedstore.v1.MembershipCommand.register_node:type_name -> fedstore.v1.RegisterNodeRequest
-	28, // 21: fedstore.v1.MembershipCommand.actor:type_name -> fedstore.v1.Subject
-	29, // 22: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
-	29, // 23: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
+	17, // 12: fedstore.v1.MembershipCommand.add_user:type_name -> fedstore.v1.AddUserRequest
+	18, // 13: fedstore.v1.MembershipCommand.set_user_disabled:type_name -> fedstore.v1.SetUserDisabledRequest
+	21, // 14: fedstore.v1.MembershipCommand.redeem_token:type_name -> fedstore.v1.RedeemTokenRequest
+	23, // 15: fedstore.v1.MembershipCommand.register_publisher:type_name -> fedstore.v1.RegisterPublisherRequest
+	22, // 16: fedstore.v1.MembershipCommand.sign_in_user:type_name -> fedstore.v1.SignInUserRequest
+	19, // 17: fedstore.v1.MembershipCommand.revoke_credentials:type_name -> fedstore.v1.RevokeCredentialsRequest
+	26, // 18: fedstore.v1.MembershipCommand.claim_epoch:type_name -> fedstore.v1.ClaimEpochCommand
+	27, // 19: fedstore.v1.MembershipCommand.select_instance:type_name -> fedstore.v1.SelectInstanceRequest
+	28, // 20: fedstore.v1.MembershipCommand.register_node:type_name -> fedstore.v1.RegisterNodeRequest
+	29, // 21: fedstore.v1.MembershipCommand.actor:type_name -> fedstore.v1.Subject
+	30, // 22: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
+	30, // 23: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
 	4,  // 24: fedstore.v1.SiteAdmission.token:type_name -> fedstore.v1.TokenRecord
-	30, // 25: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
-	30, // 26: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
+	31, // 25: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
+	31, // 26: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
 	6,  // 27: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
-	24, // 28: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
+	25, // 28: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
 	6,  // 29: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
-	28, // 30: fedstore.v1.GetUserRequest.subject:type_name -> fedstore.v1.Subject
-	31, // 31: fedstore.v1.SiteRelease.warnings:type_name -> fedstore.v1.Warning
-	32, // 32: fedstore.v1.SiteRelease.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	7,  // 33: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
-	33, // 34: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
-	9,  // 35: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
-	33, // 36: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
-	33, // 37: fedstore.v1.Membership.GetSiteRelease:input_type -> fedstore.v1.Empty
-	8,  // 38: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
-	11, // 39: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
-	33, // 40: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
-	13, // 41: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
-	14, // 42: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
-	15, // 43: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
-	13, // 44: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
-	13, // 45: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
-	16, // 46: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
-	17, // 47: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
-	18, // 48: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
-	33, // 49: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
-	19, // 50: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
-	20, // 51: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
-	21, // 52: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
-	22, // 53: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
-	24, // 54: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
-	34, // 55: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
-	10, // 56: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
-	24, // 57: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
-	23, // 58: fedstore.v1.Membership.GetSiteRelease:output_type -> fedstore.v1.SiteRelease
-	6,  // 59: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
-	6,  // 60: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
-	12, // 61: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
-	24, // 62: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
-	24, // 63: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
-	24, // 64: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
-	24, // 65: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
-	24, // 66: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
-	35, // 67: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
-	35, // 68: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
-	24, // 69: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
-	35, // 70: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
-	35, // 71: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
-	35, // 72: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
-	35, // 73: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
-	34, // 74: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
-	54, // [54:75] is the sub-list for method output_type
-	33, // [33:54] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	15, // 30: fedstore.v1.UpdateSiteRequest.maintenance:type_name -> fedstore.v1.MaintenanceUpdate
+	29, // 31: fedstore.v1.GetUserRequest.subject:type_name -> fedstore.v1.Subject
+	32, // 32: fedstore.v1.SiteRelease.warnings:type_name -> fedstore.v1.Warning
+	33, // 33: fedstore.v1.SiteRelease.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	7,  // 34: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
+	34, // 35: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
+	9,  // 36: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
+	34, // 37: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
+	34, // 38: fedstore.v1.Membership.GetSiteRelease:input_type -> fedstore.v1.Empty
+	8,  // 39: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
+	11, // 40: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
+	34, // 41: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
+	13, // 42: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
+	14, // 43: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
+	16, // 44: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
+	13, // 45: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
+	13, // 46: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
+	17, // 47: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
+	18, // 48: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
+	19, // 49: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
+	34, // 50: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
+	20, // 51: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
+	21, // 52: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
+	22, // 53: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
+	23, // 54: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
+	25, // 55: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
+	35, // 56: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
+	10, // 57: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
+	25, // 58: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
+	24, // 59: fedstore.v1.Membership.GetSiteRelease:output_type -> fedstore.v1.SiteRelease
+	6,  // 60: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
+	6,  // 61: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
+	12, // 62: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
+	25, // 63: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
+	25, // 64: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
+	25, // 65: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
+	25, // 66: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
+	25, // 67: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
+	36, // 68: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
+	36, // 69: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
+	25, // 70: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
+	36, // 71: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
+	36, // 72: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
+	36, // 73: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
+	36, // 74: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
+	35, // 75: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
+	55, // [55:76] is the sub-list for method output_type
+	34, // [34:55] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_membership_proto_init() }
@@ -2287,14 +2396,15 @@ func file_fedstore_v1_membership_proto_init() {
 		(*MembershipCommand_RegisterNode)(nil),
 	}
 	file_fedstore_v1_membership_proto_msgTypes[14].OneofWrappers = []any{}
-	file_fedstore_v1_membership_proto_msgTypes[21].OneofWrappers = []any{}
+	file_fedstore_v1_membership_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fedstore_v1_membership_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_membership_proto_rawDesc), len(file_fedstore_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

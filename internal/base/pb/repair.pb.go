@@ -884,9 +884,11 @@ type AcquireBandwidthResponse struct {
 	// The caller waits this long first.
 	DelayNs int64 `protobuf:"varint,1,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
 	// Nothing was granted, and the caller repeats the request after the delay. Only with partner_site.
-	IsDeferred    bool `protobuf:"varint,2,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDeferred bool `protobuf:"varint,2,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	// The present budget of the caller's downlink. A core of 6960906 omits it.
+	ReceiveBytesPerSecond uint64 `protobuf:"varint,3,opt,name=receive_bytes_per_second,json=receiveBytesPerSecond,proto3" json:"receive_bytes_per_second,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *AcquireBandwidthResponse) Reset() {
@@ -933,6 +935,164 @@ func (x *AcquireBandwidthResponse) GetIsDeferred() bool {
 	return false
 }
 
+func (x *AcquireBandwidthResponse) GetReceiveBytesPerSecond() uint64 {
+	if x != nil {
+		return x.ReceiveBytesPerSecond
+	}
+	return 0
+}
+
+// ForegroundTraffic counts the bytes of fetches and protects between the reporter's site and another.
+type ForegroundTraffic struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	SentBytes     uint64                 `protobuf:"varint,2,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	ReceivedBytes uint64                 `protobuf:"varint,3,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForegroundTraffic) Reset() {
+	*x = ForegroundTraffic{}
+	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForegroundTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForegroundTraffic) ProtoMessage() {}
+
+func (x *ForegroundTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForegroundTraffic.ProtoReflect.Descriptor instead.
+func (*ForegroundTraffic) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ForegroundTraffic) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ForegroundTraffic) GetSentBytes() uint64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
+}
+
+func (x *ForegroundTraffic) GetReceivedBytes() uint64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
+type ReportForegroundRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Since the last report.
+	Traffic       []*ForegroundTraffic `protobuf:"bytes,1,rep,name=traffic,proto3" json:"traffic,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportForegroundRequest) Reset() {
+	*x = ReportForegroundRequest{}
+	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportForegroundRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportForegroundRequest) ProtoMessage() {}
+
+func (x *ReportForegroundRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportForegroundRequest.ProtoReflect.Descriptor instead.
+func (*ReportForegroundRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReportForegroundRequest) GetTraffic() []*ForegroundTraffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+type ReportForegroundResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Repairs between sites are pending, so the reports are needed promptly.
+	IsRepairing   bool `protobuf:"varint,1,opt,name=is_repairing,json=isRepairing,proto3" json:"is_repairing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportForegroundResponse) Reset() {
+	*x = ReportForegroundResponse{}
+	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportForegroundResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportForegroundResponse) ProtoMessage() {}
+
+func (x *ReportForegroundResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportForegroundResponse.ProtoReflect.Descriptor instead.
+func (*ReportForegroundResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReportForegroundResponse) GetIsRepairing() bool {
+	if x != nil {
+		return x.IsRepairing
+	}
+	return false
+}
+
 type GetRepairManifestRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StripeId uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
@@ -944,7 +1104,7 @@ type GetRepairManifestRequest struct {
 
 func (x *GetRepairManifestRequest) Reset() {
 	*x = GetRepairManifestRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1116,7 @@ func (x *GetRepairManifestRequest) String() string {
 func (*GetRepairManifestRequest) ProtoMessage() {}
 
 func (x *GetRepairManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1129,7 @@ func (x *GetRepairManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRepairManifestRequest.ProtoReflect.Descriptor instead.
 func (*GetRepairManifestRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetRepairManifestRequest) GetStripeId() uint64 {
@@ -998,7 +1158,7 @@ type CheckOptions struct {
 
 func (x *CheckOptions) Reset() {
 	*x = CheckOptions{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1170,7 @@ func (x *CheckOptions) String() string {
 func (*CheckOptions) ProtoMessage() {}
 
 func (x *CheckOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1183,7 @@ func (x *CheckOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckOptions.ProtoReflect.Descriptor instead.
 func (*CheckOptions) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckOptions) GetNamesOnly() bool {
@@ -1052,7 +1212,7 @@ type CheckStoreRequest struct {
 
 func (x *CheckStoreRequest) Reset() {
 	*x = CheckStoreRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1224,7 @@ func (x *CheckStoreRequest) String() string {
 func (*CheckStoreRequest) ProtoMessage() {}
 
 func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1237,7 @@ func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoreRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckStoreRequest) GetStartAfter() uint64 {
@@ -1105,7 +1265,7 @@ type CheckStripesRequest struct {
 
 func (x *CheckStripesRequest) Reset() {
 	*x = CheckStripesRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[19]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1277,7 @@ func (x *CheckStripesRequest) String() string {
 func (*CheckStripesRequest) ProtoMessage() {}
 
 func (x *CheckStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[19]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1290,7 @@ func (x *CheckStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStripesRequest.ProtoReflect.Descriptor instead.
 func (*CheckStripesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckStripesRequest) GetStripeIds() []uint64 {
@@ -1171,7 +1331,7 @@ type CheckStoreProgress struct {
 
 func (x *CheckStoreProgress) Reset() {
 	*x = CheckStoreProgress{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[20]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1343,7 @@ func (x *CheckStoreProgress) String() string {
 func (*CheckStoreProgress) ProtoMessage() {}
 
 func (x *CheckStoreProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[20]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1356,7 @@ func (x *CheckStoreProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreProgress.ProtoReflect.Descriptor instead.
 func (*CheckStoreProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckStoreProgress) GetCheckedCount() uint64 {
@@ -1325,11 +1485,21 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"send_bytes\x18\x01 \x01(\x04R\tsendBytes\x12#\n" +
 	"\rreceive_bytes\x18\x02 \x01(\x04R\freceiveBytes\x12!\n" +
-	"\fpartner_site\x18\x03 \x01(\tR\vpartnerSite\"V\n" +
+	"\fpartner_site\x18\x03 \x01(\tR\vpartnerSite\"\x8f\x01\n" +
 	"\x18AcquireBandwidthResponse\x12\x19\n" +
 	"\bdelay_ns\x18\x01 \x01(\x03R\adelayNs\x12\x1f\n" +
 	"\vis_deferred\x18\x02 \x01(\bR\n" +
-	"isDeferred\"T\n" +
+	"isDeferred\x127\n" +
+	"\x18receive_bytes_per_second\x18\x03 \x01(\x04R\x15receiveBytesPerSecond\"m\n" +
+	"\x11ForegroundTraffic\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12%\n" +
+	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\"S\n" +
+	"\x17ReportForegroundRequest\x128\n" +
+	"\atraffic\x18\x01 \x03(\v2\x1e.fedstore.v1.ForegroundTrafficR\atraffic\"=\n" +
+	"\x18ReportForegroundResponse\x12!\n" +
+	"\fis_repairing\x18\x01 \x01(\bR\visRepairing\"T\n" +
 	"\x18GetRepairManifestRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"`\n" +
@@ -1353,7 +1523,7 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\x0fviolation_count\x18\x05 \x01(\x04R\x0eviolationCount\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12'\n" +
 	"\x0fpreserved_count\x18\a \x01(\x04R\x0epreservedCount\x12/\n" +
-	"\x06groups\x18\b \x03(\v2\x17.fedstore.v1.StoreGroupR\x06groups2\xc0\x04\n" +
+	"\x06groups\x18\b \x03(\v2\x17.fedstore.v1.StoreGroupR\x06groups2\xa1\x05\n" +
 	"\x06Repair\x12P\n" +
 	"\vListRepairs\x12\x1f.fedstore.v1.ListRepairsRequest\x1a .fedstore.v1.ListRepairsResponse\x12F\n" +
 	"\rFinishRepairs\x12!.fedstore.v1.FinishRepairsRequest\x1a\x12.fedstore.v1.Empty\x12U\n" +
@@ -1362,7 +1532,8 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"AdoptGroup\x12\x1e.fedstore.v1.AdoptGroupRequest\x1a\x12.fedstore.v1.Empty\x12\\\n" +
 	"\x0fListStoreGroups\x12#.fedstore.v1.ListStoreGroupsRequest\x1a$.fedstore.v1.ListStoreGroupsResponse\x12_\n" +
-	"\x10AcquireBandwidth\x12$.fedstore.v1.AcquireBandwidthRequest\x1a%.fedstore.v1.AcquireBandwidthResponse2\xb8\x01\n" +
+	"\x10AcquireBandwidth\x12$.fedstore.v1.AcquireBandwidthRequest\x1a%.fedstore.v1.AcquireBandwidthResponse\x12_\n" +
+	"\x10ReportForeground\x12$.fedstore.v1.ReportForegroundRequest\x1a%.fedstore.v1.ReportForegroundResponse2\xb8\x01\n" +
 	"\x10StoreMaintenance\x12O\n" +
 	"\n" +
 	"CheckStore\x12\x1e.fedstore.v1.CheckStoreRequest\x1a\x1f.fedstore.v1.CheckStoreProgress0\x01\x12S\n" +
@@ -1380,7 +1551,7 @@ func file_fedstore_v1_repair_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_repair_proto_rawDescData
 }
 
-var file_fedstore_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_fedstore_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_fedstore_v1_repair_proto_goTypes = []any{
 	(*ListRepairsRequest)(nil),           // 0: fedstore.v1.ListRepairsRequest
 	(*RepairTask)(nil),                   // 1: fedstore.v1.RepairTask
@@ -1398,57 +1569,63 @@ var file_fedstore_v1_repair_proto_goTypes = []any{
 	(*PrepareRegenerationsResponse)(nil), // 13: fedstore.v1.PrepareRegenerationsResponse
 	(*AcquireBandwidthRequest)(nil),      // 14: fedstore.v1.AcquireBandwidthRequest
 	(*AcquireBandwidthResponse)(nil),     // 15: fedstore.v1.AcquireBandwidthResponse
-	(*GetRepairManifestRequest)(nil),     // 16: fedstore.v1.GetRepairManifestRequest
-	(*CheckOptions)(nil),                 // 17: fedstore.v1.CheckOptions
-	(*CheckStoreRequest)(nil),            // 18: fedstore.v1.CheckStoreRequest
-	(*CheckStripesRequest)(nil),          // 19: fedstore.v1.CheckStripesRequest
-	(*CheckStoreProgress)(nil),           // 20: fedstore.v1.CheckStoreProgress
-	(*Stripe)(nil),                       // 21: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),               // 22: fedstore.v1.GroupPlacement
-	(*Subject)(nil),                      // 23: fedstore.v1.Subject
-	(*GroupAcknowledgement)(nil),         // 24: fedstore.v1.GroupAcknowledgement
-	(*Group)(nil),                        // 25: fedstore.v1.Group
-	(*Empty)(nil),                        // 26: fedstore.v1.Empty
-	(*ManifestCopy)(nil),                 // 27: fedstore.v1.ManifestCopy
+	(*ForegroundTraffic)(nil),            // 16: fedstore.v1.ForegroundTraffic
+	(*ReportForegroundRequest)(nil),      // 17: fedstore.v1.ReportForegroundRequest
+	(*ReportForegroundResponse)(nil),     // 18: fedstore.v1.ReportForegroundResponse
+	(*GetRepairManifestRequest)(nil),     // 19: fedstore.v1.GetRepairManifestRequest
+	(*CheckOptions)(nil),                 // 20: fedstore.v1.CheckOptions
+	(*CheckStoreRequest)(nil),            // 21: fedstore.v1.CheckStoreRequest
+	(*CheckStripesRequest)(nil),          // 22: fedstore.v1.CheckStripesRequest
+	(*CheckStoreProgress)(nil),           // 23: fedstore.v1.CheckStoreProgress
+	(*Stripe)(nil),                       // 24: fedstore.v1.Stripe
+	(*GroupPlacement)(nil),               // 25: fedstore.v1.GroupPlacement
+	(*Subject)(nil),                      // 26: fedstore.v1.Subject
+	(*GroupAcknowledgement)(nil),         // 27: fedstore.v1.GroupAcknowledgement
+	(*Group)(nil),                        // 28: fedstore.v1.Group
+	(*Empty)(nil),                        // 29: fedstore.v1.Empty
+	(*ManifestCopy)(nil),                 // 30: fedstore.v1.ManifestCopy
 }
 var file_fedstore_v1_repair_proto_depIdxs = []int32{
-	21, // 0: fedstore.v1.RepairTask.stripe:type_name -> fedstore.v1.Stripe
-	22, // 1: fedstore.v1.RepairTask.placements:type_name -> fedstore.v1.GroupPlacement
-	23, // 2: fedstore.v1.RepairTask.owner:type_name -> fedstore.v1.Subject
+	24, // 0: fedstore.v1.RepairTask.stripe:type_name -> fedstore.v1.Stripe
+	25, // 1: fedstore.v1.RepairTask.placements:type_name -> fedstore.v1.GroupPlacement
+	26, // 2: fedstore.v1.RepairTask.owner:type_name -> fedstore.v1.Subject
 	1,  // 3: fedstore.v1.ListRepairsResponse.tasks:type_name -> fedstore.v1.RepairTask
-	24, // 4: fedstore.v1.RepairOutcome.acknowledgement:type_name -> fedstore.v1.GroupAcknowledgement
+	27, // 4: fedstore.v1.RepairOutcome.acknowledgement:type_name -> fedstore.v1.GroupAcknowledgement
 	3,  // 5: fedstore.v1.FinishRepairsRequest.outcomes:type_name -> fedstore.v1.RepairOutcome
 	5,  // 6: fedstore.v1.ReportDamageRequest.groups:type_name -> fedstore.v1.DamagedGroup
-	21, // 7: fedstore.v1.StoreGroup.stripe:type_name -> fedstore.v1.Stripe
-	25, // 8: fedstore.v1.StoreGroup.group:type_name -> fedstore.v1.Group
+	24, // 7: fedstore.v1.StoreGroup.stripe:type_name -> fedstore.v1.Stripe
+	28, // 8: fedstore.v1.StoreGroup.group:type_name -> fedstore.v1.Group
 	9,  // 9: fedstore.v1.ListStoreGroupsResponse.groups:type_name -> fedstore.v1.StoreGroup
 	11, // 10: fedstore.v1.PrepareRegenerationsRequest.regenerations:type_name -> fedstore.v1.Regeneration
-	17, // 11: fedstore.v1.CheckStoreRequest.options:type_name -> fedstore.v1.CheckOptions
-	17, // 12: fedstore.v1.CheckStripesRequest.options:type_name -> fedstore.v1.CheckOptions
-	9,  // 13: fedstore.v1.CheckStoreProgress.groups:type_name -> fedstore.v1.StoreGroup
-	0,  // 14: fedstore.v1.Repair.ListRepairs:input_type -> fedstore.v1.ListRepairsRequest
-	4,  // 15: fedstore.v1.Repair.FinishRepairs:input_type -> fedstore.v1.FinishRepairsRequest
-	16, // 16: fedstore.v1.Repair.GetRepairManifest:input_type -> fedstore.v1.GetRepairManifestRequest
-	6,  // 17: fedstore.v1.Repair.ReportDamage:input_type -> fedstore.v1.ReportDamageRequest
-	7,  // 18: fedstore.v1.Repair.AdoptGroup:input_type -> fedstore.v1.AdoptGroupRequest
-	8,  // 19: fedstore.v1.Repair.ListStoreGroups:input_type -> fedstore.v1.ListStoreGroupsRequest
-	14, // 20: fedstore.v1.Repair.AcquireBandwidth:input_type -> fedstore.v1.AcquireBandwidthRequest
-	18, // 21: fedstore.v1.StoreMaintenance.CheckStore:input_type -> fedstore.v1.CheckStoreRequest
-	19, // 22: fedstore.v1.StoreMaintenance.CheckStripes:input_type -> fedstore.v1.CheckStripesRequest
-	2,  // 23: fedstore.v1.Repair.ListRepairs:output_type -> fedstore.v1.ListRepairsResponse
-	26, // 24: fedstore.v1.Repair.FinishRepairs:output_type -> fedstore.v1.Empty
-	27, // 25: fedstore.v1.Repair.GetRepairManifest:output_type -> fedstore.v1.ManifestCopy
-	26, // 26: fedstore.v1.Repair.ReportDamage:output_type -> fedstore.v1.Empty
-	26, // 27: fedstore.v1.Repair.AdoptGroup:output_type -> fedstore.v1.Empty
-	10, // 28: fedstore.v1.Repair.ListStoreGroups:output_type -> fedstore.v1.ListStoreGroupsResponse
-	15, // 29: fedstore.v1.Repair.AcquireBandwidth:output_type -> fedstore.v1.AcquireBandwidthResponse
-	20, // 30: fedstore.v1.StoreMaintenance.CheckStore:output_type -> fedstore.v1.CheckStoreProgress
-	20, // 31: fedstore.v1.StoreMaintenance.CheckStripes:output_type -> fedstore.v1.CheckStoreProgress
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 11: fedstore.v1.ReportForegroundRequest.traffic:type_name -> fedstore.v1.ForegroundTraffic
+	20, // 12: fedstore.v1.CheckStoreRequest.options:type_name -> fedstore.v1.CheckOptions
+	20, // 13: fedstore.v1.CheckStripesRequest.options:type_name -> fedstore.v1.CheckOptions
+	9,  // 14: fedstore.v1.CheckStoreProgress.groups:type_name -> fedstore.v1.StoreGroup
+	0,  // 15: fedstore.v1.Repair.ListRepairs:input_type -> fedstore.v1.ListRepairsRequest
+	4,  // 16: fedstore.v1.Repair.FinishRepairs:input_type -> fedstore.v1.FinishRepairsRequest
+	19, // 17: fedstore.v1.Repair.GetRepairManifest:input_type -> fedstore.v1.GetRepairManifestRequest
+	6,  // 18: fedstore.v1.Repair.ReportDamage:input_type -> fedstore.v1.ReportDamageRequest
+	7,  // 19: fedstore.v1.Repair.AdoptGroup:input_type -> fedstore.v1.AdoptGroupRequest
+	8,  // 20: fedstore.v1.Repair.ListStoreGroups:input_type -> fedstore.v1.ListStoreGroupsRequest
+	14, // 21: fedstore.v1.Repair.AcquireBandwidth:input_type -> fedstore.v1.AcquireBandwidthRequest
+	17, // 22: fedstore.v1.Repair.ReportForeground:input_type -> fedstore.v1.ReportForegroundRequest
+	21, // 23: fedstore.v1.StoreMaintenance.CheckStore:input_type -> fedstore.v1.CheckStoreRequest
+	22, // 24: fedstore.v1.StoreMaintenance.CheckStripes:input_type -> fedstore.v1.CheckStripesRequest
+	2,  // 25: fedstore.v1.Repair.ListRepairs:output_type -> fedstore.v1.ListRepairsResponse
+	29, // 26: fedstore.v1.Repair.FinishRepairs:output_type -> fedstore.v1.Empty
+	30, // 27: fedstore.v1.Repair.GetRepairManifest:output_type -> fedstore.v1.ManifestCopy
+	29, // 28: fedstore.v1.Repair.ReportDamage:output_type -> fedstore.v1.Empty
+	29, // 29: fedstore.v1.Repair.AdoptGroup:output_type -> fedstore.v1.Empty
+	10, // 30: fedstore.v1.Repair.ListStoreGroups:output_type -> fedstore.v1.ListStoreGroupsResponse
+	15, // 31: fedstore.v1.Repair.AcquireBandwidth:output_type -> fedstore.v1.AcquireBandwidthResponse
+	18, // 32: fedstore.v1.Repair.ReportForeground:output_type -> fedstore.v1.ReportForegroundResponse
+	23, // 33: fedstore.v1.StoreMaintenance.CheckStore:output_type -> fedstore.v1.CheckStoreProgress
+	23, // 34: fedstore.v1.StoreMaintenance.CheckStripes:output_type -> fedstore.v1.CheckStoreProgress
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_repair_proto_init() }
@@ -1467,7 +1644,7 @@ func file_fedstore_v1_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_repair_proto_rawDesc), len(file_fedstore_v1_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -26,6 +26,7 @@ const (
 	Repair_AdoptGroup_FullMethodName        = "/fedstore.v1.Repair/AdoptGroup"
 	Repair_ListStoreGroups_FullMethodName   = "/fedstore.v1.Repair/ListStoreGroups"
 	Repair_AcquireBandwidth_FullMethodName  = "/fedstore.v1.Repair/AcquireBandwidth"
+	Repair_ReportForeground_FullMethodName  = "/fedstore.v1.Repair/ReportForeground"
 )
 
 // RepairClient is the client API for Repair service.
@@ -47,6 +48,9 @@ type RepairClient interface {
 	// AcquireBandwidth shares the repair budget of the caller's site among its stores and agents, and the
 	// compactions of other sites.
 	AcquireBandwidth(ctx context.Context, in *AcquireBandwidthRequest, opts ...grpc.CallOption) (*AcquireBandwidthResponse, error)
+	// ReportForeground makes repair yield on the links of both sites. Stores and agents call their own core, which
+	// tells that of the other site. Cores also measure their round trips with it.
+	ReportForeground(ctx context.Context, in *ReportForegroundRequest, opts ...grpc.CallOption) (*ReportForegroundResponse, error)
 }
 
 type repairClient struct {
@@ -127,6 +131,16 @@ func (c *repairClient) AcquireBandwidth(ctx context.Context, in *AcquireBandwidt
 	return out, nil
 }
 
+func (c *repairClient) ReportForeground(ctx context.Context, in *ReportForegroundRequest, opts ...grpc.CallOption) (*ReportForegroundResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportForegroundResponse)
+	err := c.cc.Invoke(ctx, Repair_ReportForeground_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RepairServer is the server API for Repair service.
 // All implementations must embed UnimplementedRepairServer
 // for forward compatibility.
@@ -146,6 +160,9 @@ type RepairServer interface {
 	// AcquireBandwidth shares the repair budget of the caller's site among its stores and agents, and the
 	// compactions of other sites.
 	AcquireBandwidth(context.Context, *AcquireBandwidthRequest) (*AcquireBandwidthResponse, error)
+	// ReportForeground makes repair yield on the links of both sites. Stores and agents call their own core, which
+	// tells that of the other site. Cores also measure their round trips with it.
+	ReportForeground(context.Context, *ReportForegroundRequest) (*ReportForegroundResponse, error)
 	mustEmbedUnimplementedRepairServer()
 }
 
@@ -176,6 +193,9 @@ func (UnimplementedRepairServer) ListStoreGroups(context.Context, *ListStoreGrou
 }
 func (UnimplementedRepairServer) AcquireBandwidth(context.Context, *AcquireBandwidthRequest) (*AcquireBandwidthResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcquireBandwidth not implemented")
+}
+func (UnimplementedRepairServer) ReportForeground(context.Context, *ReportForegroundRequest) (*ReportForegroundResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportForeground not implemented")
 }
 func (UnimplementedRepairServer) mustEmbedUnimplementedRepairServer() {}
 func (UnimplementedRepairServer) testEmbeddedByValue()                {}
@@ -324,6 +344,24 @@ func _Repair_AcquireBandwidth_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Repair_ReportForeground_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportForegroundRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RepairServer).ReportForeground(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Repair_ReportForeground_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RepairServer).ReportForeground(ctx, req.(*ReportForegroundRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Repair_ServiceDesc is the grpc.ServiceDesc for Repair service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -358,6 +396,10 @@ var Repair_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcquireBandwidth",
 			Handler:    _Repair_AcquireBandwidth_Handler,
+		},
+		{
+			MethodName: "ReportForeground",
+			Handler:    _Repair_ReportForeground_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

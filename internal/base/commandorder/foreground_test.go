@@ -1,0 +1,3 @@
+package commandorder
+
+func init() { unorderedMethods["it changes only the pace of repair"] = "ReportForeground" }
