@@ -63,9 +63,9 @@ type Config struct {
 
 	// The remaining fields have defaults for zero.
 
-	// CacheBytes bounds the block cache and the memtables together.
+	// CacheBytes bounds the block cache and the memtables together, unless the states are over 32 times as large.
 	CacheBytes int64
-	// RetainedLogBytes is how much of each group's applied log stays for replicas that lag.
+	// RetainedLogBytes is how much of each group's applied log stays for replicas that lag, at least.
 	RetainedLogBytes uint64
 
 	// startsProvisional is set by Open, whose empty replica gets its state from other sites.

@@ -333,7 +333,11 @@ func (n *Node) flushStates(groups []raftgroup.ID) error {
 			}
 			isFlushed[lane] = true
 		}
-		n.reportEvent(func() { n.replica.ReportFlushed(group, indexes[i]) })
+		retainedBytes := n.store.GetRetainedLogBytes(group)
+		n.reportEvent(func() {
+			n.replica.SetRetainedLogBytes(group, retainedBytes)
+			n.replica.ReportFlushed(group, indexes[i])
+		})
 	}
 	return nil
 }

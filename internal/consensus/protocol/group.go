@@ -66,6 +66,7 @@ func newGroup(r *Replica, id uint32, stored StoredGroup) (*group, error) {
 		return nil, err
 	}
 	g.savedCommit, g.snapshots.flushedIndex = g.log.commit, stored.Applied.GetIndex()
+	g.snapshots.retainedLogBytes = stored.RetainedLogBytes
 	g.election.campaignDelay, g.conflict = unscheduled, stored.Conflict
 	var err error
 	g.raft, err = raft.NewRawNode(&raft.Config{

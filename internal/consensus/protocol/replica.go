@@ -32,6 +32,8 @@ type StoredGroup struct {
 	Applied *pb.RaftAppliedState
 	// Conflict is the last Status.Conflict.
 	Conflict Conflict
+	// RetainedLogBytes is the first value of SetRetainedLogBytes.
+	RetainedLogBytes uint64
 }
 
 // Options describes a replica at its start.

@@ -26,8 +26,9 @@ type snapshots struct {
 	installingVoterSet *pb.RaftVoterSet
 	heldWrites         []*pendingWrite
 	// flushedIndex is an applied index that survives a crash.
-	flushedIndex uint64
-	isFlushing   bool
+	flushedIndex     uint64
+	isFlushing       bool
+	retainedLogBytes uint64
 }
 
 func (g *group) startSnapshot(message *raftpb.Message) {
@@ -122,13 +123,14 @@ func (g *group) maintainLog() {
 
 // getCompactionIndex returns the last entry that no replica is expected to need, or 0.
 func (g *group) getCompactionIndex() uint64 {
-	retainedBytes, entryCount := g.replica.options.RetainedLogBytes, g.log.lastIndex-g.log.compactedIndex
+	minRetainedBytes := g.replica.options.RetainedLogBytes
+	retainedBytes, entryCount := max(minRetainedBytes, g.snapshots.retainedLogBytes), g.log.lastIndex-g.log.compactedIndex
 	if g.log.sizeBytes < 2*retainedBytes || entryCount == 0 {
 		return 0
 	}
 	retainedCount := min(retainedBytes/max(g.log.sizeBytes/entryCount, 1), entryCount)
 	index := min(g.log.lastIndex-retainedCount, g.applied.GetIndex())
-	canRetain := g.log.sizeBytes < maxLogRetentionFactor*retainedBytes
+	canRetain := g.log.sizeBytes < maxLogRetentionFactor*minRetainedBytes+2*(retainedBytes-minRetainedBytes)
 	for _, f := range g.feeds {
 		if canRetain {
 			index = min(index, f.acknowledgedIndex)
@@ -150,6 +152,11 @@ func (g *group) getCompactionIndex() uint64 {
 		return 0 // too few entries to justify a flush
 	}
 	return index
+}
+
+// SetRetainedLogBytes raises Options.RetainedLogBytes for one group, whose snapshot would cost more than that much log.
+func (r *Replica) SetRetainedLogBytes(group uint32, byteCount uint64) {
+	r.groups[group].snapshots.retainedLogBytes = byteCount
 }
 
 // ReportFlushed states that the state of group up to appliedIndex is durable.

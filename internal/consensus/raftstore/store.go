@@ -176,7 +176,7 @@ func (s *Store) openDatabases() (err error) {
 	if err := s.removeOptionsFiles(); err != nil {
 		return err
 	}
-	cache := pebble.NewCache(s.options.CacheBytes)
+	cache := pebble.NewCache(s.getCacheBytes())
 	defer cache.Unref()
 	logOptions := s.makeDatabaseOptions(cache, logMemtableBytes, 1)
 	logOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -245,7 +245,7 @@ func (s *Store) makeDatabaseOptions(cache *pebble.Cache, memtableBytes uint64, m
 			},
 		},
 	}
-	options.TargetFileSizes[0] = 8 << 20
+	setTableLimits(options)
 	return options
 }
 
@@ -294,7 +294,7 @@ func (s *Store) LoadRollback() (*pb.Directory, error) {
 func (s *Store) LoadGroup(group uint32) (protocol.StoredGroup, error) {
 	log, logErr := getMessage[pb.RaftLogState](s.log, makePrefix(group, kindLogState))
 	applied, err := getMessage[pb.RaftAppliedState](s.getState(group), makePrefix(group, kindApplied))
-	return protocol.StoredGroup{Log: log, Applied: applied}, errors.Join(logErr, err)
+	return protocol.StoredGroup{Log: log, Applied: applied, RetainedLogBytes: s.GetRetainedLogBytes(group)}, errors.Join(logErr, err)
 }
 
 func (s *Store) getState(group uint32) *pebble.DB {
