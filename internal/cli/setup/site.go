@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statustext"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/profile"
@@ -88,6 +89,9 @@ func printSite(environment *command.Environment, site *pb.Site) error {
 		output.AwayStart, output.AwayEnd = time.Unix(0, site.AwayStartNs).UTC(), time.Unix(0, site.AwayEndNs).UTC()
 		text += fmt.Sprintf(" Its absence is booked from %s to %s.", output.AwayStart.Format(time.RFC3339), output.AwayEnd.Format(time.RFC3339))
 	}
+	if settings := statustext.DescribeMaintenance(site.GetMaintenance(), time.Now()); settings != "" {
+		text += " Background work: " + settings + "."
+	}
 	return environment.PrintResult(output, text)
 }
 
@@ -98,11 +102,16 @@ func newSiteSetCommand(environment *command.Environment) *cobra.Command {
 		repairMegabits uint64
 		linkRate       linkRateFlag
 		coreAddress    string
+		maintenance    maintenanceFlags
 		request        pb.UpdateSiteRequest
 	)
 	subcommand = newSiteCommand(environment, "set SITE", "Change your site's pledge, link rate, repair budget or addresses",
 		func(ctx context.Context, core siteClient, site string) (*pb.Directory, error) {
-			request.Site = site
+			update, err := maintenance.getUpdate(subcommand.Flags())
+			if err != nil {
+				return nil, err
+			}
+			request.Site, request.Maintenance = site, update
 			if subcommand.Flags().Changed("pledge") {
 				request.PledgeBytes = proto.Uint64(uint64(pledge))
 			}
@@ -110,8 +119,8 @@ func newSiteSetCommand(environment *command.Environment) *cobra.Command {
 				request.LinkBytesPerSecond = proto.Uint64(uint64(linkRate))
 			}
 			if subcommand.Flags().Changed("repair-mbit") {
-				if repairMegabits < 1 || repairMegabits > maxRepairMegabits {
-					return nil, errcode.New(errcode.Invalid, "--repair-mbit is %d, expected 1 to %d", repairMegabits, maxRepairMegabits)
+				if repairMegabits > maxRepairMegabits {
+					return nil, errcode.New(errcode.Invalid, "--repair-mbit is %d, expected 0 to %d", repairMegabits, maxRepairMegabits)
 				}
 				request.RepairBytesPerSecond = proto.Uint64(repairMegabits * bytesPerMegabit)
 			}
@@ -124,11 +133,13 @@ func newSiteSetCommand(environment *command.Environment) *cobra.Command {
 	flags := subcommand.Flags()
 	flags.Var(&pledge, "pledge", "capacity for other sites' fragments; lowering it moves fragments and never drops them")
 	flags.Var(&linkRate, "link-mbit", linkRateUsage)
-	flags.Uint64Var(&repairMegabits, "repair-mbit", 0, "budget of repair traffic on the site's link, in Mbit/s each way (default: a quarter of --link-mbit, else 250)")
+	flags.Uint64Var(&repairMegabits, "repair-mbit", 0,
+		"fixed budget of repair traffic on the site's link, in Mbit/s each way; 0 is the default: 25% to 90% of --link-mbit by its load, else 250")
 	flags.StringVar(&coreAddress, "core-address", "",
 		"HOST:PORT at which other sites reach the core, which must already answer there")
 	flags.StringSliceVar(&request.GatewayAddresses, "gateway-address", nil, "advertise_address of a gateway; replaces the list, whose first entry holds the key share (repeatable)")
-	subcommand.MarkFlagsOneRequired("pledge", "link-mbit", "repair-mbit", "core-address", "gateway-address")
+	subcommand.MarkFlagsOneRequired(append([]string{"pledge", "link-mbit", "repair-mbit", "core-address", "gateway-address"},
+		maintenance.addFlags(subcommand)...)...)
 	return subcommand
 }
 

@@ -38,7 +38,7 @@ func newRepairCommand(environment *command.Environment) *cobra.Command {
 	flags.IntVar(&options.StripeCount, "stripes", 1400, "number of stripes to save")
 	flags.Var((*command.ByteSize)(&options.StripeBytes), "stripe-size", "size of the one file in each stripe")
 	flags.IntVar(&options.OwnerCount, "owners", 0, "number of sites that own the data (default: all that survive)")
-	flags.IntVar(&options.RepairMbit, "repair-mbit", 10, "repair budget of every site")
+	flags.IntVar(&options.RepairMbit, "repair-mbit", 10, "fixed repair budget of every site; 0 adapts to the links")
 	flags.IntVar(&options.LookupRate, "lookup-rate", 2000, "lookups per second meanwhile")
 	flags.StringVar(&options.topologyPath, "topology", "", "topology file (default: 14 sites)")
 	flags.BoolVar(&options.isMetadataOnly, "metadata-only", false, "run only the scheduler and one replica, with no fragment bytes; a million stripes take 7 GB of disk")
@@ -49,8 +49,8 @@ func (o *repairOptions) runBenchmark(ctx context.Context) (err error) {
 	if !slices.Contains(repair.Losses, o.Loss) || !slices.Contains(repair.OriginalStates, o.Originals) {
 		return errcode.New(errcode.Invalid, "--lose is %q and --originals is %q; expected one of %q and one of %q", o.Loss, o.Originals, repair.Losses, repair.OriginalStates)
 	}
-	if o.StripeCount < 1 || o.StripeBytes < 1 || o.RepairMbit < 1 || o.OwnerCount < 0 || o.LookupRate < 0 {
-		return errcode.New(errcode.Invalid, "--stripes, --stripe-size and --repair-mbit must be positive, and --owners and --lookup-rate not negative")
+	if o.StripeCount < 1 || o.StripeBytes < 1 || o.RepairMbit < 0 || o.OwnerCount < 0 || o.LookupRate < 0 {
+		return errcode.New(errcode.Invalid, "--stripes and --stripe-size must be positive, and --repair-mbit, --owners and --lookup-rate not negative")
 	}
 	topology, err := sim.LoadTopology(o.topologyPath)
 	if err != nil {

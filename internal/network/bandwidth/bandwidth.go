@@ -4,6 +4,7 @@ package bandwidth
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -30,7 +31,8 @@ func GetIdleTimeout(budgetBytesPerSecond uint64) time.Duration {
 // Limiter paces the repair traffic of one node. Each wait costs one call inside the site, so pieces
 // of 256 KiB to 1 MiB suit it. It is safe for concurrent use.
 type Limiter struct {
-	client pb.RepairClient
+	client      pb.RepairClient
+	receiveRate atomic.Uint64
 }
 
 // NewLimiter returns a limiter that asks core.
@@ -48,10 +50,16 @@ func (l *Limiter) WaitToReceive(ctx context.Context, byteCount int) error {
 	return l.waitForGrant(ctx, &pb.AcquireBandwidthRequest{ReceiveBytes: uint64(byteCount)})
 }
 
+// GetReceiveRate returns the bytes per second of the site's downlink at the last grant, or 0 if that is unknown.
+func (l *Limiter) GetReceiveRate() uint64 { return l.receiveRate.Load() }
+
 func (l *Limiter) waitForGrant(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := l.client.AcquireBandwidth(requestContext, request)
+	if err == nil {
+		l.receiveRate.Store(response.ReceiveBytesPerSecond)
+	}
 	if err != nil || response.DelayNs <= 0 {
 		return err
 	}

@@ -29,7 +29,8 @@ func (p *Planner) PlanReservation(command *pb.ReserveStripesCommand) error {
 		}
 		alternatives := &pb.GroupAlternatives{}
 		for _, candidate := range choice.unselected[:min(len(choice.unselected), maxAlternativeCount/len(command.Stripes))] {
-			if stripe.PayloadSize >= minBalancedPayloadSize && candidate.penalty == 0 && candidate.delaySeconds == 0 {
+			if stripe.PayloadSize >= minBalancedPayloadSize && candidate.penalty == 0 && candidate.delaySeconds == 0 &&
+				candidate.score < restingScore {
 				alternatives.Groups = append(alternatives.Groups, p.planGroup(candidate, choice))
 			}
 		}

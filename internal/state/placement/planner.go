@@ -47,7 +47,8 @@ type candidate struct {
 	// delaySeconds is how much longer than the rest of the stripe its group would take to arrive.
 	delaySeconds float64
 	// score orders candidates of equal penalty, lowest first.
-	score float64
+	score          float64
+	isForNewStripe bool
 }
 
 func compareCandidates(a, b candidate) int {
@@ -115,6 +116,7 @@ func (p *Planner) planStripe(stripe *pb.Stripe) (layoutChoice, error) {
 
 func (p *Planner) planGroup(target candidate, choice layoutChoice) *pb.Group {
 	diskIDs := make([]uint64, choice.layout.DataFragmentCount+1)
+	target.isForNewStripe = true
 	p.assignDisks(target, diskIDs, nil, choice.fragmentBytes)
 	return newGroup(target, diskIDs)
 }
@@ -223,6 +225,13 @@ func (p *Planner) selectCandidates(stripe *pb.Stripe, choice *layoutChoice) bool
 		return false
 	}
 	p.estimateDelays(candidates, stripe.PayloadSize/uint64(choice.layout.DataGroupCount), groupCount)
+	fills := make([]Fill, len(candidates))
+	for i, candidate := range candidates {
+		fills[i] = Fill{candidate.site.UsedBytes, candidate.site.PledgeBytes}
+	}
+	for _, index := range p.drawRestingIndexes(fills, groupCount, fragmentBytes*uint64(dataFragmentCount+1)) {
+		candidates[index].score += restingScore
+	}
 	slices.SortFunc(candidates, compareCandidates)
 	choice.candidates, choice.unselected = candidates[:groupCount], slices.Concat(candidates[groupCount:], excluded)
 	return true
@@ -314,12 +323,20 @@ func (p *Planner) assignDisks(target candidate, diskIDs, excludedIDs []uint64, f
 	}
 	store := target.store
 	roomPerFragment := getRoomPerFragment(store, p.Table.getMaxFragmentCount(target.site, len(diskIDs)), fragmentBytes)
-	disks := make([]scoredDisk, 0, len(store.Disks))
+	disks, fills := make([]scoredDisk, 0, len(store.Disks)), make([]Fill, 0, len(store.Disks))
 	for _, disk := range store.Disks {
 		if canStore(disk, fragmentBytes) && !slices.Contains(diskIDs, disk.Id) && !slices.Contains(excludedIDs, disk.Id) {
 			score := p.getScore(disk.UsedBytes, fragmentBytes, disk.CapacityBytes)
 			surplusBytes := max(getDiskRoom(disk, fragmentBytes)+fragmentBytes, roomPerFragment) - roomPerFragment
 			disks = append(disks, scoredDisk{disk.Id, p.countDiskFailures(disk.Id), surplusBytes, score})
+			fills = append(fills, GetDiskFill(disk))
+		}
+	}
+	for _, index := range p.drawRestingIndexes(fills, len(diskIDs), fragmentBytes) {
+		disks[index].score += restingScore
+		// Admission counts the room that a new stripe loses in this way, and rebalancing restores it. A repair needs it all.
+		if target.isForNewStripe && roomPerFragment >= fills[index].CapacityBytes/minRestingRoomDivisor {
+			disks[index].surplusBytes = 0
 		}
 	}
 	slices.SortFunc(disks, func(a, b scoredDisk) int {

@@ -75,6 +75,9 @@ func (p *Planner) newReplacement(
 		// The disks of the group have moved to store, which adopts it unless too few of its fragments are intact.
 		target, ok = p.rankCandidate(site, store, groupBytes), !p.Table.IsReadable(current)
 		target.penalty = adoptingStorePenalty
+	case store.Name == current.Store && p.canRebuildPartially(stripe, current):
+		target, ok = p.rankCandidate(site, store, groupBytes), true
+		target.penalty = -1
 	case !p.Table.IsReadable(current):
 		// A repair inside a site needs no pledge.
 		target, ok = p.rankCandidate(site, store, groupBytes), true
@@ -91,6 +94,17 @@ func (p *Planner) newReplacement(
 		})
 	}
 	return target, ok
+}
+
+// canRebuildPartially reports whether the store of group, which is unreadable, needs at most half of it from other sites.
+// It fetches one fragment fewer than it has lost, and local parity yields the last. A second unreadable group shares a
+// whole decode instead.
+func (p *Planner) canRebuildPartially(stripe *pb.Stripe, group *pb.Group) bool {
+	site := p.Table.GetSite(group.Site)
+	fetchedCount := CountFailedDisks(getStore(site, group.Store), group) - 1
+	return p.Table.HasV4Rules && !group.Damaged && fetchedCount > 0 && 2*fetchedCount < len(group.Fragments) &&
+		!hasLeft(site) && site.UsedBytes-site.ReleasingBytes <= site.PledgeBytes &&
+		!slices.ContainsFunc(stripe.Groups, func(other *pb.Group) bool { return other != group && !p.Table.IsReadable(other) })
 }
 
 // CountStoreFailures returns the number of FailedTargets at a store.

@@ -16,10 +16,14 @@ import (
 )
 
 const (
-	// A site is given targetWindow of its budget to receive at a time, and sourceWindow to send.
+	// A site is given targetWindow of its maximum rate to receive at a time, and sourceWindow to send.
 	// That hides the round trips of scheduling, and lets fast sites take more of the work.
 	targetWindow = 5 * time.Second
 	sourceWindow = 10 * time.Second
+	// A stripe has only about three legal targets, so short windows leave some idle. They grow up to maxWindowFactor
+	// times while the repair lasts for windowGrowthTime times that. Towards its end they would leave links idle instead.
+	maxWindowFactor  = 4
+	windowGrowthTime = time.Minute
 	// A store's window holds between these numbers of groups, whatever their size.
 	minWindowGroupCount = 2
 	maxWindowGroupCount = 1024
@@ -28,6 +32,8 @@ const (
 	// maxRegenerationTime is the longest repair that waits for the owners' uplinks. A longer one
 	// also decodes, on links that would otherwise be idle.
 	maxRegenerationTime = time.Hour
+	// maxCopyTime is the longest drain of a site that uses only its own uplink.
+	maxCopyTime = time.Minute
 )
 
 // pass plans one batch. It charges each proposal to its private table.
@@ -40,6 +46,7 @@ type pass struct {
 	restoredRegions *recovery.RestoredRegions
 	// mayDecodeInstead lets a stripe be decoded although its owner could regenerate it later.
 	mayDecodeInstead bool
+	windowFactor     float64
 	proposals        []*pb.RepairProposal
 	cost             int64
 	// changedStripes have pending groups that input.Reader does not show yet.
@@ -56,6 +63,11 @@ type pass struct {
 	storeFailures map[uint32]storeFailures
 	level         priority
 	obstacles     *obstacles
+	// rateCharges is that of the scheduler.
+	rateCharges map[rateKey]rateCharge
+	// mayRebalance is set while no repair needs the links or the disks.
+	mayRebalance bool
+	balance      balance
 }
 
 func newPass(input Input, random *rand.Rand) (*pass, error) {
@@ -97,6 +109,9 @@ func (p *pass) getDecodingRounds(level priority) []bool {
 // scheduleStripe proposes the work of level for one stripe, given its groups in the swept stores.
 // It reports whether some of that must wait for a window.
 func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []stripestate.IndexedGroup) (isBlocked bool, err error) {
+	if level == priorityRebalancing {
+		return p.scheduleRebalancing(stripeID, groups)
+	}
 	margin := placement.ParityGroupCount
 	for _, group := range groups {
 		if !group.IsReadable() {
@@ -155,9 +170,9 @@ func (p *pass) isServedBy(level priority, group stripestate.IndexedGroup, margin
 	case actionRebuild:
 		return level == priority(max(margin, 0))
 	case actionMove:
-		return level == priorityMove || level == priorityLocal && group.CountDisks(isUnusable) > 0
+		return level == priorityMove || level.isLocal() && group.CountDisks(isUnusable) > 0
 	case actionLocalMove:
-		return level == priorityLocal || level == priorityMove && group.CountDisks(p.mustVacate) > 0
+		return level.isLocal() || level == priorityMove && group.CountDisks(p.mustVacate) > 0
 	default:
 		return false
 	}
@@ -245,7 +260,7 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 	case !p.mayDecodeInstead || margin < 0:
 		return true, nil
 	case margin > 0:
-		maxLoad = 0.25
+		maxLoad = 0.25 / p.windowFactor
 	}
 	var supplierGroupIndex uint32
 	for _, groupIndex := range groupIndexes {
@@ -259,7 +274,7 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 		if err != nil {
 			return false, err
 		}
-		if isWaiting || target == nil {
+		if isWaiting || target == nil || p.isRepairPaused(target.Site) {
 			isBlocked = isBlocked || isWaiting
 			continue
 		}
@@ -301,7 +316,7 @@ func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool, _ er
 		if err != nil {
 			return false, err
 		}
-		isBlocked = isWaiting || target != nil && p.scheduleCopy(job, groupIndex, target) || isBlocked
+		isBlocked = isWaiting || target != nil && p.scheduleDeparture(job, groupIndex, target) || isBlocked
 	}
 	return isBlocked, nil
 }
@@ -333,8 +348,28 @@ func (p *pass) scheduleExchange(job *job, blockedIndex int) (isBlocked bool) {
 	return target != nil && p.scheduleCopy(job, groupIndex, target)
 }
 
+// scheduleDeparture is scheduleCopy, but has the owner regenerate a group that would wait long for the uplink of its site.
+func (p *pass) scheduleDeparture(job *job, groupIndex int, target *pb.Group) (isBlocked bool) {
+	source := p.table.GetSite(job.stripe.Groups[groupIndex].Site)
+	isLong := float64(p.countRemainingSiteBytes(source)) > float64(placement.GetMaxRepairRate(source))*maxCopyTime.Seconds()
+	if canSend(source) || !isLong || job.ownerSite == nil || !canSend(job.ownerSite) || target.Site == source.Name ||
+		p.isRepairPaused(target.Site) {
+		return p.scheduleCopy(job, groupIndex, target)
+	}
+	if p.getReceiveLoad(p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store)) >= 1 {
+		return true
+	}
+	p.reservePlacement(job, &pb.GroupPlacement{
+		GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_REGENERATE, OwnerSite: job.ownerSite.Name,
+	})
+	return false
+}
+
 func (p *pass) scheduleCopy(job *job, groupIndex int, target *pb.Group) (isBlocked bool) {
-	load := getReceiveLoad(p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store))
+	if p.isRepairPaused(target.Site) {
+		return false
+	}
+	load := p.getReceiveLoad(p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store))
 	if load >= 1 || !canSend(p.table.GetSite(job.stripe.Groups[groupIndex].Site)) {
 		return true
 	}
@@ -345,17 +380,24 @@ func (p *pass) scheduleCopy(job *job, groupIndex int, target *pb.Group) (isBlock
 func (p *pass) scheduleLocalMoves(job *job, groupIndexes []int) (isBlocked bool) {
 	for _, groupIndex := range groupIndexes {
 		p.selectGroup(job, groupIndex)
-		target := p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes)
-		if target == nil {
-			continue
-		}
-		if load := p.table.GetStore(target.Site, target.Store).LocalRepairs; load.GetGroupCount() >= maxWindowGroupCount || load.GetBytes() >= localWindowBytes {
-			isBlocked = true
-		} else {
-			p.reservePlacement(job, &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_LOCAL})
-		}
+		isBlocked = p.scheduleLocalMove(job, groupIndex, p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes)) || isBlocked
 	}
 	return isBlocked
+}
+
+// scheduleLocalMove does nothing if target is nil.
+func (p *pass) scheduleLocalMove(job *job, groupIndex int, target *pb.Group) (isBlocked bool) {
+	if target == nil || p.isRepairPaused(target.Site) {
+		return false
+	}
+	site, load := p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store).LocalRepairs
+	if load.GetGroupCount() >= maxWindowGroupCount || load.GetBytes() >= localWindowBytes || p.isRateExceeded(site) {
+		return true
+	}
+	if p.reservePlacement(job, &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_LOCAL}) {
+		p.chargeRate(site, placement.GetGroupBytes(placement.SubtractGroup(target, job.stripe.Groups[groupIndex]), job.fragmentBytes))
+	}
+	return false
 }
 
 // selectTarget returns the legal target whose window is least full, and that fraction, or nil. Among
@@ -375,20 +417,33 @@ func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad 
 		p.candidateCounts[store.Id]++
 		// The stripes of source that store cannot take later: it has a group of them, or they were visited.
 		excludedCount := stripestate.GetSharedStripeCount(source, store) + p.candidateCounts[store.Id]
-		if load := getReceiveLoad(p.table.GetSite(target.Site), store); best == nil || load < bestLoad || load == bestLoad && load > 0 && excludedCount > bestCount {
+		load := p.getReceiveLoad(p.table.GetSite(target.Site), store)
+		if p.isRepairPaused(target.Site) {
+			load = math.Inf(1)
+		}
+		if best == nil || load < bestLoad || load == bestLoad && load > 0 && excludedCount > bestCount {
 			best, bestLoad, bestCount = target, load, excludedCount
 		}
 	}
 	return best, bestLoad
 }
 
+func getWindowFactor(table *keyspace.SiteTable, remainingBytes uint64) float64 {
+	bytesPerSecond := 1.0
+	for _, site := range table.Sites {
+		bytesPerSecond += float64(placement.GetMaxRepairRate(site))
+	}
+	return min(max(float64(remainingBytes)/bytesPerSecond/windowGrowthTime.Seconds(), 1), maxWindowFactor)
+}
+
 // getReceiveLoad returns the used fraction of the window of store, whose site's link it shares.
-func getReceiveLoad(site *pb.StorageSite, store *pb.StorageStore) float64 {
+func (p *pass) getReceiveLoad(site *pb.StorageSite, store *pb.StorageStore) float64 {
 	groupCount := float64(store.RemoteRepairs.GetGroupCount())
-	byteLoad := placement.GetReceiveSeconds(site) / targetWindow.Seconds()
-	return max(min(byteLoad, groupCount/minWindowGroupCount), groupCount/maxWindowGroupCount)
+	windowBudgetSeconds := targetWindow.Seconds() * float64(placement.GetMaxRepairRate(site)) / float64(placement.GetRepairBudget(site))
+	byteLoad := placement.GetReceiveSeconds(site) / windowBudgetSeconds
+	return max(min(byteLoad, groupCount/minWindowGroupCount)/p.windowFactor, groupCount/maxWindowGroupCount)
 }
 
 func canSend(site *pb.StorageSite) bool {
-	return float64(site.RepairSendBytes) < float64(placement.GetRepairBudget(site))*sourceWindow.Seconds()
+	return float64(site.RepairSendBytes) < float64(placement.GetMaxRepairRate(site))*sourceWindow.Seconds()
 }

@@ -142,20 +142,23 @@ func CountRemainingBytes(table *keyspace.SiteTable, header *pb.DurabilityHeader,
 	p := newPolicy(table, header, nowNanos)
 	var remainingBytes uint64
 	for _, site := range table.Sites {
-		var siteBytes uint64
-		for _, store := range site.Stores {
-			isOnline := placement.IsStoreOnline(site, store)
-			isVacated := !isOnline && p.isOverdue(site, store, 1) || site.State == pb.SiteState_SITE_STATE_DRAINING
-			for _, disk := range store.Disks {
-				if isVacated || isOnline && isUnusable(disk) {
-					siteBytes += disk.UsedBytes
-				}
-			}
-		}
-		if isOverPledge(site) && slices.ContainsFunc(site.Stores, func(store *pb.StorageStore) bool { return placement.IsStoreOnline(site, store) }) {
-			siteBytes = max(siteBytes, site.UsedBytes-site.PledgeBytes)
-		}
-		remainingBytes += siteBytes
+		remainingBytes += p.countRemainingSiteBytes(site)
 	}
 	return remainingBytes
+}
+
+func (p policy) countRemainingSiteBytes(site *pb.StorageSite) (siteBytes uint64) {
+	for _, store := range site.Stores {
+		isOnline := placement.IsStoreOnline(site, store)
+		isVacated := !isOnline && p.isOverdue(site, store, 1) || site.State == pb.SiteState_SITE_STATE_DRAINING
+		for _, disk := range store.Disks {
+			if isVacated || isOnline && isUnusable(disk) {
+				siteBytes += disk.UsedBytes
+			}
+		}
+	}
+	if isOverPledge(site) && slices.ContainsFunc(site.Stores, func(store *pb.StorageStore) bool { return placement.IsStoreOnline(site, store) }) {
+		siteBytes = max(siteBytes, site.UsedBytes-site.PledgeBytes)
+	}
+	return siteBytes
 }

@@ -45,7 +45,7 @@ func fillRegion(t *testing.T, pledges []uint64, maxCount int, getSize func() uin
 }
 
 // repairUntilIdle finishes tasks until several scans in a row have none, and returns them. Every pass must
-// keep the pledges, and copy only groups of healthy stripes.
+// keep the pledges, and copy or move only groups of healthy stripes.
 func (f *fixture) repairUntilIdle() (finished []task) {
 	for passCount, idleCount := 0, 0; idleCount < 4; passCount++ {
 		require.Less(f.t, passCount, 300, "the scheduler does not terminate")
@@ -57,7 +57,7 @@ func (f *fixture) repairUntilIdle() (finished []task) {
 			}
 		}
 		for _, task := range tasks {
-			require.Equal(f.t, task.Method == copyMethod, task.unreadableCount == 0)
+			require.Equal(f.t, task.Method == copyMethod || task.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL, task.unreadableCount == 0)
 		}
 		if idleCount++; len(tasks) > 0 {
 			f.finishTasks(tasks, true)

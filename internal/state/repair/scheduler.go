@@ -26,13 +26,22 @@ const (
 	priorityMove
 	// priorityLocal uses no link, so it competes with nothing.
 	priorityLocal
+	// priorityLimitedLocal is priorityLocal at the sites that limit it, so that they delay no other site.
+	priorityLimitedLocal
+	priorityRebalancing
 	priorityCount
 )
+
+func (p priority) isLocal() bool { return p == priorityLocal || p == priorityLimitedLocal }
 
 const (
 	// segmentCount is the number of ranges of stripe IDs that a scan advances in turn. Neighbouring
 	// stripes share an owner, so this keeps many owners busy, and one full link blocks only its segment.
-	segmentCount = 32
+	// With 13 owners, 32 segments keep only 32/(32+12) of their links busy, so a large federation has up to
+	// maxSegmentCount, of at least minSegmentSize IDs.
+	segmentCount    = 32
+	maxSegmentCount = 256
+	minSegmentSize  = 200
 	// maxProposalsPerTurn is the number of stripes that a segment schedules before the next one does.
 	maxProposalsPerTurn = 64
 	// maxCostPerPass bounds the work of a priority in one pass to about 100 ms. An index entry costs
@@ -58,6 +67,9 @@ type Scheduler struct {
 	random *rand.Rand
 	// conditions describes the failures for which the scans were started.
 	conditions string
+	// stableSinceNanos is when conditions last changed, or a repair last remained.
+	stableSinceNanos int64
+	rateCharges      map[rateKey]rateCharge
 	// candidateCounts is that of the passes, since conditions changed.
 	candidateCounts map[uint32]uint64
 	// evictingSites is cleared when conditions change, or stripeCount falls, since either may have made room
@@ -84,6 +96,8 @@ type scan struct {
 	evictionCursors map[uint32]uint64
 	// scanCount is the number of complete scans.
 	scanCount int
+	// hasProposed is set once the running scan has proposed a repair.
+	hasProposed bool
 	// found belongs to the running scan, and reported to the last complete one.
 	found, reported obstacles
 }
@@ -93,7 +107,9 @@ type segment struct{ startAfter, lastID uint64 }
 
 // NewScheduler returns a scheduler whose choices depend only on random and its inputs.
 func NewScheduler(random *rand.Rand) *Scheduler {
-	return &Scheduler{random: random, history: attemptHistory{}, storeFailures: map[uint32]storeFailures{}}
+	return &Scheduler{
+		random: random, history: attemptHistory{}, storeFailures: map[uint32]storeFailures{}, rateCharges: map[rateKey]rateCharge{},
+	}
 }
 
 // RestartScans makes the next pass start over, as it must if a plan was not applied.
@@ -111,6 +127,8 @@ type Input struct {
 	// IsSuspended, if set, reports whether a collection awaits its confirmation after a restore, which may have lost a
 	// narrower region. Its stripes are not regenerated, and get a new site only while they have no margin.
 	IsSuspended func(collectionID uint64) bool
+	// GetSettings, if set, returns those of a site, or nil.
+	GetSettings func(site string) *pb.MaintenanceSettings
 	// ListWithheldStores, if set, returns the stores of table that are to receive no group in this pass.
 	ListWithheldStores func(table *keyspace.SiteTable) []*pb.StorageStore
 }
@@ -159,41 +177,52 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 	}
 	conditions := p.describeConditions()
 	remainingBytes := CountRemainingBytes(p.table, p.header, p.nowNanos)
-	isBetweenScans := !slices.ContainsFunc(s.scans[:], func(current scan) bool { return len(current.segments) > 0 })
+	isBetweenScans := !slices.ContainsFunc(s.scans[:priorityRebalancing], func(current scan) bool { return len(current.segments) > 0 })
 	if conditions != s.conditions || p.header.CommittedStripeCount < s.stripeCount ||
 		isBetweenScans && remainingBytes < s.minRemainingBytes {
 		s.evictingSites, s.minRemainingBytes = nil, remainingBytes
 	}
 	s.stripeCount = p.header.CommittedStripeCount
+	if conditions != s.conditions || remainingBytes > 0 || p.nowNanos < s.stableSinceNanos {
+		s.stableSinceNanos = p.nowNanos
+	}
 	if conditions != s.conditions || len(aborts) > 0 {
 		s.conditions, s.candidateCounts = conditions, map[uint32]uint64{}
 		clear(s.storeFailures)
 		s.RestartScans()
 	}
 	p.candidateCounts, p.evictingSites, p.history = s.candidateCounts, &s.evictingSites, s.history
-	p.storeFailures = s.storeFailures
+	p.windowFactor = getWindowFactor(p.table, remainingBytes)
+	p.storeFailures, p.rateCharges = s.storeFailures, s.rateCharges
+	isReplicating := p.nowNanos >= s.lastLocalBatchNanos && p.nowNanos < s.nextLocalBatchNanos
 	for level := range priorityCount {
 		// A scan that is still searching may find stripes that should go before those of the next.
-		if plan.HasMore && level != priorityLocal {
+		if plan.HasMore && !level.isLocal() {
 			continue
 		}
-		if level == priorityLocal && p.nowNanos >= s.lastLocalBatchNanos && p.nowNanos < s.nextLocalBatchNanos {
+		if level >= priorityLocal && isReplicating {
 			continue
 		}
+		// The files that a restore has preserved are not counted, and nothing is deleted meanwhile.
+		p.mayRebalance = level == priorityRebalancing && p.table.HasV4Rules && !plan.IsActive &&
+			p.hasElapsed(s.stableSinceNanos, rebalancingDelay) && stripestate.CheckRestoreReleased(reader) == nil
 		hasMore, err := s.scans[level].advanceScan(p, level)
 		if err != nil {
 			return Plan{}, err
 		}
 		if len(p.proposals) > 0 {
 			plan.Commands = append(plan.Commands, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReserveRepairs{ReserveRepairs: &pb.ReserveRepairsCommand{Proposals: p.proposals}}})
-			if level == priorityLocal {
-				s.lastLocalBatchNanos, s.nextLocalBatchNanos = p.nowNanos, p.nowNanos+int64(p.getReplicationTime())
+			if level >= priorityLocal {
+				if s.lastLocalBatchNanos != p.nowNanos {
+					s.lastLocalBatchNanos, s.nextLocalBatchNanos = p.nowNanos, p.nowNanos
+				}
+				s.nextLocalBatchNanos += int64(p.getReplicationTime())
 			} else {
 				plan.IsFull = plan.IsFull || len(aborts) == 0 && len(p.proposals) >= stripestate.MaxRepairBatchSize
 			}
 			p.proposals = nil
 		}
-		plan.HasMore = plan.HasMore || hasMore
+		plan.HasMore = plan.HasMore || hasMore && level != priorityRebalancing
 		plan.IsActive = plan.IsActive || len(s.scans[level].segments) > 0
 	}
 	return plan, nil
@@ -214,7 +243,9 @@ func (p *pass) getReplicationTime() time.Duration {
 func (p *pass) describeConditions() string {
 	var text strings.Builder
 	for _, site := range p.table.Sites {
-		fmt.Fprint(&text, site.State, site.PledgeBytes)
+		settings := p.getSettings(site)
+		fmt.Fprint(&text, site.State, site.PledgeBytes, p.isPaused(settings.GetRepairPauseEndNs()),
+			p.isPaused(settings.GetRebalancingPauseEndNs()), settings.GetLocalRepairBytesPerSecond() > 0)
 		for _, store := range site.Stores {
 			fmt.Fprint(&text, store.Down, store.DamageLogIndex, p.isOverdue(site, store, 0), p.isOverdue(site, store, 1), len(store.Disks))
 			for _, disk := range store.Disks {
@@ -277,7 +308,7 @@ func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 			if err != nil {
 				return false, err
 			}
-			s.segments = s.segments[1:]
+			s.segments, s.hasProposed = s.segments[1:], s.hasProposed || len(p.proposals) > 0
 			if isBlocked {
 				blocked = append(blocked, current)
 			} else if current.startAfter < current.lastID {
@@ -294,7 +325,11 @@ func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 		s.evictionCursors, s.reported = map[uint32]uint64{}, s.found
 		s.scanCount++
 		p.history.endScan(level)
-		s.delay = min(max(2*s.delay, minScanDelay), maxScanDelay)
+		maxDelay := maxScanDelay
+		if level == priorityRebalancing && !s.hasProposed {
+			maxDelay = maxRebalancingScanDelay
+		}
+		s.delay, s.hasProposed = min(max(2*s.delay, minScanDelay), maxDelay), false
 		s.nextStartNanos = p.nowNanos + int64(s.delay) + (s.cost+p.cost)*delayPerCostNs
 	}
 	return false, nil
@@ -305,7 +340,8 @@ func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 func splitStripeIDs(header *pb.DurabilityHeader) (segments []segment) {
 	var start uint64
 	addRange := func(lastID uint64) {
-		for size := (lastID-start)/segmentCount + 1; start < lastID; start += size {
+		count := min(max(segmentCount, min(lastID-start, header.CommittedStripeCount)/minSegmentSize), maxSegmentCount)
+		for size := (lastID-start)/count + 1; start < lastID; start += size {
 			segments = append(segments, segment{startAfter: start, lastID: min(start+size, lastID)})
 		}
 	}
@@ -321,6 +357,9 @@ func splitStripeIDs(header *pb.DurabilityHeader) (segments []segment) {
 // selectStores returns the stores whose indexes the scan of level merges, or nil if the counters
 // show that it has no work.
 func (p *pass) selectStores(level priority) map[*pb.StorageStore]bool {
+	if level == priorityRebalancing {
+		return p.selectUnbalancedStores()
+	}
 	stores, hasWork := map[*pb.StorageStore]bool{}, false
 	for _, site := range p.table.Sites {
 		for _, store := range site.Stores {
@@ -334,7 +373,8 @@ func (p *pass) selectStores(level priority) map[*pb.StorageStore]bool {
 			case priorityMove:
 				isSource = p.mayNeedMove(site, store)
 			default:
-				isSource = mayNeedLocalMove(site, store)
+				isLimited := p.getSettings(site).GetLocalRepairBytesPerSecond() > 0
+				isSource = mayNeedLocalMove(site, store) && isLimited == (level == priorityLimitedLocal)
 			}
 			if isSource || level <= priorityOneMargin && mayHaveUnreadableGroups(site, store) {
 				stores[store] = true

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -30,12 +31,15 @@ const (
 // fixture is 14 sites with stripes of 1 GiB that site01 owns.
 type fixture struct {
 	*durabilitytest.Driver
-	t           *testing.T
+	t           testing.TB
 	scheduler   *repair.Scheduler
 	now         time.Duration
 	isPublished bool
 	isSuspended bool
-	lastPlan    repair.Plan
+	settings    map[string]*pb.MaintenanceSettings
+	// ownerSites has the owner of each collection, if that is not site01.
+	ownerSites map[uint64]string
+	lastPlan   repair.Plan
 }
 
 func newFixture(t *testing.T, stripeCount int) *fixture {
@@ -79,8 +83,10 @@ type task struct {
 func (f *fixture) runPass(elapsed time.Duration) (tasks []task) {
 	f.now += elapsed
 	plan, err := f.scheduler.PlanPass(repair.Input{
-		Reader: f.Reader, NowNanos: int64(f.now), LeaderSite: "site02", GetOwnerSite: func(uint64) (string, bool) { return "site01", f.isPublished },
-		IsSuspended: func(uint64) bool { return f.isSuspended },
+		Reader: f.Reader, NowNanos: int64(f.now), LeaderSite: "site02",
+		GetOwnerSite: func(id uint64) (string, bool) { return cmp.Or(f.ownerSites[id], "site01"), f.isPublished },
+		GetSettings:  func(site string) *pb.MaintenanceSettings { return f.settings[site] },
+		IsSuspended:  func(uint64) bool { return f.isSuspended },
 	})
 	require.NoError(f.t, err)
 	f.lastPlan = plan

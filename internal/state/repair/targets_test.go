@@ -37,7 +37,7 @@ type timedFixture struct {
 }
 
 // newTimedFixture has a site with a pledge of 32 MiB for each element of diskCounts.
-func newTimedFixture(t *testing.T, federationVersion uint32, diskCounts ...int) *timedFixture {
+func newTimedFixture(t testing.TB, federationVersion uint32, diskCounts ...int) *timedFixture {
 	f := &timedFixture{state: kv.NewMemory(), entry: kv.LogEntry{Version: federationVersion}}
 	f.fixture = &fixture{t: t, scheduler: repair.NewScheduler(rand.New(rand.NewPCG(1, 2))), now: 100 * gracePeriod}
 	f.Driver = durabilitytest.NewDriver(f.state, func(command []byte) ([]byte, error) {

@@ -15,10 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/dev/bench/dataset"
 	"github.com/fedstore/fedstore/internal/dev/bench/indexload"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 const (
@@ -48,7 +50,7 @@ type Options struct {
 	// StripeCount stripes of about StripeBytes are saved, in equal parts by OwnerCount sites.
 	StripeCount, OwnerCount int
 	StripeBytes             uint64
-	// RepairMbit is the budget of every site.
+	// RepairMbit is the fixed budget of every site. With 0, repair adapts to the links.
 	RepairMbit int
 	// LookupRate is the background load in lookups per second; 0 is none.
 	LookupRate int
@@ -64,6 +66,8 @@ type Job struct {
 	ReportEvent   func(string)
 
 	remainingSites, lostSites []string
+	// bytesPerSecond is the most that repair may take of the first site's link.
+	bytesPerSecond float64
 }
 
 // Run saves the data, causes the loss, waits for full redundancy and verifies the result.
@@ -118,7 +122,7 @@ func (j *Job) Run(ctx context.Context) (Result, error) {
 	if err != nil {
 		return result, err
 	}
-	result.computeTotals(j.Options, len(j.remainingSites), baseline, repair)
+	result.computeTotals(j.Options, j.bytesPerSecond, len(j.remainingSites), baseline, repair)
 	return result, j.verifyData(ctx)
 }
 
@@ -134,6 +138,9 @@ func (j *Job) selectSites() error {
 	if len(sites) < minSiteCount {
 		return errcode.New(errcode.Invalid, "the benchmark needs %d sites; the topology has %d", minSiteCount, len(sites))
 	}
+	j.bytesPerSecond = float64(placement.GetMaxRepairRate(&pb.Site{
+		RepairBytesPerSecond: uint64(j.RepairMbit) * 1e6 / 8, LinkBytesPerSecond: uint64(topology.GetBytesPerSecond(0)),
+	}))
 	remainingSiteCount := len(sites) - map[string]int{"site": 1, "two-sites": 2}[j.Loss]
 	j.remainingSites, j.lostSites = sites[:remainingSiteCount], sites[remainingSiteCount:]
 	if j.OwnerCount == 0 || j.OwnerCount > remainingSiteCount {
@@ -173,8 +180,10 @@ func (j *Job) forEachFile(visit func(owner, path string) error) error {
 
 func (j *Job) saveData(ctx context.Context) error {
 	for i, site := range j.remainingSites {
-		if err := j.runAsAdmin(ctx, site, &struct{}{}, "site", "set", site, "--repair-mbit", fmt.Sprint(j.RepairMbit)); err != nil {
-			return err
+		if j.RepairMbit > 0 {
+			if err := j.runAsAdmin(ctx, site, &struct{}{}, "site", "set", site, "--repair-mbit", fmt.Sprint(j.RepairMbit)); err != nil {
+				return err
+			}
 		}
 		if i >= j.OwnerCount {
 			continue

@@ -111,8 +111,8 @@ func (m measurement) getPeak(window time.Duration) (bytesPerSecond float64, link
 	return bytesPerSecond, link
 }
 
-func (r *Result) computeTotals(options Options, remainingSiteCount int, baseline, repair measurement) {
-	budget, senderCount := float64(options.RepairMbit)*1e6/8, remainingSiteCount
+func (r *Result) computeTotals(options Options, budget float64, remainingSiteCount int, baseline, repair measurement) {
+	senderCount := remainingSiteCount
 	if options.Originals == "intact" {
 		senderCount = options.OwnerCount
 	}

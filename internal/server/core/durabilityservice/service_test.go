@@ -59,7 +59,8 @@ func (f *fixture) reserveStripe(agent pb.DurabilityClient) (*pb.ReserveStripesRe
 func TestEveryCallRefusesOtherRoles(t *testing.T) {
 	f := newFixture(t)
 	permittedRoles := map[string]string{
-		"ReportStore": "store", "ListDeletions": "store", "ConfirmDeletions": "store", "ReserveStripes": "agent", "ReassignGroups": "agent",
+		"ReportForeground": "store agent core",
+		"ReportStore":      "store", "ListDeletions": "store", "ConfirmDeletions": "store", "ReserveStripes": "agent", "ReassignGroups": "agent",
 		"CommitStripe": "agent", "AbortStripe": "agent", "RenewSession": "agent", "EndSession": "agent", "ExtendRetention": "agent", "GetStripe": "agent store gateway",
 		"MarkProtectedPaths": "agent", "GetRepairManifest": "store",
 		"ListStripes": "admin", "GetFederationStatus": "admin", "ListRepairs": "store", "FinishRepairs": "store", "ReportDamage": "store", "AdoptGroup": "store",

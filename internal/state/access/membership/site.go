@@ -103,6 +103,9 @@ func (t *transaction) updateSite(request *pb.UpdateSiteRequest) (*pb.Directory, 
 	if request.RepairBytesPerSecond != nil {
 		site.RepairBytesPerSecond = *request.RepairBytesPerSecond
 	}
+	if err := updateMaintenance(site, request.Maintenance, t.entry.TimeNanos); err != nil {
+		return nil, err
+	}
 	if request.CoreAddress != nil {
 		site.CoreAddress = *request.CoreAddress
 	}

@@ -41,7 +41,7 @@ func extractTopology(directory *pb.Directory) *pb.Directory {
 	topology := proto.CloneOf(directory)
 	topology.Version, topology.TopologyVersion, topology.NameChanges, topology.SealedWithdrawals = 0, 0, nil, nil
 	for _, site := range topology.Sites {
-		site.PledgeBytes, site.LinkBytesPerSecond, site.RepairBytesPerSecond = 0, 0, 0
+		site.PledgeBytes, site.LinkBytesPerSecond, site.RepairBytesPerSecond, site.Maintenance = 0, 0, 0, nil
 		site.CoreAddress, site.GatewayAddresses, site.DisabledUsers, site.AdminRevocationIndex = "", nil, nil, 0
 		site.Revocations = slices.DeleteFunc(site.Revocations, func(revocation *pb.CredentialRevocation) bool {
 			return site.ExpulsionIndex != 0 || !principal.Role(revocation.Role).IsSiteNode()

@@ -10,7 +10,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 const (
@@ -130,17 +129,17 @@ func (s *Service) acquirePartnerBandwidth(request *pb.AcquireBandwidthRequest) (
 	}
 	now, direction := time.Now(), linkDirection{site: site.Name, isSending: request.SendBytes > 0}
 	s.ChargeConsensusTraffic(now)
-	delay, isDeferred := s.budgets.reserveForPartner(direction, byteCount, placement.GetRepairBudget(site), now)
+	delay, isDeferred := s.budgets.reserveForPartner(direction, byteCount, s.getRate(direction, now), now)
 	return &pb.AcquireBandwidthResponse{DelayNs: int64(delay), IsDeferred: isDeferred}, nil
 }
 
 // ChargeConsensusTraffic charges this core's traffic to the budget of its site. Repair causes much of
 // it: the log carries every repair, and each regeneration makes the key holders read the grants.
 func (s *Service) ChargeConsensusTraffic(now time.Time) {
-	budget := placement.GetRepairBudget(s.trust.GetSite(s.site))
+	uplink, downlink := linkDirection{site: s.site, isSending: true}, linkDirection{site: s.site}
 	sentBytes, receivedBytes := s.replica.GetTraffic()
-	s.budgets.chargeConsensus(linkDirection{site: s.site, isSending: true}, sentBytes, budget, now)
-	s.budgets.chargeConsensus(linkDirection{site: s.site}, receivedBytes, budget, now)
+	s.budgets.chargeConsensus(uplink, sentBytes, s.getRate(uplink, now), now)
+	s.budgets.chargeConsensus(downlink, receivedBytes, s.getRate(downlink, now), now)
 }
 
 // AcquireBandwidth implements pb.RepairServer.
@@ -155,11 +154,12 @@ func (s *Service) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandw
 	if byteCount := max(request.SendBytes, request.ReceiveBytes); byteCount > maxGrantBytes {
 		return nil, errcode.New(errcode.Invalid, "the request is for %d bytes; the maximum is %d", byteCount, maxGrantBytes)
 	}
-	budget, now := placement.GetRepairBudget(s.trust.GetSite(caller.Site)), time.Now()
+	now, uplink, downlink := time.Now(), linkDirection{site: caller.Site, isSending: true}, linkDirection{site: caller.Site}
 	s.ChargeConsensusTraffic(now)
+	receiveRate := s.getRate(downlink, now)
 	delay := max(
-		s.budgets.reserveBytes(linkDirection{site: caller.Site, isSending: true}, request.SendBytes, budget, now),
-		s.budgets.reserveBytes(linkDirection{site: caller.Site}, request.ReceiveBytes, budget, now),
+		s.budgets.reserveBytes(uplink, request.SendBytes, s.getRate(uplink, now), now),
+		s.budgets.reserveBytes(downlink, request.ReceiveBytes, receiveRate, now),
 	)
-	return &pb.AcquireBandwidthResponse{DelayNs: int64(delay)}, nil
+	return &pb.AcquireBandwidthResponse{DelayNs: int64(delay), ReceiveBytesPerSecond: receiveRate}, nil
 }

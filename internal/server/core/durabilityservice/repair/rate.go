@@ -22,6 +22,9 @@ func (s *Service) GetRepairStatus(state local.Snapshot) (*pb.RepairStatus, error
 		RepairedGroupCount: header.RepairedGroupCount, RepairedBytes: header.RepairedBytes, BytesPerSecond: s.repairRate.getBytesPerSecond(),
 		RateWindowNs: int64(s.repairRate.getWindow()),
 	}
+	if state.Table.HasV4Rules {
+		status.RebalancingBytes = state.Table.CountUnbalancedBytes()
+	}
 	for _, site := range state.Table.Sites {
 		for _, store := range site.Stores {
 			status.PendingGroupCount += stripestate.CountRepairs(store)

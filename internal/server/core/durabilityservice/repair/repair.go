@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -21,7 +22,7 @@ const (
 	repairPollTimeout = 20 * time.Second
 	// taskPageSize and storeGroupPageSize keep a reply under 1 MiB.
 	taskPageSize       = 256
-	storeGroupPageSize = 1024
+	storeGroupPageSize = 2048
 )
 
 // ListRepairs implements pb.RepairServer.
@@ -167,13 +168,18 @@ func (s *Service) ListStoreGroups(ctx context.Context, request *pb.ListStoreGrou
 	}
 	defer state.Close()
 	response, callerStore := &pb.ListStoreGroupsResponse{LogIndex: state.AppliedIndex}, state.Table.GetStore(caller.Site, caller.Name)
+	reader := keyspace.NewBatchReader(state)
+	defer reader.Close()
 	isCaller := func(_ *pb.StorageSite, store *pb.StorageStore) bool { return store == callerStore }
 	return response, stripestate.ScanGroups(state, state.Table, isCaller, request.StartAfter, func(stripeID uint64, groups []stripestate.IndexedGroup) error {
-		stripe, err := stripestate.GetStripe(state, stripeID)
+		groupIndex := groups[0].GetGroupIndex()
+		stripe, err := stripestate.GetStripeWithoutHashes(reader, stripeID)
+		if err == nil {
+			_, err = stripestate.LoadHashes(reader, stripe, stripe.Groups[groupIndex])
+		}
 		if err != nil {
 			return err
 		}
-		groupIndex := groups[0].GetGroupIndex()
 		response.Groups = append(response.Groups, &pb.StoreGroup{
 			Stripe:     &pb.Stripe{Id: stripeID, FormatVersion: stripe.FormatVersion, Layout: stripe.Layout, PayloadSize: stripe.PayloadSize},
 			GroupIndex: uint32(groupIndex), Group: stripe.Groups[groupIndex],

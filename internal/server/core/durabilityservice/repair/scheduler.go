@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -12,8 +13,11 @@ import (
 	"github.com/fedstore/fedstore/internal/state/repair"
 )
 
-// RunScheduler plans repairs while this core leads the durability group.
+// RunScheduler plans repairs while this core leads the durability group. On every core it probes the site's link.
 func (s *Service) RunScheduler(ctx context.Context) {
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	probing.Go(func() { s.runLinkProbes(ctx) })
 	scheduler := repair.NewScheduler(local.NewRandom())
 	planPass := func() (repair.Plan, error) {
 		plan, err := s.planRepairs(scheduler)
@@ -61,6 +65,7 @@ func (s *Service) planRepairs(scheduler *repair.Scheduler) (repair.Plan, error) 
 	return scheduler.PlanPass(repair.Input{
 		Reader: view, NowNanos: s.replica.GetUnixNanos(), LeaderSite: s.site, GetOwnerSite: getOwnerSite,
 		ListWithheldStores: s.health.ListWithheldStores, IsSuspended: s.replica.NewRepairSuspensionCheck(),
+		GetSettings: func(site string) *pb.MaintenanceSettings { return s.trust.GetSite(site).GetMaintenance() },
 	})
 }
 

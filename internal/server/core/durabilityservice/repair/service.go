@@ -4,15 +4,18 @@ package repair
 
 import (
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests"
 	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 // Service implements pb.RepairServer, except for GetRepairManifest. Its loop is RunScheduler.
@@ -23,9 +26,13 @@ type Service struct {
 	manifests *manifests.Service
 	logger    *slog.Logger
 	trust     *identity.Trust
+	dialer    *transport.Dialer
 
-	budgets    budgetTable
-	repairRate rateMeter
+	share linkShare
+	// lastRepairingTime is that of the last sample with a pending repair between sites.
+	lastRepairingTime atomic.Pointer[time.Time]
+	budgets           budgetTable
+	repairRate        rateMeter
 	// repairWarnings is set on the leader.
 	repairWarnings atomic.Pointer[[]*pb.Warning]
 }
@@ -36,11 +43,14 @@ func NewService(
 ) *Service {
 	return &Service{
 		site: runtime.Principal.Site, replica: replica, health: monitor, manifests: manifestService,
-		logger: runtime.Logger, trust: runtime.Trust,
+		logger: runtime.Logger, trust: runtime.Trust, dialer: runtime.Dialer,
 	}
 }
 
 // AddRateSample records the progress of repair that state has at now.
 func (s *Service) AddRateSample(state local.Snapshot, now time.Time) error {
+	if slices.ContainsFunc(state.Table.Sites, func(site *pb.StorageSite) bool { return placement.GetReceiveSeconds(site) > 0 }) {
+		s.lastRepairingTime.Store(&now)
+	}
 	return s.repairRate.addSample(state, now)
 }
