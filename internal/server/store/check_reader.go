@@ -43,8 +43,8 @@ func (r *checkReader) checkFragments(ctx context.Context, location fragment.Loca
 		}
 		source, err := disks.GetReadable(diskID)
 		if err == nil {
-			_, err = disk.Call(ctx, disks, diskID, func() (uint64, error) {
-				return r.getCache(diskID, source).CheckFragment(disks.Files, source, location, fragmentIndex)
+			_, err = disk.Call(ctx, disks, diskID, func() (any, error) {
+				return nil, r.getCache(diskID, source).CheckFragment(location, fragmentIndex)
 			})
 		}
 		return err

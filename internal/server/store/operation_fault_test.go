@@ -96,8 +96,8 @@ func (s *operationFileSystem) GetUsage(path string) (disk.Usage, error) {
 	return s.FileSystem.GetUsage(path)
 }
 
-func (s *operationFileSystem) ListNames(path string) ([]string, error) {
-	return runWithResult(s, "list", path, s.FileSystem.ListNames)
+func (s *operationFileSystem) ListEntries(path string) ([]disk.DirectoryEntry, error) {
+	return runWithResult(s, "list", path, s.FileSystem.ListEntries)
 }
 
 func (s *operationFileSystem) Stat(path string) (fs.FileInfo, error) {

@@ -51,9 +51,11 @@ func (h *groupHandler) handleRead(writer http.ResponseWriter, httpRequest *http.
 	var pacer *bandwidth.Pacer
 	if peer.Role == principal.RoleStore || peer.Role == principal.RoleAgent && request.GetIsRepairTraffic() {
 		pacer = bandwidth.NewPacer(h.limiter.WaitToSend, totalSize)
+	} else {
+		writer = h.foreground.WrapResponse(writer, peer.Site)
 	}
 	writer.Header().Set("Content-Length", strconv.FormatUint(totalSize, 10))
-	return h.sendRanges(ctx, writer, location, request.GetRanges(), pacer)
+	return h.sendRanges(ctx, writer, location, request.GetRanges(), pacer, peer.Role == principal.RoleStore)
 }
 
 // authorizeRepairRead returns the manifest if peer is the target of one of its pending groups.
@@ -96,13 +98,22 @@ func (h *groupHandler) authorizeRead(ctx context.Context, peer principal.Princip
 	return nil, errcode.New(errcode.Denied, "stripe %d holds no part of %q in %q", request.GetStripeId(), request.GetFile().GetPath(), request.GetName())
 }
 
-func (h *groupHandler) sendRanges(ctx context.Context, writer io.Writer, location fragment.Location, ranges []*pb.ByteRange, pacer *bandwidth.Pacer) error {
+// sendRanges reads ahead within the ranges. A repair asks for the whole group in short requests, so it reads beyond them.
+func (h *groupHandler) sendRanges(ctx context.Context, writer io.Writer, location fragment.Location, ranges []*pb.ByteRange, pacer *bandwidth.Pacer, isRepair bool) error {
 	reader := fragment.NewGroupReader(h.disks, location)
 	defer reader.CloseFiles()
 	defer h.corrector.QueueCorrectionIfDamaged(reader)
 	// Each write is a system call, so short ranges are gathered.
 	output := bufio.NewWriterSize(writer, gatherSize)
-	for _, byteRange := range ranges {
+	if isRepair {
+		reader.ExpectReadsUpTo(location.Geometry.GetGroupSize())
+	}
+	var runEnd uint64
+	for index, byteRange := range ranges {
+		if !isRepair && byteRange.GetOffset() >= runEnd {
+			runEnd = getRunEnd(ranges[index:])
+			reader.ExpectReadsUpTo(runEnd)
+		}
 		for offset, end := byteRange.GetOffset(), byteRange.GetOffset()+byteRange.GetLength(); offset < end; {
 			data, err := reader.ReadRange(offset, end)
 			if err == nil {
@@ -136,4 +147,19 @@ func validateRanges(ranges []*pb.ByteRange, groupSize uint64) (totalSize uint64,
 		totalSize += length
 	}
 	return totalSize, nil
+}
+
+// maxRunGap bytes of a group stream take its disks less time to read than to skip.
+const maxRunGap = 4 << 20
+
+// getRunEnd returns the end of the leading ranges that are at most maxRunGap apart.
+func getRunEnd(ranges []*pb.ByteRange) uint64 {
+	end := ranges[0].GetOffset()
+	for _, byteRange := range ranges {
+		if byteRange.GetOffset() > end+maxRunGap {
+			break
+		}
+		end = byteRange.GetOffset() + byteRange.GetLength()
+	}
+	return end
 }

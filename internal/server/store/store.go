@@ -12,6 +12,7 @@ package store
 import (
 	"context"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -68,6 +69,7 @@ func newServer(runtime *node.Runtime, files disk.FileSystem) (*server, error) {
 		groups: &groupHandler{
 			disks: disks, views: views, corrector: corrector, acknowledger: fragment.NewAcknowledger(runtime, disks, views),
 			catalog: pb.NewCatalogClient(runtime.Core), limiter: limiter,
+			foreground: bandwidth.NewForegroundMeter(runtime.Principal.Site, runtime.Core),
 		},
 	}
 	s.checker = &checker{disks: disks, views: views, corrector: corrector, deleter: s.deleter}
@@ -89,6 +91,7 @@ func (s *server) registerHandlers(runtime *node.Runtime) {
 	pb.RegisterStripeWitnessServer(runtime.Server, stripeWitness{disks: s.disks, views: s.views, reconciler: s.reconciler})
 	runtime.AddWarnings(func() []*pb.Warning { return s.listMaintenanceWarnings(time.Now()) })
 	runtime.GetMaintenanceTimes = s.getMaintenanceTimes
+	runtime.AddCollector(s.collectMetrics)
 	runtime.ServeReports(nil)
 	runtime.AddWarnings(s.disks.ListWarnings)
 	runtime.AddWarnings(s.reporter.listReportWarnings)
@@ -102,7 +105,7 @@ func (s *server) runLoops(ctx context.Context) error {
 	}
 	for _, loop := range []func(context.Context){
 		s.reporter.runReports, s.deleter.RunDeletions, s.executor.RunRepairs, s.corrector.RunCorrections,
-		s.corrector.RunCorrectionRetries, s.reconciler.RunReconciliations, s.scrubber.RunScrubs,
+		s.corrector.RunCorrectionRetries, s.reconciler.RunReconciliations, s.scrubber.RunScrubs, s.groups.foreground.RunReports,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}
@@ -124,5 +127,21 @@ func (s *server) getMaintenanceTimes() *pb.MaintenanceTimes {
 		times.ScrubEndNs = end.UnixNano()
 	}
 	times.PreservedCount, times.PreservedBytes = s.reconciler.GetPreservedFiles()
+	times.Disks = s.disks.ListHealth()
+	for _, health := range times.Disks {
+		health.ScrubProgress = s.scrubber.GetProgress(health.Id)
+	}
 	return times
+}
+
+func (s *server) collectMetrics(_ context.Context, samples node.Samples) error {
+	for _, health := range s.getMaintenanceTimes().Disks {
+		id := strconv.FormatUint(health.Id, 10)
+		samples.AddGauge("store_disk_latency_seconds", "Duration of a disk's last probe.", time.Duration(health.LatencyNs).Seconds(), "disk", id)
+		samples.AddCounter("store_disk_errors_total", "Failed writes and probes, and damaged fragments, of a disk.", health.ErrorCount, "disk", id)
+		if health.ScrubProgress != nil {
+			samples.AddGauge("store_disk_scrub_progress", "Part of a disk that its running scrub has verified.", *health.ScrubProgress, "disk", id)
+		}
+	}
+	return nil
 }

@@ -30,6 +30,7 @@ type groupHandler struct {
 	acknowledger *fragment.Acknowledger
 	catalog      pb.CatalogClient
 	limiter      *bandwidth.Limiter
+	foreground   *bandwidth.ForegroundMeter
 }
 
 // uploadRequest is the path of an upload, with its sender.
@@ -81,13 +82,19 @@ func (h *groupHandler) handleUpload(writer http.ResponseWriter, httpRequest *htt
 	if peer.Role == principal.RoleStore {
 		pacer = bandwidth.NewPacer(h.limiter.WaitToReceive, groupSize)
 	}
+	countBytes := func(byteCount int) {
+		lock.WrittenBytes.Add(uint64(byteCount))
+		if peer.Role == principal.RoleAgent && !view.Stripe.IsCompacted {
+			h.foreground.AddTraffic(peer.Site, 0, byteCount)
+		}
+	}
 	controller := http.NewResponseController(writer)
 	if peer.Role == principal.RoleAgent && view.Stripe.IsCompacted {
 		// A compaction waits for repair budgets without a bound. If its session ends, the deletion cancels ctx.
 		_ = controller.SetReadDeadline(time.Time{})
 	}
 	stopInterrupting := interruptReadsWhenDone(ctx, controller)
-	err = receiveRows(ctx, httpRequest.Body, group, lock, pacer)
+	err = receiveRows(ctx, httpRequest.Body, group, countBytes, pacer)
 	stopInterrupting()
 	if err != nil {
 		return err
@@ -127,7 +134,7 @@ func (h *groupHandler) getReservation(ctx context.Context, request uploadRequest
 }
 
 // receiveRows passes the whole group stream in body to group.
-func receiveRows(ctx context.Context, body io.Reader, group *fragment.GroupWriter, lock *disk.StripeLock, pacer *bandwidth.Pacer) error {
+func receiveRows(ctx context.Context, body io.Reader, group *fragment.GroupWriter, countBytes func(int), pacer *bandwidth.Pacer) error {
 	for rowIndex := range group.Location.Geometry.GetRowCount() {
 		cells := group.GetRowTarget(rowIndex)
 		if err := pacer.WaitForBytes(ctx, len(cells)); err != nil {
@@ -136,7 +143,7 @@ func receiveRows(ctx context.Context, body io.Reader, group *fragment.GroupWrite
 		// Asking for the whole row lets the transport wake up once for it.
 		for offset := 0; offset < len(cells); {
 			size, err := body.Read(cells[offset:])
-			lock.WrittenBytes.Add(uint64(size))
+			countBytes(size)
 			if offset += size; err != nil && offset < len(cells) {
 				return cmp.Or(context.Cause(ctx), errcode.New(errcode.Unavailable, "receive row %d: %w", rowIndex, err))
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/store/correction"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
 )
 
 func TestStoredStripesOmitOneWithOnlyUnfinishedFragments(t *testing.T) {
@@ -26,7 +27,7 @@ func TestStoredStripesOmitOneWithOnlyUnfinishedFragments(t *testing.T) {
 		go func() { _ = f.server.corrector.CorrectStripe(t.Context(), stripe.Id, correction.CorrectAll) }()
 		<-f.damage.blockedReports
 		t.Cleanup(func() { f.waitUntilUnlocked(stripe) })
-		require.FileExists(t, f.getFragmentPath(stripe, 0))
+		require.FileExists(t, f.getFragmentPath(stripe, 0)+disk.ReplacementSuffix)
 	}
 
 	require.Equal(t, []uint64{damaged.Id}, listStoredStripeIDs(t, f, damaged.Groups[0]))
@@ -42,7 +43,7 @@ func TestStoredStripesOmitUnfinishedFragmentsFromBeforeARestart(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { _ = f.server.corrector.CorrectStripe(ctx, deleted.Id, correction.CorrectAll) }()
 	<-f.damage.blockedReports
-	unfinished, err := os.ReadFile(f.getFragmentPath(deleted, 0))
+	unfinished, err := os.ReadFile(f.getFragmentPath(deleted, 0) + disk.ReplacementSuffix)
 	cancel()
 	require.NoError(t, err)
 	f.waitUntilUnlocked(deleted)

@@ -66,6 +66,7 @@ func RegisterRegeneration(runtime *node.Runtime, openSource SourceOpener) {
 	r.seeds = newSeedCache(r.unwrapSeeds)
 	runtime.Server.HandleBulk("POST /v1/regenerations", r.handlePreparation)
 	runtime.Server.HandleBulk("GET /v1/regenerated-groups/{stripe}/{group}/{log_index}", r.handleRequest)
+	runtime.Server.HandleBulk("GET /v1/regenerated-groups/{stripe}/{group}/{log_index}/{fragment_mask}", r.handleRequest)
 }
 
 func (r *regenerator) handleRequest(writer http.ResponseWriter, request *http.Request) error {
@@ -89,12 +90,17 @@ func (r *regenerator) handleRequest(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	defer opened.closeSource()
+	selection, err := parseCellSelection(request, opened.geometry)
+	if err != nil {
+		return err
+	}
 	stored := &storedStripeReader{regenerator: r, opened: opened, lostGroupIndex: int(groupIndex)}
 	regeneration, err := r.newRegeneration(ctx, stored)
 	if err != nil {
 		return err
 	}
 	defer regeneration.releaseMemory()
+	regeneration.selection = selection
 	geometry := opened.geometry
 	weight := int64(min(geometry.GetGroupSize()*uint64(geometry.GetGroupCount()), singleWindowSize*2*batchPayloadSize))
 	if err := r.memory.Acquire(ctx, weight); err != nil {
@@ -196,9 +202,9 @@ func (g *groupRegeneration) sendGroup(
 	if err := g.verifyGroup(ctx); err != nil {
 		return err
 	}
-	groupSize := g.geometry.GetGroupSize()
-	writer.Header().Set("Content-Length", strconv.FormatUint(groupSize, 10))
-	_, err := g.writeGroup(ctx, pacedWriter{ctx, writer, bandwidth.NewPacer(waitToSend, groupSize)})
+	size := g.selection.getSize(g.geometry)
+	writer.Header().Set("Content-Length", strconv.FormatUint(size, 10))
+	_, err := g.writeGroup(ctx, g.selection.wrapWriter(g.geometry, pacedWriter{ctx, writer, bandwidth.NewPacer(waitToSend, size)}))
 	return err
 }
 

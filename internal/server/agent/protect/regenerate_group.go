@@ -41,6 +41,7 @@ type storedReader interface {
 // groupRegeneration produces one group of a stripe. It reseals what the originals still have, and reads the
 // remainder from the stores.
 type groupRegeneration struct {
+	selection  cellSelection
 	stripe     *pb.Stripe
 	items      []*pb.PackItem
 	geometry   erasure.Geometry

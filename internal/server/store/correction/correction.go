@@ -259,6 +259,7 @@ func (c *Corrector) correctLockedStripe(
 		if err := c.disks.ConfirmAttached(target, diskID); err == nil {
 			c.logger.Warn("rebuilding a damaged fragment", "stripe_id", stripeID, "disk_id", diskID, "error", failure)
 			c.damagedFragments.Inc()
+			c.disks.RecordDamage(target)
 			damagedIndexes, faultyDiskIDs = append(damagedIndexes, fragmentIndex), append(faultyDiskIDs, diskID)
 		} else if slices.Contains(knownDiskIDs, diskID) {
 			faultyDiskIDs, verificationError = append(faultyDiskIDs, diskID), err
@@ -269,7 +270,7 @@ func (c *Corrector) correctLockedStripe(
 		}
 	}
 	if len(damagedIndexes) > 0 {
-		_, err = c.RebuildLocally(ctx, view, location, damagedIndexes)
+		_, err = c.RebuildLocally(ctx, view, location, damagedIndexes, RemoteCells{})
 	}
 	err = errors.Join(err, verificationError)
 	if err != nil && ctx.Err() == nil && len(faultyDiskIDs) > 0 && !errors.Is(err, ErrDamageReported) {

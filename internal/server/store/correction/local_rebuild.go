@@ -14,9 +14,18 @@ import (
 
 var ErrDamageReported = errors.New("the group was reported as damaged")
 
-// RebuildLocally writes some fragments of target from the store's committed group. If that has lost
-// too much, it reports the damage, so that the group is rebuilt from other sites.
-func (c *Corrector) RebuildLocally(ctx context.Context, view *fragment.View, target fragment.Location, fragmentIndexes []int) (*pb.GroupAcknowledgement, error) {
+// RemoteCells provides some data fragments of a group from other sites. The zero value provides none.
+type RemoteCells struct {
+	FragmentIndexes []int
+	// FetchRows calls writeRow for each row in order, with the cells of FragmentIndexes.
+	FetchRows func(writeRow func(rowIndex int, cells []byte) error) error
+}
+
+// RebuildLocally writes some fragments of target from the store's committed group and remote. If that has lost
+// too much, it reports the damage, so that the whole group is rebuilt from other sites.
+func (c *Corrector) RebuildLocally(
+	ctx context.Context, view *fragment.View, target fragment.Location, fragmentIndexes []int, remote RemoteCells,
+) (*pb.GroupAcknowledgement, error) {
 	if view.GetCommitted() == nil {
 		return nil, errcode.New(errcode.Conflict, "stripe %d has no committed group at store %s", view.StripeID, c.views.Principal.GetAddress())
 	}
@@ -32,10 +41,20 @@ func (c *Corrector) RebuildLocally(ctx context.Context, view *fragment.View, tar
 	reader := fragment.NewGroupReader(c.disks, source)
 	defer reader.CloseFiles()
 	geometry := source.Geometry
-	for rowIndex := 0; rowIndex < geometry.GetRowCount() && err == nil; rowIndex++ {
-		var cells []byte
-		if cells, err = reader.ReadRange(geometry.GetRow(rowIndex).GroupOffset, geometry.GetGroupSize()); err == nil {
-			err = cmp.Or(context.Cause(ctx), group.WriteRow(rowIndex, cells))
+	reader.ExpectReadsUpTo(geometry.GetGroupSize())
+	writeRow := func(rowIndex int, remoteCells []byte) error {
+		reader.SupplyCells(rowIndex, remote.FragmentIndexes, remoteCells)
+		cells, err := reader.ReadRange(geometry.GetRow(rowIndex).GroupOffset, geometry.GetGroupSize())
+		if err != nil {
+			return err
+		}
+		return cmp.Or(context.Cause(ctx), group.WriteRow(rowIndex, cells))
+	}
+	if len(remote.FragmentIndexes) > 0 {
+		err = remote.FetchRows(writeRow)
+	} else {
+		for rowIndex := 0; rowIndex < geometry.GetRowCount() && err == nil; rowIndex++ {
+			err = writeRow(rowIndex, nil)
 		}
 	}
 	var acknowledgement *pb.GroupAcknowledgement

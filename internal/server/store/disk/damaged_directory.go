@@ -39,7 +39,7 @@ func (s *Set) replaceDamagedDirectory(target *Disk, directory string) bool {
 	if replacements.lastDirectory == directory && time.Since(replacements.lastTime) < replacementGracePeriod {
 		return true
 	}
-	_, listingError := s.Files.ListNames(directory)
+	_, listingError := s.Files.ListEntries(directory)
 	if !IsMediaError(listingError) || s.Files.Rename(directory, directory+DamagedSuffix) != nil {
 		return false
 	}
@@ -48,9 +48,9 @@ func (s *Set) replaceDamagedDirectory(target *Disk, directory string) bool {
 	if s.MakeDirectory(target, directory) != nil {
 		return false
 	}
-	names, _ := s.Files.ListNames(directory + DamagedSuffix)
-	for _, name := range names {
-		RecoverFile(s.Files, filepath.Join(directory, name))
+	entries, _ := s.Files.ListEntries(directory + DamagedSuffix)
+	for _, entry := range entries {
+		RecoverFile(s.Files, filepath.Join(directory, entry.Name))
 	}
 	replacements.lastDirectory, replacements.lastTime = directory, time.Now()
 	return s.SyncDirectory(target, directory) == nil
@@ -83,20 +83,20 @@ func RecoverFile(files FileSystem, path string) bool {
 	return true
 }
 
-// ListNames returns the names that can be listed. A directory that does not exist, or is on a disk that has
+// ListEntries returns the entries that can be listed. A directory that does not exist, or is on a disk that has
 // failed, is no reason to call skip.
-func (s *Set) ListNames(
+func (s *Set) ListEntries(
 	ctx context.Context, diskID uint64, source *Disk, directory string, skip func(error),
-) []string {
-	names, err := Call(ctx, s, diskID, func() ([]string, error) {
-		names, err := s.Files.ListNames(directory)
+) []DirectoryEntry {
+	entries, err := Call(ctx, s, diskID, func() ([]DirectoryEntry, error) {
+		entries, err := s.Files.ListEntries(directory)
 		if IsMediaError(err) && s.replaceDamagedDirectory(source, directory) {
-			return s.Files.ListNames(directory)
+			return s.Files.ListEntries(directory)
 		}
-		return names, err
+		return entries, err
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && errcode.Get(err) != errcode.Unavailable && ctx.Err() == nil {
 		skip(err)
 	}
-	return names
+	return entries
 }

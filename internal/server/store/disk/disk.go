@@ -66,6 +66,8 @@ type Disk struct {
 	// writeFailure is the first write or sync error. The kernel may have dropped the pages, so it
 	// lasts until the store restarts or the disk is replaced.
 	writeFailure error
+	// damageCount counts the damaged fragments, and errorCount the failed writes and probes, of the disk with id.
+	damageCount, errorCount uint64
 	// checkStart is zero unless a periodic check is running.
 	checkStart time.Time
 	// revokedChangeCount is the number of running calls of ChangeName whose lock has been revoked.
@@ -213,6 +215,7 @@ func (s *Set) CheckDisk(target *Disk) error {
 		if target.id != label.ID {
 			target.writeFailure, target.syncedDirectory = nil, ""
 			target.probeFailure, target.latency = nil, latencyMonitor{}
+			target.damageCount, target.errorCount = 0, 0
 		}
 		target.id, target.ownedID, target.usage, target.devices = label.ID, label.ID, usage, devices
 		target.sharingFailure = s.checkIndependence(target)
@@ -282,6 +285,7 @@ func (s *Set) RecordWriteError(target *Disk, err error) error {
 	if s.CheckDisk(target) == nil && !isPathError && !IsResourceError(err) && !s.replaceDirectoryOf(target, err) {
 		s.mutex.Lock()
 		target.writeFailure = err
+		target.errorCount++
 		s.announceChange(target)
 		s.mutex.Unlock()
 	}

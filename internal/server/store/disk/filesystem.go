@@ -27,8 +27,8 @@ type FileSystem interface {
 	Rename(oldPath, newPath string) error
 	// Link gives a file a second name, and fails if newPath exists.
 	Link(oldPath, newPath string) error
-	// ListNames returns the names in a directory, in any order. With an error it may return some of them.
-	ListNames(path string) ([]string, error)
+	// ListEntries reads a directory and no inode. The order is arbitrary. With an error it may return some entries.
+	ListEntries(path string) ([]DirectoryEntry, error)
 	Stat(path string) (fs.FileInfo, error)
 	// MakeDirectory creates one directory, never its parents.
 	MakeDirectory(path string) error
@@ -49,6 +49,12 @@ type File interface {
 	// Page-aligned cells bypass the page cache where the file system allows it. They still need Sync.
 	StartWrite(cells [][]byte, offset int64) (wait func() error)
 	Sync() error
+}
+
+// DirectoryEntry is a name, with its inode number or 0.
+type DirectoryEntry struct {
+	Name  string
+	Inode uint64
 }
 
 // Usage describes the file system that holds a path.
@@ -100,13 +106,13 @@ func (OSFileSystem) MakeDirectory(path string) error       { return os.Mkdir(pat
 func (OSFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 func (OSFileSystem) Link(oldPath, newPath string) error   { return os.Link(oldPath, newPath) }
 
-func (OSFileSystem) ListNames(path string) ([]string, error) {
+func (OSFileSystem) ListEntries(path string) ([]DirectoryEntry, error) {
 	directory, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer directory.Close()
-	return directory.Readdirnames(0)
+	return readEntries(directory)
 }
 
 func (OSFileSystem) SyncDirectory(path string) error { return statedir.SyncDirectory(path) }

@@ -117,8 +117,8 @@ func (s *Set) FindManifestCopies(ctx context.Context) map[uint64]bool {
 	hasCopy := map[uint64]bool{}
 	for diskID, source := range s.ListWritable() {
 		// Other disks and stores have the copies of a directory that cannot be listed.
-		for _, name := range s.ListNames(ctx, diskID, source, source.getManifestDirectory(), func(error) {}) {
-			if stripeID, err := strconv.ParseUint(name, 10, 64); err == nil {
+		for _, entry := range s.ListEntries(ctx, diskID, source, source.getManifestDirectory(), func(error) {}) {
+			if stripeID, err := strconv.ParseUint(entry.Name, 10, 64); err == nil {
 				hasCopy[stripeID] = true
 			}
 		}

@@ -164,7 +164,9 @@ func (s *Set) probeDisk(target *Disk, labelError error) {
 		}
 	}
 	wasUsable, wasSlow := target.getFailure() == nil, target.latency.isSlow
-	target.probeFailure = err
+	if target.probeFailure = err; err != nil {
+		target.errorCount++
+	}
 	// Requested probes can follow each other at once, and must not make one burst of load count several times.
 	if start.Sub(target.lastSampleEnd) >= diskCheckInterval || latency > maxProbeLatency {
 		target.lastSampleEnd = time.Now()

@@ -93,8 +93,9 @@ func checkFileSize(info fs.FileInfo, minSize uint64) error {
 
 // fragmentReader reads the cells of a complete fragment.
 type fragmentReader struct {
-	file   disk.File
-	header *erasure.Header
+	file             disk.File
+	header           *erasure.Header
+	prefetchedEndRow int
 }
 
 // openFragment opens one fragment of location, and checks that its header names that position and,
@@ -109,7 +110,7 @@ func openFragment(files disk.FileSystem, source *disk.Disk, location Location, f
 		_ = opened.Close()
 		return nil, err
 	}
-	return &fragmentReader{opened, header}, nil
+	return &fragmentReader{file: opened, header: header}, nil
 }
 
 func readMatchingHeader(source disk.File, location Location, fragmentIndex int) (*erasure.Header, error) {
@@ -185,8 +186,8 @@ type fragmentWriter struct {
 	// isRetained means that an earlier upload of the same generation left the fragment intact. It may
 	// have been acknowledged, so it is synced but never written or removed.
 	isRetained bool
-	// isReplacing means that path has a complete copy of the fragment, parts of which may be needed
-	// until the new file has been verified and synced under a temporary name.
+	// isReplacing means that the new file is verified and synced under a temporary name: path has a complete copy of
+	// the fragment, parts of which may be needed, or a manifest counts on it.
 	isReplacing bool
 	isRenamed   bool
 }

@@ -45,6 +45,8 @@ type GroupReader struct {
 	buffer        *[]byte
 	rowIndex      int
 	verifiedCells uint32
+	// expectedEndRow is that of ExpectReadsUpTo.
+	expectedEndRow int
 }
 
 func NewGroupReader(disks *disk.Set, location Location) *GroupReader {
@@ -69,6 +71,16 @@ func (r *GroupReader) ReadRange(offset, end uint64) ([]byte, error) {
 		}
 	}
 	return (*r.buffer)[start:limit], nil
+}
+
+// SupplyCells takes the cells of one row for fragmentIndexes, so that they need no disk. The caller verifies the result.
+func (r *GroupReader) SupplyCells(rowIndex int, fragmentIndexes []int, cells []byte) {
+	cellSize := r.Location.Geometry.GetRow(rowIndex).CellSize
+	r.rowIndex, r.verifiedCells = rowIndex, 0
+	for i, fragmentIndex := range fragmentIndexes {
+		copy((*r.buffer)[fragmentIndex*cellSize:], cells[i*cellSize:][:cellSize])
+		r.verifiedCells |= 1 << fragmentIndex
+	}
 }
 
 // GetCell returns one verified cell, read or rebuilt. It is valid until a call for another row.
@@ -140,6 +152,7 @@ func (r *GroupReader) loadCell(cells []byte, cellSize, fragmentIndex int) error 
 	}
 	fragment, err := r.getFragment(fragmentIndex)
 	if err == nil {
+		fragment.prefetchRows(r.rowIndex, r.expectedEndRow)
 		err = fragment.readCell(r.rowIndex, cells[fragmentIndex*cellSize:][:cellSize])
 	}
 	if err != nil {

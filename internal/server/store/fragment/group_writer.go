@@ -139,6 +139,11 @@ func RemoveDeadFilesDurably(disks *disk.Set, view *View) error {
 // the same generation is retained, a complete one of the same position or the only copy of another
 // fragment of the group is replaced at the end, and anything else is removed.
 func (w *GroupWriter) resolveExistingFile(ctx context.Context, fragment *fragmentWriter, view *View) error {
+	// The header cache may know the name with an inode number that is used again, so only a complete file gets it.
+	defer func() {
+		isCounted := FindIndex(view.GetCommitted().GetGroup(), fragment.diskID) >= 0
+		fragment.isReplacing = fragment.isReplacing || isCounted && !fragment.isRetained
+	}()
 	files := fragment.disks.Files
 	header, err := ReadHeaderPrefix(files, fragment.path)
 	if err == nil && header.Generation > view.LogIndex {

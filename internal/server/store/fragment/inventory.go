@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/store/disk"
@@ -24,6 +25,16 @@ type InventoryEntry struct {
 	Location *Location
 	// DiskIDs are the working disks that have a fragment, and replacementDiskIDs a replacement.
 	DiskIDs, replacementDiskIDs []uint64
+	// inodes has the inode number of the fragment on each of DiskIDs.
+	inodes []uint64
+}
+
+// getInode returns 0 if the disk's directory did not list the stripe's fragment.
+func (e *InventoryEntry) getInode(diskID uint64) uint64 {
+	if index := slices.Index(e.DiskIDs, diskID); index >= 0 {
+		return e.inodes[index]
+	}
+	return 0
 }
 
 // HasUnreferencedFiles reports whether the entry has a file that its manifest does not name.
@@ -87,7 +98,8 @@ func ListFiles(ctx context.Context, disks *disk.Set, startAfter uint64, skip fun
 		var directoryNumbers []uint64
 		for diskID, source := range sources {
 			root := source.GetFragmentDirectory()
-			for _, name := range disks.ListNames(ctx, diskID, source, root, skip) {
+			for _, listed := range disks.ListEntries(ctx, diskID, source, root, skip) {
+				name := listed.Name
 				if strings.HasSuffix(name, disk.DamagedSuffix) {
 					disks.Problems.AddProblem("directory_damaged", fmt.Sprintf(
 						"%q could not be listed and was replaced; check the file system, and then delete it",
@@ -115,24 +127,38 @@ func listDirectory(
 	ctx context.Context, disks *disk.Set, sources map[uint64]*disk.Disk, number uint64, skip func(error),
 ) map[uint64]*InventoryEntry {
 	entries := map[uint64]*InventoryEntry{}
+	var mutex sync.Mutex
+	var listing sync.WaitGroup
 	for diskID, source := range sources {
-		directory := filepath.Dir(source.GetFragmentPath(number << disk.DirectoryIDBitCount))
-		for _, name := range disks.ListNames(ctx, diskID, source, directory, skip) {
-			name, isReplacement := strings.CutSuffix(name, disk.ReplacementSuffix)
-			stripeID, err := strconv.ParseUint(name, 10, 64)
-			if err != nil || stripeID>>disk.DirectoryIDBitCount != number {
-				continue
+		listing.Go(func() {
+			var listingError error
+			directory := filepath.Dir(source.GetFragmentPath(number << disk.DirectoryIDBitCount))
+			files := disks.ListEntries(ctx, diskID, source, directory, func(err error) { listingError = err })
+			mutex.Lock()
+			defer mutex.Unlock()
+			if listingError != nil {
+				skip(listingError)
 			}
-			if entries[stripeID] == nil {
-				entries[stripeID] = &InventoryEntry{StripeID: stripeID}
+			for _, file := range files {
+				name, isReplacement := strings.CutSuffix(file.Name, disk.ReplacementSuffix)
+				stripeID, err := strconv.ParseUint(name, 10, 64)
+				if err != nil || stripeID>>disk.DirectoryIDBitCount != number {
+					continue
+				}
+				entry := entries[stripeID]
+				if entry == nil {
+					entry = &InventoryEntry{StripeID: stripeID}
+					entries[stripeID] = entry
+				}
+				if isReplacement {
+					entry.replacementDiskIDs = append(entry.replacementDiskIDs, diskID)
+				} else {
+					entry.DiskIDs, entry.inodes = append(entry.DiskIDs, diskID), append(entry.inodes, file.Inode)
+				}
 			}
-			if entry := entries[stripeID]; isReplacement {
-				entry.replacementDiskIDs = append(entry.replacementDiskIDs, diskID)
-			} else {
-				entry.DiskIDs = append(entry.DiskIDs, diskID)
-			}
-		}
+		})
 	}
+	listing.Wait()
 	return entries
 }
 

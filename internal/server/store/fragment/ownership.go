@@ -19,12 +19,12 @@ const maxBindingSampleCount = 256
 // SampleHeaders returns the readable headers of evenly spaced fragments.
 func (*ViewSource) SampleHeaders(files disk.FileSystem, source *disk.Disk) (headers []*erasure.Header) {
 	root := source.GetFragmentDirectory()
-	directories, _ := files.ListNames(root) // An incomplete sample can only get the disk refused.
+	directories, _ := files.ListEntries(root) // An incomplete sample can only get the disk refused.
 	var paths []string
 	for _, directory := range directories {
-		names, _ := files.ListNames(filepath.Join(root, directory))
-		for _, name := range names {
-			paths = append(paths, filepath.Join(root, directory, name))
+		entries, _ := files.ListEntries(filepath.Join(root, directory.Name))
+		for _, entry := range entries {
+			paths = append(paths, filepath.Join(root, directory.Name, entry.Name))
 		}
 	}
 	for index := 0; index < len(paths); index += 1 + len(paths)/maxBindingSampleCount {

@@ -96,7 +96,7 @@ func findDamagedSection(source disk.File, location Location, fragmentIndex int) 
 	for rowIndex := 0; rowIndex < geometry.GetRowCount() && err == nil; rowIndex++ {
 		cell, offset := buffer[:geometry.GetRow(rowIndex).CellSize], geometry.GetCellOffset(rowIndex)
 		section = damagedSection{offset, offset + int64(len(cell)), func(source disk.File) error {
-			return (&fragmentReader{source, header}).readCell(rowIndex, cell)
+			return (&fragmentReader{file: source, header: header}).readCell(rowIndex, cell)
 		}}
 		err = section.verify(source)
 	}
@@ -138,7 +138,7 @@ func verifyCorrectedFile(corrected disk.File, location Location, fragmentIndex i
 	if err != nil {
 		return nil, err
 	}
-	reader := &fragmentReader{corrected, header}
+	reader := &fragmentReader{file: corrected, header: header}
 	return reader, reader.verifyCells(context.Background(), nil)
 }
 

@@ -41,6 +41,7 @@ func verifyFragmentFile(
 	if err != nil {
 		return nil, err
 	}
+	pagecache.PrefetchRange(reader.file, 0, min(int64(location.Geometry.GetFileSize(reader.header.Format)), maxPrefetchedFileSize))
 	cellParity, err := reader.verifyFile(ctx)
 	_ = reader.file.Close()
 	return &Verified{reader.header, cellParity}, err

@@ -26,7 +26,7 @@ const (
 
 // chunk is whole rows at the same offset of several group streams, at most about one budget piece of each.
 type chunk struct {
-	offset uint64
+	ranges []*pb.ByteRange
 	size   int
 	// slices is by group index, and has pooled buffers.
 	slices [][]byte
@@ -45,12 +45,13 @@ func (t *transfer) fetchChunks(ctx context.Context, sourceCount int, fill func(c
 	defer cancel()
 	getWeight := func(c *chunk) int64 { return int64(c.size * sourceCount) }
 	chunks := make(chan *chunk, maxChunkCount)
-	firstOffset, groupSize := t.geometry.GetRow(t.nextRow).GroupOffset, t.geometry.GetGroupSize()
-	chunkSize := uint64(t.getSliceSize(0) * max(1, int(min(bandwidth.PieceSize, t.GetBudget()/minChunksPerSecond))/t.getSliceSize(0)))
+	firstRow, rowCount := t.nextRow, t.geometry.GetRowCount()
+	chunkRowCount := max(1, int(min(bandwidth.PieceSize, t.GetBudget()/minChunksPerSecond))/t.getSliceSize(0))
 	go func() {
 		defer close(chunks)
-		for offset := firstOffset; offset < groupSize; offset += chunkSize {
-			next := &chunk{offset: offset, size: int(min(chunkSize, groupSize-offset)), slices: make([][]byte, t.geometry.GetGroupCount()), done: make(chan struct{})}
+		for rowIndex := firstRow; rowIndex < rowCount; rowIndex += chunkRowCount {
+			next := &chunk{slices: make([][]byte, t.geometry.GetGroupCount()), done: make(chan struct{})}
+			next.ranges, next.size = t.listRanges(rowIndex, min(rowIndex+chunkRowCount, rowCount))
 			if t.memory.Acquire(ctx, getWeight(next)) != nil {
 				return
 			}
@@ -187,7 +188,7 @@ func (t *transfer) readSlice(ctx context.Context, c *chunk, groupIndex int) erro
 	defer stop()
 	response, err := storeclient.ReadGroup(ctx, t.dialer, group, &pb.ReadGroupRequest{
 		StripeId: t.Stripe.GetId(), GroupIndex: uint32(groupIndex), RepairLogIndex: t.Pending.GetLogIndex(),
-		Ranges: []*pb.ByteRange{{Offset: c.offset, Length: uint64(c.size)}},
+		Ranges: c.ranges,
 	})
 	if err != nil {
 		release(c.size)

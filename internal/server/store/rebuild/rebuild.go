@@ -6,6 +6,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -49,8 +50,11 @@ func NewFetcher(site string, dialer *transport.Dialer, trust *identity.Trust, li
 	return f
 }
 
-// GetBudget returns the repair budget of the store's site, in bytes per second.
-func (f *Fetcher) GetBudget() uint64 { return placement.GetRepairBudget(f.trust.GetSite(f.site)) }
+// GetBudget returns the bytes per second that repair may now receive at the store's site.
+func (f *Fetcher) GetBudget() uint64 {
+	site := f.trust.GetSite(f.site)
+	return min(max(f.limiter.GetReceiveRate(), placement.GetRepairBudget(site)), placement.GetMaxRepairRate(site))
+}
 
 // Request describes one repair.
 type Request struct {
@@ -64,7 +68,9 @@ type Request struct {
 	Owner *pb.Subject
 	// IsRefused is the result of PrepareTask.
 	IsRefused bool
-	// WriteRow receives the r cells of each row of Pending, in order. They are valid during the call.
+	// FragmentIndexes, if not nil, selects some data fragments, in ascending order. Supplied is then nil.
+	FragmentIndexes []int
+	// WriteRow receives the r cells of each row of Pending, or the selected ones, in order. They are valid during the call.
 	WriteRow func(rowIndex int, cells []byte) error
 }
 
@@ -117,8 +123,24 @@ func (t *transfer) writeRow(cells []byte) error {
 	return t.writeError
 }
 
+// getSliceSize returns the bytes that one row has in the transfer.
 func (t *transfer) getSliceSize(rowIndex int) int {
-	return t.geometry.GetRow(rowIndex).CellSize * t.geometry.GetDataFragmentCount()
+	return t.geometry.GetRow(rowIndex).CellSize * cmp.Or(len(t.FragmentIndexes), t.geometry.GetDataFragmentCount())
+}
+
+// listRanges returns the parts of a group stream that the rows from firstRow up to endRow have in the transfer, and their size.
+func (t *transfer) listRanges(firstRow, endRow int) (ranges []*pb.ByteRange, size int) {
+	for rowIndex := firstRow; rowIndex < endRow; rowIndex++ {
+		row := t.geometry.GetRow(rowIndex)
+		size += t.getSliceSize(rowIndex)
+		for _, fragmentIndex := range t.FragmentIndexes {
+			ranges = append(ranges, &pb.ByteRange{Offset: row.GroupOffset + uint64(fragmentIndex*row.CellSize), Length: uint64(row.CellSize)})
+		}
+	}
+	if t.FragmentIndexes == nil {
+		ranges = []*pb.ByteRange{{Offset: t.geometry.GetRow(firstRow).GroupOffset, Length: uint64(size)}}
+	}
+	return ranges, size
 }
 
 // watchSite returns a context that ends when site is known to be down, or clock has been idle too long.

@@ -38,18 +38,25 @@ func (t *transfer) receiveRegenerated(ctx context.Context) error {
 	if t.IsRefused {
 		return errRefused
 	}
-	firstPieceSize := int(min(t.geometry.GetGroupSize(), bandwidth.PieceSize))
+	_, totalSize := t.listRanges(0, t.geometry.GetRowCount())
+	firstPieceSize := min(totalSize, bandwidth.PieceSize)
 	release, err := t.window.AcquireBytes(ctx, t.Owner.GetSite(), firstPieceSize)
 	if err != nil {
 		return err
 	}
-	pacer := bandwidth.NewPacer(t.limiter.WaitToReceive, t.geometry.GetGroupSize()-uint64(firstPieceSize))
+	pacer := bandwidth.NewPacer(t.limiter.WaitToReceive, uint64(totalSize-firstPieceSize))
 	err = pacer.WaitForBytes(ctx, socketBufferSize-firstPieceSize)
 	var clock watchdog.Clock
 	ctx, stop := t.watchSite(ctx, t.Owner.GetSite(), &clock)
 	defer stop()
 	var response io.ReadCloser
-	if err == nil {
+	if err == nil && t.FragmentIndexes != nil {
+		group := &pb.Regeneration{StripeId: t.Stripe.GetId(), GroupIndex: uint32(t.groupIndex), LogIndex: t.Pending.GetLogIndex()}
+		err = t.callOwner(t.Owner, func(target transport.Target) (err error) {
+			response, err = storeclient.RegenerateCells(ctx, t.dialer, target, group, t.FragmentIndexes)
+			return err
+		})
+	} else if err == nil {
 		err = t.callOwner(t.Owner, func(target transport.Target) (err error) {
 			response, err = storeclient.RegenerateGroup(ctx, t.dialer, target, t.Stripe.GetId(), t.groupIndex, t.Pending.GetLogIndex())
 			return err

@@ -35,15 +35,22 @@ const (
 	// reconciliationBatchSize stripes are checked on all disks in parallel.
 	reconciliationBatchSize      = 1024
 	maxConcurrentCorrectionCount = 8
+	// defaultInodeCheckCount is 2.3 a second if passes are MaxInterval apart, which covers a million files in five days.
+	defaultInodeCheckCount = 4096
 )
 
 // Reconciler compares the disks with the manifests, and records when it last did.
 type Reconciler struct {
+	// InodeCheckCount is the number of known files on each disk whose inodes a pass reads.
+	InodeCheckCount int
+
 	disks         *disk.Set
 	views         *fragment.ViewSource
 	corrector     *correction.Corrector
 	logger        *slog.Logger
 	lastPreserved atomic.Pointer[preservedFiles]
+	// suspectDisks belongs to the passes. It repeats the marks of the header caches, which a disk may refuse to take.
+	suspectDisks map[uint64]bool
 
 	mutex sync.Mutex
 	// lastEnd is that of the last complete pass, and zero if there was none since the store started.
@@ -54,7 +61,10 @@ type Reconciler struct {
 
 // NewReconciler returns a reconciler that has completed no pass.
 func NewReconciler(disks *disk.Set, views *fragment.ViewSource, corrector *correction.Corrector, logger *slog.Logger) *Reconciler {
-	r := &Reconciler{disks: disks, views: views, corrector: corrector, logger: logger}
+	r := &Reconciler{
+		InodeCheckCount: defaultInodeCheckCount, disks: disks, views: views, corrector: corrector, logger: logger,
+		suspectDisks: map[uint64]bool{},
+	}
 	r.RecordPass(time.Time{}, MinInterval)
 	return r
 }
@@ -133,7 +143,10 @@ type reconciliation struct {
 	// a fragment that was not checked, or is still not intact.
 	requests    map[uint64]uint64
 	faultyDisks sync.Map
-	preserved   *preservedFiles
+	// damageCounts has each disk's count at the start, and hasMismatch the disks with a file that did not match its manifest.
+	damageCounts map[uint64]uint64
+	hasMismatch  map[uint64]bool
+	preserved    *preservedFiles
 	// isCountIncomplete is set if preserved may lack a file.
 	isCountIncomplete atomic.Bool
 }
@@ -143,13 +156,18 @@ type reconciliation struct {
 func (r *Reconciler) ReconcileDisks(ctx context.Context) (stripeCount int, err error) {
 	pass := &reconciliation{Reconciler: r, targets: r.disks.ListWritable(), caches: map[uint64]*fragment.HeaderCache{}}
 	pass.requests, pass.preserved = r.disks.ListConfirmationRequests(), &preservedFiles{}
+	pass.damageCounts, pass.hasMismatch = map[uint64]uint64{}, map[uint64]bool{}
 	pass.correcting.SetLimit(maxConcurrentCorrectionCount)
 	for diskID, source := range pass.targets {
 		cache, err := disk.Call(ctx, r.disks, diskID, func() (*fragment.HeaderCache, error) {
 			return fragment.LoadHeaderCache(r.disks.Files, source), nil
 		})
 		if err == nil {
-			pass.caches[diskID] = cache
+			pass.caches[diskID], pass.damageCounts[diskID] = cache, r.disks.GetDamageCount(source)
+			cache.LimitInodeChecks(r.InodeCheckCount)
+			if r.suspectDisks[diskID] {
+				cache.RequireAllInodes()
+			}
 		}
 	}
 	for lastStripeID, isListed := uint64(0), false; !isListed && ctx.Err() == nil; {
@@ -175,6 +193,7 @@ func (r *Reconciler) ReconcileDisks(ctx context.Context) (stripeCount int, err e
 	if ctx.Err() != nil {
 		return stripeCount, context.Cause(ctx)
 	}
+	pass.markSuspectDisks()
 	pass.saveCaches(ctx)
 	pass.confirmDisks()
 	if !pass.isCountIncomplete.Load() {
@@ -220,6 +239,7 @@ func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*fragment.I
 			for stripeID, failure := range failures {
 				if disk.IsDamage(failure) {
 					damagedDiskIDs[stripeID] = append(damagedDiskIDs[stripeID], diskID)
+					r.hasMismatch[diskID] = true
 				} else {
 					r.faultyDisks.Store(diskID, true)
 					r.recordSkip(failure)
@@ -263,10 +283,7 @@ func (r *reconciliation) checkHeaders(
 			continue
 		}
 		if fragmentIndex := fragment.FindIndex(entry.Location.Group, diskID); fragmentIndex >= 0 {
-			fingerprint, err := cache.CheckFragment(r.disks.Files, r.targets[diskID], *entry.Location, fragmentIndex)
-			if err == nil {
-				cache.Current = append(cache.Current, fingerprint)
-			} else {
+			if err := cache.ReconcileFragment(entry, diskID, fragmentIndex); err != nil {
 				failures[entry.StripeID] = err
 			}
 		}
@@ -274,13 +291,27 @@ func (r *reconciliation) checkHeaders(
 	return failures
 }
 
+// markSuspectDisks has the next pass, which starts at once, read every inode of the disks on which a mismatch has proved to
+// be damage. A mismatch alone can be a deletion or a repair that ran meanwhile.
+func (r *reconciliation) markSuspectDisks() {
+	for diskID, cache := range r.caches {
+		r.suspectDisks[diskID] = cache.HasSkippedInodes() && r.hasMismatch[diskID] &&
+			r.disks.GetDamageCount(r.targets[diskID]) > r.damageCounts[diskID]
+		if r.suspectDisks[diskID] {
+			r.faultyDisks.Store(diskID, true)
+			r.disks.RequestReconciliation()
+		}
+	}
+}
+
 func (r *reconciliation) saveCaches(ctx context.Context) {
 	for diskID, cache := range r.caches {
+		isSuspect := r.suspectDisks[diskID]
 		_, err := disk.Call(ctx, r.disks, diskID, func() (any, error) {
 			if err := r.disks.ConfirmAttached(r.targets[diskID], diskID); err != nil {
 				return nil, err
 			}
-			return nil, cache.SaveChanges(r.disks.Files)
+			return nil, cache.SaveChanges(isSuspect)
 		})
 		if err != nil && errcode.Get(err) != errcode.Unavailable && !errors.Is(err, context.Canceled) {
 			r.logger.Warn("saving the header cache failed; the next reconciliation is slower", "error", err)
@@ -312,9 +343,9 @@ func (r *reconciliation) recheckStripe(ctx context.Context, stripeID uint64, dis
 	for _, diskID := range diskIDs {
 		failure := err
 		if failure == nil && fragment.HasDisk(location.Group, diskID) {
-			_, failure = disk.Call(ctx, r.disks, diskID, func() (uint64, error) {
+			_, failure = disk.Call(ctx, r.disks, diskID, func() (any, error) {
 				fragmentIndex := fragment.FindIndex(location.Group, diskID)
-				return new(fragment.HeaderCache).CheckFragment(r.disks.Files, r.targets[diskID], *location, fragmentIndex)
+				return nil, fragment.NewHeaderCache(r.disks.Files, r.targets[diskID]).CheckFragment(*location, fragmentIndex)
 			})
 		}
 		if failure != nil {

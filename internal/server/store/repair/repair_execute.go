@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
 	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/fragment"
 	"github.com/fedstore/fedstore/internal/server/store/rebuild"
@@ -38,14 +39,14 @@ func (e *Executor) ExecuteRepair(ctx context.Context, owner *pb.Subject, isRefus
 	if err != nil {
 		return err
 	}
+	request := rebuild.Request{Stripe: view.Stripe, Pending: view.Pending, Owner: owner, IsRefused: isRefused}
 	if view.Pending.GetMethod() == pb.RepairMethod_REPAIR_METHOD_LOCAL {
-		var movedIndexes []int
-		for fragmentIndex, placed := range location.Group.GetFragments() {
-			if !fragment.HasDisk(view.Current.GetGroup(), placed.GetDiskId()) {
-				movedIndexes = append(movedIndexes, fragmentIndex)
-			}
-		}
-		results[0].Acknowledgement, err = e.corrector.RebuildLocally(ctx, view, location, movedIndexes)
+		movedIndexes := listMovedFragments(view)
+		results[0].Acknowledgement, err = e.corrector.RebuildLocally(ctx, view, location, movedIndexes, correction.RemoteCells{})
+		return err
+	}
+	if request.FragmentIndexes = e.selectFetchedFragments(view); request.FragmentIndexes != nil {
+		results[0].Acknowledgement, err = e.rebuildPartially(ctx, view, location, request)
 		return err
 	}
 
@@ -54,7 +55,7 @@ func (e *Executor) ExecuteRepair(ctx context.Context, owner *pb.Subject, isRefus
 		return err
 	}
 	defer group.CloseFiles()
-	request := rebuild.Request{Stripe: view.Stripe, Pending: view.Pending, Owner: owner, IsRefused: isRefused, WriteRow: group.WriteRow}
+	request.WriteRow = group.WriteRow
 	if len(results) > 1 {
 		if supplied := placement.GetPendingGroup(view.Stripe, results[1].GroupIndex); supplied.GetLogIndex() == results[1].LogIndex {
 			request.Supplied = supplied

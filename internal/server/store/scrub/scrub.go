@@ -2,6 +2,7 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -43,7 +44,8 @@ type State struct {
 	PassStart time.Time `json:"pass_start"`
 	IsRunning bool      `json:"is_running"`
 	// LastStripeID is the last stripe that the running pass has verified.
-	LastStripeID uint64 `json:"last_stripe_id"`
+	LastStripeID  uint64 `json:"last_stripe_id"`
+	VerifiedBytes uint64 `json:"verified_bytes,omitempty"`
 	// LastEnd is that of the last complete pass.
 	LastEnd time.Time `json:"last_end"`
 	// AddsTrailers is set if new fragments had trailers when the pass started, so that it upgrades every file.
@@ -176,6 +178,9 @@ func (s *Scrubber) RunScrubs(ctx context.Context) {
 
 // ScrubDiskIfDue continues the disk's pass, or starts one. After an error the pass resumes where it stopped.
 func (s *Scrubber) ScrubDiskIfDue(ctx context.Context, diskID uint64) error {
+	if s.isPaused() {
+		return nil
+	}
 	state := s.getStates()[diskID]
 	age, addsTrailers := time.Since(state.PassStart.Round(0)), s.views.GetFragmentFormat() == erasure.FragmentFormatWithTrailer
 	// A start in the future was recorded with a wrong clock.
@@ -188,9 +193,12 @@ func (s *Scrubber) ScrubDiskIfDue(ctx context.Context, diskID uint64) error {
 		if err != nil {
 			return err
 		}
-		bytesPerSecond := s.getScrubRate(diskID)
+		defaultRate := max(minScrubBytesPerSecond, float64(s.getUsedBytes(diskID))/(scrubIntervalShare*s.interval.Seconds()))
 		for _, group := range page {
-			if err := s.scrubFragment(ctx, diskID, group, bytesPerSecond); err != nil {
+			if s.isPaused() {
+				return nil
+			}
+			if err := s.scrubFragment(ctx, diskID, group, cmp.Or(float64(s.getSettings().GetScrubBytesPerSecond()), defaultRate), &state); err != nil {
 				return err
 			}
 			state.LastStripeID = group.GetStripe().GetId()
@@ -204,20 +212,35 @@ func (s *Scrubber) ScrubDiskIfDue(ctx context.Context, diskID uint64) error {
 	return nil
 }
 
-// getScrubRate returns the bytes per second at which the disk's pass ends within the scrub interval.
-func (s *Scrubber) getScrubRate(diskID uint64) float64 {
-	var usedBytes uint64
+func (s *Scrubber) getSettings() *pb.MaintenanceSettings {
+	return s.views.Trust.GetSite(s.views.Principal.Site).GetMaintenance()
+}
+
+func (s *Scrubber) isPaused() bool {
+	return time.Now().UnixNano() < s.getSettings().GetScrubPauseEndNs()
+}
+
+func (s *Scrubber) getUsedBytes(diskID uint64) uint64 {
 	for _, report := range s.disks.GetReports() {
 		if report.GetId() == diskID {
-			usedBytes = report.GetCapacityBytes() - min(report.GetFreeBytes(), report.GetCapacityBytes())
+			return report.GetCapacityBytes() - min(report.GetFreeBytes(), report.GetCapacityBytes())
 		}
 	}
-	return max(minScrubBytesPerSecond, float64(usedBytes)/(scrubIntervalShare*s.interval.Seconds()))
+	return 0
+}
+
+// GetProgress returns the part of the disk's used bytes that its running pass has verified, or nil.
+func (s *Scrubber) GetProgress(diskID uint64) *float64 {
+	state := s.getStates()[diskID]
+	if !state.IsRunning {
+		return nil
+	}
+	return new(min(float64(state.VerifiedBytes)/float64(max(s.getUsedBytes(diskID), 1)), 1))
 }
 
 // scrubFragment verifies the group's fragment on the disk, if it has one. A fragment that cannot be verified
 // or corrected is left to the retries, so that it does not stop the pass.
-func (s *Scrubber) scrubFragment(ctx context.Context, diskID uint64, group *pb.StoreGroup, bytesPerSecond float64) error {
+func (s *Scrubber) scrubFragment(ctx context.Context, diskID uint64, group *pb.StoreGroup, bytesPerSecond float64, state *State) error {
 	stripeID, fragmentIndex := group.GetStripe().GetId(), fragment.FindIndex(group.GetGroup(), diskID)
 	if fragmentIndex < 0 {
 		return nil
@@ -253,5 +276,6 @@ func (s *Scrubber) scrubFragment(ctx context.Context, diskID uint64, group *pb.S
 	}
 	size := float64(location.Geometry.GetFileSize(s.views.GetFragmentFormat()))
 	s.scrubbedBytes.Add(size)
+	state.VerifiedBytes += uint64(size)
 	return timing.Sleep(ctx, time.Duration(size/bytesPerSecond*float64(time.Second))-time.Since(start))
 }
