@@ -31,6 +31,9 @@ type stripeCountsJSON struct {
 	Unconfirmed uint64 `json:"unconfirmed"`
 	// ByMargin is indexed by the number of further site losses that a stripe survives.
 	ByMargin []uint64 `json:"by_margin"`
+	// Estimated counts are the worst possible, until the first count after a failure has ended.
+	Estimated  bool    `json:"estimated"`
+	AgeSeconds float64 `json:"age_seconds"`
 }
 
 type siteJSON struct {
@@ -44,6 +47,7 @@ type siteJSON struct {
 	FailedDiskCount uint32   `json:"failed_disk_count"`
 	RepairMbit      float64  `json:"repair_mbit"`
 	LinkMbit        float64  `json:"link_mbit"`
+	backgroundJSON
 	// Release and SupportedVersion are those of the site's core, and empty and 0 if unknown.
 	Release          string `json:"release"`
 	SupportedVersion uint32 `json:"supported_version"`
@@ -72,6 +76,7 @@ type repairJSON struct {
 	RepairedGroupCount uint64 `json:"repaired_group_count"`
 	RepairedBytes      uint64 `json:"repaired_bytes"`
 	BytesPerSecond     uint64 `json:"bytes_per_second"`
+	RebalancingBytes   uint64 `json:"rebalancing_bytes"`
 	// EstimatedEnd is absent while nothing remains or nothing moves.
 	EstimatedEnd string `json:"estimated_end,omitempty"`
 }
@@ -115,7 +120,8 @@ func toSiteJSON(site *pb.SiteStatus) siteJSON {
 		Name: site.Name, State: membership.FormatState(site.State), Regions: site.Regions, PledgedBytes: site.PledgedBytes,
 		UsedBytes: site.UsedBytes, UsableBytes: site.UsableBytes, DiskCount: site.DiskCount, FailedDiskCount: site.FailedDiskCount,
 		RepairMbit: float64(site.RepairBytesPerSecond) * 8 / 1e6, LinkMbit: float64(site.LinkBytesPerSecond) * 8 / 1e6,
-		Release: site.Release, SupportedVersion: site.SupportedVersion,
+		backgroundJSON: toBackgroundJSON(site),
+		Release:        site.Release, SupportedVersion: site.SupportedVersion,
 		Maintenance:      toMaintenanceJSON(site.Maintenance),
 		BackupAgeSeconds: getBackupAgeSeconds(site),
 	}
@@ -140,7 +146,7 @@ func toRepairJSON(repair *pb.RepairStatus) repairJSON {
 		PendingGroupCount: repair.GetPendingGroupCount(), RemainingBytes: repair.GetRemainingBytes(),
 		RepairedGroupCount: repair.GetRepairedGroupCount(), RepairedBytes: repair.GetRepairedBytes(), BytesPerSecond: repair.GetBytesPerSecond(),
 	}
-	result.EstimatedEnd = statustext.EstimateRepairEnd(repair)
+	result.EstimatedEnd, result.RebalancingBytes = statustext.EstimateRepairEnd(repair), repair.GetRebalancingBytes()
 	return result
 }
 
@@ -152,6 +158,7 @@ func toStatusJSON(status *pb.FederationStatus) statusJSON {
 		Stripes: stripeCountsJSON{
 			Total: stripes.GetTotal(), Degraded: stripes.GetDegraded(), Unreadable: stripes.GetUnreadable(),
 			Reserved: stripes.GetReserved(), Unconfirmed: stripes.GetUnconfirmed(), ByMargin: stripes.GetByMargin(),
+			Estimated: stripes.GetIsEstimate(), AgeSeconds: time.Duration(stripes.GetAgeNs()).Seconds(),
 		},
 		Voters: append([]string{}, status.Voters...), Leaders: map[string]uint32{}, Sites: []siteJSON{},
 		KeyEpoch: status.KeyEpoch, KeyThreshold: status.KeyThreshold, KeyHolders: append([]string{}, status.KeyHolders...),
@@ -192,8 +199,8 @@ func formatStatus(status *pb.FederationStatus) string {
 		fmt.Fprintf(&text, "                upgrade pending: %s\n", names.EscapeText(blocker))
 	}
 	stripes := status.GetStripes()
-	fmt.Fprintf(&text, "Stripes:        %d saved, %d degraded, %d unreadable, %d reserved\n",
-		stripes.GetTotal(), stripes.GetDegraded(), stripes.GetUnreadable(), stripes.GetReserved())
+	fmt.Fprintf(&text, "Stripes:        %d saved, %d degraded, %d unreadable, %d reserved%s\n",
+		stripes.GetTotal(), stripes.GetDegraded(), stripes.GetUnreadable(), stripes.GetReserved(), statustext.DescribeCountAge(stripes))
 	if count := stripes.GetUnconfirmed(); count > 0 {
 		fmt.Fprintf(&text, "Unconfirmed:    %s\n", statustext.DescribeUnconfirmed(count))
 	}
@@ -204,6 +211,7 @@ func formatStatus(status *pb.FederationStatus) string {
 		fmt.Fprintf(&text, "Repair:         %s\n", repair)
 	}
 	text.WriteString(formatMaintenance(status.Sites))
+	text.WriteString(formatBackground(status))
 	text.WriteString(formatPreserved(status))
 	text.WriteString(formatPendingDeletions(status.PendingDeletions))
 	text.WriteString(formatCompaction(status.Compaction))

@@ -10,9 +10,10 @@ import (
 
 // maintenanceJSON has the ages of a store's last complete passes, which are null if there was none.
 type maintenanceJSON struct {
-	Store                    string `json:"store"`
-	ReconciliationAgeSeconds *int64 `json:"reconciliation_age_seconds"`
-	ScrubAgeSeconds          *int64 `json:"scrub_age_seconds"`
+	Store                    string           `json:"store"`
+	ReconciliationAgeSeconds *int64           `json:"reconciliation_age_seconds"`
+	ScrubAgeSeconds          *int64           `json:"scrub_age_seconds"`
+	Disks                    []diskHealthJSON `json:"disks"`
 }
 
 func getAge(unixNanos int64) time.Duration {
@@ -29,7 +30,7 @@ func toMaintenanceJSON(stores []*pb.MaintenanceTimes) []maintenanceJSON {
 	result := []maintenanceJSON{}
 	for _, times := range stores {
 		result = append(result, maintenanceJSON{
-			times.Store, getSeconds(times.ReconciliationEndNs), getSeconds(times.ScrubEndNs),
+			times.Store, getSeconds(times.ReconciliationEndNs), getSeconds(times.ScrubEndNs), toDiskHealthJSON(times.Disks),
 		})
 	}
 	return result

@@ -3,6 +3,7 @@ package durabilityservice
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -52,6 +53,9 @@ type renewal struct {
 }
 
 func (c *controller) runLoop(ctx context.Context) {
+	var counting sync.WaitGroup
+	defer counting.Wait()
+	counting.Go(func() { c.runStripeCounts(ctx) })
 	ticker := time.NewTicker(controlInterval)
 	defer ticker.Stop()
 	for {

@@ -3,6 +3,7 @@ package durabilityservice
 import (
 	"context"
 	"strconv"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/server/node"
 )
@@ -19,10 +20,13 @@ func (s *service) collectMetrics(ctx context.Context, samples node.Samples) erro
 	samples.AddGauge("stripes_reserved", "Stripes that are being written.", float64(stripes.GetReserved()))
 	samples.AddGauge("stripes_degraded", "Readable stripes with an unavailable fragment.", float64(stripes.GetDegraded()))
 	samples.AddGauge("stripes_unreadable", "Stripes that cannot be read now.", float64(stripes.GetUnreadable()))
+	samples.AddFlag("stripes_estimated", "1 while the counts of stripes are upper bounds, until the first count after a failure.", stripes.GetIsEstimate())
+	samples.AddGauge("stripes_count_age_seconds", "Age of the counts of stripes.", time.Duration(stripes.GetAgeNs()).Seconds())
 	for margin, count := range stripes.GetByMargin() {
 		samples.AddGauge("stripes_by_margin", "Readable stripes by the number of further site losses that they survive.", float64(count), "margin", strconv.Itoa(margin))
 	}
 	samples.AddGauge("repair_remaining_bytes", "Fragment bytes that repair must still write.", float64(repair.GetRemainingBytes()))
+	samples.AddGauge("rebalancing_remaining_bytes", "Fragment bytes that rebalancing would move.", float64(repair.GetRebalancingBytes()))
 	samples.AddCounter("repaired_bytes_total", "Fragment bytes that repair has written in the whole federation.", repair.GetRepairedBytes())
 	samples.AddFlag("durable_writes_ready", "1 if a durable write in the site's default region would be accepted.", status.DurableWriteRefusal == "")
 	samples.AddGauge("pending_deletions", "Released file versions that await deletion, up to 100,000.", float64(status.GetPendingDeletions().GetFileCount()))

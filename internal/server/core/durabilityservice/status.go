@@ -3,7 +3,6 @@ package durabilityservice
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -11,40 +10,15 @@ import (
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
-	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 const (
 	// statusReadTimeout is how long a status waits for a majority before it reports local state.
 	statusReadTimeout = 2 * time.Second
-	// slowCountDuration is the time above which a count of stripes is cached.
-	slowCountDuration = 50 * time.Millisecond
 )
-
-// countCache limits the counting of stripes to a tenth of one CPU when it has to scan.
-type countCache struct {
-	mutex     sync.Mutex
-	counts    *pb.StripeCounts
-	expiresAt time.Time
-}
-
-func (c *countCache) getCounts(state local.Snapshot) (*pb.StripeCounts, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	start := time.Now()
-	if start.Before(c.expiresAt) {
-		return c.counts, nil
-	}
-	counts, err := stripestate.CountStripes(state, state.Table)
-	if elapsed := time.Since(start); err == nil && elapsed > slowCountDuration && counts.Total > manifests.StripePageSize {
-		c.counts, c.expiresAt = counts, start.Add(10*elapsed)
-	}
-	return counts, err
-}
 
 // GetFederationStatus implements pb.DurabilityServer. It answers without a majority too.
 func (s *service) GetFederationStatus(ctx context.Context, _ *pb.Empty) (*pb.FederationStatus, error) {
@@ -71,7 +45,7 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 		return nil, err
 	}
 	defer state.Close()
-	if status.Stripes, err = s.counts.getCounts(state); err != nil {
+	if status.Stripes, err = s.counts.getCounts(state, state.Table); err != nil {
 		return nil, err
 	}
 	if status.PendingDeletions, err = s.getPendingDeletions(state); err != nil {
@@ -94,6 +68,8 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 		siteStatus := getSiteStatus(site)
 		siteStatus.UsableBytes = state.Table.GetUsableBytes(site)
 		listed := membership.FindSite(directory, site.Name)
+		siteStatus.MaintenanceSettings = listed.GetMaintenance()
+		siteStatus.RegenerationSeconds, siteStatus.DecodeSeconds = state.Table.EstimateLossRepair(site)
 		if listed != nil && directory.GetVersion() > header.DirectoryVersion {
 			siteStatus.State = listed.State
 		}
@@ -142,6 +118,7 @@ func getTrialSize(table *keyspace.SiteTable, region string) (size uint64) {
 func getSiteStatus(site *pb.StorageSite) *pb.SiteStatus {
 	status := &pb.SiteStatus{Name: site.Name, State: site.State, Regions: site.Regions, PledgedBytes: site.PledgeBytes, UsedBytes: site.UsedBytes}
 	status.RepairBytesPerSecond, status.LinkBytesPerSecond = placement.GetRepairBudget(site), site.LinkBytesPerSecond
+	status.MaxRepairBytesPerSecond = placement.GetMaxRepairRate(site)
 	for _, store := range site.Stores {
 		if placement.IsStoreLost(store) {
 			continue

@@ -1,7 +1,12 @@
 package stripestate
 
 import (
+	"context"
+	"fmt"
+	"iter"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -9,36 +14,78 @@ import (
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// CountStripes classifies the stripes by margin. With no failed or unconfirmed disk in use and at most
-// two stores offline it reads counters only; otherwise it merges the indexes of the affected stores.
-func CountStripes(reader kv.Reader, table *keyspace.SiteTable) (*pb.StripeCounts, error) {
-	header, err := keyspace.GetHeader(reader)
-	if err != nil {
-		return nil, err
+// GetCountCost returns the number of index entries that CountStripes visits. It reads counters only, unless a disk in
+// use has failed or is unconfirmed, or over two stores are offline.
+func GetCountCost(table *keyspace.SiteTable) (entryCount uint64) {
+	offlineCount, needsScan := 0, false
+	for site, store := range listImpairedStores(table) {
+		entryCount += GetSharedStripeCount(store, store)
+		if placement.IsStoreOnline(site, store) {
+			needsScan = true
+		} else {
+			offlineCount++
+		}
 	}
-	counts := &pb.StripeCounts{
-		Total: header.CommittedStripeCount, Reserved: header.ReservedStripeCount, ByMargin: make([]uint64, placement.ParityGroupCount+1),
+	if !needsScan && offlineCount <= placement.ParityGroupCount {
+		return 0
 	}
-	var offlineStores []*pb.StorageStore
-	needsScan := false
-	for _, site := range table.Sites {
-		for _, store := range site.Stores {
-			if GetSharedStripeCount(store, store) == 0 {
-				continue
-			}
-			if !placement.IsStoreOnline(site, store) {
-				offlineStores = append(offlineStores, store)
-			} else if isImpaired(site, store) {
-				needsScan = true
+	return entryCount
+}
+
+func listImpairedStores(table *keyspace.SiteTable) iter.Seq2[*pb.StorageSite, *pb.StorageStore] {
+	return func(yield func(*pb.StorageSite, *pb.StorageStore) bool) {
+		for _, site := range table.Sites {
+			for _, store := range site.Stores {
+				if GetSharedStripeCount(store, store) > 0 && isImpaired(site, store) && !yield(site, store) {
+					return
+				}
 			}
 		}
 	}
-	if needsScan || len(offlineStores) > placement.ParityGroupCount {
+}
+
+// DescribeImpairments returns a text that changes with every failure that can raise the result of CountStripes.
+func DescribeImpairments(table *keyspace.SiteTable) string {
+	var text strings.Builder
+	for site, store := range listImpairedStores(table) {
+		fmt.Fprintln(&text, store.Id, placement.IsStoreOnline(site, store), store.DamageLogIndex)
+		for _, disk := range store.Disks {
+			if disk.Failed || disk.UnconfirmedLogIndex != 0 {
+				fmt.Fprintln(&text, disk.Id, disk.Failed, disk.UnconfirmedLogIndex)
+			}
+		}
+	}
+	return text.String()
+}
+
+func newCounts(reader kv.Reader) (*pb.StripeCounts, error) {
+	header, err := keyspace.GetHeader(reader)
+	return &pb.StripeCounts{
+		Total: header.GetCommittedStripeCount(), Reserved: header.GetReservedStripeCount(), ByMargin: make([]uint64, placement.ParityGroupCount+1),
+	}, err
+}
+
+// CountStripes classifies the stripes by margin, at the cost of GetCountCost.
+func CountStripes(reader kv.Reader, table *keyspace.SiteTable) (*pb.StripeCounts, error) {
+	return CountStripesUntilDone(context.Background(), reader, table)
+}
+
+// CountStripesUntilDone is CountStripes, but fails once ctx has ended.
+func CountStripesUntilDone(ctx context.Context, reader kv.Reader, table *keyspace.SiteTable) (*pb.StripeCounts, error) {
+	counts, err := newCounts(reader)
+	if err != nil {
+		return nil, err
+	}
+	if GetCountCost(table) > 0 {
 		err = ScanGroups(reader, table, isImpaired, 0, func(stripeID uint64, groups []IndexedGroup) error {
 			addStripe(counts, stripeID, groups)
-			return nil
+			return ctx.Err()
 		})
 	} else {
+		var offlineStores []*pb.StorageStore
+		for _, store := range listImpairedStores(table) {
+			offlineStores = append(offlineStores, store)
+		}
 		if len(offlineStores) == 2 {
 			counts.ByMargin[0] = GetSharedStripeCount(offlineStores[0], offlineStores[1])
 		}
@@ -49,6 +96,46 @@ func CountStripes(reader kv.Reader, table *keyspace.SiteTable) (*pb.StripeCounts
 	}
 	counts.ByMargin[2] = counts.Total - counts.Unreadable - counts.ByMargin[0] - counts.ByMargin[1]
 	return counts, err
+}
+
+// EstimateStripeCounts reads counters only. For each margin, at least as many stripes have that or a lower one in its
+// result as in that of CountStripes.
+func EstimateStripeCounts(reader kv.Reader, table *keyspace.SiteTable) (*pb.StripeCounts, error) {
+	counts, err := newCounts(reader)
+	if err != nil {
+		return nil, err
+	}
+	// A stripe has at most one group at a site. lostCounts bounds the groups of each site that give no margin.
+	lostCounts := map[*pb.StorageSite]uint64{}
+	for site, store := range listImpairedStores(table) {
+		stripeCount, failedCount := GetSharedStripeCount(store, store), 0
+		for _, disk := range store.Disks {
+			if disk.Failed && disk.UsedBytes > 0 {
+				failedCount++
+			}
+		}
+		counts.Degraded = min(counts.Degraded+stripeCount, counts.Total)
+		if HasUnconfirmedDisk(store) {
+			counts.Unconfirmed = min(counts.Unconfirmed+stripeCount, counts.Total)
+		} else if placement.IsStoreOnline(site, store) && failedCount < 2 {
+			stripeCount = store.DamagedGroupCount
+		}
+		lostCounts[site] += stripeCount
+	}
+	// countWithLosses bounds the stripes that lack lossCount groups. All but the largest lossCount-1 sites hold one of each.
+	ascending := slices.Sorted(maps.Values(lostCounts))
+	countWithLosses := func(lossCount int) (stripeCount uint64) {
+		for _, count := range ascending[:max(len(ascending)-lossCount+1, 0)] {
+			stripeCount += count
+		}
+		return min(stripeCount, counts.Total)
+	}
+	counts.IsEstimate, counts.Unreadable = true, countWithLosses(3)
+	counts.ByMargin = []uint64{
+		countWithLosses(2) - countWithLosses(3), countWithLosses(1) - countWithLosses(2), counts.Total - countWithLosses(1),
+	}
+	counts.Degraded -= min(counts.Degraded, counts.Unreadable)
+	return counts, nil
 }
 
 // isImpaired reports whether some fragment in store may be unavailable.
