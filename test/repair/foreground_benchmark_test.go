@@ -15,88 +15,60 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
-// BenchmarkMainJobDuringRepair times a protect and two fetches of 128 MiB, while a lost site is decoded on links of
-// 500 Mbit/s. It alternates between a fixed quarter of each link and the default, and needs 40 GB of disk.
+// BenchmarkMainJobDuringRepair times a protect and a fetch of 32 MiB over an uplink of 500 Mbit/s, while that site's groups
+// are copied away. It alternates between a fixed quarter of each link and the default.
 func BenchmarkMainJobDuringRepair(b *testing.B) {
-	const stripeCount, stripeSize, jobSize, roundCount = 400, 32 << 20, 128 << 20, 3
-	topology := sim.NewTopology(7)
+	const fileSize, savedFileCount, roundCount = 32 << 20, 44, 3
+	topology := newTopology(6)
 	topology.LinkMbit = new(500.0)
 	federation := simtest.Start(b, topology)
-	sites, lostSite := topology.Sites[:6], topology.Sites[6].Name
-	setSites := func(flags ...string) {
-		for _, site := range sites {
-			federation.RunAsAdmin(b, site.Name, append([]string{"site", "set", site.Name}, flags...)...)
-		}
-	}
 	seed := uint64(0)
 	publishFiles := func(site, name string, fileCount int) string {
 		directory := federation.WriteFiles(b, name, map[string][]byte{"empty": nil})
 		seed++
-		shape := dataset.Shape{LargeFileCount: fileCount, LargeBytes: uint64(fileCount) * stripeSize}
+		shape := dataset.Shape{LargeFileCount: fileCount, LargeBytes: uint64(fileCount) * fileSize}
 		require.NoError(b, dataset.Generate(b.Context(), filepath.Join(directory, "files"), shape, seed))
 		federation.RunAsUser(b, site, "publish", directory, "--name", name)
 		return directory
 	}
-	saved := make(chan error)
-	for _, site := range sites {
-		var directories, names []string
-		for i := range stripeCount / len(sites) / 4 {
-			names = append(names, fmt.Sprint(site.Name, "-", i))
-			directories = append(directories, publishFiles(site.Name, names[i], 4))
-		}
-		go func() {
-			var err error
-			for i := 0; i < len(names) && err == nil; i++ {
-				if err = federation.RunJSON(b.Context(), federation.GetUserProfile(site.Name), &struct{}{}, "protect", names[i]+":"); err == nil {
-					err = os.RemoveAll(filepath.Join(directories[i], "files"))
-				}
-			}
-			saved <- err
-		}()
+	for i := range savedFileCount / 2 {
+		directory := publishFiles(owner, fmt.Sprint("data", i), 2)
+		federation.RunAsUser(b, owner, "protect", fmt.Sprint("data", i, ":"))
+		require.NoError(b, os.RemoveAll(filepath.Join(directory, "files")))
 	}
-	for range sites {
-		require.NoError(b, <-saved)
-	}
-	setSites("--pause", "repair", "--for", "1h")
-	require.NoError(b, federation.DestroyTarget(b.Context(), lostSite))
-	simtest.WaitUntil(b, func() error {
-		return federation.RunJSON(b.Context(), federation.GetAdminProfile(owner), &struct{}{}, "site", "declare-lost", lostSite)
-	})
-	getReceivedBytes := func() (receivedBytes float64) {
+	getSentBytes := func(name string) float64 {
 		simulation, err := federation.GetStatus()
 		require.NoError(b, err)
-		for _, site := range simulation.Sites {
-			receivedBytes += float64(site.ReceivedBytes)
-		}
-		return receivedBytes
+		index := slices.IndexFunc(simulation.Sites, func(site sim.SiteStatus) bool { return site.Name == name })
+		return float64(simulation.Sites[index].SentBytes)
+	}
+	getPendingCount := func() int {
+		return simtest.DecodeLines[status](b, federation.RunAsAdmin(b, owner, "status", "--json"))[0].Repair.PendingGroupCount
 	}
 	jobSeconds, repairRates := map[string][]float64{}, map[string][]float64{}
-	for round := range roundCount {
-		for _, budget := range []string{"125", "0"} {
-			name := fmt.Sprint("job-", round, "-", budget)
-			directory := publishFiles(owner, name, jobSize/stripeSize)
-			federation.RunAsUser(b, owner, "grant", name, sim.GetUser("site02"))
-			setSites("--repair-mbit", budget, "--resume", "repair")
-			time.Sleep(4 * time.Second)
-			receivedBytes, start := getReceivedBytes(), time.Now()
-			time.Sleep(2 * time.Second)
-			repairRates[budget] = append(repairRates[budget], (getReceivedBytes()-receivedBytes)*8/1e6/time.Since(start).Seconds())
+	for trial := range 2 * roundCount {
+		budget, site, name := []string{"125", "0"}[trial%2], topology.Sites[1+trial%5].Name, fmt.Sprint("job", trial)
+		directory, output := publishFiles(site, name, 1), b.TempDir()
+		federation.RunAsUser(b, site, "grant", name, sim.GetUser(owner))
+		federation.RunAsAdmin(b, site, "site", "set", site, "--repair-mbit", budget, "--pledge", "1")
+		time.Sleep(4 * time.Second)
+		sentBytes, start := getSentBytes(site), time.Now()
+		time.Sleep(time.Second)
+		repairRates[budget] = append(repairRates[budget], (getSentBytes(site)-sentBytes)*8/1e6/time.Since(start).Seconds())
 
-			start, outputs := time.Now(), []string{b.TempDir(), b.TempDir()}
-			federation.RunAsUser(b, owner, "protect", name+":")
-			for i, source := range []string{"origin", "durable"} {
-				federation.RunAsUser(b, "site02", "fetch", name+":", outputs[i], "--source", source)
-			}
-			jobSeconds[budget] = append(jobSeconds[budget], time.Since(start).Seconds())
-			current := simtest.DecodeLines[status](b, federation.RunAsAdmin(b, owner, "status", "--json"))[0]
-			require.Positive(b, current.Repair.PendingGroupCount, "the repair has ended before the job")
-			for _, output := range outputs {
-				require.NoError(b, dataset.CompareTrees(directory, output))
-			}
+		start = time.Now()
+		federation.RunAsUser(b, site, "protect", name+":")
+		federation.RunAsUser(b, owner, "fetch", name+":", output, "--source", "origin")
+		jobSeconds[budget] = append(jobSeconds[budget], time.Since(start).Seconds())
+		require.Positive(b, getPendingCount(), "the repair has ended before the job")
+		require.NoError(b, dataset.CompareTrees(directory, output))
+		federation.RunAsAdmin(b, site, "site", "set", site, "--pledge", "1TB", "--repair-mbit", "0")
+		for getPendingCount() > 0 {
+			time.Sleep(time.Second)
 		}
 	}
 	for budget := range jobSeconds {
-		b.Logf("--repair-mbit %s: jobs of %.2f s, after repair at %.0f Mbit/s in all", budget, jobSeconds[budget], repairRates[budget])
+		b.Logf("--repair-mbit %s: jobs of %.2f s, after repair at %.0f Mbit/s", budget, jobSeconds[budget], repairRates[budget])
 	}
 	b.ReportMetric(slices.Sorted(slices.Values(jobSeconds["125"]))[1], "fixed-s")
 	b.ReportMetric(slices.Sorted(slices.Values(jobSeconds["0"]))[1], "adaptive-s")
