@@ -40,6 +40,10 @@ type Entry struct {
 	ModificationTime time.Time
 	// Durable is set if this version has a saved durable copy.
 	Durable bool
+	// Archived is set if an archive holds that copy, and ArchiveOnly if the collection has the version only for that reason.
+	Archived, ArchiveOnly bool
+	// Totals is set, with ListOptions.Totals, for a directory that has entries. See SetTotals.
+	Totals *Totals
 	// CopyLost is set instead if its copy is damaged beyond repair. Protect saves the original again.
 	CopyLost bool
 	// CopyOffline is set while too many sites or stores are down to read its copy.
@@ -69,6 +73,7 @@ func toEntry(entry *pb.Entry) Entry {
 		Mode: fs.FileMode(file.GetMode()) & fs.ModePerm, Durable: entry.GetDurable(), Superseded: entry.GetSuperseded(),
 		CopyLost: entry.GetIsCopyLost(), Missing: errcode.Code(entry.GetFailure().GetCode()) == errcode.Corrupt,
 		Withdrawn: entry.GetIsWithdrawn(), isCopyDeleted: errcode.Code(entry.GetFailure().GetCode()) == errcode.NotFound,
+		Archived: entry.GetIsArchived(), ArchiveOnly: entry.GetIsArchiveOnly(),
 		CopyOffline: entry.GetIsCopyOffline(), Region: entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
 		RetainUntil: fromNanos(entry.GetRetainUntilNs()), DeleteAfter: fromNanos(entry.GetDeleteAfterNs()), isWithheld: entry.GetIsWithheld(),
 	}
@@ -111,6 +116,8 @@ type ListOptions struct {
 	Recursive bool
 	// Versions adds the durable copies of changed and deleted files.
 	Versions bool
+	// Totals counts the files beneath each directory of a listing that is not recursive.
+	Totals bool
 	// StartAfter omits the entries up to and including this path.
 	StartAfter string
 	// KeyOrder orders the entries, and applies StartAfter, by Entry.GetKey, as S3 does.
@@ -174,8 +181,21 @@ func (c *Client) listInKeyOrder(ctx context.Context, target Target, options List
 				check.InnerRegions = page.GetRegionCheck().GetInnerRegions()
 				check.Failure = cmp.Or(check.Failure, page.GetRegionCheck().GetFailure())
 			}
-			for _, entry := range page.GetEntries() {
-				if !yield(toEntry(entry), nil) {
+			entries := make([]Entry, len(page.GetEntries()))
+			for i, entry := range page.GetEntries() {
+				entries[i] = toEntry(entry)
+			}
+			if options.Totals {
+				err := c.addDirectoryTotals(ctx, &pb.TotalsRequest{
+					Name: target.getTaggedName(), Consistency: consistency, Version: pin.Version,
+					AtNs: toNanos(options.At), SnapshotId: toSnapshotID(options.SnapshotID),
+				}, entries)
+				if err != nil {
+					return err
+				}
+			}
+			for _, entry := range entries {
+				if !yield(entry, nil) {
 					return errStopped
 				}
 			}

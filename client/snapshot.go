@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
@@ -113,6 +114,15 @@ func (c *Client) PruneSnapshots(ctx context.Context, collection string, options 
 	return c.readSnapshots(ctx, collection, func(ctx context.Context, core pb.SnapshotsClient) (pb.Snapshots_PruneSnapshotsClient, error) {
 		return core.PruneSnapshots(ctx, request)
 	})
+}
+
+// UndoPrunes keeps, and returns, the pruned snapshots of a collection that have not been deleted yet.
+func (c *Client) UndoPrunes(ctx context.Context, collection string) ([]Snapshot, error) {
+	snapshots, err := c.readSnapshots(commandorder.BeginCommand(ctx), collection,
+		func(ctx context.Context, core pb.SnapshotsClient) (pb.Snapshots_UndoPrunesClient, error) {
+			return core.UndoPrunes(ctx, &pb.UndoPrunesRequest{Collection: collection})
+		})
+	return snapshots, explainOldCore(err, "snapshot prune --undo")
 }
 
 // DiffSnapshots yields the differences between two snapshots of a collection, in byte order of path. A

@@ -14,7 +14,9 @@ import (
 type UnprotectOptions struct {
 	// Undo keeps the copies that were released and have not been deleted yet.
 	Undo bool
-	// ReportFailure, if set, is called for the versions that are retained or in a frozen project, once for each path
+	// Archived also releases the versions that an archive holds. Undo archives them again.
+	Archived bool
+	// ReportFailure, if set, is called for the versions that are retained, archived or in a frozen project, once for each path
 	// and reason.
 	ReportFailure func(FileFailure)
 }
@@ -34,6 +36,7 @@ func (c *Client) Unprotect(ctx context.Context, target Target, options Unprotect
 		return UnprotectResult{}, err
 	}
 	request := &pb.UpdateCopiesRequest{Collection: target.Name, Path: []byte(target.Path), Action: pb.CopyAction_COPY_ACTION_RELEASE}
+	request.EndsArchive = options.Archived && !options.Undo
 	if options.Undo {
 		request.Action = pb.CopyAction_COPY_ACTION_RESTORE
 	}

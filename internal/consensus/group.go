@@ -19,7 +19,9 @@ type groupState struct {
 	node                 *Node
 	id                   raftgroup.ID
 	reader, cachedReader kv.Reader
-	applies              *queue[protocol.ApplyTask]
+	// installCount is the result of Node.GetInstallCount.
+	installCount atomic.Uint64
+	applies      *queue[protocol.ApplyTask]
 	// Only the consumer of applies uses applier and state.
 	applier *protocol.Applier
 	state   *pb.RaftAppliedState
@@ -141,6 +143,8 @@ func (g *groupState) applyEntries(task protocol.ApplyTask) (state *pb.RaftApplie
 func (g *groupState) installSnapshot(task protocol.ApplyTask) (*pb.RaftAppliedState, []*pb.RaftOutcome, error) {
 	snapshot := task.Snapshot.(*raftstore.IncomingSnapshot)
 	defer snapshot.Discard()
+	g.installCount.Add(1)
+	defer g.installCount.Add(1)
 	g.applier = protocol.NewApplier(g.node.config.Machines[g.id], snapshot.State)
 	return snapshot.State, nil, snapshot.Install()
 }

@@ -86,6 +86,10 @@ func (n *Node) GetReader(group raftgroup.ID) kv.Reader { return n.groups[group].
 // GetCachedReader is GetReader for callers that read the same keys often.
 func (n *Node) GetCachedReader(group raftgroup.ID) kv.Reader { return n.groups[group].cachedReader }
 
+// GetInstallCount rises by one before and after a Raft snapshot replaces the state of group, which its machine does
+// not observe.
+func (n *Node) GetInstallCount(group raftgroup.ID) uint64 { return n.groups[group].installCount.Load() }
+
 // GetAppliedIndex returns an index that the local state of group includes.
 func (n *Node) GetAppliedIndex(group raftgroup.ID) uint64 { return n.groups[group].appliedIndex.Load() }
 

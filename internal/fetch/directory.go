@@ -282,18 +282,30 @@ func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error 
 		}
 		f := newFile(entry, collections[version.GetCollectionId()], d.source, 0, content.GetBlockCount(version.GetSize()))
 		f.parent = parent
-		d.next.files = append(d.next.files, f)
-		d.nextWeight += int64((len(entry.GetExtents())+len(entry.GetBlob().GetRanges()))/8 + len(f.received)/128)
-		for id := range blob.GetStripeIDs(entry) {
-			if d.next.manifests[id] == nil {
-				d.next.manifests[id] = stripes[id]
-				d.nextWeight += 8
-			}
-		}
-		d.counters.PlannedFileCount.Add(1)
-		d.counters.PlannedBytes.Add(version.GetSize())
+		d.nextWeight += d.next.addFile(f, stripes)
 	}
 	return nil
+}
+
+// addFile adds f, and those of stripes that it needs, and returns their weight.
+func (j *job) addFile(f *file, stripes map[uint64]*pb.Stripe) (weight int64) {
+	j.files = append(j.files, f)
+	weight = int64((len(f.entry.GetExtents())+len(f.entry.GetBlob().GetRanges()))/8 + len(f.received)/128)
+	for id := range blob.GetStripeIDs(f.entry) {
+		if j.manifests[id] == nil {
+			j.manifests[id] = stripes[id]
+			weight += 8
+		}
+	}
+	j.counters.PlannedFileCount.Add(1)
+	j.counters.PlannedBytes.Add(f.getSize())
+	return weight
+}
+
+// limitJobWeight returns the part of maxActiveWeight that a job with weight takes.
+func limitJobWeight(weight int64) int64 {
+	jobCount := int64(min(maxActiveJobCount, descriptors.MaxJobCount))
+	return min(max(weight, maxActiveWeight/jobCount), maxActiveWeight)
 }
 
 // sharesStripe reports whether next may start in the stripe where the job's last file ends.
@@ -308,8 +320,7 @@ func (j *job) sharesStripe(next *pb.Entry) bool {
 
 // startJob runs d.next as soon as there is room for it.
 func (d *directoryFetch) startJob(ctx context.Context) error {
-	jobCount := int64(min(maxActiveJobCount, descriptors.MaxJobCount))
-	started, weight := d.next, min(max(d.nextWeight, maxActiveWeight/jobCount), maxActiveWeight)
+	started, weight := d.next, limitJobWeight(d.nextWeight)
 	if err := d.active.Acquire(ctx, weight); err != nil {
 		return err
 	}

@@ -64,6 +64,7 @@ func TestProtectAndStatusDoNotOverstate(t *testing.T) {
 		topology.Sites[index].DiskCount, topology.Sites[index].Pledge = new(2), "1MiB"
 	}
 	federation := simtest.Start(t, topology)
+	federation.RemoveQuota(t, origin)
 	getHealth := func() (health sim.Health) {
 		require.NoError(t, federation.RunJSON(t.Context(), federation.GetAdminProfile(origin), &health, "status"))
 		return health

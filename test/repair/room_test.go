@@ -18,6 +18,7 @@ func TestLossOfALargeSiteIsRepairedWithUnevenPledges(t *testing.T) {
 	topology.Sites[0].Pledge, topology.Sites[1].Pledge = "1MiB", "1MiB"
 	topology.RepairGracePeriod = "1s"
 	federation := simtest.Start(t, topology)
+	federation.RemoveQuota(t, "site01")
 	files := saveFiles(t, federation, "data", 14, 512<<10)
 	require.Positive(t, getStatus(t, federation).getSite("site07").UsedBytes)
 

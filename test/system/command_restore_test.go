@@ -138,6 +138,8 @@ func (w *world) revertState(backup savedBackup) state {
 			if reverted.setValue(key, current[key]); current[newFact(kindTransferred, key.name)] != "" {
 				reverted[key] = merged
 			}
+		case kindWasArchived:
+			reverted[key] = isSet
 		case kindPledge, kindPublisher, kindUnpublished, kindTransferred, kindManifest:
 			reverted[key] = merged
 		}
@@ -164,6 +166,7 @@ func (w *world) revertState(backup savedBackup) state {
 	}
 	reverted.endGuests()
 	for version := range w.pastVersions {
+		reverted.allowRearchiving(version)
 		if !slices.Contains(backup.retained, version) {
 			reverted[version.getFact(kindReleased)] = unknown
 		}

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -30,11 +31,13 @@ func (w *world) listPastVersions(collection, subtree string) (versions []fileVer
 	return versions
 }
 
-// getHold returns isSet if a retention, a tag or a frozen project has version, and unknown if one may.
+// getHold returns isSet if a retention, an archive, a tag or a frozen project has version, and unknown if one may.
 func (s state) getHold(version fileVersion) (hold string) {
-	if hold = s[version.getFact(kindRetained)]; hold == isSet {
-		return hold
+	retention, archive := s[version.getFact(kindRetained)], s[version.getFact(kindArchived)]
+	if retention == isSet || archive == isSet {
+		return isSet
 	}
+	hold = cmp.Or(retention, archive)
 	for _, item := range s.listFacts(kindItem) {
 		if item.path != version.collection+"/"+version.path || !s.isImmutable(item.name) {
 			continue
@@ -82,6 +85,7 @@ func (w *world) newUndo(user, collection, subtree string) *operation {
 	o.apply = func(s state) verdict {
 		for _, version := range w.listPastVersions(collection, subtree) {
 			s.cancelRelease(version, !s.mayBeDeleted(version, o.endTime))
+			s.allowRearchiving(version)
 		}
 		return max(mayFail, s.requireOwner(user, collection))
 	}

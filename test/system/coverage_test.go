@@ -21,6 +21,7 @@ var readOnlyCommands = []string{
 	"project list", "project manifest", "project show", "restore status", "site export", "site list", "site requests", "snapshot diff", "snapshot list",
 	"stat", "status", "stripe list", "user list", "version", "whoami",
 	"group list", "guest list", "group show", "project cite", "search",
+	"du", "usage", "verify",
 	// These derive a secret from the profile.
 	"console", "s3 credentials", "s3 profile",
 	// These create a federation or run its nodes.

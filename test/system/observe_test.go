@@ -31,9 +31,9 @@ func newFact(kind, name string) fact           { return fact{kind: kind, name: n
 func newPathFact(kind, name, path string) fact { return fact{kind: kind, name: name, path: path} }
 
 type listedEntry struct {
-	Path, Type, Hash, Region string
-	Durable, Withdrawn       bool
-	DeleteAfter              string `json:"delete_after"`
+	Path, Type, Hash, Region     string
+	Durable, Withdrawn, Archived bool
+	DeleteAfter                  string `json:"delete_after"`
 }
 
 type federationStatus struct {
@@ -100,6 +100,7 @@ func (w *world) observeState() observation {
 		observed.addValue(newFact(kindSite, site.Name), strings.Replace(site.State, "unreachable", "up", 1))
 		observed.addValue(newFact(kindPledge, site.Name), fmt.Sprint(site.PledgedBytes))
 	}
+	w.observeQuotas(observed)
 	var activeOwnerCount int
 	for _, user := range users {
 		if w.observeUser(observed, user) && slices.Contains(owners, user) {
@@ -219,9 +220,11 @@ func (w *world) observeCollection(observed observation, profile, collection stri
 		observed.addValue(snapshot, isSet)
 		w.completeSnapshots[snapshot] = listed.Complete
 	}
+	observed.addScope(kindArchived, collection)
 	for _, entry := range w.listEntries(profile, "--versions", collection+":") {
-		if entry.Durable {
-			w.copies[fileVersion{collection, entry.Path, findContent(entry.Hash)}] = entry
+		if version := (fileVersion{collection, entry.Path, findContent(entry.Hash)}); entry.Durable {
+			w.copies[version] = entry
+			observed.addValue(version.getFact(kindArchived), formatFlag(entry.Archived))
 		}
 	}
 }

@@ -769,7 +769,7 @@ var File_fedstore_v1_agent_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1afedstore/v1/scanning.proto\"\xa9\x03\n" +
+	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/archive.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1afedstore/v1/scanning.proto\"\xa9\x03\n" +
 	"\x0ePublishRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
@@ -846,12 +846,13 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x12BlockedReadRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
 	"\vBlockedRead\x12 \n" +
-	"\vdescription\x18\x01 \x01(\tR\vdescription2\xf6\x02\n" +
+	"\vdescription\x18\x01 \x01(\tR\vdescription2\xc2\x03\n" +
 	"\x05Agent\x12F\n" +
 	"\aPublish\x12\x1b.fedstore.v1.PublishRequest\x1a\x1c.fedstore.v1.PublishProgress0\x01\x12H\n" +
 	"\tRepublish\x12\x1b.fedstore.v1.PublishRequest\x1a\x1c.fedstore.v1.PublishProgress0\x01\x12F\n" +
 	"\aProtect\x12\x1b.fedstore.v1.ProtectRequest\x1a\x1c.fedstore.v1.ProtectProgress0\x01\x12F\n" +
-	"\aCompact\x12\x1b.fedstore.v1.CompactRequest\x1a\x1c.fedstore.v1.CompactProgress0\x01\x12K\n" +
+	"\aCompact\x12\x1b.fedstore.v1.CompactRequest\x1a\x1c.fedstore.v1.CompactProgress0\x01\x12J\n" +
+	"\vInspectPath\x12\x1b.fedstore.v1.InspectRequest\x1a\x1c.fedstore.v1.InspectProgress0\x01\x12K\n" +
 	"\x0eGetBlockedRead\x12\x1f.fedstore.v1.BlockedReadRequest\x1a\x18.fedstore.v1.BlockedReadB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
@@ -882,7 +883,9 @@ var file_fedstore_v1_agent_proto_goTypes = []any{
 	(*Position)(nil),           // 11: fedstore.v1.Position
 	(*FileVersion)(nil),        // 12: fedstore.v1.FileVersion
 	(*CompactRequest)(nil),     // 13: fedstore.v1.CompactRequest
-	(*CompactProgress)(nil),    // 14: fedstore.v1.CompactProgress
+	(*InspectRequest)(nil),     // 14: fedstore.v1.InspectRequest
+	(*CompactProgress)(nil),    // 15: fedstore.v1.CompactProgress
+	(*InspectProgress)(nil),    // 16: fedstore.v1.InspectProgress
 }
 var file_fedstore_v1_agent_proto_depIdxs = []int32{
 	9,  // 0: fedstore.v1.PublishRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
@@ -901,14 +904,16 @@ var file_fedstore_v1_agent_proto_depIdxs = []int32{
 	0,  // 13: fedstore.v1.Agent.Republish:input_type -> fedstore.v1.PublishRequest
 	2,  // 14: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
 	13, // 15: fedstore.v1.Agent.Compact:input_type -> fedstore.v1.CompactRequest
-	6,  // 16: fedstore.v1.Agent.GetBlockedRead:input_type -> fedstore.v1.BlockedReadRequest
-	1,  // 17: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
-	1,  // 18: fedstore.v1.Agent.Republish:output_type -> fedstore.v1.PublishProgress
-	3,  // 19: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
-	14, // 20: fedstore.v1.Agent.Compact:output_type -> fedstore.v1.CompactProgress
-	7,  // 21: fedstore.v1.Agent.GetBlockedRead:output_type -> fedstore.v1.BlockedRead
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
+	14, // 16: fedstore.v1.Agent.InspectPath:input_type -> fedstore.v1.InspectRequest
+	6,  // 17: fedstore.v1.Agent.GetBlockedRead:input_type -> fedstore.v1.BlockedReadRequest
+	1,  // 18: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
+	1,  // 19: fedstore.v1.Agent.Republish:output_type -> fedstore.v1.PublishProgress
+	3,  // 20: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
+	15, // 21: fedstore.v1.Agent.Compact:output_type -> fedstore.v1.CompactProgress
+	16, // 22: fedstore.v1.Agent.InspectPath:output_type -> fedstore.v1.InspectProgress
+	7,  // 23: fedstore.v1.Agent.GetBlockedRead:output_type -> fedstore.v1.BlockedRead
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -919,6 +924,7 @@ func file_fedstore_v1_agent_proto_init() {
 	if File_fedstore_v1_agent_proto != nil {
 		return
 	}
+	file_fedstore_v1_archive_proto_init()
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_compaction_proto_init()
 	file_fedstore_v1_scanning_proto_init()

@@ -23,6 +23,7 @@ const (
 	Agent_Republish_FullMethodName      = "/fedstore.v1.Agent/Republish"
 	Agent_Protect_FullMethodName        = "/fedstore.v1.Agent/Protect"
 	Agent_Compact_FullMethodName        = "/fedstore.v1.Agent/Compact"
+	Agent_InspectPath_FullMethodName    = "/fedstore.v1.Agent/InspectPath"
 	Agent_GetBlockedRead_FullMethodName = "/fedstore.v1.Agent/GetBlockedRead"
 )
 
@@ -37,6 +38,8 @@ type AgentClient interface {
 	Republish(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PublishProgress], error)
 	Protect(ctx context.Context, in *ProtectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProtectProgress], error)
 	Compact(ctx context.Context, in *CompactRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CompactProgress], error)
+	// InspectPath updates the index within the path, and names every entry that it does not describe completely.
+	InspectPath(ctx context.Context, in *InspectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InspectProgress], error)
 	// GetBlockedRead explains why a call makes no progress.
 	GetBlockedRead(ctx context.Context, in *BlockedReadRequest, opts ...grpc.CallOption) (*BlockedRead, error)
 }
@@ -125,6 +128,25 @@ func (c *agentClient) Compact(ctx context.Context, in *CompactRequest, opts ...g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Agent_CompactClient = grpc.ServerStreamingClient[CompactProgress]
 
+func (c *agentClient) InspectPath(ctx context.Context, in *InspectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InspectProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[4], Agent_InspectPath_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[InspectRequest, InspectProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Agent_InspectPathClient = grpc.ServerStreamingClient[InspectProgress]
+
 func (c *agentClient) GetBlockedRead(ctx context.Context, in *BlockedReadRequest, opts ...grpc.CallOption) (*BlockedRead, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BlockedRead)
@@ -146,6 +168,8 @@ type AgentServer interface {
 	Republish(*PublishRequest, grpc.ServerStreamingServer[PublishProgress]) error
 	Protect(*ProtectRequest, grpc.ServerStreamingServer[ProtectProgress]) error
 	Compact(*CompactRequest, grpc.ServerStreamingServer[CompactProgress]) error
+	// InspectPath updates the index within the path, and names every entry that it does not describe completely.
+	InspectPath(*InspectRequest, grpc.ServerStreamingServer[InspectProgress]) error
 	// GetBlockedRead explains why a call makes no progress.
 	GetBlockedRead(context.Context, *BlockedReadRequest) (*BlockedRead, error)
 	mustEmbedUnimplementedAgentServer()
@@ -169,6 +193,9 @@ func (UnimplementedAgentServer) Protect(*ProtectRequest, grpc.ServerStreamingSer
 }
 func (UnimplementedAgentServer) Compact(*CompactRequest, grpc.ServerStreamingServer[CompactProgress]) error {
 	return status.Error(codes.Unimplemented, "method Compact not implemented")
+}
+func (UnimplementedAgentServer) InspectPath(*InspectRequest, grpc.ServerStreamingServer[InspectProgress]) error {
+	return status.Error(codes.Unimplemented, "method InspectPath not implemented")
 }
 func (UnimplementedAgentServer) GetBlockedRead(context.Context, *BlockedReadRequest) (*BlockedRead, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBlockedRead not implemented")
@@ -238,6 +265,17 @@ func _Agent_Compact_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Agent_CompactServer = grpc.ServerStreamingServer[CompactProgress]
 
+func _Agent_InspectPath_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(InspectRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AgentServer).InspectPath(m, &grpc.GenericServerStream[InspectRequest, InspectProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Agent_InspectPathServer = grpc.ServerStreamingServer[InspectProgress]
+
 func _Agent_GetBlockedRead_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BlockedReadRequest)
 	if err := dec(in); err != nil {
@@ -287,6 +325,11 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Compact",
 			Handler:       _Agent_Compact_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "InspectPath",
+			Handler:       _Agent_InspectPath_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -30,9 +30,7 @@ type ArchiveRequest struct {
 	// If set, only the entries with an earlier mtime.
 	ModifiedBeforeNs *int64 `protobuf:"varint,4,opt,name=modified_before_ns,json=modifiedBeforeNs,proto3,oneof" json:"modified_before_ns,omitempty"`
 	// ArchiveProgress.resume_at of an interrupted call.
-	Start []byte `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
-	// For ConfirmArchive: sets ArchiveProgress.paths.
-	ListsPaths    bool `protobuf:"varint,6,opt,name=lists_paths,json=listsPaths,proto3" json:"lists_paths,omitempty"`
+	Start         []byte `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,24 +100,20 @@ func (x *ArchiveRequest) GetStart() []byte {
 	return nil
 }
 
-func (x *ArchiveRequest) GetListsPaths() bool {
-	if x != nil {
-		return x.ListsPaths
-	}
-	return false
-}
-
 // ArchiveProgress describes one page of the selected entries. An empty one only shows progress.
 type ArchiveProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The files and symbolic links that have passed the step.
+	// The files and symbolic links that have passed HoldArchive or CheckArchive.
 	FileCount  uint64         `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	TotalBytes uint64         `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	Failures   []*FileFailure `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
-	ResumeAt   []byte         `protobuf:"bytes,4,opt,name=resume_at,json=resumeAt,proto3" json:"resume_at,omitempty"`
-	Position   *Position      `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
-	// The paths of file_count that the index has.
+	// The start of the next page.
+	ResumeAt []byte    `protobuf:"bytes,4,opt,name=resume_at,json=resumeAt,proto3" json:"resume_at,omitempty"`
+	Position *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	// Those that have passed ConfirmArchive, and their sizes.
 	Paths         [][]byte `protobuf:"bytes,6,rep,name=paths,proto3" json:"paths,omitempty"`
+	Sizes         []uint64 `protobuf:"varint,7,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	IsLast        bool     `protobuf:"varint,8,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,9 +190,25 @@ func (x *ArchiveProgress) GetPaths() [][]byte {
 	return nil
 }
 
+func (x *ArchiveProgress) GetSizes() []uint64 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
+func (x *ArchiveProgress) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 type ArchiveBackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// Only checks that the caller can archive in the collection.
+	IsProbe       bool `protobuf:"varint,2,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,11 +250,20 @@ func (x *ArchiveBackupRequest) GetCollection() string {
 	return ""
 }
 
+func (x *ArchiveBackupRequest) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
+}
+
 type ArchiveBackupProgress struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	SitesWithoutBackup []string               `protobuf:"bytes,1,rep,name=sites_without_backup,json=sitesWithoutBackup,proto3" json:"sites_without_backup,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set in the last message if too few sites have a backup.
+	HasTimedOut   bool `protobuf:"varint,2,opt,name=has_timed_out,json=hasTimedOut,proto3" json:"has_timed_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveBackupProgress) Reset() {
@@ -282,6 +301,13 @@ func (x *ArchiveBackupProgress) GetSitesWithoutBackup() []string {
 		return x.SitesWithoutBackup
 	}
 	return nil
+}
+
+func (x *ArchiveBackupProgress) GetHasTimedOut() bool {
+	if x != nil {
+		return x.HasTimedOut
+	}
+	return false
 }
 
 // ArchivedPathsRequest asks which of the index's versions an archive holds.
@@ -340,7 +366,7 @@ func (x *ArchivedPathsRequest) GetPath() []byte {
 
 type ArchivedPathsProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set in the last message if the index has files or links within the path, all of which are archived.
+	// Set in the last message if the collection has entries within the path, all of which are archived.
 	IsArchived    bool `protobuf:"varint,1,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -388,9 +414,11 @@ type InspectRequest struct {
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	Path       []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	// As in PublishRequest.
-	CallerRoot    *DirectoryIdentity `protobuf:"bytes,3,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallerRoot *DirectoryIdentity `protobuf:"bytes,3,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
+	// If set, no file with this or a later mtime is named.
+	ModifiedBeforeNs *int64 `protobuf:"varint,4,opt,name=modified_before_ns,json=modifiedBeforeNs,proto3,oneof" json:"modified_before_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InspectRequest) Reset() {
@@ -444,6 +472,13 @@ func (x *InspectRequest) GetCallerRoot() *DirectoryIdentity {
 	return nil
 }
 
+func (x *InspectRequest) GetModifiedBeforeNs() int64 {
+	if x != nil && x.ModifiedBeforeNs != nil {
+		return *x.ModifiedBeforeNs
+	}
+	return 0
+}
+
 // InspectProgress has what is new since the last message.
 type InspectProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -456,6 +491,8 @@ type InspectProgress struct {
 	// Files and directories that an exclusion leaves out.
 	ExcludedPaths [][]byte  `protobuf:"bytes,4,rep,name=excluded_paths,json=excludedPaths,proto3" json:"excluded_paths,omitempty"`
 	Position      *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	// The failures are entries that every scan leaves out in whole or in part, such as credentials.
+	IsOmission    bool `protobuf:"varint,6,opt,name=is_omission,json=isOmission,proto3" json:"is_omission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,11 +562,18 @@ func (x *InspectProgress) GetPosition() *Position {
 	return nil
 }
 
+func (x *InspectProgress) GetIsOmission() bool {
+	if x != nil {
+		return x.IsOmission
+	}
+	return false
+}
+
 var File_fedstore_v1_archive_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/archive.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/scanning.proto\"\xe6\x01\n" +
+	"\x19fedstore/v1/archive.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/scanning.proto\"\xc5\x01\n" +
 	"\x0eArchiveRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -538,10 +582,8 @@ const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\vsnapshot_id\x18\x03 \x01(\x04R\n" +
 	"snapshotId\x121\n" +
 	"\x12modified_before_ns\x18\x04 \x01(\x03H\x00R\x10modifiedBeforeNs\x88\x01\x01\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\fR\x05start\x12\x1f\n" +
-	"\vlists_paths\x18\x06 \x01(\bR\n" +
-	"listsPathsB\x15\n" +
-	"\x13_modified_before_ns\"\xed\x01\n" +
+	"\x05start\x18\x05 \x01(\fR\x05startB\x15\n" +
+	"\x13_modified_before_ns\"\x9c\x02\n" +
 	"\x0fArchiveProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -550,42 +592,47 @@ const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\bfailures\x18\x03 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\x12\x1b\n" +
 	"\tresume_at\x18\x04 \x01(\fR\bresumeAt\x121\n" +
 	"\bposition\x18\x05 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12\x14\n" +
-	"\x05paths\x18\x06 \x03(\fR\x05paths\"6\n" +
+	"\x05paths\x18\x06 \x03(\fR\x05paths\x12\x14\n" +
+	"\x05sizes\x18\a \x03(\x04R\x05sizes\x12\x17\n" +
+	"\ais_last\x18\b \x01(\bR\x06isLast\"Q\n" +
 	"\x14ArchiveBackupRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
-	"collection\"I\n" +
+	"collection\x12\x19\n" +
+	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"m\n" +
 	"\x15ArchiveBackupProgress\x120\n" +
-	"\x14sites_without_backup\x18\x01 \x03(\tR\x12sitesWithoutBackup\"O\n" +
+	"\x14sites_without_backup\x18\x01 \x03(\tR\x12sitesWithoutBackup\x12\"\n" +
+	"\rhas_timed_out\x18\x02 \x01(\bR\vhasTimedOut\"O\n" +
 	"\x14ArchivedPathsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\"8\n" +
 	"\x15ArchivedPathsProgress\x12\x1f\n" +
 	"\vis_archived\x18\x01 \x01(\bR\n" +
-	"isArchived\"\x85\x01\n" +
+	"isArchived\"\xcf\x01\n" +
 	"\x0eInspectRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12?\n" +
 	"\vcaller_root\x18\x03 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
-	"callerRoot\"\xf6\x01\n" +
+	"callerRoot\x121\n" +
+	"\x12modified_before_ns\x18\x04 \x01(\x03H\x00R\x10modifiedBeforeNs\x88\x01\x01B\x15\n" +
+	"\x13_modified_before_ns\"\x97\x02\n" +
 	"\x0fInspectProgress\x12\x1d\n" +
 	"\n" +
 	"work_count\x18\x01 \x01(\x04R\tworkCount\x124\n" +
 	"\bfailures\x18\x02 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\x124\n" +
 	"\bwarnings\x18\x03 \x03(\v2\x18.fedstore.v1.FileFailureR\bwarnings\x12%\n" +
 	"\x0eexcluded_paths\x18\x04 \x03(\fR\rexcludedPaths\x121\n" +
-	"\bposition\x18\x05 \x01(\v2\x15.fedstore.v1.PositionR\bposition2\xab\x03\n" +
+	"\bposition\x18\x05 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12\x1f\n" +
+	"\vis_omission\x18\x06 \x01(\bR\n" +
+	"isOmission2\xab\x03\n" +
 	"\bArchives\x12J\n" +
 	"\vHoldArchive\x12\x1b.fedstore.v1.ArchiveRequest\x1a\x1c.fedstore.v1.ArchiveProgress0\x01\x12K\n" +
 	"\fCheckArchive\x12\x1b.fedstore.v1.ArchiveRequest\x1a\x1c.fedstore.v1.ArchiveProgress0\x01\x12X\n" +
 	"\rBackUpArchive\x12!.fedstore.v1.ArchiveBackupRequest\x1a\".fedstore.v1.ArchiveBackupProgress0\x01\x12M\n" +
 	"\x0eConfirmArchive\x12\x1b.fedstore.v1.ArchiveRequest\x1a\x1c.fedstore.v1.ArchiveProgress0\x01\x12]\n" +
-	"\x12CheckArchivedPaths\x12!.fedstore.v1.ArchivedPathsRequest\x1a\".fedstore.v1.ArchivedPathsProgress0\x012X\n" +
-	"\n" +
-	"Inspection\x12J\n" +
-	"\vInspectPath\x12\x1b.fedstore.v1.InspectRequest\x1a\x1c.fedstore.v1.InspectProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x12CheckArchivedPaths\x12!.fedstore.v1.ArchivedPathsRequest\x1a\".fedstore.v1.ArchivedPathsProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_archive_proto_rawDescOnce sync.Once
@@ -625,15 +672,13 @@ var file_fedstore_v1_archive_proto_depIdxs = []int32{
 	2,  // 8: fedstore.v1.Archives.BackUpArchive:input_type -> fedstore.v1.ArchiveBackupRequest
 	0,  // 9: fedstore.v1.Archives.ConfirmArchive:input_type -> fedstore.v1.ArchiveRequest
 	4,  // 10: fedstore.v1.Archives.CheckArchivedPaths:input_type -> fedstore.v1.ArchivedPathsRequest
-	6,  // 11: fedstore.v1.Inspection.InspectPath:input_type -> fedstore.v1.InspectRequest
-	1,  // 12: fedstore.v1.Archives.HoldArchive:output_type -> fedstore.v1.ArchiveProgress
-	1,  // 13: fedstore.v1.Archives.CheckArchive:output_type -> fedstore.v1.ArchiveProgress
-	3,  // 14: fedstore.v1.Archives.BackUpArchive:output_type -> fedstore.v1.ArchiveBackupProgress
-	1,  // 15: fedstore.v1.Archives.ConfirmArchive:output_type -> fedstore.v1.ArchiveProgress
-	5,  // 16: fedstore.v1.Archives.CheckArchivedPaths:output_type -> fedstore.v1.ArchivedPathsProgress
-	7,  // 17: fedstore.v1.Inspection.InspectPath:output_type -> fedstore.v1.InspectProgress
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
+	1,  // 11: fedstore.v1.Archives.HoldArchive:output_type -> fedstore.v1.ArchiveProgress
+	1,  // 12: fedstore.v1.Archives.CheckArchive:output_type -> fedstore.v1.ArchiveProgress
+	3,  // 13: fedstore.v1.Archives.BackUpArchive:output_type -> fedstore.v1.ArchiveBackupProgress
+	1,  // 14: fedstore.v1.Archives.ConfirmArchive:output_type -> fedstore.v1.ArchiveProgress
+	5,  // 15: fedstore.v1.Archives.CheckArchivedPaths:output_type -> fedstore.v1.ArchivedPathsProgress
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -647,6 +692,7 @@ func file_fedstore_v1_archive_proto_init() {
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_scanning_proto_init()
 	file_fedstore_v1_archive_proto_msgTypes[0].OneofWrappers = []any{}
+	file_fedstore_v1_archive_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
@@ -655,7 +701,7 @@ func file_fedstore_v1_archive_proto_init() {
 			NumEnums:      0,
 			NumMessages:   8,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_fedstore_v1_archive_proto_goTypes,
 		DependencyIndexes: file_fedstore_v1_archive_proto_depIdxs,

@@ -153,6 +153,7 @@ type Entry struct {
 	// Only with is_for_protect, for a superseded version whose copy is not lost.
 	PinKind PinKind `protobuf:"varint,53,opt,name=pin_kind,json=pinKind,proto3,enum=fedstore.v1.PinKind" json:"pin_kind,omitempty"`
 	// Only with is_for_protect: the copy is kept and not lost, but no protect has reported it as saved.
+	// In ResolveFetch: the copy is left over from an unfinished protect.
 	IsUnverified bool `protobuf:"varint,54,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	// Only with marks_chain_links: the project has this symbolic link only for the chain of another.
 	IsChainLink bool `protobuf:"varint,55,opt,name=is_chain_link,json=isChainLink,proto3" json:"is_chain_link,omitempty"`

@@ -545,11 +545,12 @@ type SetQuotaResponse struct {
 	// The account after the command.
 	Row *UsageRow `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
 	// For a site whose quota differs from the request: the sites that have approved the request.
-	Approvals             []string  `protobuf:"bytes,2,rep,name=approvals,proto3" json:"approvals,omitempty"`
-	RequiredApprovalCount uint32    `protobuf:"varint,3,opt,name=required_approval_count,json=requiredApprovalCount,proto3" json:"required_approval_count,omitempty"`
-	Position              *Position `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	Approvals             []string `protobuf:"bytes,2,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	RequiredApprovalCount uint32   `protobuf:"varint,3,opt,name=required_approval_count,json=requiredApprovalCount,proto3" json:"required_approval_count,omitempty"`
+	// The account has the requested quota.
+	IsInEffect    bool `protobuf:"varint,4,opt,name=is_in_effect,json=isInEffect,proto3" json:"is_in_effect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetQuotaResponse) Reset() {
@@ -603,11 +604,11 @@ func (x *SetQuotaResponse) GetRequiredApprovalCount() uint32 {
 	return 0
 }
 
-func (x *SetQuotaResponse) GetPosition() *Position {
+func (x *SetQuotaResponse) GetIsInEffect() bool {
 	if x != nil {
-		return x.Position
+		return x.IsInEffect
 	}
-	return nil
+	return false
 }
 
 type UsageRow struct {
@@ -756,12 +757,13 @@ const file_fedstore_v1_quota_proto_rawDesc = "" +
 	"\x06owners\x18\x01 \x03(\v2\x1c.fedstore.v1.CollectionOwnerR\x06owners\"O\n" +
 	"\x0fSetQuotaRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
-	"\x05quota\x18\x02 \x01(\v2\x12.fedstore.v1.QuotaR\x05quota\"\xc4\x01\n" +
+	"\x05quota\x18\x02 \x01(\v2\x12.fedstore.v1.QuotaR\x05quota\"\xb3\x01\n" +
 	"\x10SetQuotaResponse\x12'\n" +
 	"\x03row\x18\x01 \x01(\v2\x15.fedstore.v1.UsageRowR\x03row\x12\x1c\n" +
 	"\tapprovals\x18\x02 \x03(\tR\tapprovals\x126\n" +
-	"\x17required_approval_count\x18\x03 \x01(\rR\x15requiredApprovalCount\x121\n" +
-	"\bposition\x18\x04 \x01(\v2\x15.fedstore.v1.PositionR\bposition\"w\n" +
+	"\x17required_approval_count\x18\x03 \x01(\rR\x15requiredApprovalCount\x12 \n" +
+	"\fis_in_effect\x18\x04 \x01(\bR\n" +
+	"isInEffect\"w\n" +
 	"\bUsageRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x04R\vstoredBytes\x12$\n" +
@@ -807,8 +809,7 @@ var file_fedstore_v1_quota_proto_goTypes = []any{
 	(*SetQuotaResponse)(nil), // 9: fedstore.v1.SetQuotaResponse
 	(*UsageRow)(nil),         // 10: fedstore.v1.UsageRow
 	(*UsageReport)(nil),      // 11: fedstore.v1.UsageReport
-	(*Position)(nil),         // 12: fedstore.v1.Position
-	(*Empty)(nil),            // 13: fedstore.v1.Empty
+	(*Empty)(nil),            // 12: fedstore.v1.Empty
 }
 var file_fedstore_v1_quota_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.Quota.kind:type_name -> fedstore.v1.QuotaKind
@@ -819,18 +820,17 @@ var file_fedstore_v1_quota_proto_depIdxs = []int32{
 	2,  // 5: fedstore.v1.SyncUsageCommand.owners:type_name -> fedstore.v1.CollectionOwner
 	1,  // 6: fedstore.v1.SetQuotaRequest.quota:type_name -> fedstore.v1.Quota
 	10, // 7: fedstore.v1.SetQuotaResponse.row:type_name -> fedstore.v1.UsageRow
-	12, // 8: fedstore.v1.SetQuotaResponse.position:type_name -> fedstore.v1.Position
-	10, // 9: fedstore.v1.UsageReport.users:type_name -> fedstore.v1.UsageRow
-	10, // 10: fedstore.v1.UsageReport.sites:type_name -> fedstore.v1.UsageRow
-	13, // 11: fedstore.v1.Quotas.GetUsage:input_type -> fedstore.v1.Empty
-	8,  // 12: fedstore.v1.Quotas.SetQuota:input_type -> fedstore.v1.SetQuotaRequest
-	11, // 13: fedstore.v1.Quotas.GetUsage:output_type -> fedstore.v1.UsageReport
-	9,  // 14: fedstore.v1.Quotas.SetQuota:output_type -> fedstore.v1.SetQuotaResponse
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 8: fedstore.v1.UsageReport.users:type_name -> fedstore.v1.UsageRow
+	10, // 9: fedstore.v1.UsageReport.sites:type_name -> fedstore.v1.UsageRow
+	12, // 10: fedstore.v1.Quotas.GetUsage:input_type -> fedstore.v1.Empty
+	8,  // 11: fedstore.v1.Quotas.SetQuota:input_type -> fedstore.v1.SetQuotaRequest
+	11, // 12: fedstore.v1.Quotas.GetUsage:output_type -> fedstore.v1.UsageReport
+	9,  // 13: fedstore.v1.Quotas.SetQuota:output_type -> fedstore.v1.SetQuotaResponse
+	12, // [12:14] is the sub-list for method output_type
+	10, // [10:12] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_quota_proto_init() }

@@ -421,7 +421,8 @@ type StoreMaintenanceClient interface {
 	// at least every second.
 	CheckStore(ctx context.Context, in *CheckStoreRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CheckStoreProgress], error)
 	// CheckStripes reads the store's groups of the given stripes, as a linearizable read of their
-	// manifests places them. It lists those that are intact, and counts nothing.
+	// manifests places them. It lists those that are intact, queues the others for correction, and counts nothing.
+	// Cores call it too.
 	CheckStripes(ctx context.Context, in *CheckStripesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CheckStoreProgress], error)
 }
 
@@ -481,7 +482,8 @@ type StoreMaintenanceServer interface {
 	// at least every second.
 	CheckStore(*CheckStoreRequest, grpc.ServerStreamingServer[CheckStoreProgress]) error
 	// CheckStripes reads the store's groups of the given stripes, as a linearizable read of their
-	// manifests places them. It lists those that are intact, and counts nothing.
+	// manifests places them. It lists those that are intact, queues the others for correction, and counts nothing.
+	// Cores call it too.
 	CheckStripes(*CheckStripesRequest, grpc.ServerStreamingServer[CheckStoreProgress]) error
 	mustEmbedUnimplementedStoreMaintenanceServer()
 }

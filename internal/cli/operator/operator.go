@@ -28,7 +28,8 @@ const (
 
 // AddCommands adds the commands to root.
 func AddCommands(root *cobra.Command, environment *command.Environment) {
-	root.AddCommand(newStatusCommand(environment), newFsckCommand(environment))
+	root.AddCommand(newStatusCommand(environment), newFsckCommand(environment), newUsageCommand(environment))
+	command.GetGroup(root, "quota", "Limit the fragment bytes of users and sites").AddCommand(newQuotaSetCommand(environment))
 	command.GetGroup(root, "stripe", "Inspect the stripes of durable copies").AddCommand(
 		newStripeListCommand(environment), newApproveReleaseCommand(environment))
 	command.GetGroup(root, "site", "Admit and manage sites").AddCommand(newSiteListCommand(environment), newSiteLeaveCommand(environment))

@@ -40,6 +40,10 @@ type entryJSON struct {
 	RetainUntil string           `json:"retain_until,omitempty"`
 	DeleteAfter string           `json:"delete_after,omitempty"`
 	StalenessMs *int64           `json:"staleness_ms,omitempty"`
+
+	Archived        bool `json:"archived,omitempty"`
+	OriginalDeleted bool `json:"original_deleted,omitempty"`
+	*totalsJSON
 }
 
 func toEntryJSON(entry client.Entry) entryJSON {
@@ -47,6 +51,7 @@ func toEntryJSON(entry client.Entry) entryJSON {
 		Path: entry.Path, PathHex: command.GetPathHex(entry.Path), Type: entry.Type, Size: entry.Size, Hash: entry.Hash,
 		Durable: entry.Durable, State: "current", Mtime: command.FormatTime(entry.ModificationTime), Region: entry.Region,
 		CopyLost: entry.CopyLost, CopyOffline: entry.CopyOffline, Missing: entry.Missing, Withdrawn: entry.Withdrawn,
+		Archived: entry.Archived, OriginalDeleted: entry.ArchiveOnly, totalsJSON: toTotalsJSON(entry.Totals),
 		ProtectedAt: command.FormatTime(entry.ProtectTime), RetainUntil: command.FormatTime(entry.RetainUntil), DeleteAfter: command.FormatTime(entry.DeleteAfter),
 	}
 	if entry.Superseded {
@@ -76,6 +81,8 @@ func formatLongEntry(entry client.Entry) string {
 		flags[0] = 'U'
 	} else if entry.Durable {
 		flags[0] = 'D'
+	} else if entry.Totals != nil && entry.Totals.DurableFileCount > 0 {
+		flags[0] = 'P'
 	} else if entry.CopyLost {
 		flags[0] = 'L'
 	} else if entry.Missing {
@@ -85,6 +92,8 @@ func formatLongEntry(entry client.Entry) string {
 	}
 	if entry.Superseded {
 		flags[1] = 'S'
+	} else if entry.Archived {
+		flags[1] = 'A'
 	}
 	typeLetter := map[client.EntryType]string{client.TypeFile: "-", client.TypeDirectory: "d", client.TypeSymlink: "l"}[entry.Type]
 	return fmt.Sprintf("%s%s %s %13d %16s %-12.12s %s", typeLetter, mode, flags, entry.Size, modificationTime, entry.Hash, formatPath(entry))
@@ -153,11 +162,12 @@ func (c commands) newListCommand() *cobra.Command {
 			target.Tag = tag
 			// Versions of one path differ only in the long columns.
 			selected.isLong = selected.isLong || selected.options.Versions
+			selected.options.Totals = selected.isLong || c.JSON
 			return c.printListing(ctx, user, target, selected)
 		})
 	list.Flags().StringVar(&owner, "owner", "", "for an administrator: list the collections, projects and groups of this user of your site")
 	list.Flags().BoolVarP(&selected.options.Recursive, "recursive", "r", false, "list the whole subtree")
-	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), L (copy lost), M (missing), W (withdrawn), S (superseded), size, mtime and hash")
+	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), P (partly durable), L (copy lost), M (missing), W (withdrawn), S (superseded), A (archived), size, mtime and hash")
 	list.Flags().BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")
 	addSnapshotFlags(list, &selected.options.At, &selected.options.SnapshotID)
 	return addTagFlag(selected.addNullFlag(list), &tag)
@@ -193,6 +203,11 @@ func (c commands) newStatCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if entry.HasEntries {
+				if err := addTotals(ctx, user, target, &entry); err != nil {
+					return err
+				}
+			}
 			value := toEntryJSON(entry)
 			value.StalenessMs = new(staleness.Milliseconds())
 			var lines []string
@@ -214,6 +229,7 @@ type filter struct {
 	namePattern, hash string
 	minSize           command.ByteSize
 	newerThan         command.FileTime
+	isUnprotected     bool
 }
 
 func (f *filter) validateConditions() error {
@@ -243,6 +259,9 @@ func mapInvalidBytes(text string) string {
 }
 
 func (f *filter) matchesEntry(entry client.Entry) bool {
+	if f.isUnprotected && entry.Durable {
+		return false
+	}
 	if f.namePattern != "" {
 		subject := entry.Path
 		if !strings.Contains(f.namePattern, "/") {
@@ -279,6 +298,7 @@ func (c commands) newFindCommand() *cobra.Command {
 		return nil
 	})
 	flags.StringVar(&conditions.namePattern, "name", "", "`GLOB` for the file name, or for the whole path if it has a slash")
+	flags.BoolVar(&conditions.isUnprotected, "unprotected", false, "without a durable copy")
 	flags.Var(&conditions.minSize, "min-size", "least size, such as 4096 or 1GiB")
 	flags.Var(&conditions.newerThan, "newer", "modified after this date")
 	flags.StringVar(&conditions.hash, "hash", "", "BLAKE3 hash of the content")
@@ -292,11 +312,17 @@ func formatDurability(value entryJSON) string {
 	if value.Withdrawn {
 		return "false: it has been withdrawn"
 	}
+	if value.totalsJSON != nil {
+		return fmt.Sprintf("%t: %d of %s", value.Durable, value.DurableFileCount, formatCount(value.FileCount, "file"))
+	}
 	if value.CopyLost {
 		return "false: its copy is lost"
 	}
 	if value.Durable && value.CopyOffline {
 		return "true, but unreadable until more of its sites or stores return"
+	}
+	if value.Durable && value.Archived {
+		return "true, and archived"
 	}
 	return fmt.Sprint(value.Durable)
 }

@@ -15,10 +15,14 @@ import (
 
 func (c commands) newProtectCommand() *cobra.Command {
 	var options client.ProtectOptions
+	var isDryRun bool
 	protect := c.newTargetCommand("protect NAME:PATH", "Scan, and save a snapshot at partner sites; again, save only what is new", 1,
 		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
 			if !options.RetainUntil.IsZero() && options.RetainUntil.Before(time.Now()) {
 				return errcode.New(errcode.Invalid, "--retain-until %s is in the past, so it would retain nothing", command.FormatTime(options.RetainUntil))
+			}
+			if isDryRun {
+				return c.printProtectPlan(ctx, user, target)
 			}
 			progress := c.startProgress("protect")
 			options.ReportFailure, options.ReportWarning = progress.messages.printFailure, progress.messages.printWarning
@@ -32,6 +36,7 @@ func (c commands) newProtectCommand() *cobra.Command {
 		})
 	protect.Flags().StringVar(&options.Region, "region", "", "narrow the collection's legal region")
 	protect.Flags().Var((*command.Time)(&options.RetainUntil), "retain-until", "refuse to release the copies before this date")
+	protect.Flags().BoolVar(&isDryRun, "dry-run", false, "scan, and list the files without a durable copy instead of saving them")
 	return protect
 }
 
@@ -72,6 +77,7 @@ func (c commands) newUnprotectCommand() *cobra.Command {
 			return c.printOutcome(err, counts.FileCount+counts.FailedCount > 0, value, text)
 		})
 	unprotect.Flags().BoolVar(&options.Undo, "undo", false, "keep copies that were released and have not been deleted yet")
+	unprotect.Flags().BoolVar(&options.Archived, "archived", false, "also release archived files, which may have no original")
 	return unprotect
 }
 

@@ -22,7 +22,7 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 	c := commands{environment}
 	root.AddCommand(
 		c.newPublishCommand(), c.newUnpublishCommand(), c.newProtectCommand(), c.newUnprotectCommand(),
-		c.newCompactCommand(),
+		c.newCompactCommand(), c.newDiskUsageCommand(), c.newVerifyCommand(), c.newArchiveCommand(),
 		c.newListCommand(), addTagFlag(c.newStatCommand(), new(string)), addTagFlag(c.newFindCommand(), new(string)),
 		c.newGrantCommand(), c.newRevokeCommand(), c.newTransferCommand(), c.newAuditCommand(),
 		addTagFlag(c.newFetchCommand(), new(string)), addTagFlag(c.newCatCommand(), new(string)),

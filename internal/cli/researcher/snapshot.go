@@ -142,9 +142,18 @@ func (c commands) printPruneSummary(pruned []client.Snapshot, options client.Pru
 
 func (c commands) newSnapshotPruneCommand() *cobra.Command {
 	var options client.PruneOptions
+	var isUndo bool
 	prune := c.newCommand("prune COLLECTION", "Release the snapshots that no rule keeps, after the retention period", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			collection := trimCollection(arguments[0])
+			if isUndo {
+				kept, err := user.UndoPrunes(ctx, collection)
+				if err != nil {
+					return err
+				}
+				c.PrintMessage("Kept %s", formatCount(uint64(len(kept)), "pruned snapshot"))
+				return c.printSnapshots(collection, kept)
+			}
 			pruned, err := user.PruneSnapshots(ctx, collection, options)
 			if err != nil {
 				return err
@@ -157,7 +166,11 @@ func (c commands) newSnapshotPruneCommand() *cobra.Command {
 	flags.Uint32Var(&options.KeepDailyCount, "keep-daily", 0, "keep the last snapshot of each of the last `N` days (UTC) that have one, and likewise of complete ones")
 	flags.Uint32Var(&options.KeepMonthlyCount, "keep-monthly", 0, "the same for `N` months")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "list the snapshots without releasing them")
-	prune.MarkFlagsOneRequired("keep-last", "keep-daily", "keep-monthly")
+	flags.BoolVar(&isUndo, "undo", false, "keep the pruned snapshots that have not been deleted yet")
+	prune.MarkFlagsOneRequired("keep-last", "keep-daily", "keep-monthly", "undo")
+	for _, name := range []string{"keep-last", "keep-daily", "keep-monthly", "dry-run"} {
+		prune.MarkFlagsMutuallyExclusive("undo", name)
+	}
 	return prune
 }
 

@@ -81,7 +81,7 @@ func newFixture(t testing.TB, registerServices ...func(grpc.ServiceRegistrar)) *
 
 	f.federation = transporttest.NewFederation(t, site)
 	core := f.federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"})
-	service, _ := catalog.New(core.Runtime, replica, keyservice.NewMonitor(core.Runtime, replica))
+	service, _ := catalog.New(core.Runtime, replica, keyservice.NewMonitor(core.Runtime, replica), nil)
 	for _, registerService := range registerServices {
 		registerService(core.Runtime.Server)
 	}

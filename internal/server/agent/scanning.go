@@ -32,14 +32,23 @@ type scanningServer struct {
 
 type scanStream = grpc.ServerStreamingServer[pb.ScanProgress]
 
-// runRequest calls run within RunExclusive, with an update of the request's paths, and streams the progress.
+// runRequest is runScanRequest for a core, to which it streams the progress.
 func (s scanningServer) runRequest(
 	request *pb.ScanRequest, stream scanStream, run func(context.Context, *indexer.Updater, indexer.Update) error,
 ) error {
-	a, ctx := s.agent, stream.Context()
-	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
+	if _, err := transport.RequirePeer(stream.Context(), principal.RoleCore); err != nil {
 		return err
 	}
+	return s.agent.runScanRequest(stream.Context(), request, func(workCount uint64) {
+		_ = stream.Send(&pb.ScanProgress{WorkCount: workCount}) // A broken stream cancels the scan.
+	}, run)
+}
+
+// runScanRequest calls run within RunExclusive, with an update of the request's paths.
+func (a *agent) runScanRequest(
+	ctx context.Context, request *pb.ScanRequest, reportWork func(workCount uint64),
+	run func(context.Context, *indexer.Updater, indexer.Update) error,
+) error {
 	targets := map[string]scan.Scope{}
 	for _, path := range request.Paths {
 		if err := names.ValidatePrefix(path); err != nil {
@@ -66,7 +75,7 @@ func (s scanningServer) runRequest(
 	defer timing.RepeatInBackground(progressInterval, func() {
 		if workCount := u.WorkCount.Load(); workCount != lastWorkCount {
 			lastWorkCount = workCount
-			_ = stream.Send(&pb.ScanProgress{WorkCount: workCount}) // A broken stream cancels ctx.
+			reportWork(workCount)
 		}
 	})()
 	job := scan.Job{Counts: &scan.Counts{}}

@@ -27,6 +27,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/ordering"
 	"github.com/fedstore/fedstore/internal/server/core/routing"
 	"github.com/fedstore/fedstore/internal/server/core/suspension"
+	"github.com/fedstore/fedstore/internal/server/core/totals"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/state/access"
 	"github.com/fedstore/fedstore/internal/state/durability"
@@ -58,6 +59,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	config.ListSpareDirectories = runtime.Config.ListCurrentSpares
 	config.CanWriteSpare = func(spare string) bool { return runtime.Config.CanWriteSpare(federationID, spare) }
 	config.CheckDirectory = func(directory string) error { return runtime.Config.CheckStateDirectory(federationID, directory) }
+	totalCache := totals.NewCache(config.Machines)
 	commandIndexes := logwitness.TrackCommands(config.Machines)
 	replica, err := openReplica(runtime, config)
 	if err != nil {
@@ -83,7 +85,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	backups := backup.NewSchedule(runtime, replica)
 	runFederation, addReleases := federation.New(runtime, replica, backups.GetNewestTime)
 	keyMonitor := keyservice.NewMonitor(runtime, replica)
-	runCatalog, auditLog := catalog.New(runtime, replica, keyMonitor)
+	runCatalog, auditLog := catalog.New(runtime, replica, keyMonitor, totalCache)
 	newDurabilityService := func(*node.Runtime, *consensus.Node) (node.Service, error) {
 		return durabilityservice.New(runtime, replica, keyMonitor, auditLog, addReleases, backups.RequestPosition)
 	}

@@ -112,7 +112,7 @@ func (c *checker) CheckStore(
 func (c *checker) CheckStripes(
 	request *pb.CheckStripesRequest, stream grpc.ServerStreamingServer[pb.CheckStoreProgress],
 ) error {
-	if _, err := transport.RequirePeer(stream.Context(), principal.RoleAdmin); err != nil {
+	if _, err := transport.RequirePeer(stream.Context(), principal.RoleAdmin, principal.RoleCore); err != nil {
 		return err
 	}
 	if count := len(request.StripeIds); count > maxCheckedStripeCount {
@@ -139,6 +139,7 @@ func (c *checker) CheckStripes(
 		}
 		result := &stripeCheck{stripeID: entry.StripeID}
 		if err := reader.checkGroup(ctx, view, result); err != nil || len(result.Problems) > 0 {
+			c.corrector.AddStripe(entry.StripeID)
 			return &stripeCheck{}, err
 		}
 		return &stripeCheck{CheckStoreProgress: pb.CheckStoreProgress{Groups: result.Groups}}, nil

@@ -72,3 +72,11 @@ func GetEntry(reader kv.Reader, collectionID uint64, path []byte) (*pb.FileVersi
 	file := &pb.FileVersion{CollectionId: collectionID, Path: path}
 	return file, DecodeVersion(value, file)
 }
+
+// ParseEntryKey reports whether key is that of a collection's entry. path aliases key.
+func ParseEntryKey(key []byte) (collectionID uint64, path []byte, isEntry bool) {
+	if len(key) < 9 || key[0] != prefixEntry {
+		return 0, nil, false
+	}
+	return binary.BigEndian.Uint64(key[1:]), key[9:], true
+}

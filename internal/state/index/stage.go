@@ -80,7 +80,10 @@ func stageItems(tx kv.Writer, entry kv.LogEntry, stage *pb.IndexStage) ([]byte, 
 }
 
 // WalkRun yields the paths of run. The cursor is at each path while it is yielded.
-func (c *EntryCursor) WalkRun(run *pb.IndexRun) iter.Seq[[]byte] {
+func (c *EntryCursor) WalkRun(run *pb.IndexRun) iter.Seq[[]byte] { return WalkRun(c, run) }
+
+// WalkRun is EntryCursor.WalkRun for any cursor.
+func WalkRun(c names.PathCursor, run *pb.IndexRun) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for path := range names.WalkSubtree(c, run.Prefix, run.Start) {
 			if len(run.End) > 0 && bytes.Compare(path, run.End) >= 0 || !yield(path) {

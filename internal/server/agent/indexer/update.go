@@ -202,7 +202,7 @@ func (u *Updater) PrepareJob(ctx context.Context, update Update) (job scan.Job, 
 	if err != nil {
 		return job, nil, err
 	}
-	job.IndexesParents = true
+	job.IndexesParents, job.IsArchived = true, u.NewArchiveCheck(ctx, update.Collection.Id)
 	job.Cache, job.WorkCount = database.GetCollection(update.Collection.Id), &u.WorkCount
 	if err = u.reconcileCache(ctx, update, job.Cache); err == nil {
 		job.FileCalls = &u.FileCalls

@@ -69,7 +69,7 @@ func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, po
 		err = w.runStage(ctx, attempt)
 	}
 	err = target.links.FinishRules(ctx, err)
-	if err == nil && w.isTargetAbsent {
+	if err == nil && w.isTargetAbsent && !j.service.indexer.GetUpdater(target.Collection.Name).NewArchiveCheck(ctx, target.Collection.Id)(string(target.Path)) {
 		return errcode.New(errcode.NotFound, "%w; the new snapshot records its removal", w.newAbsenceError())
 	}
 	return err

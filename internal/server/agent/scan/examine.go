@@ -148,7 +148,7 @@ func (s *scanner) getStat(directory *dataset.Directory, name string) (dataset.St
 func (s *scanner) countOmissions(path string, omissions dataset.Omissions) {
 	for i := range omissions.ListIndexes() {
 		kind, count := dataset.OmissionKinds[i], s.Counts.OmissionCounts[i].Add(1)
-		if s.ReportOmission != nil && (kind.NamesEveryPath || count <= maxExampleCount) {
+		if s.ReportOmission != nil && (kind.NamesEveryPath || s.NamesEveryOmission || count <= maxExampleCount) {
 			s.ReportOmission(path, kind)
 		}
 	}

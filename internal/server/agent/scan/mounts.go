@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
@@ -16,7 +17,7 @@ import (
 // Files vanish from an unmounted file system without an error. A scan therefore withholds
 // deletions when the root is empty, when a former mount point above, at or beneath the root no longer is
 // one, when another mount without the recorded files has replaced it, and, where the mount points were lost
-// with the cache, when a directory is empty.
+// with the cache, when a directory is empty. Archived entries are expected to vanish, and do not count.
 
 // maxProbedFileCount bounds the search for a recorded file on a mount with a new identity, unless one is absent.
 const maxProbedFileCount = 4096
@@ -58,16 +59,25 @@ func (s *scanner) checkMounts() error {
 		return errors.Join(s.removeFormerMountPoints(mountPoints), s.recordMount("", s.Root))
 	case slices.Contains(mountPoints, "") && !s.isMounted(""):
 		return errUnmounted
-	case isCertainlyEmpty(s.Root) && (s.hasRecords || s.isRootOnOtherMount()):
+	case isCertainlyEmpty(s.Root) && (s.hasRecords && !s.isArchived("") || !s.hasRecords && s.isRootOnOtherMount()):
 		return errEmptyRoot
 	}
 	// The root stays open, so it needs no further checks.
 	s.mountPoints = slices.DeleteFunc(mountPoints, func(path string) bool { return path == "" })
 	s.mountChecks = map[string]func() error{}
 	for _, path := range s.mountPoints {
-		s.mountChecks[path] = sync.OnceValue(func() error { return s.checkMountIdentity(path) })
+		s.mountChecks[path] = once.NewValue(func() error { return s.checkMountIdentity(path) })
 	}
 	return s.checkMountIdentity("")
+}
+
+// isArchived calls Job.IsArchived at most once for each path.
+func (s *scanner) isArchived(path string) bool {
+	if s.IsArchived == nil {
+		return false
+	}
+	check, _ := s.archiveChecks.LoadOrStore(path, once.NewValue(func() bool { return s.IsArchived(path) }))
+	return check.(func() bool)()
 }
 
 func (s *scanner) isRootOnOtherMount() bool {
@@ -99,7 +109,8 @@ func (s *scanner) checkMountIdentity(path string) error {
 			return err
 		}
 	}
-	if err := s.mountProbes.runProbe(path, current, s.probeRecordedFiles); err != nil {
+	if err := s.mountProbes.runProbe(path, current, s.probeRecordedFiles); err != nil &&
+		(!errors.Is(err, errOtherMount) || !s.isArchived(path)) {
 		return err
 	}
 	return s.recordMount(path, directory)
@@ -237,7 +248,7 @@ func (s *scanner) reportEmptyAncestor(path string) bool {
 	for path, _ = dataset.SplitPath(path); path != "" && !s.ConfirmDeletions; path, _ = dataset.SplitPath(path) {
 		if directory, err := s.Root.OpenDirectory(path); err == nil {
 			defer directory.Close()
-			if !isCertainlyEmpty(directory) {
+			if !isCertainlyEmpty(directory) || s.isArchived(path) {
 				return false
 			}
 			s.reportDirectory(path, errEmptyDirectory)

@@ -111,6 +111,13 @@ type Job struct {
 	ReportUnstable func(path string)
 	// ReportOmission, if set, names a path that the index does not describe completely.
 	ReportOmission func(path string, kind dataset.OmissionKind)
+	// NamesEveryOmission passes every path to ReportOmission, and not only examples.
+	NamesEveryOmission bool
+	// ReportSkipped, if set, names each listed entry that the filter leaves out, and each device, FIFO and socket.
+	ReportSkipped func(path string, entryType pb.EntryType)
+	// IsArchived, if set, reports whether the index has entries within path, all of which are archived. Their absence
+	// then says nothing about a mount.
+	IsArchived func(path string) bool
 	// ReportDeferral, if set, leaves deferred files to the caller. It follows each addition to the background's set.
 	ReportDeferral func()
 }
@@ -135,6 +142,8 @@ type scanner struct {
 	mountChecks map[string]func() error
 	// mountProbes is set only by IsOnMissingMount. A scan probes again, and so notices files that have returned.
 	mountProbes *MountProbes
+	// archiveChecks has a func() bool by path, for isArchived.
+	archiveChecks sync.Map
 	// ctimeSupports has a dataset.CtimeSupport by device.
 	ctimeSupports sync.Map
 	// targets holds the paths to examine. The path of the root is empty.
@@ -463,6 +472,9 @@ func (s *scanner) visitEntries(ctx context.Context, directory string, entries []
 		switch {
 		case entry.Type == dataset.TypeSpecial || s.Filter.IsExcluded(path, isDirectory):
 			s.Counts.SkippedCount.Add(1)
+			if s.ReportSkipped != nil {
+				s.ReportSkipped(path, entry.Type)
+			}
 			if isDirectory && dataset.IsSnapshotDirectory(entry.Name) {
 				s.countOmissions(path, dataset.OmitsSnapshotDirectory)
 			}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 )
 
@@ -92,6 +93,9 @@ func guardReports(job Job) Job {
 		guarded.ReportOmission = func(path string, kind dataset.OmissionKind) {
 			report(func() { job.ReportOmission(path, kind) })
 		}
+	}
+	if job.ReportSkipped != nil {
+		guarded.ReportSkipped = func(path string, entryType pb.EntryType) { report(func() { job.ReportSkipped(path, entryType) }) }
 	}
 	return guarded
 }

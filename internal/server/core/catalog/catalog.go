@@ -20,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/catalog/publishing"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
+	"github.com/fedstore/fedstore/internal/server/core/totals"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
 
@@ -50,9 +51,10 @@ type server struct {
 }
 
 // New registers the services on runtime.Server. The returned service expires grants and prunes
-// project items, and maintains and closes the site's audit log.
-func New(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor) (node.Service, *audit.Log) {
+// project items, and maintains and closes the site's audit log. totalCache may be nil.
+func New(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor, totalCache *totals.Cache) (node.Service, *audit.Log) {
 	core := view.NewCore(runtime, replica, keyMonitor)
+	core.Totals = totalCache
 	_, maintenance := Register(core)
 	return maintenance, core.AuditLog
 }

@@ -4,31 +4,12 @@ import (
 	"context"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
-
-// newApprovalRule returns the rule of the federation's other decisions.
-func newApprovalRule(directory *pb.Directory) *pb.ApprovalRule {
-	rule := &pb.ApprovalRule{
-		RequiredCount: uint32(membership.GetRequiredApprovalCount(directory)),
-		LifetimeNs:    int64(membership.ApprovalLifetime), AdminRevocationIndexes: map[string]uint64{},
-	}
-	for _, site := range directory.GetSites() {
-		if site.AdminRevocationIndex != 0 {
-			rule.AdminRevocationIndexes[site.Name] = site.AdminRevocationIndex
-		}
-		if membership.CanApprove(site) {
-			rule.EligibleSites = append(rule.EligibleSites, site.Name)
-		}
-	}
-	return rule
-}
 
 // getRestoreRelease returns nil if header has no restore.
 func (s *service) getRestoreRelease(header *pb.DurabilityHeader, rule *pb.ApprovalRule) *pb.RestoreRelease {
@@ -44,24 +25,12 @@ func (s *service) getRestoreRelease(header *pb.DurabilityHeader, rule *pb.Approv
 
 // ApproveRelease implements pb.StorageMaintenanceServer.
 func (s *service) ApproveRelease(ctx context.Context, request *pb.ApproveReleaseRequest) (*pb.RestoreRelease, error) {
-	caller, err := transport.RequirePeer(ctx, principal.RoleAdmin)
+	caller, rule, err := callers.RequireApprover(ctx, s.replica, s.trust)
 	if err != nil {
-		return nil, err
-	}
-	if err := s.replica.WaitLinearizable(ctx, raftgroup.Access); err != nil {
-		return nil, err
-	}
-	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
-	if err != nil {
-		return nil, err
-	}
-	// The first check may have used a directory from before the caller's revocation.
-	s.trust.Update(directory)
-	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
 		return nil, err
 	}
 	approval := &pb.ApproveReleaseCommand{
-		RestoreLogIndex: request.RestoreId, Site: caller.Site, Rule: newApprovalRule(directory),
+		RestoreLogIndex: request.RestoreId, Site: caller.Site, Rule: rule,
 	}
 	command := &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ApproveRelease{ApproveRelease: approval}}
 	if err := s.replica.ProposeAndApply(ctx, command); err != nil {

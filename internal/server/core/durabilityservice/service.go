@@ -19,11 +19,13 @@ import (
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/audit"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/archives"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/backups"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/quotas"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/repair"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/retention"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/snapshots"
@@ -45,6 +47,7 @@ type service struct {
 	writer    *writer.Service
 	repair    *repair.Service
 	retention *retention.Service
+	quotas    *quotas.Service
 
 	counts countCache
 	// expulsionWarnings is set on the leader.
@@ -104,6 +107,7 @@ func New(
 		}
 		loops.Go(func() { s.repair.RunScheduler(ctx) })
 		loops.Go(func() { s.retention.RunLoops(ctx) })
+		loops.Go(func() { s.quotas.RunOwnerSync(ctx) })
 		loops.Go(func() { s.runSummaryMigration(ctx) })
 		loops.Go(func() { s.health.RunTallies(ctx) })
 		return nil
@@ -125,6 +129,7 @@ func registerService(
 		writer:    writer.NewService(runtime, replica, authorizer, monitor, manifestService),
 		repair:    repair.NewService(runtime, replica, monitor, manifestService),
 		retention: retention.NewService(runtime, replica, authorizer, manifestService, requester),
+		quotas:    quotas.NewService(runtime, replica),
 	}
 	server := &handlers{
 		service: s, manifestHandlers: manifestService, writerHandlers: s.writer, retentionHandlers: s.retention,
@@ -134,9 +139,11 @@ func registerService(
 	runtime.AddWarnings(s.listExpulsionWarnings)
 	runtime.AddWarnings(s.repair.ListSchedulerWarnings)
 	monitor.Register(runtime)
+	pb.RegisterArchivesServer(runtime.Server, archives.NewService(runtime, replica, authorizer, monitor, requester))
 	pb.RegisterBlobsServer(runtime.Server, server)
 	pb.RegisterCompactionsServer(runtime.Server, server)
 	pb.RegisterDurabilityServer(runtime.Server, server)
+	pb.RegisterQuotasServer(runtime.Server, s.quotas)
 	pb.RegisterRegionsServer(runtime.Server, server)
 	pb.RegisterRepairServer(runtime.Server, server)
 	pb.RegisterSnapshotsServer(runtime.Server, server)

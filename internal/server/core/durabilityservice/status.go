@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
@@ -63,7 +64,7 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 	}
 	// A core without a link to the durability leader has newer states in its directory.
 	directory := s.trust.GetDirectory()
-	status.Restore = s.getRestoreRelease(header, newApprovalRule(directory))
+	status.Restore = s.getRestoreRelease(header, callers.NewApprovalRule(directory))
 	for _, site := range state.Table.Sites {
 		siteStatus := getSiteStatus(site)
 		siteStatus.UsableBytes = state.Table.GetUsableBytes(site)

@@ -93,6 +93,7 @@ func (u *collectionUpdate) archiveVersions(command *pb.ArchiveVersionsCommand) e
 	}
 	var heldPaths [][]byte
 	for i, file := range command.Files {
+		file.CollectionId = u.collectionID
 		hash := parentHash
 		if file.Type != pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY {
 			isHeld, err := u.holdArchivedCopy(file)
@@ -114,7 +115,9 @@ func (u *collectionUpdate) archiveVersions(command *pb.ArchiveVersionsCommand) e
 			return err
 		}
 	}
-	u.state.LastArchiveIndex = u.Entry.Index
+	if u.HasWritten {
+		u.state.LastArchiveIndex = u.Entry.Index // A repeated archive needs no new backup.
+	}
 	return u.overtakeReleases(func(released []byte) bool {
 		return slices.ContainsFunc(heldPaths, func(path []byte) bool { return names.IsWithin(path, released) })
 	})

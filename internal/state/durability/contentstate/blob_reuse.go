@@ -52,7 +52,7 @@ func (j *ReuseJudge) IsUsable(blob *Blob, file *pb.FileVersion, required string)
 	if isReadable, err := j.isReadable(blob, file, required); !isReadable || !j.checksRedundancy {
 		return isReadable, err
 	}
-	return j.areFullyRedundant(blob.ListStripeIDs(j.reader))
+	return j.AreFullyRedundant(blob.ListStripeIDs(j.reader))
 }
 
 // isReadable reports whether blob, which may be nil, is readable, legal for the path of file, and inside
@@ -84,11 +84,12 @@ func (j *ReuseJudge) HasRequiredRedundancy(state *pb.SnapshotState, durableCopy 
 	if !j.checksRedundancy || IsSaved(state, durableCopy) {
 		return true, nil
 	}
-	return j.areFullyRedundant(ListCopyStripeIDs(j.reader, durableCopy))
+	return j.AreFullyRedundant(ListCopyStripeIDs(j.reader, durableCopy))
 }
 
-// areFullyRedundant returns listingErr if that is not nil.
-func (j *ReuseJudge) areFullyRedundant(stripeIDs []uint64, listingErr error) (bool, error) {
+// AreFullyRedundant reports whether every group of the stripes is readable and confirmed. It returns listingErr if
+// that is not nil.
+func (j *ReuseJudge) AreFullyRedundant(stripeIDs []uint64, listingErr error) (bool, error) {
 	if listingErr != nil {
 		return false, listingErr
 	}

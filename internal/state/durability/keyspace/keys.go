@@ -126,3 +126,11 @@ func HasKeyWithPrefix(reader kv.Reader, prefix []byte) (found bool, err error) {
 	})
 	return found, err
 }
+
+// ParseVersionKey reports whether key consists of prefix and a version. path aliases key.
+func ParseVersionKey(key []byte, prefix byte) (collectionID uint64, path []byte, isMatch bool) {
+	if len(key) < 10+HashSize || key[0] != prefix {
+		return 0, nil, false
+	}
+	return DecodeNumber(key, 0), key[9 : len(key)-HashSize-1], true
+}

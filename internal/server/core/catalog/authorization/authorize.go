@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/linktargets"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/listing"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
@@ -205,7 +206,11 @@ func (e *evaluation) openCursor(ctx context.Context, collection *pb.Collection) 
 		if err := e.confirmGranteeShard(ctx); err != nil {
 			return nil, err
 		}
-		return index.NewEntryCursor(e.GetShardReader(collection), collection.Id)
+		var archive kv.Reader
+		if e.purpose != pb.ReadPurpose_READ_PURPOSE_ORIGIN {
+			archive = e.Replica.GetReader(raftgroup.Durability)
+		}
+		return archived.NewCursor(e.GetShardReader(collection), archive, collection)
 	}
 	if err := e.WaitForItems(ctx, project, []raftgroup.ID{raftgroup.GetIndexID(collection.Shard)}); err != nil {
 		return nil, err

@@ -60,6 +60,7 @@ func (e *evaluation) checkGrantedFile(ctx context.Context, collection *pb.Collec
 	if err != nil || hash != nil && bytes.Equal(hash, file.Hash) && !collection.Unpublished {
 		return nil, err
 	}
+	e.markUnconfirmed(raftgroup.Durability) // It may be archived.
 	return view.NewRefusal(errcode.Corrupt, "content changed: %q no longer has version %.32x of %.200q", collection.Name, file.Hash, file.Path), nil
 }
 

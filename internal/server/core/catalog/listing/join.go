@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -69,8 +70,10 @@ type joinCursor struct {
 	// items is nil unless the name is a project.
 	items *index.ItemCursor
 	// entries is nil for an unpublished collection.
-	entries *index.EntryCursor
-	copies  copyCursor
+	entries *archived.Cursor
+	// isArchiveOnly is set if the collection has the path that Seek found only through its archive.
+	isArchiveOnly bool
+	copies        copyCursor
 	// snapshot is nil unless the query selects one.
 	snapshot   *SnapshotCursor
 	references *contentstate.ReferenceReader
@@ -82,6 +85,8 @@ type joinCursor struct {
 	manifests kv.Reader
 	// hasSeveralRegions is called at the first copy that is a blob.
 	hasSeveralRegions func() (bool, error)
+	// getSnapshotState is called at the first copy of a fetch.
+	getSnapshotState func() (*pb.SnapshotState, error)
 	// path and copyBuffer are reused from one path to the next.
 	path       []byte
 	copyBuffer []*pb.DurableCopy
@@ -99,6 +104,9 @@ func openJoin(core *view.Core, resolved *view.Resolution, collection *pb.Collect
 	join.hasSeveralRegions = sync.OnceValues(func() (bool, error) {
 		return contentstate.HasSeveralRegions(reader, collection.Id)
 	})
+	join.getSnapshotState = sync.OnceValues(func() (*pb.SnapshotState, error) {
+		return contentstate.GetSnapshotState(reader, collection.Id)
+	})
 	join.references = contentstate.NewReferenceReader(reader, collection.Id)
 	join.pins = pinReader{server: core, collectionID: collection.Id}
 	join.lifetimes = pinnedLifetimes{server: core, collection: collection}
@@ -112,7 +120,11 @@ func openJoin(core *view.Core, resolved *view.Resolution, collection *pb.Collect
 		join.items, err = index.NewItemCursor(core.GetShardReader(collection), resolved.Project.Id, collection.Id, resolved.ToCollectionPath(query.Path), visibility)
 	}
 	if err == nil && !collection.Unpublished {
-		join.entries, err = index.NewEntryCursor(core.GetShardReader(collection), collection.Id)
+		archive := reader
+		if resolved.IsForAgent {
+			archive = nil // An agent compares the listing with its stat cache.
+		}
+		join.entries, err = archived.NewCursor(core.GetShardReader(collection), archive, collection)
 	}
 	if err != nil {
 		return nil, errors.Join(err, join.Close())
@@ -152,6 +164,7 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 		if currentHash, err = j.entries.FindHash(j.path); err != nil {
 			return nil, err
 		}
+		j.isArchiveOnly = j.entries.IsArchiveOnly()
 		if currentHash != nil && j.entries.IsParent() && (j.items != nil || !j.query.IncludeParents) {
 			currentHash = nil
 		}
@@ -220,8 +233,16 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 func (j *joinCursor) appendEntry(entries []*pb.Entry, file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableCopy) ([]*pb.Entry, error) {
 	entry := newEntry(file, currentHash, durableCopy, j.query.includeExtents)
 	entries = append(entries, entry)
-	if durableCopy == nil || j.query.includeExtents {
+	if entry.IsArchiveOnly = j.isArchiveOnly && !entry.Superseded; entry.IsArchiveOnly {
+		entry.Superseded = j.query.includeExtents || j.query.isForProtect // The origin cannot serve it.
+	}
+	if durableCopy == nil {
 		return entries, nil
+	}
+	if j.query.includeExtents {
+		state, err := j.getSnapshotState()
+		entry.IsUnverified = err == nil && !contentstate.IsReferenced(state, durableCopy)
+		return entries, err
 	}
 	return entries, errors.Join(checkReference(entry, durableCopy, j.references),
 		j.lifetimes.clearDeletionTime(entry, durableCopy),
@@ -252,7 +273,7 @@ func newEntry(file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableC
 	}
 	entry.Durable = includeExtents || durableCopy.DeleteAfterNs == 0
 	entry.ProtectedNs, entry.DeleteAfterNs = durableCopy.ProtectedNs, durableCopy.DeleteAfterNs
-	entry.Region, entry.RetainUntilNs = durableCopy.Region, durableCopy.RetainUntilNs
+	entry.Region, entry.RetainUntilNs, entry.IsArchived = durableCopy.Region, durableCopy.RetainUntilNs, durableCopy.IsArchived
 	if includeExtents {
 		entry.Extents = durableCopy.Extents
 	}

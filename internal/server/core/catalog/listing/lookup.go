@@ -149,7 +149,8 @@ func findEntry(core *view.Core, resolved *view.Resolution, path []byte) (*pb.Ent
 		if err != nil {
 			return nil, err
 		}
-		if file != nil && !view.IsParent(file) {
+		// An empty directory may have archived files.
+		if file != nil && !file.Type.IsDirectory() {
 			durableCopy, err := contentstate.GetCopy(core.Replica.GetCachedReader(raftgroup.Durability), collection.Id, path, file.Hash)
 			entry := newEntry(file, file.Hash, durableCopy, false)
 			entry.Path = path

@@ -218,6 +218,22 @@ func (q *Query) pinVersion(resolved *view.Resolution) error {
 	return nil
 }
 
+// pinSource fixes the project version or the snapshot that q reads, and returns an error unless the caller may read it.
+func (q *Query) pinSource(r *view.Request, resolved *view.Resolution) error {
+	if resolved.Project != nil && q.SelectsSnapshot() {
+		return newProjectTimeError(r.Core, resolved.Project)
+	}
+	if q.SelectsSnapshot() || q.IncludeVersions || q.isForProtect {
+		if err := resolved.RequireSnapshots(); err != nil {
+			return err
+		}
+	}
+	if err := q.pinVersion(resolved); err != nil {
+		return err
+	}
+	return PinSnapshot(r.Core, resolved, q)
+}
+
 // ScanPages visits the non-empty pages of query, and keeps query.startAfter current. It resolves
 // name for each page, so a revocation or another project version ends a listing, and a slow reader
 // pins no storage.
@@ -233,18 +249,7 @@ func ScanPages(ctx context.Context, r *view.Request, name string, consistency *p
 		if err != nil {
 			return err
 		}
-		if resolved.Project != nil && query.SelectsSnapshot() {
-			return newProjectTimeError(r.Core, resolved.Project)
-		}
-		if query.SelectsSnapshot() || query.IncludeVersions || query.isForProtect {
-			if err := resolved.RequireSnapshots(); err != nil {
-				return err
-			}
-		}
-		if err := query.pinVersion(resolved); err != nil {
-			return err
-		}
-		if err := PinSnapshot(r.Core, resolved, query); err != nil {
+		if err := query.pinSource(r, resolved); err != nil {
 			return err
 		}
 		result, err := ReadPage(r.Core, resolved, query)

@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/linktargets"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
@@ -58,8 +59,10 @@ type itemSource struct {
 	*itemChange
 	collection *pb.Collection
 	// view is the one state of the shard from which entries are pinned. entries reads single ones.
-	view      *consensus.View
-	entries   *index.EntryCursor
+	view *consensus.View
+	// archive is the one state of the durability group from which archived versions are pinned.
+	archive   *consensus.View
+	entries   *archived.Cursor
 	pathRules sharing.PathRules
 	// directories holds the items above selectors that the change has already made directories.
 	directories map[string]bool
@@ -153,16 +156,17 @@ func (c *itemChange) openSource(ctx context.Context, collection *pb.Collection) 
 	if err := c.WaitForItems(ctx, c.resolved.Project, []raftgroup.ID{group}); err != nil {
 		return nil, err
 	}
-	stateView := c.Replica.OpenView(group)
-	entries, err := index.NewEntryCursor(stateView, collection.Id)
+	stateView, archive := c.Replica.OpenView(group), c.Replica.OpenView(raftgroup.Durability)
+	entries, err := archived.NewCursor(stateView, archive, collection)
 	if err != nil {
 		stateView.Close()
+		archive.Close()
 		return nil, err
 	}
 	links := linktargets.NewLinkSource(c.Request, collection)
 	links.FailureReason = "nothing was changed, because " + links.FailureReason + " (--links keep pins links unchecked)"
 	c.sources[collection.Name] = &itemSource{
-		itemChange: c, collection: collection, view: stateView, entries: entries, links: links,
+		itemChange: c, collection: collection, view: stateView, archive: archive, entries: entries, links: links,
 		pathRules:   c.rules.GetPathRules(collection.Id),
 		directories: map[string]bool{},
 		linkGraph:   c.rules.GetLinkGraph(collection.Id),
@@ -175,6 +179,7 @@ func (c *itemChange) closeSources() (err error) {
 	for name, source := range c.sources {
 		err = errors.Join(err, source.entries.Close())
 		source.view.Close()
+		source.archive.Close()
 		delete(c.sources, name)
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -104,7 +105,7 @@ func (m *itemMerge) loadAncestors() error {
 	return nil
 }
 
-func findEntry(entries *index.EntryCursor, path []byte) (*pb.FileVersion, error) {
+func findEntry(entries *archived.Cursor, path []byte) (*pb.FileVersion, error) {
 	if hash, err := entries.FindHash(path); hash == nil {
 		return nil, err
 	}
@@ -132,7 +133,7 @@ func (m *itemMerge) takeItem() (leaf, error) {
 
 // addEntries merges the entries of run in the source's view.
 func (m *itemMerge) addEntries(ctx context.Context, run *pb.IndexRun) (err error) {
-	entries, err := index.NewEntryCursor(m.view, m.collection.Id)
+	entries, err := archived.NewCursor(m.view, m.archive, m.collection)
 	if err != nil {
 		return err
 	}
@@ -147,6 +148,10 @@ func (m *itemMerge) addEntries(ctx context.Context, run *pb.IndexRun) (err error
 		case err != nil:
 		case !isNew:
 			err = m.finishRun(ctx)
+		case !entries.IsIndexed():
+			if err = m.finishRun(ctx); err == nil {
+				err = m.stage.addFile(ctx, m.collection, file)
+			}
 		default:
 			err = m.extendRun(ctx, file.Path, entries.GetValue())
 		}

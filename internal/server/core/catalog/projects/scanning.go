@@ -99,6 +99,8 @@ func runScans(ctx context.Context, r *view.Request, plan *scanPlan) error {
 			return nil
 		})
 	}
+	// Archived files may have no original, so only the durability group has them.
+	tasks.Go(func() error { return r.ConfirmGroups(tasksCtx, append(otherGroups, raftgroup.Durability)...) })
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
@@ -107,7 +109,7 @@ func runScans(ctx context.Context, r *view.Request, plan *scanPlan) error {
 			return err
 		}
 	}
-	return r.ConfirmGroups(ctx, append(otherGroups, withdrawnGroups...)...)
+	return r.ConfirmGroups(ctx, withdrawnGroups...)
 }
 
 // hasStoppedIndexing reports whether an unpublish or a transfer of the collection has committed by now.

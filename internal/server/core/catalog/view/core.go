@@ -18,16 +18,19 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/server/core/audit"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
+	"github.com/fedstore/fedstore/internal/server/core/totals"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
 
 // Core is the state that all calls to the catalog of one core share.
 type Core struct {
-	Runtime      *node.Runtime
-	Replica      *consensus.Node
-	KeyMonitor   *keyservice.Monitor
-	AuditLog     *audit.Log
-	Resolutions  *resolutionCache
+	Runtime     *node.Runtime
+	Replica     *consensus.Node
+	KeyMonitor  *keyservice.Monitor
+	AuditLog    *audit.Log
+	Resolutions *resolutionCache
+	// Totals may be nil.
+	Totals       *totals.Cache
 	withholdings withholdingCache
 	lagStates    []lagState // by group
 	impairment   atomic.Pointer[impairment]

@@ -53,6 +53,8 @@ type Resolution struct {
 	Withholding Withholding
 	// Tag is set if the name selects one. Project.ItemVersion is then the tag's.
 	Tag *pb.Tag
+	// IsForAgent is set if the caller is one of the user's agents.
+	IsForAgent bool
 }
 
 // compareCollectionNames orders collections as the paths "NAME/..." sort.
@@ -160,9 +162,9 @@ func newResolutionCache(replica *consensus.Node) *resolutionCache {
 	}
 }
 
-// ResolveName returns what principal may see of name according to the local replica.
-func (c *resolutionCache) ResolveName(principal principal.Principal, name string) (*Resolution, error) {
-	key, appliedIndex := resolutionKey{principal, name}, c.replica.GetAppliedIndex(raftgroup.Access)
+// ResolveName returns what subject may see of name according to the local replica.
+func (c *resolutionCache) ResolveName(subject principal.Principal, name string) (*Resolution, error) {
+	key, appliedIndex := resolutionKey{subject, name}, c.replica.GetAppliedIndex(raftgroup.Access)
 	c.mutex.RLock()
 	resolved, isCached := c.resolutions.Get(key)
 	isCurrent := c.appliedIndex >= appliedIndex
@@ -176,7 +178,7 @@ func (c *resolutionCache) ResolveName(principal principal.Principal, name string
 	}
 	stateView := c.replica.OpenView(raftgroup.Access)
 	defer stateView.Close()
-	access, err := getAccess(stateView, principal, name, tagName)
+	access, err := getAccess(stateView, subject, name, tagName)
 	if err != nil {
 		return nil, err
 	}
@@ -187,6 +189,7 @@ func (c *resolutionCache) ResolveName(principal principal.Principal, name string
 	if resolved, err = c.loadResolution(stateView, access, tag); err != nil {
 		return nil, err
 	}
+	resolved.IsForAgent = subject.Role == principal.RoleAgent
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if stateView.AppliedIndex > c.appliedIndex {

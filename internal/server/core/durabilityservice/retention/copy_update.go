@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // maxPendingBatchCount batches of an update or a deletion are under way at once. The replica admits fewer to the log.
@@ -56,7 +57,7 @@ func (u *copyUpdate) startBatches(ctx context.Context, collectionID uint64) erro
 		startAfter = files[len(files)-1]
 		command := &pb.UpdateCopiesCommand{
 			Action: u.request.Action, Files: files, RetentionPeriodNs: u.trust.GetDirectory().GetRetentionPeriodNs(),
-			ReleaseIndex: u.releaseIndex,
+			ReleaseIndex: u.releaseIndex, EndsArchive: u.request.EndsArchive && u.replica.GetVersion(raftgroup.Durability) >= version.V4,
 		}
 		if u.request.Action == pb.CopyAction_COPY_ACTION_RELEASE && u.releaseIndex == 0 {
 			err = u.beginRelease(ctx, command)
@@ -73,7 +74,7 @@ func (u *copyUpdate) startBatches(ctx context.Context, collectionID uint64) erro
 func (u *copyUpdate) beginRelease(ctx context.Context, command *pb.UpdateCopiesCommand) error {
 	command.BegunRelease = &pb.PathRelease{Path: u.request.Path}
 	// An unprotect that releases nothing must not supersede a running protect.
-	isRefused, err := u.predictRefusal(command.Files)
+	isRefused, err := u.predictRefusal(command.Files, command.EndsArchive)
 	if err != nil {
 		return err
 	}

@@ -82,9 +82,9 @@ func (s *Service) releaseParts(ctx context.Context, collectionID uint64, request
 	return len(sweeps) > 0, err
 }
 
-// predictRefusal reports whether each of files, which belong to one collection, is held or retained, and is not
+// predictRefusal reports whether each of files, which belong to one collection, is held, archived or retained, and is not
 // released. Apply decides.
-func (s *Service) predictRefusal(files []*pb.FileVersion) (bool, error) {
+func (s *Service) predictRefusal(files []*pb.FileVersion, endsArchive bool) (bool, error) {
 	reader := s.replica.GetReader(raftgroup.Durability)
 	state, err := contentstate.GetSnapshotState(reader, files[0].CollectionId)
 	if err != nil {
@@ -95,7 +95,7 @@ func (s *Service) predictRefusal(files []*pb.FileVersion) (bool, error) {
 		if err != nil || durableCopy == nil || durableCopy.DeleteAfterNs != 0 {
 			return false, err
 		}
-		if contentstate.GetRetainUntil(state, durableCopy) > time.Now().UnixNano() {
+		if contentstate.GetRetainUntil(state, durableCopy) > time.Now().UnixNano() || durableCopy.IsArchived && !endsArchive {
 			continue
 		}
 		project, err := contentstate.FindHold(reader, file.CollectionId, file.Path, file.Hash)
@@ -193,6 +193,8 @@ func (s *Service) updateCopyBatch(ctx context.Context, command *pb.UpdateCopiesC
 	for i, file := range files {
 		if project := result.HoldingProjects[uint32(i)]; project != "" {
 			refuse(file, heldVersionFormat, project)
+		} else if _, isArchived := slices.BinarySearch(result.ArchivedIndexes, uint32(i)); isArchived {
+			refuse(file, "this version is archived, and may have no original: release it with %s", "unprotect --archived")
 		} else if retainUntilNanos, isRetained := result.RetainUntilNs[uint32(i)]; isRetained {
 			refuse(file, "this version is retained until %s", time.Unix(0, retainUntilNanos).UTC().Format(time.RFC3339))
 		} else if !isExpiring[i] {

@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -228,7 +229,7 @@ func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
 // diffPage is the merge join of the index, the tree and the failed paths, for one batch.
 type diffPage struct {
 	*scanDiff
-	entries *index.EntryCursor
+	entries *archived.Cursor
 	tree    *contentstate.TreeReader
 	blobs   *contentstate.BlobCursor
 	// losses is nil if every copy is readable.
@@ -265,7 +266,7 @@ func (d *scanDiff) openPage() (_ *diffPage, err error) {
 	}
 	p.checksCopies = p.losses != nil || p.tree.State.LastReleaseIndex != 0 || d.request.RetainUntilNs != 0 || d.request.IsRetry
 	shard := d.replica.GetReader(raftgroup.GetIndexID(d.collection.Shard))
-	if p.entries, err = index.NewEntryCursor(shard, d.collection.Id); err != nil {
+	if p.entries, err = archived.NewCursor(shard, reader, d.collection); err != nil {
 		return nil, errors.Join(err, p.tree.Close())
 	}
 	return p, nil

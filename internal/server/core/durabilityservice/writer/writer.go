@@ -54,6 +54,9 @@ func (s *Service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 		}
 		reservation := command.GetReserveStripes()
 		reservation.RegionVersion, reservation.Paths = request.RegionVersion, request.Paths
+		if err := s.applyQuota(ctx, state, collection.Id, reservation); err != nil {
+			return nil, err
+		}
 		if request.Purpose == pb.SessionPurpose_SESSION_PURPOSE_COMPACTION {
 			return command, addCompactionSources(state, command.GetReserveStripes(), request.SourceStripeIds)
 		}

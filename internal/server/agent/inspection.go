@@ -1,0 +1,121 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/indexer"
+)
+
+// inspection sends the findings of one scan.
+type inspection struct {
+	request    *pb.InspectRequest
+	collection *pb.Collection
+	mutex      sync.Mutex
+	stream     pb.Agent_InspectPathServer
+}
+
+// InspectPath implements pb.AgentServer.
+func (a *agent) InspectPath(request *pb.InspectRequest, stream pb.Agent_InspectPathServer) error {
+	ctx := stream.Context()
+	if err := a.requireOwner(ctx); err != nil {
+		return err
+	}
+	if _, err := a.registry.GetEpoch(ctx); err != nil {
+		return err
+	}
+	collection := a.registry.FindCollection(request.Collection)
+	if collection == nil {
+		return errcode.New(errcode.NotFound, "agent %q does not publish collection %.80q", a.runtime.Principal.GetAddress(), request.Collection)
+	}
+	i := &inspection{request: request, stream: stream}
+	var position *pb.Position
+	scanRequest := &pb.ScanRequest{CollectionId: collection.Id, Paths: [][]byte{request.Path}, CallerRoot: request.CallerRoot}
+	reportWork := func(workCount uint64) { i.sendProgress(&pb.InspectProgress{WorkCount: workCount}) }
+	err := a.runScanRequest(ctx, scanRequest, reportWork, func(ctx context.Context, u *indexer.Updater, update indexer.Update) (err error) {
+		i.collection, update.ConfirmsEpoch = update.Collection, true
+		job := &update.Job
+		job.ReportFailure, job.ReportOmission, job.ReportSkipped, job.NamesEveryOmission = i.reportFailure, i.reportOmission, i.reportSkipped, true
+		job.ReportUnstable = func(path string) {
+			i.reportFailure(path, errcode.New(errcode.Corrupt, "it is being written"))
+			a.indexer.QueueChange(u.Name, path, 0)
+		}
+		position, err = u.UpdateIndex(ctx, update)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return stream.Send(&pb.InspectProgress{Position: position})
+}
+
+func (i *inspection) sendProgress(progress *pb.InspectProgress) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	_ = i.stream.Send(progress) // A broken stream cancels the scan.
+}
+
+// isSelected is false for a file that is too new.
+func (i *inspection) isSelected(path string) bool {
+	if i.request.ModifiedBeforeNs == nil {
+		return true
+	}
+	info, err := os.Lstat(filepath.Join(string(i.collection.Root), path))
+	return err != nil || info.IsDir() || info.ModTime().Before(time.Unix(0, *i.request.ModifiedBeforeNs))
+}
+
+func newFileFailures(path string, err error) []*pb.FileFailure {
+	return []*pb.FileFailure{{Path: []byte(path), Failure: errcode.ToFailure(err)}}
+}
+
+func (i *inspection) reportFailure(path string, err error) {
+	if i.isSelected(path) {
+		i.sendProgress(&pb.InspectProgress{Failures: newFileFailures(path, err)})
+	}
+}
+
+func (i *inspection) reportOmittedContent(path, reason string) {
+	err := errcode.New(errcode.Other, "%s; move it away, or exclude it", reason)
+	i.sendProgress(&pb.InspectProgress{Failures: newFileFailures(path, err), IsOmission: true})
+}
+
+func (i *inspection) reportOmission(path string, kind dataset.OmissionKind) {
+	switch {
+	case !names.IsWithin([]byte(path), i.request.Path) || !i.isSelected(path):
+	case !kind.OmitsContent:
+		i.sendProgress(&pb.InspectProgress{Warnings: newFileFailures(path, errors.New(kind.Message))})
+	case !i.isExcludedByOwner(path, true):
+		i.reportOmittedContent(path, kind.Message)
+	}
+}
+
+func (i *inspection) reportSkipped(path string, entryType pb.EntryType) {
+	isDirectory := entryType == pb.EntryType_ENTRY_TYPE_DIRECTORY
+	_, name := dataset.SplitPath(path)
+	switch {
+	case !i.isSelected(path):
+	case i.isExcludedByOwner(path, isDirectory):
+		i.sendProgress(&pb.InspectProgress{ExcludedPaths: [][]byte{[]byte(path)}})
+	case entryType == dataset.TypeSpecial:
+		i.sendProgress(&pb.InspectProgress{Warnings: newFileFailures(path, errors.New("a device, FIFO or socket is not kept"))})
+	case isDirectory && dataset.IsSnapshotDirectory(name), names.IsUnlinkedFile(name): // An omission, or already deleted.
+	default:
+		i.reportOmittedContent(path, "skipped because it belongs to the agent")
+	}
+}
+
+func (i *inspection) isExcludedByOwner(path string, isDirectory bool) bool {
+	return slices.ContainsFunc(i.collection.Excludes, func(text string) bool {
+		exclusion, err := names.ParseExclusion(string(i.collection.Root), text)
+		return err == nil && exclusion.MatchesEntry(path, isDirectory)
+	})
+}

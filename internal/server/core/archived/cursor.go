@@ -1,0 +1,134 @@
+// Package archived reads the current tree of a collection: its index, and each archived version with which no entry of
+// the index conflicts. Listings, fetches, new snapshots and projects all use that tree.
+package archived
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// Cursor has the methods of index.EntryCursor. Without archived versions, it only forwards them.
+type Cursor struct {
+	entries *index.EntryCursor
+	// records and resolver are nil if no archived version can be shown.
+	records      *contentstate.ArchiveCursor
+	resolver     *resolver
+	collectionID uint64
+	// file is the entry that Seek found, or nil if that is the index's.
+	file *pb.FileVersion
+	// isInIndex is set if the index has an entry at that path, perhaps of another type.
+	isInIndex bool
+	err       error
+}
+
+// NewCursor returns an unpositioned cursor, which the caller must close. A nil durability leaves the archive out.
+func NewCursor(shard, durability kv.Reader, collection *pb.Collection) (_ *Cursor, err error) {
+	c := &Cursor{collectionID: collection.Id}
+	if c.entries, err = index.NewEntryCursor(shard, collection.Id); err != nil {
+		return nil, err
+	}
+	if durability == nil || collection.Unpublished {
+		return c, nil
+	}
+	if c.records, err = contentstate.NewArchiveCursor(durability, collection.Id); err == nil {
+		if _, hasRecord := c.records.Seek(nil); hasRecord {
+			c.resolver, err = newResolver(shard, durability, collection)
+		} else {
+			c.records, err = nil, c.records.Close()
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// Close returns the error, if any, that ended the iteration.
+func (c *Cursor) Close() error {
+	err := errors.Join(c.err, c.entries.Close())
+	if c.records != nil {
+		err = errors.Join(err, c.records.Close())
+	}
+	if c.resolver != nil {
+		err = errors.Join(err, c.resolver.Close())
+	}
+	return err
+}
+
+// Seek implements names.PathCursor.
+func (c *Cursor) Seek(target []byte) ([]byte, bool) {
+	c.file, c.isInIndex = nil, true
+	indexed, hasIndexed := c.entries.Seek(target)
+	for c.records != nil && c.err == nil {
+		recorded, hasRecord := c.records.Seek(target)
+		if hasIndexed && (!hasRecord || bytes.Compare(indexed, recorded) <= 0) {
+			c.file, c.err = c.resolver.convertEmptyDirectory(indexed, c.entries.GetValue())
+			break
+		}
+		if !hasRecord {
+			break
+		}
+		path := bytes.Clone(recorded)
+		if c.file, c.err = c.resolver.resolvePath(path); c.file != nil && c.err == nil {
+			c.isInIndex = false
+			return path, true
+		}
+		target = names.AppendSuccessor(nil, path)
+	}
+	return indexed, hasIndexed && c.err == nil
+}
+
+// IsIndexed reports whether the entry that Seek found is exactly that of the index.
+func (c *Cursor) IsIndexed() bool { return c.file == nil }
+
+// IsArchiveOnly reports whether the index has nothing at the path that Seek found.
+func (c *Cursor) IsArchiveOnly() bool { return !c.isInIndex }
+
+// GetFile returns the entry that Seek found.
+func (c *Cursor) GetFile() (*pb.FileVersion, error) {
+	if c.file == nil {
+		return c.entries.GetFile()
+	}
+	return c.file, nil
+}
+
+// GetValue returns the packed version of the entry that Seek found. It is valid until the cursor moves.
+func (c *Cursor) GetValue() []byte {
+	if c.file == nil {
+		return c.entries.GetValue()
+	}
+	return index.AppendVersion(nil, c.file)
+}
+
+// IsParent reports whether the entry that Seek found is of type PARENT_DIRECTORY.
+func (c *Cursor) IsParent() bool {
+	if c.file == nil {
+		return c.entries.IsParent()
+	}
+	return c.file.Type == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+}
+
+// FindHash returns the hash of path, or nil. It is valid until the cursor moves.
+func (c *Cursor) FindHash(path []byte) ([]byte, error) {
+	hash, err := c.entries.FindHash(path)
+	c.file, c.isInIndex = nil, hash != nil
+	switch {
+	case c.records == nil || err != nil:
+	case hash != nil:
+		c.file, err = c.resolver.convertEmptyDirectory(path, c.entries.GetValue())
+	default:
+		c.file, err = c.resolver.resolvePath(bytes.Clone(path))
+		hash = c.file.GetHash()
+	}
+	return hash, err
+}
+
+// WalkRun yields the paths within run.
+func (c *Cursor) WalkRun(run *pb.IndexRun) iter.Seq[[]byte] { return index.WalkRun(c, run) }

@@ -1,0 +1,174 @@
+package archived
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// resolver decides which archive records the tree shows. It has its own cursors, because it looks above and
+// beneath a path.
+type resolver struct {
+	collectionID uint64
+	entries      *index.EntryCursor
+	records      *contentstate.ArchiveCursor
+	exclusions   []names.Exclusion
+	// openDirectory is the last result of isDirectoryOpen that was true. So are its ancestors.
+	openDirectory []byte
+}
+
+func newResolver(shard, durability kv.Reader, collection *pb.Collection) (_ *resolver, err error) {
+	r := &resolver{collectionID: collection.Id}
+	for _, text := range collection.Excludes {
+		exclusion, err := names.ParseExclusion(string(collection.Root), text)
+		if err != nil {
+			return nil, err
+		}
+		r.exclusions = append(r.exclusions, exclusion)
+	}
+	if r.entries, err = index.NewEntryCursor(shard, collection.Id); err != nil {
+		return nil, err
+	}
+	if r.records, err = contentstate.NewArchiveCursor(durability, collection.Id); err != nil {
+		return nil, errors.Join(err, r.entries.Close())
+	}
+	return r, nil
+}
+
+func (r *resolver) Close() error { return errors.Join(r.entries.Close(), r.records.Close()) }
+
+func getParentPath(path []byte) []byte { return path[:max(bytes.LastIndexByte(path, '/'), 0)] }
+
+// getChildPrefix returns the prefix of the paths beneath directory.
+func getChildPrefix(directory []byte) []byte {
+	if len(directory) == 0 {
+		return nil
+	}
+	return append(bytes.Clone(directory), '/')
+}
+
+func hasPathBeneath(cursor names.PathCursor, directory []byte) bool {
+	prefix := getChildPrefix(directory)
+	path, found := cursor.Seek(prefix)
+	return found && bytes.HasPrefix(path, prefix)
+}
+
+func (r *resolver) decodeVersion(path, packed []byte) (*pb.FileVersion, error) {
+	file := &pb.FileVersion{CollectionId: r.collectionID, Path: path}
+	return file, index.DecodeVersion(packed, file)
+}
+
+func (r *resolver) isExcluded(path []byte, isDirectory bool) bool {
+	for _, exclusion := range r.exclusions {
+		if exclusion.MatchesEntry(string(path), isDirectory) {
+			return true
+		}
+	}
+	return false
+}
+
+// findArchivedLeaf returns the last archived version of path, or nil if it has none or a later directory has
+// replaced it.
+func (r *resolver) findArchivedLeaf(path []byte) (*pb.FileVersion, error) {
+	leaf, parent, err := r.records.FindRecords(path)
+	if err != nil || leaf == nil || parent.GetSnapshotID() > leaf.GetSnapshotID() && hasPathBeneath(r.records, path) {
+		return nil, err
+	}
+	return r.decodeVersion(path, leaf.GetPackedVersion())
+}
+
+// isDirectoryOpen reports whether the tree can have entries in directory: neither it nor an ancestor is excluded,
+// a file or a link.
+func (r *resolver) isDirectoryOpen(directory []byte) (bool, error) {
+	for ancestor := range names.WalkAncestors(directory) {
+		if names.IsWithin(r.openDirectory, ancestor) {
+			break
+		}
+		var file *pb.FileVersion
+		hash, err := r.entries.FindHash(ancestor)
+		if hash != nil {
+			file, err = r.entries.GetFile()
+		} else if err == nil && !hasPathBeneath(r.entries, ancestor) {
+			file, err = r.findArchivedLeaf(ancestor)
+		}
+		if err != nil || file != nil && !file.Type.IsDirectory() || r.isExcluded(ancestor, true) {
+			return false, err
+		}
+	}
+	r.openDirectory = append(r.openDirectory[:0], directory...)
+	return true, nil
+}
+
+// findVisibleLeaf is findArchivedLeaf, but returns nil if the index conflicts with it, or an exclusion hides it.
+func (r *resolver) findVisibleLeaf(path []byte) (*pb.FileVersion, error) {
+	file, err := r.findArchivedLeaf(path)
+	if file == nil || err != nil || r.isExcluded(path, file.Type.IsDirectory()) {
+		return nil, err
+	}
+	if hash, err := r.entries.FindHash(path); hash != nil || err != nil || hasPathBeneath(r.entries, path) {
+		return nil, err
+	}
+	if isOpen, err := r.isDirectoryOpen(getParentPath(path)); !isOpen {
+		return nil, err
+	}
+	return file, nil
+}
+
+// hasVisibleLeafBeneath reports whether the tree shows an archived version beneath directory.
+func (r *resolver) hasVisibleLeafBeneath(directory []byte) (bool, error) {
+	if !hasPathBeneath(r.records, directory) {
+		return false, nil
+	}
+	if isOpen, err := r.isDirectoryOpen(directory); !isOpen {
+		return false, err
+	}
+	prefix := getChildPrefix(directory)
+	for path, found := r.records.Seek(prefix); found && bytes.HasPrefix(path, prefix); {
+		path = bytes.Clone(path)
+		if file, err := r.findVisibleLeaf(path); file != nil || err != nil {
+			return err == nil, err
+		}
+		path, found = r.records.Seek(names.AppendSuccessor(nil, path))
+	}
+	return false, nil
+}
+
+// resolvePath returns the entry of a path that the index lacks, or nil. The result refers to path.
+func (r *resolver) resolvePath(path []byte) (*pb.FileVersion, error) {
+	file, err := r.findVisibleLeaf(path)
+	if err != nil || file != nil && !file.Type.IsDirectory() {
+		return file, err
+	}
+	if hasLeaf, err := r.hasVisibleLeafBeneath(path); !hasLeaf || err != nil {
+		return file, err
+	}
+	if file == nil {
+		_, parent, err := r.records.FindRecords(path)
+		if parent == nil || err != nil {
+			return nil, err
+		}
+		return r.decodeVersion(path, parent.GetPackedVersion())
+	}
+	file.Type = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+	return file, nil
+}
+
+// convertEmptyDirectory returns nil unless packed, the index's entry of path, is an empty directory with archived
+// versions beneath it. It then returns that entry as a parent directory.
+func (r *resolver) convertEmptyDirectory(path, packed []byte) (*pb.FileVersion, error) {
+	var indexed pb.FileVersion
+	if err := index.DecodeVersion(packed, &indexed); err != nil || indexed.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY {
+		return nil, err
+	}
+	if hasLeaf, err := r.hasVisibleLeafBeneath(path); !hasLeaf {
+		return nil, err
+	}
+	file, err := r.decodeVersion(bytes.Clone(path), bytes.Clone(packed))
+	file.Type = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+	return file, err
+}

@@ -1,0 +1,146 @@
+package archives
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/server/core/archived"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
+)
+
+// ConfirmArchive implements pb.ArchivesServer. It reads the index, because that has the originals.
+func (s *Service) ConfirmArchive(request *pb.ArchiveRequest, stream progressStream) error {
+	ctx := stream.Context()
+	collection, err := s.requireCollection(ctx, request.Collection, request.Path)
+	if err == nil {
+		err = s.health.WaitForFailureDetector(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	isKeyChecked := map[uint64]bool{}
+	return s.readPages(collection, request, func(r *pageReader, start []byte) ([]byte, error) {
+		progress := &pb.ArchiveProgress{}
+		keyIDs, err := r.confirmPage(start, progress)
+		if err = errors.Join(err, r.Close()); err != nil {
+			return nil, err
+		}
+		for keyID := range keyIDs {
+			if !isKeyChecked[keyID] {
+				if err := s.waitForKey(ctx, keyID); err != nil {
+					return nil, err
+				}
+				isKeyChecked[keyID] = true
+			}
+		}
+		if err := s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, r.AppliedIndex); err != nil {
+			return nil, err
+		}
+		return sendPage(stream, progress)
+	})
+}
+
+// waitForKey returns nil once the metadata and a federation key would survive the loss of two more sites.
+func (s *Service) waitForKey(ctx context.Context, keyID uint64) error {
+	return s.health.WaitForLivePeers(ctx, func(isLive func(health.SiteNode) bool) error {
+		return s.health.CheckLossTolerance(keyID, isLive)
+	})
+}
+
+// confirmPage fills progress, and returns the federation keys that its files need.
+func (r *pageReader) confirmPage(start []byte, progress *pb.ArchiveProgress) (keyIDs map[uint64]bool, _ error) {
+	judge, err := contentstate.NewReuseJudge(r.View, r.Table, r.collection.Id)
+	if err != nil {
+		return nil, err
+	}
+	isUsed := map[uint64]bool{}
+	progress.ResumeAt, err = r.walkPage(r.current, start, func(path []byte) (bool, error) {
+		if r.current.IsParent() || r.current.IsArchiveOnly() {
+			return false, nil
+		}
+		original, err := r.current.GetFile()
+		if err != nil || !r.isOldEnough(original) {
+			return false, err
+		}
+		saved, isMissing, err := r.findEntry(path)
+		if err != nil {
+			return false, err
+		}
+		if isMissing || !proto.Equal(saved, original) {
+			addFailure(progress, path, errcode.Corrupt, "it has appeared or changed during the archive, or could not be saved")
+			return true, nil
+		}
+		stripeIDs, isUsable, err := listRedundantStripes(r.View, judge, saved, progress)
+		for _, id := range stripeIDs {
+			isUsed[id] = true
+		}
+		if isUsable && !saved.Type.IsDirectory() {
+			progress.Paths, progress.Sizes = append(progress.Paths, path), append(progress.Sizes, saved.Size)
+		}
+		return true, err
+	})
+	keyIDs = map[uint64]bool{}
+	for id := range isUsed {
+		stripe, readErr := stripestate.GetStripeWithoutHashes(r.View, id)
+		keyIDs[stripe.GetKeyId()], err = true, errors.Join(err, readErr)
+	}
+	return keyIDs, err
+}
+
+// CheckArchivedPaths implements pb.ArchivesServer.
+func (s *Service) CheckArchivedPaths(request *pb.ArchivedPathsRequest, stream grpc.ServerStreamingServer[pb.ArchivedPathsProgress]) error {
+	ctx := stream.Context()
+	collection, err := s.callers.RequireAgentCollection(ctx, request.CollectionId)
+	if err := cmp.Or(err, names.ValidatePrefix(request.Path)); err != nil {
+		return err
+	}
+	shardID := raftgroup.GetIndexID(collection.Shard)
+	if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability, shardID); err != nil {
+		return err
+	}
+	reader := s.replica.GetReader(raftgroup.Durability)
+	current, err := archived.NewCursor(s.replica.GetReader(shardID), reader, collection)
+	if err != nil {
+		return err
+	}
+	isArchived, err := isSubtreeArchived(reader, current, request.Path, func() error { return stream.Send(&pb.ArchivedPathsProgress{}) })
+	if err = errors.Join(err, current.Close()); err != nil {
+		return err
+	}
+	return stream.Send(&pb.ArchivedPathsProgress{IsArchived: isArchived})
+}
+
+// isSubtreeArchived reports whether current has entries within path, all of which are archived.
+func isSubtreeArchived(reader kv.Reader, current *archived.Cursor, path []byte, reportProgress func() error) (bool, error) {
+	entryCount := 0
+	for range names.WalkSubtree(current, path, nil) {
+		if current.IsParent() {
+			continue
+		}
+		file, err := current.GetFile()
+		if err != nil {
+			return false, err
+		}
+		if durableCopy, err := contentstate.GetCopy(reader, file.CollectionId, file.Path, file.Hash); !durableCopy.GetIsArchived() {
+			return false, err
+		}
+		if entryCount++; entryCount%local.MaxPagePathCount == 0 {
+			if err := reportProgress(); err != nil {
+				return false, err
+			}
+		}
+	}
+	return entryCount > 0, nil
+}

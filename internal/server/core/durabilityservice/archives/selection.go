@@ -1,0 +1,152 @@
+package archives
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/server/core/archived"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+)
+
+// maxPagePathBytes bounds the log entry and the reply of one page.
+const maxPagePathBytes = 1 << 19
+
+// pageReader reads one state of a request's snapshot and of the collection's current tree.
+type pageReader struct {
+	local.Snapshot
+	request    *pb.ArchiveRequest
+	collection *pb.Collection
+	shard      *consensus.View
+	current    *archived.Cursor
+	// paths finds the paths of a page, and entries looks them up.
+	paths, entries *contentstate.TreeReader
+	stageID        uint64
+}
+
+// readPages calls readPage with a new pageReader and the start of each page, until it returns nil as the next start.
+func (s *Service) readPages(
+	collection *pb.Collection, request *pb.ArchiveRequest, readPage func(r *pageReader, start []byte) (next []byte, _ error),
+) error {
+	for start, isFirst := request.Start, true; isFirst || start != nil; isFirst = false {
+		r, err := s.openPageReader(collection, request)
+		if err != nil {
+			return err
+		}
+		start, err = readPage(r, start)
+		if err = errors.Join(err, r.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) openPageReader(collection *pb.Collection, request *pb.ArchiveRequest) (_ *pageReader, err error) {
+	r := &pageReader{request: request, collection: collection}
+	if r.Snapshot, err = s.replica.OpenSnapshot(); err != nil {
+		return nil, err
+	}
+	r.shard = s.replica.OpenView(raftgroup.GetIndexID(collection.Shard))
+	snapshot, err := contentstate.GetSnapshot(r.View, collection.Id, request.SnapshotId)
+	if r.stageID = snapshot.GetStageId(); snapshot == nil && err == nil {
+		err = errcode.New(errcode.Conflict, "snapshot %d has been pruned and deleted during the archive", request.SnapshotId)
+	}
+	if err == nil {
+		r.current, err = archived.NewCursor(r.shard, r.View, collection)
+	}
+	if err == nil {
+		r.paths, err = contentstate.NewTreeReader(r.View, collection.Id)
+	}
+	if err == nil {
+		r.entries, err = contentstate.NewTreeReader(r.View, collection.Id)
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+// Close returns the error, if any, that ended an iteration. A second call does nothing.
+func (r *pageReader) Close() (err error) {
+	if r.current != nil {
+		err = r.current.Close()
+	}
+	for _, tree := range []*contentstate.TreeReader{r.paths, r.entries} {
+		if tree != nil {
+			err = errors.Join(err, tree.Close())
+		}
+	}
+	r.current, r.paths, r.entries = nil, nil, nil
+	r.shard.Close()
+	r.Snapshot.Close()
+	return err
+}
+
+// Seek implements names.PathCursor for the paths that any snapshot has.
+func (r *pageReader) Seek(target []byte) ([]byte, bool) { return r.paths.SeekPath(target, false) }
+
+// walkPage visits the next paths of cursor within the request's, and returns the start of the next page, or nil. visit
+// may keep its path, and reports whether it has used it.
+func (r *pageReader) walkPage(cursor names.PathCursor, start []byte, visit func(path []byte) (bool, error)) ([]byte, error) {
+	var visitedCount, usedCount, pathBytes int
+	for path := range names.WalkSubtree(cursor, r.request.Path, start) {
+		path = bytes.Clone(path)
+		if visitedCount == local.MaxPagePathCount || usedCount == contentstate.MaxCopyBatchSize || pathBytes >= maxPagePathBytes {
+			return path, nil
+		}
+		isUsed, err := visit(path)
+		if err != nil {
+			return nil, err
+		}
+		if visitedCount++; isUsed {
+			usedCount, pathBytes = usedCount+1, pathBytes+len(path)
+		}
+	}
+	return nil, nil
+}
+
+// findEntry returns the snapshot's entry of path, or nil.
+func (r *pageReader) findEntry(path []byte) (_ *pb.FileVersion, isMissing bool, _ error) {
+	entry, _, err := r.entries.FindEntry(path, r.stageID)
+	if err != nil || entry.IsDeletion() {
+		return nil, false, err
+	}
+	file := &pb.FileVersion{CollectionId: r.collection.Id, Path: path}
+	_, err = slices.Clone(entry).Decode(file)
+	return file, entry.IsMissing(), err
+}
+
+func (r *pageReader) isOldEnough(file *pb.FileVersion) bool {
+	return r.request.ModifiedBeforeNs == nil || file.MtimeNs < *r.request.ModifiedBeforeNs
+}
+
+// listSelectedFiles returns one page of the snapshot's selected entries, and adds the missing ones to progress. It leaves
+// out what an earlier archive holds and has no original, since the owner has nothing to delete there.
+func (r *pageReader) listSelectedFiles(start []byte, progress *pb.ArchiveProgress) (files []*pb.FileVersion, err error) {
+	progress.ResumeAt, err = r.walkPage(r, start, func(path []byte) (bool, error) {
+		file, isMissing, err := r.findEntry(path)
+		if file == nil || err != nil {
+			return false, err
+		}
+		// The mtime of a directory says nothing about the files that it lacks.
+		if isMissing && (file.Type.IsDirectory() || r.isOldEnough(file)) {
+			addFailure(progress, path, errcode.Corrupt, "it could not be saved")
+			return true, nil
+		}
+		if file.Type == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY || !r.isOldEnough(file) {
+			return false, nil
+		}
+		if hash, err := r.current.FindHash(path); err != nil || r.current.IsArchiveOnly() && bytes.Equal(hash, file.Hash) {
+			return false, err
+		}
+		files = append(files, file)
+		return true, nil
+	})
+	return files, err
+}

@@ -1,0 +1,27 @@
+# Archived files
+
+**Problem.** Labs protect data in order to delete it. A deleted original left the listings, then the projects at the next
+update, and finally lost its copy in a prune.
+
+**Where the state lives.** Keeping the entry in the index with a flag would have left every reader unchanged. But the index is the
+agent's, an agent of 6960906 would delete the entry, and `unpublish` clears it. The hold must also be in `durability`, where deletions
+are decided. So the archive is a second sorted set there, and one cursor (`core/archived`) merges it into the index for listings, fetches,
+snapshots, projects and totals. Agents get the plain index: one that saw an archived entry would record it as indexed, and then never
+send the file that a fetch brings back.
+
+**The hold** is the existing pin of a project's protect, plus a flag that refuses `unprotect`. Reusing the holds of tags was the
+alternative, but every caller takes those for a project's name. With the pin, sweeps, prune forecasts, lifetimes and restores needed no change.
+
+**Conflicts between archives** are decided by snapshot ID and not by log index, so a late command cannot put an older version in front.
+
+**Order of the steps.** The hold precedes the checks, so nothing that was checked can be released meanwhile. The price is that
+`archived: true` does not prove a finished archive. A second state, "confirmed", would double the writes, and a restore from the
+required backups would lose it. Instead `-0` prints the paths from the last step.
+
+**A last scan** was not in the first plan. An archive can take days, and `archive && rm -r` would delete whatever arrived meanwhile.
+The same scan names every omission, so the protect job needed no option.
+
+**Exclusions warn and credentials fail.** Both are lost by `rm -r`. The owner chose the former, and a failure would make each directory
+with a `.DS_Store` impossible to archive.
+
+**Files whose originals are gone** are skipped. Otherwise a monthly `archive --older-than` would read the whole history each time.
