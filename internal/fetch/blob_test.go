@@ -34,7 +34,7 @@ func TestFormat2(t *testing.T) {
 		TestCorruptGroupsAreDecodedAround, TestThreeDeadSitesFailOnlyTheUnreadableFilesAtTheTimeout, TestChangedContent,
 		TestOutageShorterThanTheTimeoutIsInvisible, TestRevocationAfterTheListingEndsTheFetch,
 		TestRemovalOfOneFileDoesNotDenyItsStripe, TestResumeTransfersOnlyMissingBlocks, TestReadRangeAtEveryBoundary,
-		TestReadRangeWritesAVerifiedPrefixAndWaitsForItsWriter,
+		TestReadRangeWritesAVerifiedPrefixAndWaitsForItsWriter, TestSourcesAreDividedByTheirRates,
 	} {
 		name := runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()
 		t.Run(name[strings.LastIndexByte(name, '.')+1:], test)

@@ -32,8 +32,9 @@ const maxConcurrentStripeCount = 16
 type record struct {
 	file   *file
 	extent *pb.Extent
-	// root is nil in format 1.
+	// root is nil in format 1, and runs in format 2. They are the requested runs of file, in order.
 	root *nodeRead
+	runs []blockRun
 	// key is set once it has been unwrapped from the record's capsule.
 	key atomic.Pointer[pack.Key]
 	// unwrapped is set by the first batch that needs key, and closed when its attempt has ended.
@@ -112,15 +113,27 @@ func (p *stripePlan) addRoot(root *nodeRead) {
 	p.addRecord(&record{file: root.file, extent: root.file.entry.GetExtents()[0], root: root})
 }
 
-// readStripes is the fragment phase of a pass. It reads the pages of each plan while the blocks of the
-// previous ones arrive.
+// readStripes is the fragment phase of a pass.
 func (j *job) readStripes() {
 	j.restoreEmptyFiles()
+	var runs []blockRun
+	for _, f := range j.files {
+		if f.canUse(&f.durableErr) {
+			runs = append(runs, f.getRun())
+		}
+	}
+	j.readRuns(runs)
+	j.suspendFiles()
+}
+
+// readRuns reads requested, which is in path order, from fragments. It reads the pages of each plan while the blocks
+// of the previous ones arrive.
+func (j *job) readRuns(requested []blockRun) {
 	var walks sync.WaitGroup
 	var stripeTasks, holeTasks errgroup.Group
 	stripeTasks.SetLimit(maxConcurrentStripeCount)
 	holeTasks.SetLimit(runtime.GOMAXPROCS(0))
-	for runs := range j.splitRuns() {
+	for runs := range splitRuns(requested) {
 		tasks, holes := j.planStripes(runs, &walks)
 		for i, task := range tasks {
 			if j.ctx.Err() != nil {
@@ -154,7 +167,6 @@ func (j *job) readStripes() {
 	}
 	_, _ = stripeTasks.Wait(), holeTasks.Wait()
 	walks.Wait()
-	j.suspendFiles()
 }
 
 // restoreEmptyFiles completes the empty files whose stripe is lost. They are authorized like holes.
@@ -179,14 +191,19 @@ func (j *job) planStripes(runs []blockRun, walks *sync.WaitGroup) (tasks []*stri
 		blocks, holes = j.walkTables(runs)
 	}
 	plan := &stripePlan{job: j}
-	for _, run := range runs {
-		if entry := run.file.entry; entry.GetBlob() == nil {
-			for _, extent := range entry.GetExtents() {
-				plan.addRecord(&record{file: run.file, extent: extent})
-			}
-		} else if !run.file.hasPages() {
-			plan.addRoot(run.newRootRead())
+	for remaining := runs; len(remaining) > 0; {
+		f, runCount := remaining[0].file, 1
+		for runCount < len(remaining) && remaining[runCount].file == f {
+			runCount++
 		}
+		if f.entry.GetBlob() == nil {
+			for _, extent := range f.entry.GetExtents() {
+				plan.addRecord(&record{file: f, extent: extent, runs: remaining[:runCount]})
+			}
+		} else if !f.hasPages() {
+			plan.addRoot(remaining[0].newRootRead())
+		}
+		remaining = remaining[runCount:]
 	}
 	plan.addNodes(blocks)
 	j.planSeedRequests(plan.tasks)
@@ -210,11 +227,21 @@ func (r *record) getCapsuleSegment() segment {
 	return segment{Range: capsule, file: r.file, record: r, hasCapsule: true}
 }
 
+// findMissingRun returns the first run of requested blocks of the extent from start on that are missing.
+func (r *record) findMissingRun(start uint64) (firstBlock, blockCount uint64) {
+	for _, run := range r.runs {
+		if firstBlock, blockCount = r.file.findMissingRun(max(start, run.firstBlock), min(r.getEndBlock(), run.endBlock)); blockCount > 0 {
+			break
+		}
+	}
+	return firstBlock, blockCount
+}
+
 func (r *record) isIncomplete() bool {
 	if r.root != nil {
 		return r.root.isIncomplete()
 	}
-	_, blockCount := r.file.findMissingRun(r.extent.GetFirstBlock(), r.getEndBlock())
+	_, blockCount := r.findMissingRun(r.extent.GetFirstBlock())
 	return blockCount > 0
 }
 
@@ -226,7 +253,7 @@ func (r *record) appendSegments(segments []segment, hasKey bool) []segment {
 		return append(segments, whole)
 	}
 	for nextBlock := r.extent.GetFirstBlock(); ; {
-		firstBlock, blockCount := r.file.findMissingRun(nextBlock, r.getEndBlock())
+		firstBlock, blockCount := r.findMissingRun(nextBlock)
 		if blockCount == 0 {
 			return segments
 		}
@@ -306,6 +333,9 @@ func (t *stripeTask) newRequest(
 	entitled := segments[max(0, slices.IndexFunc(segments, func(s segment) bool { return !s.file.isUnlisted }))].file
 	request := t.newStripeRequest(t.query.GetName(), entitled.entry.GetFile(), t.stripe)
 	request.ReportProgress, request.BypassesWindow = t.progress.ReportProgress, t.bypassesWindow
+	if t.copyRead != nil {
+		request.Open = t.copyRead.meterResponses(request.Open)
+	}
 
 	// The segments of range i start at startIndexes[i].
 	startIndexes := make([]int, 0, len(segments)+1)

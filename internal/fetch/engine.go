@@ -1,7 +1,7 @@
 // Package fetch transfers file versions from their origin or from their durable copy.
 //
-// Every block is verified against the indexed hash before it is passed on. The origin is preferred;
-// whatever it does not deliver, because it is dead, silent or changed, is read from fragments. The
+// Every block is verified against the indexed hash before it is passed on. The origin is preferred.
+// Fragments are read beside a slow one, and for whatever it does not deliver because it is dead or changed. The
 // failure of one file does not stop others. Memory is bounded whatever the number and size of files.
 //
 // Work is divided into jobs, each a run of files in path order. A job alternates between an origin
@@ -50,6 +50,9 @@ type Federation interface {
 	OpenOrigin(ctx context.Context, collection *pb.Collection, failureCount int, request *pb.ReadOriginRequest) (io.ReadCloser, error)
 	// IsSiteDown reports whether the federation has noticed that site is down.
 	IsSiteDown(site string) bool
+	// GetLinkRates returns the declared bytes per second of the reader's site and of another. Unknown ones are 0, as
+	// is the second for the reader's own site.
+	GetLinkRates(site string) (readerRate, siteRate uint64)
 	OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error)
 	GetPackSeeds(ctx context.Context, epoch *pb.KeyEpoch, name string, stripeIDs []uint64) (map[uint64]pack.Seed, error)
 	GetFileKeys(ctx context.Context, epoch *pb.KeyEpoch, name string, capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error)

@@ -213,6 +213,8 @@ func (f *fakeFederation) GetName(context.Context, string) (*pb.NameInfo, error) 
 
 func (*fakeFederation) IsSiteDown(string) bool { return false }
 
+func (*fakeFederation) GetLinkRates(string) (readerRate, siteRate uint64) { return 0, 0 }
+
 func (f *fakeFederation) OpenOrigin(ctx context.Context, collection *pb.Collection, _ int, request *pb.ReadOriginRequest) (io.ReadCloser, error) {
 	if err := f.beginCall("origin", nil); err != nil {
 		return nil, err

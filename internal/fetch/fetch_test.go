@@ -61,9 +61,14 @@ type outcome struct {
 // entry is either there or reported.
 func (f *fakeFederation) fetchAll(t *testing.T, directory string, source Source) outcome {
 	t.Helper()
+	return f.fetchWithEngine(t, NewEngine(f, testTimeout), directory, source)
+}
+
+func (f *fakeFederation) fetchWithEngine(t *testing.T, engine *Engine, directory string, source Source) outcome {
+	t.Helper()
 	result, start := outcome{Counters: &Counters{}, failures: map[string]errcode.Code{}}, time.Now()
 	var mutex sync.Mutex
-	result.err = NewEngine(f, testTimeout).FetchDirectory(t.Context(), DirectoryRequest{
+	result.err = engine.FetchDirectory(t.Context(), DirectoryRequest{
 		Query: &pb.ResolveFetchRequest{Name: "data"}, Source: source, OutputDirectory: directory, Counters: result.Counters,
 		ReportFailure: func(path []byte, err error) {
 			mutex.Lock()
@@ -129,6 +134,7 @@ func TestFallbackToFragmentsFetchesNoBlockTwice(t *testing.T) {
 func TestStalledStreamOfAnActiveAgentCausesNoFallback(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newProtectedDataset(t)
+		f.setFault(stripetest.Silent, 0, 1, 2, 3, 4, 5) // The origin must deliver every block.
 		var requestCount atomic.Int64
 		f.wrapOrigin = func(_ context.Context, getResponse func() []byte) (io.Reader, error) {
 			if requestCount.Add(1) == 1 {
@@ -137,7 +143,13 @@ func TestStalledStreamOfAnActiveAgentCausesNoFallback(t *testing.T) {
 			}
 			return pacedReader{bytes.NewReader(getResponse())}, nil
 		}
-		require.Zero(t, f.requireFetched(t, t.TempDir(), SourceAuto).DurableBytes.Load())
+		engine := NewEngine(f, testTimeout)
+		require.NoError(t, engine.FetchDirectory(t.Context(), DirectoryRequest{
+			Query: &pb.ResolveFetchRequest{Name: "data"}, OutputDirectory: t.TempDir(), Counters: &Counters{},
+			ReportFailure:  func(_ []byte, err error) { assert.NoError(t, err) },
+			ReportFallback: func(err error) { assert.NoError(t, err) },
+		}))
+		require.False(t, engine.isAvoided(agentID{"origin", "agent"}))
 	})
 }
 

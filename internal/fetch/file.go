@@ -193,6 +193,10 @@ func getErrorRank(err error) int {
 
 // deliverBlock passes a verified block to the sink, and commits the file after its last block.
 func (j *job) deliverBlock(f *file, blockIndex uint64, data []byte, sourceBytes *atomic.Uint64) {
+	if j.copyRead != nil {
+		j.copyRead.reportDelivery(len(data))
+		j = j.copyRead.queue.job // The cancellation of a read must not interrupt a commit.
+	}
 	err := f.sink.WriteBlock(blockIndex, data)
 	j.progress.ReportProgress()
 	if err != nil {

@@ -41,6 +41,8 @@ type job struct {
 	// hasAdvanced is set when a block is delivered, and cleared before each pass.
 	hasAdvanced      atomic.Bool
 	denialRetryCount int
+	// copyRead is set if the job reads some runs of another job from fragments. It then has no files.
+	copyRead *copyRead
 }
 
 // fetchFiles returns when every file is complete or has been reported as failed.

@@ -55,7 +55,7 @@ func (p *stripePlan) addNodes(reads []*nodeRead) {
 				Range: stripereader.Range{Offset: uint64(address.Offset), Size: int(read.Size)},
 				file:  f, node: read, hasContent: true,
 			})
-		case read.isOptional:
+		case read.isOptional || p.isReadCanceled():
 		case errsByBlob[key.rootRecordID] != nil:
 			f.recordError(&f.durableErr, errsByBlob[key.rootRecordID])
 		default:

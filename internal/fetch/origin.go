@@ -4,19 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
-	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/fetch/flowwindow"
-	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/network/origin"
 	"github.com/fedstore/fedstore/internal/network/peerhealth"
 )
@@ -57,8 +53,10 @@ type agentState struct {
 	// health has a penalty from a request that found the agent unavailable, until one succeeds.
 	health       peerhealth.Peer
 	failureCount atomic.Int64
-	// receivedSize counts the bytes of all responses.
-	receivedSize atomic.Int64
+	scheduler    *scheduler
+	// receiveTime is when any response last had a byte, in nanoseconds since creationTime.
+	receiveTime  atomic.Int64
+	creationTime time.Time
 	// rangeReadCount is the number of running calls of ReadRange that could use several streams.
 	rangeReadCount atomic.Int64
 }
@@ -68,7 +66,10 @@ func (e *Engine) getAgent(id agentID) *agentState {
 	defer e.mutex.Unlock()
 	if e.agents[id] == nil {
 		// In a steady state requests are half received on average, so the capacity is the limit.
-		e.agents[id] = &agentState{window: flowwindow.New(flowwindow.Options{MinShareCount: originStreamCount, LatencyFactor: 2, HeldFactor: 2.5})}
+		e.agents[id] = &agentState{
+			window:    flowwindow.New(flowwindow.Options{MinShareCount: originStreamCount, LatencyFactor: 2, HeldFactor: 2.5}),
+			scheduler: &scheduler{engine: e, site: id.site}, creationTime: time.Now(),
+		}
 	}
 	return e.agents[id]
 }
@@ -78,7 +79,7 @@ func (e *Engine) isAvoided(id agentID) bool {
 	return e.getAgent(id).health.GetPenalty() != nil || e.federation.IsSiteDown(id.site)
 }
 
-// readOrigins is the origin phase of a pass.
+// readOrigins is the origin phase of a pass, in which fragments help an origin that is slow.
 func (j *job) readOrigins(passIndex int) {
 	// After a blocked read, collections get separate requests, so that one hung mount delays no other.
 	type originID struct {
@@ -121,17 +122,11 @@ func (j *job) readOrigins(passIndex int) {
 }
 
 // hasFallback reports whether f has a durable copy that has not failed.
-func (f *file) hasFallback() bool { return f.durableErr == nil }
-
-// originBatch is one request.
-type originBatch struct {
-	runs []*pb.BlockRun
-	// files holds the file of each run.
-	files            []*file
-	weight, pathSize int64
+func (f *file) hasFallback() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.durableErr == nil
 }
-
-func getRunWeight(size uint64) int64 { return max(int64(size), minRunWeight) }
 
 // getBatchSize divides totalSize bytes so that streamCount streams are busy until the end.
 func getBatchSize(totalSize, streamCount int64) int64 {
@@ -139,85 +134,53 @@ func getBatchSize(totalSize, streamCount int64) int64 {
 	return max(totalSize/(streamCount*roundCount)+1, minBatchSize)
 }
 
-// splitBatches divides the missing blocks of files into requests.
-func (j *job) splitBatches(files []*file) iter.Seq[*originBatch] {
-	batchSize := int64(maxBatchSize)
-	if j.isLast {
-		var totalSize int64
-		for _, f := range files {
-			totalSize += getRunWeight(min(f.missingCount*content.BlockSize, f.entry.GetFile().GetSize()))
-		}
-		batchSize = getBatchSize(totalSize, originStreamCount)
-	}
-	return func(yield func(*originBatch) bool) {
-		batch := &originBatch{}
-		for _, f := range files {
-			version := f.entry.GetFile()
-			for nextBlock := f.firstBlock; f.canUse(&f.originErr); {
-				firstBlock, blockCount := f.findMissingRun(nextBlock, f.endBlock)
-				if blockCount == 0 {
-					break
-				}
-				blockCount = min(blockCount, uint64(batchSize-batch.weight+content.BlockSize-1)/content.BlockSize)
-				nextBlock = firstBlock + blockCount
-				batch.runs = append(batch.runs, &pb.BlockRun{File: version, FirstBlock: firstBlock, BlockCount: blockCount})
-				batch.files = append(batch.files, f)
-				batch.weight += getRunWeight(min(version.GetSize(), nextBlock*content.BlockSize) - firstBlock*content.BlockSize)
-				batch.pathSize += int64(len(version.GetPath()))
-				if batch.weight >= batchSize || len(batch.runs) >= maxBatchRunCount || batch.pathSize >= maxBatchPathSize {
-					if !yield(batch) {
-						return
-					}
-					batch = &originBatch{}
-				}
-			}
-		}
-		if len(batch.runs) > 0 {
-			yield(batch)
-		}
-	}
-}
-
 // readAgent requests the missing blocks of files from their agent. The first request that fails as
 // a whole ends the phase, so that the fragment phase gets all that is left in one piece.
 func (j *job) readAgent(agent *agentState, files []*file) {
+	if len(files) == 0 {
+		return
+	}
 	ctx, cancel := context.WithCancelCause(j.ctx)
 	defer cancel(nil)
-	idleTimeout := j.getIdleTimeout()
-	if slices.ContainsFunc(files, (*file).hasFallback) {
+	queue := j.newRunQueue(ctx, agent.scheduler, files)
+	idleTimeout, batchSize := j.getIdleTimeout(), int64(maxBatchSize)
+	if queue.hasCopies {
 		idleTimeout = min(fallbackSilence, idleTimeout/2)
 	}
+	if j.isLast {
+		batchSize = getBatchSize(queue.pendingWeight, originStreamCount)
+	}
 	earlierPenalty, failureCount := agent.health.GetPenalty(), agent.failureCount.Load()
-	var running sync.WaitGroup
-	for batch := range j.splitBatches(files) {
-		share, err := j.acquireShare(ctx, agent, batch.weight)
-		if err != nil {
-			break
-		}
+	agent.scheduler.addQueue(queue)
+	for request, weight := queue.takeRequest(batchSize); request != nil; request, weight = queue.takeRequest(batchSize) {
+		share, err := j.acquireShare(request.ctx, agent, weight)
 		// Another job may have found the agent dead while this one waited for the window.
 		if penalty := agent.health.GetPenalty(); penalty != nil && penalty != earlierPenalty {
-			share.Release()
 			cancel(penalty.Cause)
-			break
 		}
-		running.Go(func() {
-			// The share is released last, so that the window's waiters see the failure.
+		if err != nil || ctx.Err() != nil {
+			share.Release()
+			request.endRequest()
+			continue
+		}
+		queue.running.Go(func() {
+			// The share and the runs are released last, so that their waiters see the failure.
 			defer share.Release()
-			if err := j.readBatch(ctx, agent, batch, share, idleTimeout); err != nil && ctx.Err() == nil {
-				collection := batch.files[0].collection
-				err = fmt.Errorf("origin %s@%s: %w", collection.GetAgentName(), collection.GetAgentSite(), err)
-				if errcode.Get(err) == errcode.Unavailable && !errors.Is(err, watchdog.ErrBlocked) {
-					agent.health.SetPenalty(peerhealth.Failed, agentAvoidance, err)
-					agent.failureCount.CompareAndSwap(failureCount, failureCount+1)
-				}
-				cancel(err)
+			defer request.endRequest()
+			err := j.readBatch(agent, request, share, idleTimeout)
+			if err == nil || errors.Is(err, errReassigned) || ctx.Err() != nil {
+				return
 			}
+			collection := files[0].collection
+			err = fmt.Errorf("origin %s@%s: %w", collection.GetAgentName(), collection.GetAgentSite(), err)
+			if errcode.Get(err) == errcode.Unavailable && !errors.Is(err, watchdog.ErrBlocked) {
+				agent.health.SetPenalty(peerhealth.Failed, agentAvoidance, err)
+				agent.failureCount.CompareAndSwap(failureCount, failureCount+1)
+			}
+			cancel(err)
 		})
 	}
-	if j.reportAdmission != nil && len(files) > 0 {
-		j.reportAdmission()
-	}
-	running.Wait()
+	queue.closeQueue()
 	if ctx.Err() != nil && j.ctx.Err() == nil {
 		if j.reportFallback != nil && slices.ContainsFunc(files, (*file).hasFallback) {
 			j.reportFallback(context.Cause(ctx))
@@ -242,38 +205,46 @@ func recordOriginError(files []*file, err error) {
 }
 
 // readBatch makes one request.
-func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBatch, share *flowwindow.Share, idleTimeout time.Duration) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+func (j *job) readBatch(agent *agentState, request *originRequest, share *flowwindow.Share, idleTimeout time.Duration) error {
+	ctx := request.ctx
 	if err := j.originSockets.Acquire(ctx, 1); err != nil {
-		return err
+		return context.Cause(ctx)
 	}
 	defer j.originSockets.Release(1)
-	reader := &timedReader{agent: agent, transfer: j.transfer, timeout: idleTimeout, cancel: cancel}
+	message, files := request.buildMessage()
+	if len(files) == 0 {
+		return errReassigned
+	}
+	reader := &timedReader{agent: agent, transfer: j.transfer, timeout: idleTimeout, request: request}
 	reader.startTimer()
 	defer reader.stopTimer()
 
-	request, start := &pb.ReadOriginRequest{Name: j.query.GetName(), Runs: batch.runs}, time.Now()
 	// The agent names a blocked read before it would be taken for dead, and in time for another attempt.
-	request.StallTimeoutMs = uint32(min(idleTimeout*3/4, j.timeout/4, time.Hour).Milliseconds())
-	body, err := j.federation.OpenOrigin(ctx, batch.files[0].collection, int(agent.failureCount.Load()), request)
+	message.Name, message.StallTimeoutMs = j.query.GetName(), uint32(min(idleTimeout*3/4, j.timeout/4, time.Hour).Milliseconds())
+	start := time.Now()
+	body, err := j.federation.OpenOrigin(ctx, files[0].collection, int(agent.failureCount.Load()), message)
 	if err == nil {
 		defer body.Close()
 		share.ReportLatency(time.Since(start))
+		request.reportResponse(time.Since(start))
 		reader.body = body
-		err = origin.ReadResponse(reader, request,
+		err = origin.ReadResponse(reader, message,
 			func(runIndex int, blockIndex uint64, data []byte) error {
+				if !request.claimBlock(runIndex) {
+					return errReassigned
+				}
 				share.ReportReceived(getRunWeight(uint64(len(data))))
-				j.deliverBlock(batch.files[runIndex], blockIndex, data, &j.counters.OriginBytes)
+				j.deliverBlock(files[runIndex], blockIndex, data, &j.counters.OriginBytes)
 				return nil
 			},
 			func(runIndex int, err error) {
-				batch.files[runIndex].recordError(&batch.files[runIndex].originErr, err)
+				files[runIndex].recordError(&files[runIndex].originErr, err)
+				request.dropRun(runIndex)
 			})
 	}
 	if err == nil {
 		agent.health.ClearPenalty()
-		j.abandonedAgents.Delete(batch.files[0].getAgentID())
+		j.abandonedAgents.Delete(files[0].getAgentID())
 	} else if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

@@ -51,6 +51,14 @@ func (r *remote) IsSiteDown(site string) bool {
 	return state == pb.SiteState_SITE_STATE_UNREACHABLE || state == pb.SiteState_SITE_STATE_LOST
 }
 
+func (r *remote) GetLinkRates(site string) (readerRate, siteRate uint64) {
+	readerSite := r.dialer.GetSite()
+	if site != readerSite {
+		siteRate = r.trust.GetSite(site).GetLinkBytesPerSecond()
+	}
+	return r.trust.GetSite(readerSite).GetLinkBytesPerSecond(), siteRate
+}
+
 func (r *remote) OpenOrigin(
 	ctx context.Context, collection *pb.Collection, failureCount int, request *pb.ReadOriginRequest,
 ) (io.ReadCloser, error) {

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"context"
 	"io"
 	"sync"
 	"time"
@@ -18,20 +17,19 @@ type timedReader struct {
 	agent    *agentState
 	transfer *transfer
 	timeout  time.Duration
-	cancel   context.CancelCauseFunc
+	request  *originRequest
 
 	mutex sync.Mutex
 	timer *time.Timer
 	// waitStart is zero unless the reader waits.
 	waitStart time.Time
-	// agentReceivedSize is agent.receivedSize when the timer was set.
-	agentReceivedSize int64
 }
 
 func (r *timedReader) startTimer() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.waitStart, r.agentReceivedSize = time.Now(), r.agent.receivedSize.Load()
+	r.waitStart = time.Now()
+	r.request.isReceiving.Store(true)
 	if r.timer == nil {
 		r.timer = time.AfterFunc(r.timeout, r.checkSilence)
 	} else {
@@ -43,20 +41,20 @@ func (r *timedReader) stopTimer() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.waitStart = time.Time{}
+	r.request.isReceiving.Store(false)
 	r.timer.Stop()
 }
 
 func (r *timedReader) checkSilence() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	silence, receivedSize := time.Since(r.waitStart), r.agent.receivedSize.Load()
+	silence, agentSilence := time.Since(r.waitStart), time.Since(r.agent.creationTime)-time.Duration(r.agent.receiveTime.Load())
 	switch remaining := r.transfer.getIdleTimeout() - silence; {
 	case r.waitStart.IsZero() || silence < r.timeout: // The timer fired for an earlier wait.
-	case receivedSize != r.agentReceivedSize && remaining > 0:
-		r.agentReceivedSize = receivedSize
-		r.timer.Reset(min(r.timeout, remaining))
+	case agentSilence < r.timeout && remaining > 0:
+		r.timer.Reset(min(r.timeout-agentSilence, remaining))
 	default:
-		r.cancel(errcode.New(errcode.Unavailable, "no response for %s", silence.Round(100*time.Millisecond)))
+		r.request.cancel(errcode.New(errcode.Unavailable, "no response for %s", silence.Round(100*time.Millisecond)))
 	}
 }
 
@@ -65,7 +63,8 @@ func (r *timedReader) Read(buffer []byte) (int, error) {
 	size, err := r.body.Read(buffer)
 	r.stopTimer()
 	if size > 0 {
-		r.agent.receivedSize.Add(int64(size))
+		r.agent.scheduler.origin.receivedSize.Add(int64(size))
+		r.agent.receiveTime.Store(int64(time.Since(r.agent.creationTime)))
 		r.agent.window.ReportActivity()
 		r.transfer.progress.ReportProgress()
 	}

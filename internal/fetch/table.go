@@ -44,6 +44,9 @@ type nodeRead struct {
 	isForReuse bool
 }
 
+// getRun returns all requested blocks of f.
+func (f *file) getRun() blockRun { return blockRun{f, f.firstBlock, f.endBlock} }
+
 func (f *file) getSize() uint64 { return f.entry.GetFile().GetSize() }
 
 // hasPages reports whether the durable copy of f is a blob of several blocks.
@@ -70,18 +73,19 @@ func (n *nodeRead) isIncomplete() bool {
 	return n.lacksBlocks(n.Index, n.Index+1)
 }
 
-// splitRuns returns the runs of each plan, in the order of the files.
-func (j *job) splitRuns() iter.Seq[[]blockRun] {
+// splitRuns returns the runs of each plan, in the order of requested.
+func splitRuns(requested []blockRun) iter.Seq[[]blockRun] {
 	return func(yield func([]blockRun) bool) {
 		var runs []blockRun
 		var weight uint64
-		for _, f := range j.files {
-			run := blockRun{file: f, endBlock: f.firstBlock}
-			for run.endBlock < f.endBlock && f.canUse(&f.durableErr) {
-				run.firstBlock, run.endBlock = run.endBlock, f.endBlock
+		for _, whole := range requested {
+			f := whole.file
+			run := blockRun{file: f, endBlock: whole.firstBlock}
+			for run.endBlock < whole.endBlock && f.canUse(&f.durableErr) {
+				run.firstBlock, run.endBlock = run.endBlock, whole.endBlock
 				if f.hasPages() {
 					pageIndex := (run.firstBlock + maxPlanBlockCount - weight - 1) / blob.PageBlockCount
-					run.endBlock = min(f.endBlock, (pageIndex+1)*blob.PageBlockCount)
+					run.endBlock = min(whole.endBlock, (pageIndex+1)*blob.PageBlockCount)
 				}
 				if !run.lacksBlocks(run.firstBlock, run.endBlock) {
 					continue
@@ -221,7 +225,7 @@ func (j *job) confirmAccess(f *file) (isAuthorized bool) {
 		return true
 	}
 	_, err := j.locateRanges(f, nil)
-	if err != nil {
+	if err != nil && !j.isReadCanceled() {
 		f.recordError(&f.durableErr, err)
 	}
 	return err == nil

@@ -1,0 +1,297 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// defaultLinkRate stands for the link of a site that declares none, in bytes per second.
+	defaultLinkRate = 125e6
+	// An origin is slow below this share of the reader's link over maxSampleCount samples, or over minSampleCount.
+	slowLinkShare, verySlowLinkShare = 0.8, 0.5
+	// minSplitTime is the least time that an origin must still need for fragments to be worth their keys.
+	minSplitTime = time.Second
+	// minGain is the least time that moving work to the other source must be expected to save.
+	minGain = 200 * time.Millisecond
+	// minBacklogTime is how much work each source is given in advance while both are read. More would only add
+	// incomplete blocks, which are lost when their source stops.
+	minBacklogTime = time.Second
+	// minCopyBacklog is two rows of the default layout, in bytes.
+	minCopyBacklog = 8 << 20
+	// splitStreamCount requests to the origin run at once while both sources are read.
+	splitStreamCount = 4
+	// minSplitBatchSize is the least request to a slow origin, in bytes.
+	minSplitBatchSize = 512 << 10
+	// defaultLatency is the time to an origin's first byte until one has been measured.
+	defaultLatency = 300 * time.Millisecond
+	// The pause of fragment reads after a failed or slow one doubles from minCopyPause to maxCopyPause.
+	minCopyPause, maxCopyPause = time.Second, time.Minute
+	// measurementLifetime is the idle time after which a scheduler starts with the origin alone again.
+	measurementLifetime = 5 * time.Second
+)
+
+// scheduler divides the blocks that an Engine needs from one agent between that origin and their durable copies, so
+// that both finish together. It starts with the origin alone, which needs no key and compresses across files, and
+// adds fragments while that is slower than the reader's link. See journal/decisions/all-sources.md.
+type scheduler struct {
+	engine *Engine
+	// site is that of the agent.
+	site string
+
+	// mutex guards the fields below, and those of the queues with their requests and reads.
+	mutex sync.Mutex
+	// queues are in the order of their start.
+	queues         []*runQueue
+	origin, copies rateMeter
+	// timer is nil while there is no queue.
+	timer      *time.Timer
+	sampleTime time.Time
+	measurements
+}
+
+// measurements is what a scheduler forgets when it is idle.
+type measurements struct {
+	// latency is the least time to the origin's first byte, or 0.
+	latency time.Duration
+	// isSplit is set while both sources are read.
+	isSplit bool
+	// soloRate is the origin's rate before the split. It is 0 if unknown, or once the split has proved a gain.
+	soloRate float64
+	// saturatedRate, unless it is 0, is a rate of the origin to which fragments have added nothing.
+	saturatedRate float64
+	pause         time.Duration
+	pauseEnd      time.Time
+}
+
+func (s *scheduler) addQueue(queue *runQueue) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.timer == nil {
+		if time.Since(s.sampleTime) > measurementLifetime {
+			s.measurements, s.origin.totals, s.copies.totals = measurements{}, nil, nil
+		}
+		s.sampleTime, s.timer = time.Now(), time.AfterFunc(sampleInterval, s.runInterval)
+	}
+	s.queues = append(s.queues, queue)
+	s.divideWork()
+}
+
+func (s *scheduler) runInterval() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.queues) == 0 {
+		s.timer = nil
+		return
+	}
+	s.timer.Reset(sampleInterval)
+	s.takeSamples()
+	s.divideWork()
+	for _, queue := range s.queues {
+		queue.signalChange()
+	}
+}
+
+func (s *scheduler) takeSamples() {
+	elapsed := time.Since(s.sampleTime)
+	s.sampleTime = time.Now()
+	origin, isCopyActive := rateSample{activeTime: elapsed, linkSize: s.engine.sumOriginSizes()}, false
+	for _, queue := range s.queues {
+		for _, request := range queue.requests {
+			if request.hasResponse {
+				origin.responseCount++
+				if !request.isReceiving.Load() {
+					origin.localCount++
+				}
+			}
+		}
+		for _, read := range queue.reads {
+			isCopyActive = isCopyActive || read.deliveredWeight.Load() > 0 ||
+				time.Since(read.startTime) > max(time.Second, 2*s.getCopyLatency())
+		}
+	}
+	if origin.responseCount > 0 {
+		s.origin.addSample(origin)
+	}
+	if isCopyActive {
+		s.copies.addSample(rateSample{activeTime: elapsed})
+	}
+}
+
+// getCopyLatency allows for the round trips of pages, which an origin does not need.
+func (s *scheduler) getCopyLatency() time.Duration { return cmp.Or(s.latency, defaultLatency) * 3 / 2 }
+
+func (s *scheduler) getBacklogSeconds() float64 {
+	return max(minBacklogTime, 4*s.getCopyLatency()).Seconds()
+}
+
+// sourceLoad is the work that a source has been given, in bytes of content, and its rate.
+type sourceLoad struct{ weight, rate float64 }
+
+func (l sourceLoad) getSeconds() float64 { return l.weight / l.rate }
+
+// getLinkRates returns the declared rate of the reader's link, and a bound of the origin's rate.
+func (s *scheduler) getLinkRates() (reader, origin float64) {
+	readerRate, originRate := s.engine.federation.GetLinkRates(s.site)
+	reader = cmp.Or(float64(readerRate), defaultLinkRate)
+	return reader, cmp.Or(float64(originRate), reader)
+}
+
+func (s *scheduler) getOriginRate() float64 {
+	if s.origin.hasSamples(minSampleCount) {
+		return s.origin.getRate(minSampleCount)
+	}
+	_, declaredRate := s.getLinkRates()
+	return declaredRate
+}
+
+func (s *scheduler) getLoads() (origin, copies sourceLoad) {
+	for _, queue := range s.queues {
+		origin.weight += float64(queue.pendingWeight + queue.sumRequestWeights())
+		for _, read := range queue.reads {
+			copies.weight += read.getRemainingWeight()
+		}
+	}
+	origin.rate = s.getOriginRate()
+	if s.copies.hasSamples(minSampleCount) {
+		copies.rate = s.copies.getRate(2 * minSampleCount)
+	} else {
+		linkRate, _ := s.getLinkRates()
+		copies.rate = max(linkRate-origin.rate, linkRate/4)
+	}
+	return origin, copies
+}
+
+// isOriginSlow reports whether the origin, and not the reader's link or disk, limits the transfer.
+func (s *scheduler) isOriginSlow() bool {
+	linkRate, declaredRate := s.getLinkRates()
+	if !s.origin.hasSamples(minSampleCount) {
+		return s.saturatedRate == 0 && declaredRate < slowLinkShare*linkRate
+	}
+	recent, rate := s.origin.sumSamples(minSampleCount), s.origin.getRate(minSampleCount)
+	switch {
+	case recent.isReaderBound() || s.saturatedRate > 0 && rate > s.saturatedRate/2:
+		return false
+	case s.origin.hasSamples(maxSampleCount) && s.origin.sumSamples(maxSampleCount).getLinkRate() < slowLinkShare*linkRate:
+		return recent.getLinkRate() < slowLinkShare*linkRate
+	}
+	isInSlowStart := !s.origin.hasSamples(2*minSampleCount) && s.origin.getRate(minSampleCount/2) > 1.2*rate
+	return recent.getLinkRate() < verySlowLinkShare*linkRate && !isInSlowStart
+}
+
+// divideWork moves runs to the source that would otherwise finish first.
+func (s *scheduler) divideWork() {
+	if !slices.ContainsFunc(s.queues, func(queue *runQueue) bool { return queue.hasCopies }) {
+		return
+	}
+	origin, copies := s.getLoads()
+	s.cancelSlowRead(origin, copies)
+	switch {
+	case s.isSplit:
+		s.checkGain()
+	case copies.weight > 0:
+		s.origin.totals = nil // The origin does not have the link to itself yet.
+	case origin.getSeconds() > (minSplitTime+s.getCopyLatency()).Seconds() && s.isOriginSlow():
+		s.isSplit, s.soloRate, s.copies.totals = true, 0, nil
+		if s.origin.hasSamples(minSampleCount) {
+			s.soloRate = origin.rate
+		}
+		origin, copies = s.getLoads()
+	}
+	if s.isSplit && !time.Now().Before(s.pauseEnd) && !s.isReaderBound() {
+		s.startReads(origin, copies)
+	}
+}
+
+func (s *scheduler) isReaderBound() bool {
+	return s.origin.hasSamples(1) && s.origin.sumSamples(minSampleCount).isReaderBound()
+}
+
+// checkGain ends the split if fragments only displace the origin, as they do behind a link that is slower than declared.
+func (s *scheduler) checkGain() {
+	if s.soloRate == 0 || !s.copies.hasSamples(maxSampleCount) {
+		return
+	}
+	originRate := s.origin.getRate(maxSampleCount)
+	if originRate < 0.8*s.soloRate && originRate+s.copies.getRate(maxSampleCount) < 1.1*s.soloRate {
+		s.isSplit, s.saturatedRate = false, s.soloRate
+	}
+	s.soloRate = 0
+}
+
+// startReads gives the fragments what the origin would deliver after they have finished.
+func (s *scheduler) startReads(origin, copies sourceLoad) {
+	excess := (origin.getSeconds() - copies.getSeconds() - s.getCopyLatency().Seconds()) / (1/origin.rate + 1/copies.rate)
+	capacity := max(copies.rate*s.getBacklogSeconds(), minCopyBacklog)
+	weight := int64(min(excess, capacity-copies.weight) + 1)
+	if excess/origin.rate < minGain.Seconds() || float64(weight) < min(excess, capacity/3) {
+		return
+	}
+	isSilent := s.origin.hasSamples(minSampleCount) && s.origin.sumSamples(minSampleCount).receivedSize == 0
+	// The faster source gets the blocks that an ordered read needs first.
+	queues := slices.All(s.queues)
+	if copies.rate < origin.rate {
+		queues = slices.Backward(s.queues)
+	}
+	for _, queue := range queues {
+		if weight -= queue.startRead(weight, isSilent); weight <= 0 {
+			return
+		}
+	}
+}
+
+// cancelSlowRead returns the latest read from fragments to the origin, if that would deliver it in half the time.
+func (s *scheduler) cancelSlowRead(origin, copies sourceLoad) {
+	if !s.copies.hasSamples(minSampleCount) || s.isReaderBound() {
+		return
+	}
+	for _, queue := range slices.Backward(s.queues) {
+		if len(queue.reads) == 0 || queue.originCtx.Err() != nil {
+			continue
+		}
+		read := queue.reads[len(queue.reads)-1]
+		origin.weight += read.getRemainingWeight()
+		if read.ctx.Err() == nil && copies.getSeconds() > 2*(origin.getSeconds()+s.getCopyLatency().Seconds()+minGain.Seconds()) {
+			read.cancel()
+			s.pauseReads()
+		}
+		return
+	}
+}
+
+// pauseReads backs off, so that two slow sources do not keep taking the same blocks from each other.
+func (s *scheduler) pauseReads() {
+	if !time.Now().Before(s.pauseEnd) {
+		s.pause = min(max(2*s.pause, minCopyPause), maxCopyPause)
+		s.pauseEnd = time.Now().Add(s.pause)
+	}
+}
+
+// limitBatchSize returns how much the origin may be asked for now, which is 0 if it has enough work. While both
+// sources are read, requests are small, because one that loses its end to the fragments is aborted.
+func (s *scheduler) limitBatchSize(batchSize int64) int64 {
+	if !s.isSplit {
+		return batchSize
+	}
+	var requestedWeight int64
+	for _, queue := range s.queues {
+		requestedWeight += queue.sumRequestWeights()
+	}
+	capacity := int64(s.getOriginRate() * s.getBacklogSeconds())
+	if requestedWeight > capacity {
+		return 0
+	}
+	return min(max(capacity/splitStreamCount, minSplitBatchSize), batchSize)
+}
+
+// sumOriginSizes returns the bytes that have arrived from all agents.
+func (e *Engine) sumOriginSizes() (size int64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, agent := range e.agents {
+		size += agent.scheduler.origin.receivedSize.Load()
+	}
+	return size
+}
