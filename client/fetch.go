@@ -280,6 +280,12 @@ func (f *File) WriteRange(ctx context.Context, output io.Writer, offset, length 
 	return f.engine.ReadRange(ctx, f.version, f.source, offset, length, output)
 }
 
+// WriteOpenRange is WriteRange for an output that may need only the start of the range, and then fails or ends ctx. It
+// reads ahead in proportion to what output has taken, so a long range takes a few more round trips.
+func (f *File) WriteOpenRange(ctx context.Context, output io.Writer, offset, length uint64) (uint64, error) {
+	return f.engine.ReadOpenRange(ctx, f.version, f.source, offset, length, output)
+}
+
 func newFetchQuery(target Target, at time.Time, snapshotID uint64) *pb.ResolveFetchRequest {
 	return &pb.ResolveFetchRequest{
 		Name: target.getTaggedName(), Path: []byte(target.Path), AtNs: toNanos(at), SnapshotId: toSnapshotID(snapshotID),

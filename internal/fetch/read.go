@@ -88,6 +88,23 @@ func (e *Engine) resolveEntry(ctx context.Context, query *pb.ResolveFetchRequest
 // ReadRange writes the bytes of version from offset to output, at most length of them, and returns
 // their count. After an error, what has been written is a verified prefix of the range.
 func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source, offset, length uint64, output io.Writer) (uint64, error) {
+	return e.readRange(ctx, version, rangeRequest{source: source, offset: offset, length: length}, output)
+}
+
+// ReadOpenRange is ReadRange for an output that may fail early, because its consumer wants only the start. It reads ahead
+// in proportion to what output has taken, which costs a long read about two more requests in sequence.
+func (e *Engine) ReadOpenRange(ctx context.Context, version *Version, source Source, offset, length uint64, output io.Writer) (uint64, error) {
+	return e.readRange(ctx, version, rangeRequest{source: source, offset: offset, length: length, isOpen: true}, output)
+}
+
+type rangeRequest struct {
+	source         Source
+	offset, length uint64
+	isOpen         bool
+}
+
+func (e *Engine) readRange(ctx context.Context, version *Version, request rangeRequest, output io.Writer) (uint64, error) {
+	source, offset, length := request.source, request.offset, request.length
 	size := version.Entry.GetFile().GetSize()
 	if offset > size {
 		return 0, errcode.New(errcode.Invalid, "offset %d is past the end of %q, which has %d bytes", offset, version.Entry.GetPath(), size)
@@ -104,7 +121,7 @@ func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source,
 			abort: abort, fileKeys: &sync.Map{}, tables: &version.tables, rangeEndBlock: endBlock,
 		},
 		version: version, template: newFile(version.Entry, version.collection, source, 0, 0),
-		nextBlock: firstBlock, plannedBlock: firstBlock, endBlock: endBlock,
+		isOpen: request.isOpen, firstBlock: firstBlock, nextBlock: firstBlock, plannedBlock: firstBlock, endBlock: endBlock,
 		originPartBlockCount: firstOriginPartBlockCount, originPartLimit: maxOriginPartBlockCount,
 	}
 	if weight := int64(max(min(size, content.BlockSize), minSmallReadWeight)); endBlock-firstBlock == 1 && e.smallReads.TryAcquire(weight) {

@@ -28,6 +28,12 @@ const (
 	maxFragmentPartBlockCount = maxPendingBlockCount / 3
 	// UnreservedSize is what a range read buffers, in bytes, when the shared read-ahead memory is in use.
 	UnreservedSize = 2 << 20
+	// An open range starts with firstOpenBlockCount blocks, since the bytes of interest may straddle two. Its read-ahead grows
+	// by slowGrowthFactor blocks for each that is written, and from fastGrowthBlockCount on by fastGrowthFactor. The first
+	// blocks that are written prove little, because a socket's buffers take them at once.
+	firstOpenBlockCount                = 2
+	fastGrowthBlockCount               = 8
+	slowGrowthFactor, fastGrowthFactor = 1, 16
 	// backlogFactor defers the next part while the writer needs this many times longer for the blocks
 	// that are ready than the slowest pending part took.
 	backlogFactor = 2
@@ -46,6 +52,9 @@ type readAhead struct {
 	// template has no blocks. It says which sources a new part can use.
 	template *file
 	running  sync.WaitGroup
+	// isOpen is set by ReadOpenRange, whose range starts in firstBlock.
+	isOpen     bool
+	firstBlock uint64
 	// The blocks [nextBlock, plannedBlock) are in parts, and [nextBlock, readyBlock) have arrived.
 	nextBlock, readyBlock, plannedBlock, endBlock uint64
 	parts                                         []*part
@@ -136,6 +145,13 @@ func (r *readAhead) startParts(ctx context.Context) <-chan struct{} {
 			}
 		}
 		endBlock := r.planPartEnd()
+		if limit := r.getOpenLimit(); endBlock-r.nextBlock > limit && limit < maxPendingBlockCount {
+			// A part is at least half of the limit, so that the parts stay few.
+			if 2*(r.plannedBlock-r.nextBlock) > limit {
+				break
+			}
+			endBlock = r.nextBlock + limit
+		}
 		if endBlock-r.nextBlock > maxPendingBlockCount {
 			break
 		}
@@ -150,6 +166,16 @@ func (r *readAhead) startParts(ctx context.Context) <-chan struct{} {
 		r.startPart(ctx, endBlock, reservedSize)
 	}
 	return nil
+}
+
+// getOpenLimit returns how many blocks may be pending, given those that have been written.
+func (r *readAhead) getOpenLimit() uint64 {
+	if !r.isOpen {
+		return maxPendingBlockCount
+	}
+	writtenCount := r.nextBlock - r.firstBlock
+	slowCount := min(writtenCount, fastGrowthBlockCount)
+	return firstOpenBlockCount + slowGrowthFactor*slowCount + fastGrowthFactor*(writtenCount-slowCount)
 }
 
 // getMaxPartDuration returns the longest time that the job of a pending part has taken so far.

@@ -117,6 +117,25 @@ func TestReadAhead(t *testing.T) {
 		}))
 	})
 
+	runCase("an open range reads ahead in proportion to what was written", func(t *testing.T) {
+		for _, source := range []Source{SourceOrigin, SourceDurable} {
+			origin, start := &delayedOrigin{fakeFederation: f}, time.Now()
+			engine := NewEngine(origin, testTimeout)
+			f.stripes[1].RequestedSize.Store(0)
+			writtenSize, err := engine.ReadOpenRange(t.Context(), resolveFile(t, engine, "large"), source, 0, math.MaxUint64,
+				&checkingWriter{expected: f.data["large"], beforeWrite: func(writtenSize int) {
+					synctest.Wait()
+					requestedSize := max(int(origin.endBlock)*content.BlockSize, int(f.stripes[1].RequestedSize.Load())*99/100)
+					if writtenSize <= 2<<20 {
+						require.LessOrEqual(t, requestedSize, 2*content.BlockSize+2*writtenSize)
+					}
+				}})
+			require.NoError(t, err)
+			require.EqualValues(t, size, writtenSize)
+			require.LessOrEqual(t, time.Since(start), 6*time.Second, "the read-ahead grew too slowly")
+		}
+	})
+
 	runCase("concurrent ranges are split less", func(t *testing.T) {
 		const rangeCount, rangeSize = 10, 8 << 20
 		engine := NewEngine(&delayedOrigin{fakeFederation: f}, testTimeout)

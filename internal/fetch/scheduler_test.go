@@ -123,10 +123,10 @@ func TestSourcesAreDividedByTheirRates(t *testing.T) {
 		"origin crawls":         {newFailingLink(linkRate, 10e3), newLink(4 * linkRate), [2]uint64{linkRate, linkRate}, 10, 2, 0.3},
 		"origin stops":          {newFailingLink(linkRate, 0), newLink(4 * linkRate), [2]uint64{linkRate, linkRate}, 10, 2, 0.3},
 		// Reading both sources takes 1 s more than the ideal 19 s even without a failure.
-		"stores crawl":          {newLink(4 * megabyte), newFailingLink(6*megabyte, 10e3), [2]uint64{linkRate, 4 * megabyte}, 20, 2, 0.7},
-		"stores stop":           {newLink(4 * megabyte), newFailingLink(6*megabyte, 0), [2]uint64{linkRate, 4 * megabyte}, 20, 2, 0.7},
-		"stores never send":     {newLink(4 * megabyte), newLink(0), [2]uint64{linkRate, linkRate}, 25, 2, 0.999},
-		"link below declared":   {newLink(linkRate), newLink(linkRate), [2]uint64{10 * linkRate, 10 * linkRate}, 10, 2, 0.6},
+		"stores crawl":        {newLink(4 * megabyte), newFailingLink(6*megabyte, 10e3), [2]uint64{linkRate, 4 * megabyte}, 20, 2, 0.7},
+		"stores stop":         {newLink(4 * megabyte), newFailingLink(6*megabyte, 0), [2]uint64{linkRate, 4 * megabyte}, 20, 2, 0.7},
+		"stores never send":   {newLink(4 * megabyte), newLink(0), [2]uint64{linkRate, linkRate}, 25, 2, 0.999},
+		"link below declared": {newLink(linkRate), newLink(linkRate), [2]uint64{10 * linkRate, 10 * linkRate}, 10, 2, 0.6},
 	} {
 		for _, isOrdered := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, isOrdered=%t", name, isOrdered), func(t *testing.T) {

@@ -36,7 +36,9 @@ type Reply struct {
 	IsValidated bool
 	// HasDateCondition says that the request had If-Unmodified-Since, which an mtime can satisfy by mistake.
 	HasDateCondition bool
-	entry            *client.Entry
+	// isOpen says that the client may close the connection after the first bytes.
+	isOpen bool
+	entry  *client.Entry
 }
 
 // GetETag returns the entity tag of a file. It cannot be mistaken for an MD5 hash, of one part or many.
@@ -60,6 +62,8 @@ func PlanReply(header http.Header, request *http.Request, entry *client.Entry) (
 		return Reply{}, ErrNotModified
 	}
 	whole := Reply{Length: entry.Size, HasDateCondition: request.Header.Get("If-Unmodified-Since") != "", entry: entry}
+	// htslib requests the whole file to read its header.
+	whole.isOpen = strings.HasSuffix(request.Header.Get("Range"), "-") || strings.Contains(request.UserAgent(), "htslib/")
 	whole.IsValidated = request.Header.Get("If-Range") == etag || isSameETag(request.Header.Get("If-Match"), etag)
 	if validator := request.Header.Get("If-Range"); validator != "" && validator != etag {
 		return whole, nil
@@ -139,7 +143,11 @@ func (r Reply) WriteHeader(response http.ResponseWriter) {
 func (c *Client) SendFile(ctx context.Context, response http.ResponseWriter, file *client.File, reply Reply) error {
 	body := &bodyWriter{response: response, writeHeader: reply.WriteHeader}
 	return c.sendBody(ctx, body, int64(min(reply.Length, client.MinReadAheadSize)), func() error {
-		_, err := file.WriteRange(ctx, body, reply.Offset, reply.Length)
+		writeRange := file.WriteRange
+		if reply.isOpen {
+			writeRange = file.WriteOpenRange
+		}
+		_, err := writeRange(ctx, body, reply.Offset, reply.Length)
 		return err
 	})
 }
