@@ -21,13 +21,13 @@ for index in $(seq 8); do head -c $file_size /dev/urandom >"data/set/$index"; do
   printf 'link_mbit = %d\nround_trip_ms = %d\n' $link_mbit "${ROUND_TRIP_MS:-100}"
   print_sites 14
 } | start_simulation
-run_as site01-user publish data/set --name set >/dev/null
+run_as site01-user publish data/set --name set >/dev/null 2>&1
 run_as site01-user protect set: >/dev/null
 share_collection set
 if [[ $scenario == readers ]]; then
   for site in $(seq -f site%02g 2 13); do run_as site01-user grant set-study "researcher@$site" >/dev/null; done
 else
-  run_simulator fault link site01 --mbit 100 >/dev/null
+  run_simulator fault set-link site01 100 >/dev/null
   run_as site01-admin site set --link-mbit 100 >/dev/null
   run_as site14-user status >/dev/null
 fi

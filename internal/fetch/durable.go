@@ -334,7 +334,7 @@ func (t *stripeTask) newRequest(
 	request := t.newStripeRequest(t.query.GetName(), entitled.entry.GetFile(), t.stripe)
 	request.ReportProgress, request.BypassesWindow = t.progress.ReportProgress, t.bypassesWindow
 	if t.copyRead != nil {
-		request.Open = t.copyRead.meterResponses(request.Open)
+		request.Open, request.BalancesLoad = t.copyRead.meterResponses(request.Open), true
 	}
 
 	// The segments of range i start at startIndexes[i].

@@ -21,8 +21,8 @@ const (
 	minBacklogTime = time.Second
 	// minCopyBacklog is two rows of the default layout, in bytes.
 	minCopyBacklog = 8 << 20
-	// splitStreamCount requests to the origin run at once while both sources are read.
-	splitStreamCount = 4
+	// splitStreamCount requests share the backlog of the origin.
+	splitStreamCount = 3
 	// minSplitBatchSize is the least request to a slow origin, in bytes.
 	minSplitBatchSize = 512 << 10
 	// defaultLatency is the time to an origin's first byte until one has been measured.
@@ -90,7 +90,9 @@ func (s *scheduler) runInterval() {
 	s.takeSamples()
 	s.divideWork()
 	for _, queue := range s.queues {
-		queue.signalChange()
+		if len(queue.pending) > 0 {
+			queue.signalChange() // limitBatchSize depends on the rate.
+		}
 	}
 }
 
@@ -224,11 +226,15 @@ func (s *scheduler) checkGain() {
 // startReads gives the fragments what the origin would deliver after they have finished.
 func (s *scheduler) startReads(origin, copies sourceLoad) {
 	excess := (origin.getSeconds() - copies.getSeconds() - s.getCopyLatency().Seconds()) / (1/origin.rate + 1/copies.rate)
-	capacity := max(copies.rate*s.getBacklogSeconds(), minCopyBacklog)
-	weight := int64(min(excess, capacity-copies.weight) + 1)
-	if excess/origin.rate < minGain.Seconds() || float64(weight) < min(excess, capacity/3) {
+	// One slow store holds back a whole read, so the backlog may exceed what the measured rate needs.
+	linkRate, _ := s.getLinkRates()
+	capacity := max(min(max(linkRate-origin.rate, copies.rate), 2*copies.rate)*s.getBacklogSeconds(), minCopyBacklog)
+	readWeight := min(excess, capacity/2)
+	// A read is large, because only its whole rows can use parity. Small corrections wait until they are a good part of what the origin has left.
+	if excess/origin.rate < minGain.Seconds() || copies.weight > capacity*2/3 || readWeight < min(capacity, origin.weight)/3 {
 		return
 	}
+	weight := int64(readWeight) + 1
 	isSilent := s.origin.hasSamples(minSampleCount) && s.origin.sumSamples(minSampleCount).receivedSize == 0
 	// The faster source gets the blocks that an ordered read needs first.
 	queues := slices.All(s.queues)

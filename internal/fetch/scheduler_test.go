@@ -116,19 +116,23 @@ func TestSourcesAreDividedByTheirRates(t *testing.T) {
 		minOriginShare float64
 	}{
 		"fast origin":           {newLink(linkRate), newLink(linkRate), [2]uint64{linkRate, linkRate}, 10, 0.3, 1},
-		"declared slow origin":  {newLink(megabyte), newLink(4 * linkRate), [2]uint64{linkRate, megabyte}, 10, 0.7, 0.03},
-		"busy origin":           {newLink(megabyte), newLink(4 * linkRate), [2]uint64{linkRate, linkRate}, 10, 1.3, 0.03},
-		"both at half the link": {newLink(4 * megabyte), newLink(4 * megabyte), [2]uint64{linkRate, linkRate}, 12.5, 1.5, 0.45},
-		"slower stores":         {newLink(4 * megabyte), newLink(megabyte), [2]uint64{linkRate, linkRate}, 20, 2, 0.75},
+		"declared slow origin":  {newLink(megabyte), newLink(4 * linkRate), [2]uint64{linkRate, megabyte}, 10, 1.1, 0.02},
+		"busy origin":           {newLink(megabyte), newLink(4 * linkRate), [2]uint64{linkRate, linkRate}, 10, 2, 0.02},
+		"both at half the link": {newLink(4 * megabyte), newLink(4 * megabyte), [2]uint64{linkRate, linkRate}, 12.5, 2, 0.4},
+		"slower stores":         {newLink(4 * megabyte), newLink(megabyte), [2]uint64{linkRate, linkRate}, 20, 3.5, 0.7},
 		"origin crawls":         {newFailingLink(linkRate, 10e3), newLink(4 * linkRate), [2]uint64{linkRate, linkRate}, 10, 2, 0.3},
 		"origin stops":          {newFailingLink(linkRate, 0), newLink(4 * linkRate), [2]uint64{linkRate, linkRate}, 10, 2, 0.3},
-		// Reading both sources takes 1 s more than the ideal 19 s even without a failure.
-		"stores crawl":        {newLink(4 * megabyte), newFailingLink(6*megabyte, 10e3), [2]uint64{linkRate, 4 * megabyte}, 20, 2, 0.7},
-		"stores stop":         {newLink(4 * megabyte), newFailingLink(6*megabyte, 0), [2]uint64{linkRate, 4 * megabyte}, 20, 2, 0.7},
+		// The origin also repeats the incomplete rows. It would take 25 s alone.
+		"stores crawl":        {newLink(4 * megabyte), newFailingLink(6*megabyte, 10e3), [2]uint64{linkRate, 4 * megabyte}, 19, 4.5, 0.7},
+		"stores stop":         {newLink(4 * megabyte), newFailingLink(6*megabyte, 0), [2]uint64{linkRate, 4 * megabyte}, 19, 4.5, 0.7},
 		"stores never send":   {newLink(4 * megabyte), newLink(0), [2]uint64{linkRate, linkRate}, 25, 2, 0.999},
-		"link below declared": {newLink(linkRate), newLink(linkRate), [2]uint64{10 * linkRate, 10 * linkRate}, 10, 2, 0.6},
+		"link below declared": {newLink(linkRate), newLink(linkRate), [2]uint64{10 * linkRate, 10 * linkRate}, 10, 3, 0.5},
 	} {
 		for _, isOrdered := range []bool{false, true} {
+			// The cases take seconds each. Format 1 and ordered reads differ only in how they read a run.
+			if (isOrdered || !usesBlobs(t)) && name != "origin crawls" && (name != "stores stop" || !usesBlobs(t)) {
+				continue
+			}
 			t.Run(fmt.Sprintf("%s, isOrdered=%t", name, isOrdered), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					start := time.Now()

@@ -33,6 +33,17 @@ type chunk struct {
 	weight int
 	// sections holds the chunk's section of each group's stream, or nil.
 	sections []*section
+	// order, unless it is nil, lists the groups from most to least preferred.
+	order []int
+}
+
+// hasWholeRows reports whether decoding c reads about as much as reading its data groups.
+func (c *chunk) hasWholeRows() bool {
+	size := 0
+	for _, next := range c.parts {
+		size += next.Size
+	}
+	return c.weight <= size+size/64
 }
 
 // part is the share of one range that lies in one chunk.
@@ -136,6 +147,9 @@ func (s *stripeRead) addPart(target *chunk, next part) {
 func (s *stripeRead) readChunk(ctx context.Context, current *chunk, share *flowwindow.Share) error {
 	g := s.newGather(ctx, share)
 	g.sections = current.sections
+	if current.order != nil {
+		g.order = s.reader.demotePenalized(s.Stripe.GetGroups(), current.order)
+	}
 	complete, err := g.collectSpans(current.needed)
 	g.stopReads()
 	defer g.held.releaseBuffers()

@@ -20,6 +20,9 @@ const (
 	reportSize = 256 << 10
 	// slowMargin is the least time that hedging a slow read must be expected to save.
 	slowMargin = 150 * time.Millisecond
+	// balancedSlowMargin replaces slowMargin and bounds the hedge delay with Request.BalancesLoad. Busy stores are then
+	// expected, and hedges would add to their load.
+	balancedSlowMargin = time.Second
 	// pacedHedgeDelay is the silence after which a read with Request.IsPaced is hedged. It is below the least
 	// idle timeout of the store that waits for the regenerated group.
 	pacedHedgeDelay = 20 * time.Second
@@ -275,6 +278,8 @@ func (g *gather) checkPendingReads() bool {
 	hedgeDelay, changed := g.reader.latency.GetHedgeDelay(), false
 	if g.IsPaced {
 		hedgeDelay = pacedHedgeDelay
+	} else if g.BalancesLoad {
+		hedgeDelay = max(hedgeDelay, balancedSlowMargin)
 	}
 	for _, read := range g.pending {
 		start := read.start.Load()
@@ -310,7 +315,11 @@ func (g *gather) isSlow(read *groupRead, elapsed time.Duration) bool {
 	transferTime := elapsed - time.Duration(read.firstByteDelay.Load())
 	remainingSize := read.endOffset - receivedSize
 	remaining := peerhealth.EstimateRemainingTime(transferTime, float64(receivedSize), float64(remainingSize))
-	return elapsed > typical+slowMargin && remaining > typical+slowMargin
+	margin := slowMargin
+	if g.BalancesLoad {
+		margin = balancedSlowMargin
+	}
+	return elapsed > typical+margin && remaining > typical+margin
 }
 
 // recordLateReads makes later chunks avoid the stores whose reads lost to their hedges.

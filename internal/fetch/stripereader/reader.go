@@ -64,6 +64,9 @@ type Request struct {
 	// IsPaced is set if the stores wait for their repair budgets. A hedge would draw on k of those budgets, so
 	// only a silence of pacedHedgeDelay causes one.
 	IsPaced bool
+	// BalancesLoad reads whole rows from the k least busy stores, although parity costs the CPU time to decode it. Many
+	// readers of one stripe then share the links of all its sites.
+	BalancesLoad bool
 	// BypassesWindow exempts a small read from the Reader's bounds. It is set if the caller has its own
 	// bound, or reads from within Visit and so may have exhausted them.
 	BypassesWindow bool

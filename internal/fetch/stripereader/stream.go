@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -99,18 +100,27 @@ func skipSections(sections []*section) {
 // Other stores get a request for each chunk, so that each chunk can choose among them.
 func (s *stripeRead) planStreams(ctx context.Context, chunks []*chunk) {
 	groups := s.Stripe.GetGroups()
-	sources := s.selectSources(s.reader.sortGroups(groups))
-	decoded := make([]spanSet, len(chunks))
-	for i, next := range chunks {
-		next.sections, decoded[i] = make([]*section, len(groups)), s.getDecodedSpans(next.needed, sources)
+	preferred := s.selectSources(s.reader.sortGroups(groups))
+	var byLoad []int
+	if s.BalancesLoad {
+		byLoad = s.reader.sortGroupsByLoad(groups)
 	}
-	for _, groupIndex := range sources {
-		if s.reader.hasPenalty(groups[groupIndex]) {
+	sources, decoded := make([][]int, len(chunks)), make([]spanSet, len(chunks))
+	for i, next := range chunks {
+		if sources[i] = preferred; s.BalancesLoad && next.hasWholeRows() {
+			next.order, sources[i] = byLoad, s.selectSources(byLoad)
+		}
+		next.sections, decoded[i] = make([]*section, len(groups)), s.getDecodedSpans(next.needed, sources[i])
+	}
+	for groupIndex, group := range groups {
+		if s.reader.hasPenalty(group) {
 			continue
 		}
 		spanSets := make([]spanSet, len(chunks))
 		for i, next := range chunks {
-			spanSets[i] = next.needed[groupIndex].uniteSpans(decoded[i])
+			if slices.Contains(sources[i], groupIndex) {
+				spanSets[i] = next.needed[groupIndex].uniteSpans(decoded[i])
+			}
 		}
 		for i, planned := range newSections(ctx, spanSets...) {
 			chunks[i].sections[groupIndex] = planned
