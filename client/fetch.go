@@ -263,7 +263,11 @@ func (c *Client) OpenFile(ctx context.Context, target Target, options OpenOption
 	if err != nil {
 		return nil, err
 	}
-	version, err := c.engine.Resolve(ctx, newFetchQuery(target, options.At, options.SnapshotID))
+	query := newFetchQuery(target, options.At, options.SnapshotID)
+	if source != fetch.SourceDurable {
+		c.engine.Preconnect(ctx, query)
+	}
+	version, err := c.engine.Resolve(ctx, query)
 	if err != nil {
 		return nil, err
 	}

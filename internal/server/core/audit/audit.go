@@ -41,10 +41,12 @@ type batch struct {
 
 // Log is safe for concurrent use.
 type Log struct {
-	mirror    *mirrorlog.Log
-	inventory *inventory
-	witnesses *locallog.Witnesses
-	logger    *slog.Logger
+	mirror      *mirrorlog.Log
+	inventory   *inventory
+	witnesses   *locallog.Witnesses
+	logger      *slog.Logger
+	retractions *mirrorlog.Log
+	hidden      hiddenRecords
 	// getUnixNanos dates the records.
 	getUnixNanos func() int64
 
@@ -70,7 +72,8 @@ type Log struct {
 func Open(stateDirectories []string, state *statedir.Store, logger *slog.Logger) *Log {
 	log := &Log{
 		mirror: mirrorlog.New(stateDirectories, directoryName), inventory: loadInventory(state, logger),
-		logger: logger, segment: &mirrorlog.Writer{}, getUnixNanos: func() int64 { return time.Now().UnixNano() },
+		retractions: mirrorlog.New(stateDirectories, retractionDirectory),
+		logger:      logger, segment: &mirrorlog.Writer{}, getUnixNanos: func() int64 { return time.Now().UnixNano() },
 	}
 	for _, segment := range log.listSegments() {
 		log.lastNanos = segment.firstNanos
@@ -118,25 +121,35 @@ func (l *Log) SetClock(getUnixNanos func() int64) { l.getUnixNanos = getUnixNano
 
 // Append sets the time of record and stores it durably.
 func (l *Log) Append(record *pb.AuditRecord) error {
+	joined, err := l.addToBatch(record, func() {})
+	if err != nil {
+		return err
+	}
+	return l.storeBatch(joined)
+}
+
+// addToBatch sets the time of record, and calls reportTime before any scan can find it.
+func (l *Log) addToBatch(record *pb.AuditRecord, reportTime func()) (_ *batch, err error) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.lastNanos = max(l.lastNanos+1, l.getUnixNanos())
 	record.TimeNs = l.lastNanos
+	reportTime()
 	if l.pending == nil {
 		next := &batch{firstNanos: record.TimeNs}
 		next.writeOnce = sync.OnceValue(func() error { return l.writeBatch(next) })
 		l.pending = next
 	}
-	joined := l.pending
-	var err error
-	joined.data, err = appendRecord(joined.data, record)
-	l.mutex.Unlock()
-	if err == nil {
-		err = joined.writeOnce()
+	l.pending.data, err = appendRecord(l.pending.data, record)
+	return l.pending, err
+}
+
+// storeBatch returns once records are durable, and another site knows that.
+func (l *Log) storeBatch(records *batch) error {
+	if err := records.writeOnce(); err != nil {
+		return err
 	}
-	if err == nil {
-		err = l.witnesses.ReportAppend()
-	}
-	return err
+	return l.witnesses.ReportAppend()
 }
 
 // writeBatch stores the pending batch, which accepts records until the previous one is durable.

@@ -71,6 +71,8 @@ func appendRecord(destination []byte, record *pb.AuditRecord) ([]byte, error) {
 func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
 	damageErr := l.witnesses.LoadAllSizes()
 	segments := l.listSegments()
+	retractions, closeFilter := l.newRetractionFilter()
+	defer closeFilter()
 	for i, segment := range segments {
 		if i+1 < len(segments) && segments[i+1].firstNanos <= sinceNanos {
 			continue
@@ -81,7 +83,7 @@ func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
 			record := &pb.AuditRecord{}
 			size += uint64(mirrorlog.GetRecordSize(payload))
 			decodeErr = proto.Unmarshal(payload, record)
-			if decodeErr == nil && record.TimeNs >= sinceNanos {
+			if decodeErr == nil && record.TimeNs >= sinceNanos && !retractions.isOmitted(record) {
 				visitErr = visit(record)
 			}
 			return decodeErr == nil && visitErr == nil

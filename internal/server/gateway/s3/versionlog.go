@@ -42,6 +42,7 @@ type VersionLog struct {
 	prunedDay atomic.Int64
 	witnesses *locallog.Witnesses
 	losses    lossDetector
+	witnessed witnessedRecords
 }
 
 // diskShards is the state of the log on one metadata disk.
@@ -88,12 +89,19 @@ func (l *VersionLog) addVersions(
 		record := newVersionRecord(key, bucket, file)
 		recordsByShard[record.getShardIndex()] = append(recordsByShard[record.getShardIndex()], record)
 	}
+	// Only the further requests for one object are worth a cache entry.
+	single, isWitnessed := witnessedRecord{filePrefix, newVersionRecord(key, bucket, files[0])}, false
+	if len(files) == 1 {
+		isWitnessed = l.witnessed.checkRecord(single)
+	}
 	var isOtherFound atomic.Bool
 	copyCount, err := l.mirror.ApplyToDisks(func(diskIndex int, directory string) error {
 		return l.shards[diskIndex].addRecords(filepath.Join(directory, filePrefix), recordsByShard, &isOtherFound)
 	})
-	if err = requireCopy(copyCount, err); err == nil {
-		err = l.witnesses.ReportAppend()
+	if err = requireCopy(copyCount, err); err == nil && (!isWitnessed || isOtherFound.Load()) {
+		if err = l.witnesses.ReportAppend(); err == nil && len(files) == 1 {
+			l.witnessed.addRecord(single)
+		}
 	}
 	return isOtherFound.Load(), err
 }

@@ -25,6 +25,13 @@ func (s *Service) ResolveFetch(message *pb.ResolveFetchRequest, stream grpc.Serv
 }
 
 func resolveFetch(ctx context.Context, r *view.Request, message *pb.ResolveFetchRequest, send func(*pb.FetchPage) error) error {
+	defer r.PredictRecord(func(predicting *view.Request) {
+		_ = sendFetchPages(ctx, predicting, message, func(*pb.FetchPage) error { return view.ErrPredicted })
+	})()
+	return sendFetchPages(ctx, r, message, send)
+}
+
+func sendFetchPages(ctx context.Context, r *view.Request, message *pb.ResolveFetchRequest, send func(*pb.FetchPage) error) error {
 	listQuery := &Query{Path: message.Path, StartAfter: message.StartAfter, Recursive: true, includeExtents: true, AtNanos: message.AtNs}
 	listQuery.IncludeParents, listQuery.selectedPaths = message.IncludeParentDirectories, message.SelectedPaths
 	listQuery.Version, listQuery.SnapshotID = message.Version, message.SnapshotId

@@ -63,6 +63,9 @@ type Request struct {
 	ReadGroups []raftgroup.ID
 	// Progress is set for a streamed change of items.
 	Progress *ProgressReporter
+	// isPredicting is set in the request of PredictRecord that makes prediction. It takes every group as confirmed.
+	isPredicting bool
+	prediction   *prediction
 }
 
 // ConfirmGroups makes the local replica of groups linearizable for this request.
@@ -73,7 +76,8 @@ func (r *Request) ConfirmGroups(ctx context.Context, groups ...raftgroup.ID) err
 			pending = append(pending, group)
 		}
 	}
-	if len(pending) == 0 {
+	if len(pending) == 0 || r.isPredicting {
+		r.ConfirmedGroups = append(r.ConfirmedGroups, pending...)
 		return nil
 	}
 	if r.MustNotWait {
