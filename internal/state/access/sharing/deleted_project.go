@@ -22,7 +22,7 @@ func (m *mutation) deleteProject() (*pb.SharingResult, error) {
 	project, change := access.Project, &pb.ProjectItemChange{}
 	_, err = m.deleteGrants(access, "", selectEveryGrant)
 	tags := makeKey(tableTag, project.Id)
-	err = cmp.Or(err, m.releaseName(access), m.tx.DeleteRange(tags, kv.GetPrefixEnd(tags)), m.tx.Delete(makeKey(tableDescription, project.Id)),
+	err = cmp.Or(err, m.releaseName(access), m.tx.DeleteRange(tags, kv.GetPrefixEnd(tags)), m.storeDescription(project.Id, nil),
 		m.tx.Set(append(makeKey(tableDeletedProject), project.Name...), binary.BigEndian.AppendUint64(nil, project.Id)))
 	for _, id := range project.CollectionIds {
 		change.Removals = append(change.Removals, &pb.ProjectItemChange_Removal{CollectionId: id})

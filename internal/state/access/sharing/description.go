@@ -76,6 +76,26 @@ func ScanDescriptions(reader kv.Reader, visit func(projectID uint64, encoded []b
 	})
 }
 
+// GetDescriptionIndex returns the log index of the last change of any description, or 0.
+func GetDescriptionIndex(reader kv.Reader) (uint64, error) {
+	value, found, err := reader.Get(makeKey(tableDescriptionIndex))
+	if !found {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(value), err
+}
+
+// storeDescription deletes the description of a project if description is nil.
+func (m *mutation) storeDescription(projectID uint64, description *pb.ProjectDescription) error {
+	if err := m.tx.Set(makeKey(tableDescriptionIndex), binary.BigEndian.AppendUint64(nil, m.entry.Index)); err != nil {
+		return err
+	}
+	if description == nil {
+		return m.tx.Delete(makeKey(tableDescription, projectID))
+	}
+	return kv.SetMessage(m.tx, makeKey(tableDescription, projectID), description)
+}
+
 func (m *mutation) describeProject(change *pb.DescriptionChange) (*pb.SharingResult, error) {
 	project, err := m.getProject(RoleOwner)
 	if err != nil {
@@ -102,7 +122,7 @@ func (m *mutation) describeProject(change *pb.DescriptionChange) (*pb.SharingRes
 	if description.Listed != wasListed {
 		record.Action = map[bool]string{true: "list", false: "unlist"}[description.Listed]
 	}
-	if err := kv.SetMessage(m.tx, makeKey(tableDescription, project.Id), description); err != nil {
+	if err := m.storeDescription(project.Id, description); err != nil {
 		return nil, err
 	}
 	result, err := m.saveProject(project, record)

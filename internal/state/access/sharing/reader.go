@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
@@ -275,43 +276,54 @@ func listIndexedNames(reader kv.Reader, holder string) (indexed []string, _ erro
 // person. reader must be a snapshot.
 func ListDirectAccess(reader kv.Reader, user string) ([]*Access, error) {
 	indexed, err := listIndexedNames(reader, user)
-	list := make([]*Access, len(indexed))
-	for i := 0; i < len(indexed) && err == nil; i++ {
-		list[i], err = GetAccess(reader, user, indexed[i])
-	}
-	return list, err
-}
-
-// ListAccess returns the collections and projects on which user has a role, in order. reader must be a snapshot.
-func ListAccess(reader kv.Reader, user string) (list []*Access, _ error) {
-	direct, err := ListDirectAccess(reader, user)
 	if err != nil {
 		return nil, err
 	}
-	accessByName := map[string]*Access{}
-	for _, access := range direct {
-		if access.Group == nil {
-			accessByName[access.Name] = access
-		}
+	return listAccessByName(reader, user, indexed)
+}
+
+// FindSharedNames returns the names of the collections and projects on which user has a role. reader must be a snapshot.
+func FindSharedNames(reader kv.Reader, user string) (map[string]bool, error) {
+	direct, err := listIndexedNames(reader, user)
+	if err != nil {
+		return nil, err
 	}
-	for _, access := range direct {
-		if access.Group == nil || access.Group.IsSuspended {
+	isShared := make(map[string]bool, len(direct))
+	for _, name := range direct {
+		if !names.IsGroup(name) {
+			isShared[name] = true
 			continue
 		}
-		granted, err := listIndexedNames(reader, getGroupHolder(access.Group.Id))
-		for i := 0; i < len(granted) && err == nil; i++ {
-			if accessByName[granted[i]] == nil {
-				accessByName[granted[i]], err = GetAccess(reader, user, granted[i])
-			}
+		member, err := GetAccess(reader, user, name)
+		var granted []string
+		if err == nil && !member.Group.IsSuspended {
+			granted, err = listIndexedNames(reader, getGroupHolder(member.GetID()))
 		}
 		if err != nil {
 			return nil, err
 		}
+		for _, name := range granted {
+			isShared[name] = true
+		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(accessByName)) {
-		list = append(list, accessByName[name])
+	return isShared, nil
+}
+
+// ListAccess returns the roles on the names of FindSharedNames, in order.
+func ListAccess(reader kv.Reader, user string) ([]*Access, error) {
+	isShared, err := FindSharedNames(reader, user)
+	if err != nil {
+		return nil, err
 	}
-	return list, nil
+	return listAccessByName(reader, user, slices.Sorted(maps.Keys(isShared)))
+}
+
+func listAccessByName(reader kv.Reader, user string, sharedNames []string) (_ []*Access, err error) {
+	list := make([]*Access, len(sharedNames))
+	for i := 0; i < len(list) && err == nil; i++ {
+		list[i], err = GetAccess(reader, user, sharedNames[i])
+	}
+	return list, err
 }
 
 // scanGrants visits the stored grants of the name with id whose Grant.User begins with prefix, in order.

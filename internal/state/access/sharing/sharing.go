@@ -49,12 +49,13 @@ const (
 
 // Collections and groups also have grants, expiries, revocations and a history, under their IDs.
 const (
-	tableDescription     = 'I' // project ID -> ProjectDescription
-	tableDeletedProject  = 'N' // name -> ID of the last deleted project that had it
-	tableGroup           = 'G' // group ID -> UserGroup
-	tableGuest           = 'V' // guest:ID -> project ID, also after the guest has ended
-	tableGuestPolicy     = 'P' // collection ID, or 0 and a site -> GuestPolicy as one byte
-	tableTransferRequest = 'R' // collection ID -> AuditRecord
+	tableDescription      = 'I' // project ID -> ProjectDescription
+	tableDescriptionIndex = 'J' // empty -> log index of the last change of tableDescription
+	tableDeletedProject   = 'N' // name -> ID of the last deleted project that had it
+	tableGroup            = 'G' // group ID -> UserGroup
+	tableGuest            = 'V' // guest:ID -> project ID, also after the guest has ended
+	tableGuestPolicy      = 'P' // collection ID, or 0 and a site -> GuestPolicy as one byte
+	tableTransferRequest  = 'R' // collection ID -> AuditRecord
 )
 
 func makeKey(table byte, ids ...uint64) []byte {

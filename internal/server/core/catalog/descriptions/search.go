@@ -6,16 +6,12 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"unicode"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/text/cases"
-	"golang.org/x/text/runes"
-	"golang.org/x/text/transform"
-	"golang.org/x/text/unicode/norm"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -27,15 +23,6 @@ const (
 	// maxResultCount keeps a reply with the largest descriptions below gRPC's 4 MiB.
 	maxResultCount = 200
 )
-
-// foldText removes the differences of case, accents and Unicode normalization.
-func foldText(text string) string {
-	if !strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII }) {
-		return strings.ToLower(text)
-	}
-	folded, _, _ := transform.String(transform.Chain(norm.NFKD, runes.Remove(runes.In(unicode.Mn)), cases.Fold()), text) // None fails.
-	return folded
-}
 
 // searchText is the folded text of one project. It is immutable.
 type searchText struct {
@@ -79,20 +66,21 @@ type textCache struct {
 	latest atomic.Pointer[textIndex]
 }
 
-// textIndex has the texts of the described projects at one index of the access log, by project ID.
+// textIndex has the texts of the described projects by project ID, at one result of sharing.GetDescriptionIndex.
 type textIndex struct {
-	appliedIndex uint64
-	texts        map[uint64]*searchText
+	descriptionIndex uint64
+	texts            map[uint64]*searchText
 }
 
 // loadTexts returns the texts of exactly state, which the caller must not change.
 func (c *textCache) loadTexts(state *consensus.View) (map[uint64]*searchText, error) {
 	previous := cmp.Or(c.latest.Load(), &textIndex{})
-	if previous.appliedIndex == state.AppliedIndex {
-		return previous.texts, nil
+	descriptionIndex, err := sharing.GetDescriptionIndex(state)
+	if err != nil || previous.descriptionIndex == descriptionIndex {
+		return previous.texts, err
 	}
 	texts := make(map[uint64]*searchText, len(previous.texts))
-	err := sharing.ScanDescriptions(state, func(projectID uint64, encoded []byte) error {
+	err = sharing.ScanDescriptions(state, func(projectID uint64, encoded []byte) error {
 		text, hash := previous.texts[projectID], xxhash.Sum64(encoded)
 		if text == nil || text.descriptionHash != hash {
 			description := &pb.ProjectDescription{}
@@ -107,7 +95,7 @@ func (c *textCache) loadTexts(state *consensus.View) (map[uint64]*searchText, er
 		return nil
 	})
 	if err == nil {
-		c.latest.Store(&textIndex{state.AppliedIndex, texts})
+		c.latest.Store(&textIndex{descriptionIndex, texts})
 	}
 	return texts, err
 }
@@ -138,11 +126,7 @@ func (s *Service) SearchProjects(ctx context.Context, message *pb.SearchRequest)
 	slices.SortFunc(matches, func(a, b match) int { return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.name, b.name)) })
 	response := &pb.SearchResponse{MatchCount: uint32(len(matches))}
 	for _, found := range matches[:min(len(matches), int(cmp.Or(message.MaxCount, maxResultCount)))] {
-		access, err := sharing.FindAccess(state, user, found.name)
-		if err != nil {
-			return nil, err
-		}
-		described, err := describeProject(state, directory.History, access)
+		described, err := findProject(state, directory.History, user, found.name)
 		if described == nil {
 			return nil, cmp.Or(err, errcode.New(errcode.Other, "the search has matched a project that %s may not see", user))
 		}
@@ -154,40 +138,43 @@ func (s *Service) SearchProjects(ctx context.Context, message *pb.SearchRequest)
 // findMatches scores only the projects that user may see, so that neither a count nor a delay reveals another.
 func (s *Service) findMatches(state *consensus.View, history *pb.History, user string, words []string) (matches []match, _ error) {
 	texts, err := s.texts.loadTexts(state)
-	list, listErr := sharing.ListAccess(state, user)
-	if err := cmp.Or(err, listErr); err != nil {
+	undescribed, namesErr := sharing.FindSharedNames(state, user)
+	if err := cmp.Or(err, namesErr); err != nil {
 		return nil, err
 	}
-	addMatch := func(id uint64, text *searchText, isOwner bool) error {
+	// addMatch reads the project only if it may be suspended, or if id is 0.
+	addMatch := func(id uint64, text *searchText) error {
 		score := text.getScore(words)
 		if score == 0 {
 			return nil
 		}
-		isSuspended, err := sharing.IsSuspended(state, history, id)
-		if !isSuspended || isOwner {
-			matches = append(matches, match{text.name, score})
-		}
-		return err
-	}
-	hasRole := map[uint64]bool{}
-	for _, access := range list {
-		if access.Project == nil {
-			continue
-		}
-		text := texts[access.GetID()]
-		if hasRole[access.GetID()] = true; text == nil {
-			text = newSearchText(access.Name, &pb.ProjectDescription{})
-		}
-		if err := addMatch(access.GetID(), text, access.Role == sharing.RoleOwner); err != nil {
-			return nil, err
-		}
-	}
-	for id, text := range texts {
-		if text.isListed && !hasRole[id] {
-			if err := addMatch(id, text, false); err != nil {
-				return nil, err
+		needsCheck, err := sharing.IsSuspended(state, history, id)
+		if err == nil && (needsCheck || id == 0) {
+			var described *pb.DescribedProject
+			if described, err = findProject(state, history, user, text.name); described == nil {
+				return err
 			}
 		}
+		matches = append(matches, match{text.name, score})
+		return err
 	}
-	return matches, nil
+	for id, text := range texts {
+		if text.isListed || undescribed[text.name] {
+			delete(undescribed, text.name)
+			err = cmp.Or(err, addMatch(id, text))
+		}
+	}
+	for name := range undescribed {
+		err = cmp.Or(err, addMatch(0, &searchText{name: name, heading: name}))
+	}
+	return matches, err
+}
+
+// findProject returns nil unless name is that of a project whose description user may see.
+func findProject(state kv.Reader, history *pb.History, user, name string) (*pb.DescribedProject, error) {
+	access, err := sharing.FindAccess(state, user, name)
+	if err != nil || access == nil || access.Project == nil {
+		return nil, err
+	}
+	return describeProject(state, history, access)
 }
