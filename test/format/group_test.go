@@ -12,24 +12,24 @@ import (
 func runGroupCommands(t *testing.T, federation *simtest.Federation) {
 	root := federation.WriteFiles(t, "granted", map[string][]byte{"file": fileVersions[0]})
 	for line := range strings.Lines(strings.NewReplacer("ROOT", root, "READER", sim.GetUser(readerSite)).Replace(`publish ROOT --name granted
-		project create cited
-		project add cited granted:
-		project tag cited v1 --allow-unprotected
-		project describe cited --title Cited --creator Doe --listed
+		project create described
+		project add described granted:
+		project tag described v1 --allow-unprotected
+		project describe described --title Cited --creator Doe --listed
 		group create lab
 		group add lab READER --expires 1d
-		grant cited group:lab --role manager
+		grant described group:lab --role manager
 		grant granted READER --role manager --with-snapshots
 		guest allow granted`)) {
 		federation.RunAsUser(t, ownerSite, strings.Fields(line)...)
 	}
 	federation.RunAsAdmin(t, ownerSite, "guest", "allow")
 	for _, site := range []string{ownerSite, readerSite} {
-		federation.RunAsUser(t, site, "guest", "create", "cited", "--tag", "v1", "--expires", "1d")
+		federation.RunAsUser(t, site, "guest", "create", "described", "--tag", "v1", "--expires", "1d")
 	}
 	federation.RequireExit(t, 3, federation.GetUserProfile(readerSite), "transfer", "granted", sim.GetUser(readerSite))
 	federation.RunAsUser(t, ownerSite, "group", "remove", "lab", sim.GetUser(readerSite))
 	federation.RunAsUser(t, ownerSite, "transfer", "group:lab", sim.GetUser(readerSite))
 	federation.RunAsUser(t, readerSite, "group", "delete", "lab")
-	federation.RunAsUser(t, ownerSite, "project", "delete", "cited")
+	federation.RunAsUser(t, ownerSite, "project", "delete", "described")
 }
