@@ -21,6 +21,8 @@ func TestGroupGivesAndEndsAccess(t *testing.T) {
 		hidden := l.runCommand(outsider, exitDenied, "group show data")
 		require.Equal(l.t, strings.ReplaceAll(hidden, "data", "absent"), l.runCommand(outsider, exitDenied, "group show absent"))
 		l.runCommand(member, exitDenied, "group add data @site04")
+		require.Regexp(l.t, `^data +researcher@site02\n$`, l.runCommand(member, 0, "group list"))
+		l.runCommand(member, 0, "__complete group list", "")
 
 		l.runCommand(owner, 0, "grant study @site04 --role manager")
 		require.Contains(l.t, l.runCommand(outsider, exitDenied, "grant study group:data"), "only the owner")

@@ -22,6 +22,9 @@ const (
 // completeArgument completes the argument that the command's usage line names at its position.
 func (c commands) completeArgument(subcommand *cobra.Command, arguments []string, prefix string) ([]string, cobra.ShellCompDirective) {
 	placeholders := strings.Fields(subcommand.Use)[1:]
+	if len(placeholders) == 0 {
+		return nil, cobra.ShellCompDirectiveNoFileComp
+	}
 	placeholder := placeholders[len(placeholders)-1]
 	if len(arguments) < len(placeholders) {
 		placeholder = placeholders[len(arguments)]
