@@ -91,7 +91,9 @@ func TestGuestReadsOneTagAndLearnsNoOtherName(t *testing.T) {
 
 	f.RunAsUser(t, ownerSite, "project", "remove", "study", "data/index.html")
 	require.Equal(t, http.StatusForbidden, guest.getPath(t, "/files/data/index.html").status)
-	require.Equal(t, http.StatusConflict, guest.getPath(t, "/archive").status)
+	refused := guest.getPath(t, "/archive")
+	require.Equal(t, http.StatusConflict, refused.status)
+	require.Contains(t, string(refused.body), "Download the other files")
 	require.NotContains(t, decodeArchive(t, guest.getPath(t, "/archive?incomplete=1")), "study-v1-incomplete/data/index.html")
 	require.NoError(t, f.KillTarget(t.Context(), ownerSite+"-agent"))
 	require.Equal(t, files["large"], guest.getPath(t, "/files/data/large").body)

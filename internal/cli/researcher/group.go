@@ -146,6 +146,12 @@ func (c commands) newGroupAddCommand() *cobra.Command {
 			}
 			return user.AddGrant(ctx, group, requested)
 		})
+	add.PreRunE = func(*cobra.Command, []string) error {
+		if !slices.Contains([]client.Role{"", memberRole, client.RoleReader, client.RoleManager}, requested.Role) {
+			return errcode.New(errcode.Invalid, "role %q is neither %q nor %q", requested.Role, memberRole, client.RoleManager)
+		}
+		return nil
+	}
 	add.Flags().StringVar((*string)(&requested.Role), "role", "",
 		"member, or manager, who also adds and removes members (default: as before, else member)")
 	add.Flags().Var(grantExpiry{&requested}, "expires",

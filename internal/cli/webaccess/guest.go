@@ -63,7 +63,7 @@ func newGuestCreateCommand(environment *command.Environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options.Expiry = time.Now().Add(lifetime)
+			options.Expiry = time.Now().Add(lifetime + time.Second - 1).Truncate(time.Second)
 			guest, secret, err := user.CreateGuest(ctx, arguments[0], options)
 			if err != nil {
 				return err

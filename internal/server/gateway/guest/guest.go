@@ -112,8 +112,7 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 	case kind == "files":
 		return c.sendFile(path)
 	case kind == "archive":
-		options := web.ArchiveOptions{OmitsUnreadable: request.URL.Query().Has("incomplete")}
-		return c.guest.SendArchive(response, request, c.getTarget(strings.TrimSuffix(path, "/")), options)
+		return c.sendArchive(strings.TrimSuffix(path, "/"))
 	case route == "manifest":
 		return c.sendManifest()
 	case route == "all":

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	_ "embed"
+	"errors"
 	"html/template"
 	"io"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
 
 const (
@@ -36,7 +38,7 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"formatDate": func(nanos int64) string { return time.Unix(0, nanos).UTC().Format(time.DateOnly) },
 }).Parse(pageSource))
 
-// page is the data of the templates "top" and "bottom".
+// page is the data of the templates other than "row".
 type page struct {
 	*pb.GuestSession
 	BasePath, Heading string
@@ -97,6 +99,20 @@ func (c *call) sendDirectory(directory string) error {
 		}
 		return cmp.Or(err, templates.ExecuteTemplate(output, "bottom", data))
 	})
+}
+
+// sendArchive offers an incomplete archive only after it has refused the complete one.
+func (c *call) sendArchive(directory string) error {
+	options := web.ArchiveOptions{OmitsUnreadable: c.request.URL.Query().Has("incomplete")}
+	err := c.guest.SendArchive(c.response, c.request, c.getTarget(directory), options)
+	if !errors.Is(err, web.ErrUnreadableEntries) {
+		return err
+	}
+	c.response.Header().Set("Content-Type", htmlType)
+	c.response.WriteHeader(http.StatusConflict)
+	data := page{GuestSession: c.session, BasePath: c.basePath, ArchiveURL: c.getURL("archive", directory)}
+	_ = templates.ExecuteTemplate(c.response, "incomplete", data) // It fails only if the client has left.
+	return nil
 }
 
 // sendAllFiles links every file from one page, because `wget -r` follows only five levels of links, and would omit a
