@@ -33,6 +33,8 @@ func TestConsoleFindsSortsAndPages(t *testing.T) {
 		top := session.openPage(t, http.StatusOK, "/browse/study/?path=data/")
 		require.Equal(t, []string{`a\u200cb`, persianName}, top.listLinks("download"))
 		require.Contains(t, top.getText("entries"), "latest symbolic link to run/deep")
+		require.Regexp(t, `99 KiB .*none saved 450 files`, top.getText("entries"))
+		require.Contains(t, top.getText("totals"), "454 files")
 
 		for _, text := range []string{"soil", "*.csv"} {
 			found := top.getForm("Find").submitFields(http.StatusOK, "name", text)
@@ -81,6 +83,10 @@ func TestConsoleShowsEarlierVersionsAndWhoReadThem(t *testing.T) {
 		owner, reader := openConsole(t, federation, federation.GetUserProfile(ownerSite)), openConsole(t, federation, federation.GetUserProfile(readerSite))
 
 		current := owner.openPage(t, http.StatusOK, "/browse/data")
+		require.Equal(t, "2 files, 6 B all saved", current.getText("totals"))
+		federation.RunAsAdmin(t, ownerSite, "quota", "set", sim.GetUser(ownerSite), "1GiB")
+		require.Regexp(t, sim.GetUser(ownerSite)+` [1-9].* [KM]iB of 1.0 GiB$`, current.followLink("Usage").getText("users"))
+		require.NotContains(t, reader.openPage(t, http.StatusOK, "/usage").getText(""), ownerSite)
 		require.Equal(t, "second", string(current.downloadLink("notes").body))
 		snapshot := current.followLink("Snapshots").followLink("Snapshot 1")
 		require.Equal(t, "first", string(snapshot.downloadLink("notes").body))
@@ -162,6 +168,7 @@ func TestConsoleExplainsOutages(t *testing.T) {
 		require.Regexp(t, `^Data is at risk: 1 of 1 .*site05.* of site04 has been down since .* stripes without margin are due`, getRisk())
 		require.NoError(t, federation.KillTarget(t.Context(), "site03-store"))
 		require.Regexp(t, `^Saved data cannot be read: 1 of 1 .* wait for the return`, getRisk())
+		require.Contains(t, reader.openPage(t, http.StatusOK, "/browse/study").getText("totals"), "A site is down")
 
 		require.NoError(t, federation.ReplacePartitions([]string{readerSite}))
 		for _, target := range []string{"/browse/study", directory.getLink("saved"), "/archive/study", "/find/study?name=a"} {

@@ -131,7 +131,8 @@ func TestConsoleByKeyboardOnAPhone(t *testing.T) {
 			user.checkPage("activity", "#activity", "résumé.bin")
 
 			for _, page := range []struct{ name, target, selector string }{
-				{"home", "/", "#projects"}, {"snapshots", "/versions/data", "#snapshots"}, {"groups", "/groups", "#create-group"},
+				{"home", "/", "#projects"}, {"snapshots", "/versions/data", "#snapshots"}, {"usage", "/usage", "#users"},
+				{"groups", "/groups", "#create-group"},
 				{"search", "/search?text=soil", "#results"}, {"about", "/about/study", "#describe"}, {"landing", "/about/study?tag=v1", "#citation"},
 			} {
 				require.NoError(t, user.openURL(baseURL+page.target))

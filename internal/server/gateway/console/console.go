@@ -16,6 +16,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
@@ -53,6 +55,8 @@ type Console struct {
 	templates       *template.Template
 	links, sessions tokenTable
 	history         *history
+	// countSlots has one unit for each count of a directory that may outlast its page.
+	countSlots *semaphore.Weighted
 }
 
 // page is the data of every template.
@@ -78,7 +82,7 @@ type handler func(ctx context.Context, e *exchange) error
 
 // New returns a console.
 func New(options Options) *Console {
-	c := &Console{options: options, history: newHistory(options.Clients)}
+	c := &Console{options: options, history: newHistory(options.Clients), countSlots: semaphore.NewWeighted(maxBackgroundCountCount)}
 	c.templates = template.Must(template.New("").Funcs(templateFunctions).ParseFS(assets, "assets/*.html"))
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET "+PathPrefix+"/style.css", func(response http.ResponseWriter, request *http.Request) {
@@ -92,6 +96,7 @@ func New(options Options) *Console {
 		"GET /":                 showUnknownPage,
 		"GET /{$}":              showHome,
 		"GET /sites":            showSites,
+		"GET /usage":            withReadTimeout(showUsage),
 		"GET /search":           withReadTimeout(showSearch),
 		"GET /groups":           withReadTimeout(showGroups),
 		"GET /browse/{name}":    withReadTimeout(showDirectory),

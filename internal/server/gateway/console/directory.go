@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -30,7 +31,12 @@ type directoryView struct {
 	// Order is "", "size" or "modified".
 	Order                          string
 	FirstURL, PreviousURL, NextURL string
-	OfflineCollections             []string
+	// Totals is nil if they are unknown. IsCounting is set if they were late.
+	Totals             *client.Totals
+	IsCounting         bool
+	OfflineCollections []string
+	// HasOutage is set while a copy that Totals counts may be unreadable.
+	HasOutage bool
 
 	// version is that of a project, which the other pages must have too.
 	version client.ProjectVersion
@@ -95,11 +101,9 @@ func showDirectory(ctx context.Context, e *exchange) (err error) {
 	}
 	detailContext, cancel := context.WithTimeout(ctx, detailTimeout)
 	defer cancel()
-	offline := make(chan []string, 1)
-	go func() {
-		collections, _ := e.viewer.ListOfflineCollections(detailContext, view.Name) // The listing reports a failure.
-		offline <- collections
-	}()
+	var details sync.WaitGroup
+	details.Go(func() { view.OfflineCollections, _ = e.viewer.ListOfflineCollections(detailContext, view.Name) }) // The listing reports a failure.
+	details.Go(func() { view.HasOutage = hasOutage(detailContext, e.viewer) })
 	if view.Header, err = e.loadHeader(ctx, "browse"); err != nil {
 		return err
 	}
@@ -117,7 +121,7 @@ func showDirectory(ctx context.Context, e *exchange) (err error) {
 	for i := range view.Rows {
 		view.Rows[i].IsSelectable = view.CanSelect()
 	}
-	view.OfflineCollections = <-offline
+	details.Wait()
 	return e.renderPage("directory", view.String(), view)
 }
 
@@ -157,6 +161,7 @@ func (v *directoryView) readNamePage(ctx context.Context, e *exchange, query url
 		return err
 	}
 	v.Rows = rows
+	v.addTotals(ctx, e, options)
 	// The core lists only forwards, so the trail has the starts of the earlier pages, latest first. "/" is the first page.
 	getURL := func(after string, trail []string) string {
 		parameters, size := []string{"after", strings.TrimPrefix(after, "/"), "version", v.FormatVersion()}, 0
@@ -206,6 +211,7 @@ func (v *directoryView) readSortedPage(ctx context.Context, e *exchange, query u
 		return errcode.New(errcode.Invalid, "a directory with more than %d entries is sorted only by name", maxSortedEntryCount)
 	}
 	v.Rows = rows
+	v.addTotals(ctx, e, options)
 	slices.SortStableFunc(rows, compareRows)
 	getURL := func(offset int) string {
 		return v.GetURL("browse", "sort", v.Order, "offset", strconv.Itoa(offset), "version", v.FormatVersion())

@@ -1,0 +1,69 @@
+package console
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/gateway/web"
+)
+
+const (
+	// A count that misses its page continues for countTimeout, so that the core has it for the next one.
+	countTimeout            = time.Minute
+	maxBackgroundCountCount = 16
+)
+
+// addTotals counts the directory and those among v.Rows, which options have listed, if that takes at most detailTimeout.
+func (v *directoryView) addTotals(ctx context.Context, e *exchange, options client.ListOptions) {
+	if v.IncludesDeleted {
+		return // The totals are those of the current files.
+	}
+	countContext, release := ctx, func() {}
+	if e.console.countSlots.TryAcquire(1) {
+		countContext, release = e.console.history.lifetime, func() { e.console.countSlots.Release(1) }
+	}
+	var totals *client.Totals
+	var counted []entryRow
+	rowCount, finished := len(v.Rows), make(chan struct{})
+	hasDirectories := slices.ContainsFunc(v.Rows, func(row entryRow) bool { return row.HasEntries })
+	options.Totals, options.Version = true, new(v.version)
+	go func() {
+		defer close(finished)
+		defer release()
+		ctx, cancel := context.WithTimeout(countContext, countTimeout)
+		defer cancel()
+		if result, _, err := e.viewer.GetTotals(ctx, v.Target, client.TotalsOptions{SnapshotID: v.SnapshotID}); err == nil {
+			totals = &result
+		}
+		if hasDirectories {
+			counted, _, _ = v.readRows(ctx, e, options, rowCount) // After a failure, the rows have no totals.
+		}
+	}()
+	select {
+	case <-finished:
+	case <-time.After(detailTimeout):
+		v.IsCounting = true
+		return
+	}
+	v.Totals = totals
+	totalsByPath := map[string]*client.Totals{}
+	for _, row := range counted {
+		totalsByPath[row.Path] = row.Totals
+	}
+	for i := range v.Rows {
+		if row := &v.Rows[i]; row.Type == client.TypeDirectory && totalsByPath[row.Path] != nil {
+			row.SetTotals(*totalsByPath[row.Path])
+		}
+	}
+}
+
+// hasOutage reports whether a site or store is known to be down, but not lost.
+func hasOutage(ctx context.Context, viewer *web.Client) bool {
+	outages, _ := pb.NewStorageMaintenanceClient(viewer.Profile.Core).ListStoreOutages(ctx, &pb.Empty{})
+	return len(outages.GetSites()) > 0 || slices.ContainsFunc(viewer.Profile.Trust.GetDirectory().GetSites(), func(site *pb.Site) bool {
+		return site.State == pb.SiteState_SITE_STATE_UNREACHABLE || site.State == pb.SiteState_SITE_STATE_AWAY
+	})
+}
