@@ -27,7 +27,7 @@ const (
 	snapshotBurstBytes        = 1 << 20
 	// snapshotRetryDelay follows a failed transfer.
 	snapshotRetryDelay = 250 * time.Millisecond
-	// snapshotConnectionName keeps index snapshots from delaying entries.
+	// snapshotConnectionName keeps the large snapshots, of durability and the index, from delaying entries.
 	snapshotConnectionName = "raft-snapshot"
 )
 
@@ -55,8 +55,8 @@ func (n *Node) startSnapshot(ctx context.Context, task protocol.SnapshotTask) {
 func (n *Node) sendSnapshot(l *link, header *pb.RaftSnapshotHeader) (err error) {
 	lane := protocol.GetLane(header.GetGroup())
 	connection := l.lanes[lane].connection
-	if lane == protocol.IndexLane {
-		if connection, err = n.config.Dialer.GetConnection(l.target, snapshotConnectionName); err != nil {
+	if lane != protocol.AccessLane {
+		if connection, err = n.config.Dialer.GetMultipathConnection(l.target, snapshotConnectionName); err != nil {
 			return err
 		}
 	}

@@ -70,7 +70,7 @@ func (r *remote) OpenOrigin(
 	if err != nil {
 		return nil, err
 	}
-	return r.dialer.DoBulk(ctx, target, http.MethodPost, origin.Path, bytes.NewReader(body), int64(len(body)))
+	return r.dialer.DoBulk(transport.WithTransferSize(ctx, origin.GetContentSize(request)), target, http.MethodPost, origin.Path, bytes.NewReader(body), int64(len(body)))
 }
 
 func (r *remote) OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error) {

@@ -59,6 +59,7 @@ func (f *Federation) ServeNetwork(ctx context.Context) error {
 		if err := os.RemoveAll(f.getPath("namespaces")); err != nil {
 			return err
 		}
+		raiseSessionPriority()
 		packets := packetnet.New(*options)
 		defer packets.Close()
 		applyConditions = func(conditions wan.Conditions) (any, error) {

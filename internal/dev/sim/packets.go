@@ -13,6 +13,15 @@ import (
 // packetPriority is the nice value of a network process that forwards packets. It keeps the nodes' bursts of CPU from delaying them.
 const packetPriority = "-15"
 
+// raiseSessionPriority applies packetPriority to the session of the network process, which has no other member.
+// A kernel with autogroups compares nice values only within a session.
+func raiseSessionPriority() {
+	if file, err := os.OpenFile("/proc/self/autogroup", os.O_WRONLY, 0); err == nil {
+		_, _ = file.WriteString(packetPriority) // The counter of late packets shows a failure.
+		_ = file.Close()
+	}
+}
+
 // getNamespacePath returns a symbolic link to the namespace of site, which exists only with packet-level links.
 func (f *Federation) getNamespacePath(site string) string { return f.getPath("namespaces", site) }
 

@@ -95,6 +95,14 @@ func validateRequest(request *pb.ReadOriginRequest) error {
 	return nil
 }
 
+// GetContentSize returns the number of file bytes that a valid request asks for.
+func GetContentSize(request *pb.ReadOriginRequest) (size uint64) {
+	for _, run := range request.GetRuns() {
+		size += min(run.GetBlockCount()*content.BlockSize, run.GetFile().GetSize()-run.GetFirstBlock()*content.BlockSize)
+	}
+	return size
+}
+
 func appendRecordHeader(buffer []byte, kind byte, runIndex, size int) []byte {
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, kind), uint32(runIndex))
 	return binary.LittleEndian.AppendUint32(buffer, uint32(size))

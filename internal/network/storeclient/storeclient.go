@@ -77,7 +77,11 @@ func ReadGroup(ctx context.Context, dialer *transport.Dialer, group *pb.Group, r
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "encode read of stripe %d: %w", request.GetStripeId(), err)
 	}
-	response, err := dialer.DoBulk(ctx, transport.GetStoreTarget(group), http.MethodPost, "/v1/read", bytes.NewReader(encoded), int64(len(encoded)))
+	var size uint64
+	for _, part := range request.GetRanges() {
+		size += part.GetLength()
+	}
+	response, err := dialer.DoBulk(transport.WithTransferSize(ctx, size), transport.GetStoreTarget(group), http.MethodPost, "/v1/read", bytes.NewReader(encoded), int64(len(encoded)))
 	if err != nil {
 		return nil, fmt.Errorf("read group %d of stripe %d at site %q: %w", request.GetGroupIndex(), request.GetStripeId(), group.GetSite(), err)
 	}

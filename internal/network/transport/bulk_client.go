@@ -37,6 +37,7 @@ var ErrUnknownPath = errors.New("404 Not Found")
 
 // DoBulk sends one HTTP request on a pooled connection and returns the response body, which the
 // caller must close. The connection is reused if the body was read to its end.
+// A large request, or one under WithTransferSize, uses a stream of a multipath session instead.
 //
 // body holds exactly bodySize bytes; a negative size means unknown. It is read on another goroutine,
 // possibly after DoBulk has returned. A request whose body is nil or a *bytes.Reader is sent again if
@@ -50,7 +51,9 @@ func (d *Dialer) DoBulk(
 	if ctx.Err() != nil {
 		return nil, errcode.New(errcode.Unavailable, "connect to %s: %w", target, context.Cause(ctx))
 	}
-	pool, err := d.getBulkPool(target)
+	transferSize := max(bodySize, getTransferSize(ctx))
+	key := poolKey{target, transferSize >= minMultipathSize && d.canUseMultipath(target)}
+	pool, err := d.getBulkPool(key)
 	if err != nil {
 		return nil, err
 	}
@@ -67,9 +70,16 @@ func (d *Dialer) DoBulk(
 	request.Header = http.Header{"Idempotency-Key": nil, "User-Agent": nil}
 
 	// The request outlives ctx once its response is closed; see bulkResponse.Close.
-	requestContext, abort := context.WithCancel(context.WithoutCancel(ctx))
+	requestContext, abort := context.WithCancel(context.WithoutCancel(WithTransferSize(ctx, uint64(transferSize))))
 	result := &bulkResponse{ctx: ctx, target: target, abort: abort, detach: context.AfterFunc(ctx, abort)}
 	response, err := pool.RoundTrip(request.WithContext(requestContext)) //nolint:bodyclose // abort closes it.
+	// net/http does not know that a new stream may belong to a session that the server has closed.
+	if err != nil && key.isMultipath && body != stream && errcode.Get(err) != errcode.Unavailable && ctx.Err() == nil {
+		if request.GetBody != nil {
+			request.Body, _ = request.GetBody() // It cannot fail for a *bytes.Reader.
+		}
+		response, err = pool.RoundTrip(request.WithContext(requestContext)) //nolint:bodyclose // abort closes it.
+	}
 	if err == nil && response.StatusCode/100 == 2 {
 		result.body = response.Body
 		return result, nil
@@ -87,16 +97,19 @@ func (d *Dialer) DoBulk(
 	}
 }
 
-// getBulkPool returns the connection pool of target. Agents share their gateway's address, so one
+// getBulkPool returns the connection pool of a target. Agents share their gateway's address, so one
 // http.Transport, which pools by address, cannot serve several targets.
-func (d *Dialer) getBulkPool(target Target) (*http.Transport, error) {
+func (d *Dialer) getBulkPool(key poolKey) (*http.Transport, error) {
+	target := key.target
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.ctx.Err() != nil {
 		return nil, errDialerClosed
 	}
-	if d.bulkPools[target] == nil {
-		d.bulkPools[target] = &http.Transport{
+	if d.bulkPools[key] == nil && key.isMultipath {
+		d.bulkPools[key] = d.newMultipathTransport(target)
+	} else if d.bulkPools[key] == nil {
+		d.bulkPools[key] = &http.Transport{
 			DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 				d.closeExcessConnections()
 				secure, err := d.dialTLS(ctx, target, protocolBulk)
@@ -111,7 +124,7 @@ func (d *Dialer) getBulkPool(target Target) (*http.Transport, error) {
 			IdleConnTimeout:     bulkIdleTimeout,
 		}
 	}
-	return d.bulkPools[target], nil
+	return d.bulkPools[key], nil
 }
 
 // closeExcessConnections closes the idle bulk connections once all take a quarter of the process's descriptors.

@@ -128,6 +128,15 @@ func (t *connectionTable) setOwner(accepted net.Conn, newOwner owner) {
 	}
 }
 
+func (t *connectionTable) countConnections() (totalCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, count := range t.counts {
+		totalCount += count
+	}
+	return totalCount
+}
+
 // evictConnection removes and returns a connection if the table is full. It requires t.mutex.
 func (t *connectionTable) evictConnection() *trackedConnection {
 	totalCount, largestKind := 0, 0

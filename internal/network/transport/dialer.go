@@ -23,6 +23,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/multipath"
 )
 
 const (
@@ -65,29 +66,41 @@ type Dialer struct {
 
 	mutex          sync.RWMutex
 	rpcConnections map[laneKey]*grpc.ClientConn
-	bulkPools      map[Target]*http.Transport
+	bulkPools      map[poolKey]*http.Transport
 	// redirects holds, by site, where to connect in place of a core's address in the directory.
 	redirects map[string]redirect
 
 	// routes holds the *route to the core of each site, by name.
 	routes sync.Map
+
+	sessions *multipath.Pool
+	// plainPeers holds, by Target, the time.Time until which it is taken to lack multipath sessions.
+	plainPeers sync.Map
 }
 
 type laneKey struct {
-	target Target
-	lane   string
+	target      Target
+	lane        string
+	isMultipath bool
+}
+
+type poolKey struct {
+	target      Target
+	isMultipath bool
 }
 
 // NewDialer returns a dialer that presents credentials and verifies servers against trust. With
 // nil credentials it can call only public methods.
 func NewDialer(credentials *identity.Credentials, trust *identity.Trust, proxy Proxy) *Dialer {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Dialer{
+	d := &Dialer{
 		credentials: credentials, trust: trust, proxy: proxy, ctx: ctx, cancel: cancel,
 		rpcConnections: make(map[laneKey]*grpc.ClientConn),
-		bulkPools:      make(map[Target]*http.Transport),
+		bulkPools:      make(map[poolKey]*http.Transport),
 		redirects:      make(map[string]redirect),
 	}
+	d.sessions = d.newMultipathPool()
+	return d
 }
 
 // Clone returns a dialer for the same principal that shares no connection with d.
@@ -112,7 +125,16 @@ func (d *Dialer) GetProxy() Proxy { return d.proxy }
 // GetConnection returns the cached gRPC connection to target; the caller must not close it. Each
 // lane is its own TCP connection. It connects at the first call, and reconnects by itself.
 func (d *Dialer) GetConnection(target Target, lane string) (*grpc.ClientConn, error) {
-	key := laneKey{target, lane}
+	return d.getLaneConnection(laneKey{target: target, lane: lane})
+}
+
+// GetMultipathConnection is GetConnection for the large calls between two nodes, which a multipath session then carries.
+func (d *Dialer) GetMultipathConnection(target Target, lane string) (*grpc.ClientConn, error) {
+	return d.getLaneConnection(laneKey{target: target, lane: lane, isMultipath: true})
+}
+
+func (d *Dialer) getLaneConnection(key laneKey) (*grpc.ClientConn, error) {
+	target := key.target
 	d.mutex.RLock()
 	connection := d.rpcConnections[key]
 	d.mutex.RUnlock()
@@ -130,6 +152,9 @@ func (d *Dialer) GetConnection(target Target, lane string) (*grpc.ClientConn, er
 	}
 	connection, err := grpc.NewClient("passthrough:///fedstore",
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			if key.isMultipath {
+				return d.dialStream(ctx, target, protocolRPC, 0)
+			}
 			return d.dialTLS(ctx, target, protocolRPC)
 		}),
 		grpc.WithTransportCredentials(establishedCredentials{}), // dialTLS has already set up TLS.
@@ -188,6 +213,7 @@ func (d *Dialer) Close() error {
 	for _, pool := range bulkPools {
 		pool.CloseIdleConnections()
 	}
+	d.sessions.Close()
 	return nil
 }
 
@@ -216,6 +242,9 @@ func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol, relay
 		InsecureSkipVerify:          true, // VerifyConnection checks the principal in place of a host name.
 		VerifyConnection:            func(state tls.ConnectionState) error { return d.verifyServer(ctx, target, state) },
 	}
+	if protocol == protocolMultipath || protocol == protocolOptionalSubflow {
+		config.NextProtos = declareVersions(protocol, protocolBulk) // An earlier release selects the second.
+	}
 	if d.credentials != nil {
 		config.Certificates = []tls.Certificate{*d.credentials.GetTLSCertificate()}
 	}
@@ -223,7 +252,7 @@ func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol, relay
 	if target.Peer.Role == principal.RoleAgent {
 		config.ServerName = target.Peer.Name + agentServerNameSuffix
 	}
-	socket := &socket{Conn: raw, traffic: traffic}
+	socket := &socket{Conn: raw, original: raw, traffic: traffic}
 	secure := tls.Client(socket, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
@@ -247,6 +276,14 @@ func newDialError(target Target, cause error) error {
 		cause = errors.New("the peer closed the connection during the handshake")
 	}
 	return errcode.New(errcode.Unavailable, "connect to %s: %w", target, cause)
+}
+
+// wrapDialError is newDialError, unless cause is already its result.
+func wrapDialError(target Target, cause error) error {
+	if errcode.Get(cause) == errcode.Unavailable {
+		return cause
+	}
+	return newDialError(target, cause)
 }
 
 func (d *Dialer) verifyServer(ctx context.Context, target Target, state tls.ConnectionState) error {

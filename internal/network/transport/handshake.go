@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/multipath"
 )
 
 // expiredConnectionLifetime lets a caller renew a certificate that is not valid now. Closing the
@@ -18,12 +19,14 @@ const expiredConnectionLifetime = time.Minute
 
 // dispatchConnection completes the handshake and passes the connection to the server of its
 // protocol, or forwards it to an agent without answering.
-func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueues []*ConnectionQueue, bulkQueue *ConnectionQueue) {
+func (s *Server) dispatchConnection(
+	ctx context.Context, raw net.Conn, rpcQueues []*ConnectionQueue, bulkQueue *ConnectionQueue, sessions *multipath.Acceptor,
+) {
 	recorder := &helloRecorder{Conn: raw, isRecording: s.relay != nil, web: s.web}
-	socket := &socket{Conn: recorder, traffic: &s.Traffic}
+	socket := &socket{Conn: recorder, original: raw, traffic: &s.Traffic}
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{protocolRPC, protocolBulk},
+		NextProtos:                  []string{protocolRPC, protocolMultipath, protocolOptionalSubflow, protocolBulk},
 		Certificates:                []tls.Certificate{*s.credentials.GetTLSCertificate()},
 		ClientAuth:                  tls.RequestClientCert, // See caller.
 		SessionTicketsDisabled:      true,
@@ -31,7 +34,12 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueues
 	}
 	if s.relay != nil {
 		config.NextProtos = append(config.NextProtos, protocolRelay)
-		config.GetConfigForClient = recorder.inspectHello
+	}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if err := s.checkOptionalSubflow(hello); err != nil || s.relay == nil {
+			return nil, err
+		}
+		return recorder.inspectHello(hello)
 	}
 	if s.lookupHandler != nil {
 		config.NextProtos = append(config.NextProtos, protocolLookup)
@@ -73,6 +81,10 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueues
 		case protocolLookup:
 			s.serveLookups(ctx, connection)
 			return
+		case protocolMultipath, protocolOptionalSubflow:
+			s.subflowCount.Add(1)
+			defer s.subflowCount.Add(-1)
+			err = sessions.ServeSubflow(ctx, connection, getMultipathPeer(connection.caller))
 		case ProtocolTunnel:
 			err = s.serveTunnel(ctx, connection)
 		case protocolRelay:

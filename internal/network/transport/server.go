@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -66,6 +67,8 @@ type Server struct {
 	web           *Web
 	lookupHandler func(context.Context, *LookupConnection)
 	tunnelDialer  *Dialer
+	// subflowCount includes the subflows that connections does not track, which are those of an agent.
+	subflowCount atomic.Int64
 }
 
 // NewServer returns a server that presents credentials and verifies callers against trust. It
@@ -241,6 +244,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		servers.Go(func() { _ = server.Serve(rpcQueues[index]) })
 	}
 	servers.Go(func() { _ = bulkServer.Serve(bulkQueue) })
+	sessions := s.newAcceptor(rpcQueues, bulkQueue)
 	defer func() {
 		cancel()
 		_ = bulkServer.Close()
@@ -257,7 +261,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		switch {
 		case err == nil:
 			connection = s.connections.addConnection(connection)
-			dispatchers.Go(func() { s.dispatchConnection(ctx, connection, rpcQueues, bulkQueue) })
+			dispatchers.Go(func() { s.dispatchConnection(ctx, connection, rpcQueues, bulkQueue, sessions) })
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // The listener was closed on request.
 		case errors.Is(err, net.ErrClosed):

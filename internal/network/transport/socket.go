@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"net"
 	"sync"
@@ -35,7 +34,9 @@ type Traffic struct{ SentBytes, ReceivedBytes atomic.Uint64 }
 // while bytes flow.
 type socket struct {
 	net.Conn
-	traffic *Traffic
+	// original is Conn without the wrappers of this package.
+	original net.Conn
+	traffic  *Traffic
 
 	// The read fields are guarded by the input mutex of the tls.Conn above.
 	readBuffer *buffer
@@ -139,7 +140,7 @@ func (s *socket) flushWrites() {
 
 // secureConnection is an established TLS connection with batched writes.
 type secureConnection struct {
-	// Conn is a *tls.Conn. The interface type hides it from net/http, which would otherwise
+	// Conn is a *tls.Conn, or a *multipath.Stream over several. The interface type hides it from net/http, which would otherwise
 	// negotiate the protocol again.
 	net.Conn
 	socket     *socket
@@ -168,7 +169,9 @@ func (c *secureConnection) Close() error {
 }
 
 // CloseWrite lets net/http deliver an error response before it closes the connection.
-func (c *secureConnection) CloseWrite() error { return c.Conn.(*tls.Conn).CloseWrite() }
+func (c *secureConnection) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+}
 
 // copyInBatches is io.Copy with a pooled buffer of copySize.
 func copyInBatches(destination io.Writer, source io.Reader) (int64, error) {

@@ -1,7 +1,8 @@
 // Package transport connects users and nodes with mutual TLS 1.3.
 //
 // A node has one port. ALPN selects gRPC ("h2"), for control calls, or HTTP/1.1, for bulk bytes,
-// so the two never share a connection. A core also has one for frequent lookups, and one for tunnels.
+// so the two never share a connection. A core also has one for frequent lookups, and one for tunnels. Large transfers
+// between sites run either protocol on the streams of a multipath session.
 //
 // A client verifies the server before it sends anything. A server verifies the caller before every
 // gRPC and bulk handler runs, and the handler checks its role with RequirePeer. Errors keep their
@@ -19,6 +20,10 @@ const (
 	protocolBulk   = "http/1.1"
 	protocolRelay  = "fedstore-relay/1"
 	protocolLookup = "fedstore-lookup/1"
+	// protocolMultipath is one subflow of a session of package multipath.
+	protocolMultipath = "fedstore-multipath/1"
+	// protocolOptionalSubflow is one that the session can do without.
+	protocolOptionalSubflow = "fedstore-multipath-optional/1"
 	// ProtocolTunnel asks a core to relay a connection to another core.
 	ProtocolTunnel = "fedstore-tunnel/1"
 )

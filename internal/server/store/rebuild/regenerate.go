@@ -58,7 +58,7 @@ func (t *transfer) receiveRegenerated(ctx context.Context) error {
 		})
 	} else if err == nil {
 		err = t.callOwner(t.Owner, func(target transport.Target) (err error) {
-			response, err = storeclient.RegenerateGroup(ctx, t.dialer, target, t.Stripe.GetId(), t.groupIndex, t.Pending.GetLogIndex())
+			response, err = storeclient.RegenerateGroup(transport.WithTransferSize(ctx, t.geometry.GetGroupSize()), t.dialer, target, t.Stripe.GetId(), t.groupIndex, t.Pending.GetLogIndex())
 			return err
 		})
 	}

@@ -1,0 +1,231 @@
+package multipath
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// clientIdleTimeout is shorter than the server's, so that the client closes first.
+	clientIdleTimeout = 90 * time.Second
+	// answerTimeout without a report, or without a connection, sends new streams to a new session.
+	answerTimeout = 2 * time.Second
+	// maxClientStreamCount streams share a session. The server allows more, since it learns of their ends later.
+	maxClientStreamCount = 256
+	// A session starts with one subflow for each expectedSizePerSubflow of its streams, but at most one for each
+	// assumedSubflowRate of its share, which is that of TCP at 60 ms and 0.1% loss, and at most maxInitialSubflowCount.
+	expectedSizePerSubflow = 256 << 10
+	assumedSubflowRate     = 800e3
+	maxInitialSubflowCount = 32
+	// planningDelay lets the sessions that a job opens together all count for the shares.
+	planningDelay = 5 * time.Millisecond
+	// dialRetryDelay follows the failure of an additional subflow.
+	dialRetryDelay = 5 * time.Second
+)
+
+// Route describes the sessions to one server.
+type Route struct {
+	// Key is comparable, and identifies the route.
+	Key any
+	// Protocol tells the server what the streams carry.
+	Protocol int64
+	// Dial opens an authenticated, encrypted connection, which the server passes to Acceptor.ServeSubflow.
+	// The session works without an optional one, so a server that is short of connections should refuse that.
+	Dial func(ctx context.Context, isOptional bool) (net.Conn, error)
+	// PeerBytesPerSecond is the declared rate of the server's link, or 0.
+	PeerBytesPerSecond uint64
+}
+
+// Pool is the client's end of its sessions. It is safe for concurrent use.
+type Pool struct {
+	link *link
+	// getCapacity bounds connectionCount, apart from the two connections that each session needs.
+	getCapacity     func() int
+	connectionCount atomic.Int64
+
+	mutex    sync.Mutex
+	sessions map[any]*clientSession
+	isClosed bool
+}
+
+// NewPool returns an empty pool. getBytesPerSecond returns the declared rate of the client's link, or 0, and getCapacity
+// the number of connections from which its sessions no longer grow.
+func NewPool(getBytesPerSecond func() uint64, getCapacity func() int) *Pool {
+	return &Pool{link: newLink(getBytesPerSecond), getCapacity: getCapacity, sessions: map[any]*clientSession{}}
+}
+
+// clientSession opens the subflows of a session. Its fields are guarded by the session's mutex.
+type clientSession struct {
+	*session
+	pool  *Pool
+	route Route
+	id    sessionID
+	// ready is closed once the control subflow and one data subflow exist.
+	ready                        chan struct{}
+	connectedCount, pendingCount int
+	// expectedSize is the sum over all streams so far.
+	expectedSize int64
+	failureTime  time.Time
+}
+
+// OpenStream returns a stream on which about expectedSize bytes will move. It waits only if the route has no session.
+// The error of Route.Dial is returned unchanged.
+func (p *Pool) OpenStream(ctx context.Context, route Route, expectedSize int64) (*Stream, error) {
+	current, stream := p.addStream(route, expectedSize)
+	select {
+	case <-current.ready:
+		return stream, nil
+	case <-current.ctx.Done():
+		ctx = current.ctx
+	case <-ctx.Done():
+	}
+	_ = stream.Close()
+	return nil, context.Cause(ctx)
+}
+
+func (p *Pool) addStream(route Route, expectedSize int64) (*clientSession, *Stream) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if current := p.sessions[route.Key]; current != nil {
+		if stream := current.tryAddStream(expectedSize); stream != nil {
+			return current, stream
+		}
+	}
+	current := &clientSession{pool: p, route: route, ready: make(chan struct{})}
+	_, _ = rand.Read(current.id[:]) // It never fails.
+	current.session = newSession(context.Background(), sessionOptions{
+		link: p.link, idleTimeout: clientIdleTimeout, maxBufferedSize: math.MaxInt64, requestSubflows: current.addSubflows,
+	})
+	p.sessions[route.Key] = current
+	context.AfterFunc(current.ctx, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.sessions[route.Key] == current {
+			delete(p.sessions, route.Key)
+		}
+	})
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	current.peerShare, current.unansweredTime, current.isRetired = float64(route.PeerBytesPerSecond), time.Now(), p.isClosed
+	stream := current.startStream(expectedSize)
+	current.startDials(2)
+	return current, stream
+}
+
+// tryAddStream returns nil, and retires the session, if that should take no further stream.
+func (c *clientSession) tryAddStream(expectedSize int64) *Stream {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isSilent := !c.unansweredTime.IsZero() && time.Since(c.unansweredTime) > answerTimeout
+	if c.ctx.Err() != nil || c.isRetired || isSilent || len(c.streams) == maxClientStreamCount {
+		c.retireSession()
+		return nil
+	}
+	return c.startStream(expectedSize)
+}
+
+// startStream requires c.mutex.
+func (c *clientSession) startStream(expectedSize int64) *Stream {
+	c.expectedSize = min(c.expectedSize+min(expectedSize, math.MaxInt32), math.MaxInt32)
+	if c.plannedSubflowCount < maxInitialSubflowCount {
+		time.AfterFunc(planningDelay, func() { c.withLock(c.addInitialSubflows) })
+	}
+	if len(c.streams) == 0 {
+		c.claimBothDirections()
+	}
+	return c.addStream()
+}
+
+// claimBothDirections counts the session as active until its first frames can have arrived. It requires c.mutex.
+func (c *clientSession) claimBothDirections() {
+	duration := activityTimeout + c.controller.roundTrip
+	if c.connectedCount == 0 {
+		duration += 3 * assumedRoundTrip
+	}
+	c.link.claimShare(c.session, receiving, duration)
+	c.link.claimShare(c.session, sending, duration)
+}
+
+// addInitialSubflows requires c.mutex.
+func (c *clientSession) addInitialSubflows() {
+	uplinkShare, sendingCount := c.claimUplink(0)
+	downlinkShare, receivingCount := c.link.claimShare(c.session, receiving, 0)
+	rate, sessionCount := getLowerShare(getLowerShare(uplinkShare, downlinkShare), maxRate), max(sendingCount, receivingCount)
+	count := min(int(c.expectedSize/expectedSizePerSubflow), int(math.Ceil(rate/assumedSubflowRate)), maxInitialSubflowCount)
+	c.addSubflows(min(count, max(2*maxInitialSubflowCount/sessionCount, 2)))
+}
+
+// addSubflows raises the number of data subflows to count, as far as the pool has capacity. It requires c.mutex.
+func (c *clientSession) addSubflows(count int) {
+	missingCount := count - c.plannedSubflowCount
+	if missingCount <= 0 || len(c.streams) == 0 || c.ctx.Err() != nil || time.Since(c.failureTime) < dialRetryDelay {
+		return
+	}
+	freeCount := c.pool.getCapacity() - int(c.pool.connectionCount.Load())
+	if freeCount < missingCount {
+		go c.pool.visitSessions((*session).closeIfIdle)
+	}
+	c.startDials(max(min(missingCount, freeCount), 0))
+}
+
+// startDials requires c.mutex.
+func (c *clientSession) startDials(count int) {
+	isOptional := c.plannedSubflowCount > 0
+	c.pendingCount += count
+	c.plannedSubflowCount = c.connectedCount + c.pendingCount - 1
+	c.pool.connectionCount.Add(int64(count))
+	for range count {
+		go c.dialSubflow(isOptional)
+	}
+}
+
+// dialSubflow serves one connection. The first that is established becomes the control subflow.
+func (c *clientSession) dialSubflow(isOptional bool) {
+	defer c.pool.connectionCount.Add(-1)
+	connection, err := c.route.Dial(c.ctx, isOptional)
+	c.mutex.Lock()
+	c.pendingCount--
+	if err != nil {
+		c.failureTime = time.Now()
+		if c.plannedSubflowCount--; !isOptional && c.connectedCount < 2 {
+			c.cancel(err)
+		}
+		c.mutex.Unlock()
+		return
+	}
+	share, _ := c.link.claimShare(c.session, receiving, 0)
+	hello := message{kind: kindHello, id: int64(c.connectedCount), offset: int64(share), size: int64(c.plannedSubflowCount), time: c.route.Protocol}
+	added := c.addSubflow(connection, hello.id)
+	if c.connectedCount++; c.connectedCount == 2 {
+		c.unansweredTime = time.Time{}
+		c.claimBothDirections()
+		close(c.ready)
+	}
+	c.mutex.Unlock()
+	c.runSubflow(added, newReader(connection), hello.appendTo(slices.Clone(c.id[:])))
+}
+
+// visitSessions calls visit with the mutex of each session.
+func (p *Pool) visitSessions(visit func(*session)) {
+	p.mutex.Lock()
+	sessions := slices.Collect(maps.Values(p.sessions))
+	p.mutex.Unlock()
+	for _, current := range sessions {
+		current.withLock(func() { visit(current.session) })
+	}
+}
+
+// Close ends each session as soon as it has no stream.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	p.isClosed = true
+	p.mutex.Unlock()
+	p.visitSessions((*session).retireSession)
+}
