@@ -36,7 +36,7 @@ const (
 type StorageMaintenanceClient interface {
 	// For users and administrators, from the local replica.
 	ListStoreOutages(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreOutages, error)
-	// For administrators; both are linearizable.
+	// Both are linearizable and for administrators. Gateways may call the first.
 	GetStorageSites(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StorageSites, error)
 	CheckManifests(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CheckManifestsProgress], error)
 	// For the site's own administrators. The core removes an evacuated disk by itself.
@@ -153,7 +153,7 @@ type StorageMaintenance_UpdateCopiesClient = grpc.ServerStreamingClient[UpdateCo
 type StorageMaintenanceServer interface {
 	// For users and administrators, from the local replica.
 	ListStoreOutages(context.Context, *Empty) (*StoreOutages, error)
-	// For administrators; both are linearizable.
+	// Both are linearizable and for administrators. Gateways may call the first.
 	GetStorageSites(context.Context, *Empty) (*StorageSites, error)
 	CheckManifests(*Empty, grpc.ServerStreamingServer[CheckManifestsProgress]) error
 	// For the site's own administrators. The core removes an evacuated disk by itself.

@@ -58,6 +58,7 @@ type Dialer struct {
 	credentials *identity.Credentials
 	trust       *identity.Trust
 	proxy       Proxy
+	detours     *detours
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
 
@@ -94,7 +95,7 @@ type poolKey struct {
 func NewDialer(credentials *identity.Credentials, trust *identity.Trust, proxy Proxy) *Dialer {
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &Dialer{
-		credentials: credentials, trust: trust, proxy: proxy, ctx: ctx, cancel: cancel,
+		credentials: credentials, trust: trust, proxy: proxy, detours: newDetours(), ctx: ctx, cancel: cancel,
 		rpcConnections: make(map[laneKey]*grpc.ClientConn),
 		bulkPools:      make(map[poolKey]*http.Transport),
 		redirects:      make(map[string]redirect),
@@ -222,15 +223,16 @@ func (d *Dialer) Close() error {
 func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol, relaySite string) (*secureConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	var raw net.Conn
-	var err error
-	traffic := &d.Traffic
 	if relaySite == "" {
-		raw, err = d.proxy.Dial(ctx, target.Address)
-	} else {
-		raw, err = d.dialTunnel(ctx, relaySite, target.Peer.Site)
-		traffic = &Traffic{} // The tunnel counts these bytes.
+		return d.dialAnyWay(ctx, target, protocol)
 	}
+	dial := func(ctx context.Context) (net.Conn, error) { return d.dialTunnel(ctx, relaySite, target.Peer.Site) }
+	return d.dialSecurely(ctx, target, protocol, dial, &Traffic{}) // The tunnel counts these bytes.
+}
+
+// dialSecurely makes the handshake with target on the result of dial.
+func (d *Dialer) dialSecurely(ctx context.Context, target Target, protocol string, dial rawDialer, traffic *Traffic) (*secureConnection, error) {
+	raw, err := dial(ctx)
 	if err != nil {
 		return nil, newDialError(target, err)
 	}

@@ -41,6 +41,9 @@ func (s *Server) dispatchConnection(
 		}
 		return recorder.inspectHello(hello)
 	}
+	if s.forwarder != nil {
+		config.NextProtos = append(config.NextProtos, protocolForward)
+	}
 	if s.lookupHandler != nil {
 		config.NextProtos = append(config.NextProtos, protocolLookup)
 	}
@@ -85,6 +88,8 @@ func (s *Server) dispatchConnection(
 			s.subflowCount.Add(1)
 			defer s.subflowCount.Add(-1)
 			err = sessions.ServeSubflow(ctx, connection, getMultipathPeer(connection.caller))
+		case protocolForward:
+			err = s.serveForwarding(ctx, connection, raw)
 		case ProtocolTunnel:
 			err = s.serveTunnel(ctx, connection)
 		case protocolRelay:

@@ -21,7 +21,7 @@ import (
 const maxProxyResponseSize = 8 << 10
 
 // Proxy routes outbound connections through an HTTP CONNECT proxy. The zero value connects
-// directly. Environment variables are never consulted.
+// directly.
 type Proxy struct {
 	// Host opens the connections.
 	Host host.Host
@@ -42,7 +42,7 @@ func ParseProxy(proxyURL string, noProxy []string) (Proxy, error) {
 		// Everything before an at sign may be a password.
 		return Proxy{}, errcode.New(errcode.Invalid, "proxy %q is not of the form http://HOST:PORT", proxyURL[strings.LastIndex(proxyURL, "@")+1:])
 	}
-	return Proxy{url: parsed, noProxy: noProxy, logins: &loginLimiter{isAccepted: map[string]bool{}}}, nil
+	return Proxy{url: parsed, noProxy: noProxy, logins: newLoginLimiter()}, nil
 }
 
 func (p Proxy) isDirect(address string) bool {

@@ -17,6 +17,8 @@ type loginLimiter struct {
 	deniedBackoff, defaultBackoff loginBackoff
 }
 
+func newLoginLimiter() *loginLimiter { return &loginLimiter{isAccepted: map[string]bool{}} }
+
 type loginBackoff struct {
 	refusal                     error
 	firstRefusalTime, retryTime time.Time

@@ -63,6 +63,7 @@ type Server struct {
 	checkRequest  RequestCheck
 	orderCall     CallOrderer
 	relay         Relay
+	forwarder     *Forwarder
 	observer      Observer
 	web           *Web
 	lookupHandler func(context.Context, *LookupConnection)

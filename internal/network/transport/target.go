@@ -20,6 +20,8 @@ const (
 	protocolBulk   = "http/1.1"
 	protocolRelay  = "fedstore-relay/1"
 	protocolLookup = "fedstore-lookup/1"
+	// protocolForward asks a gateway to connect its site's user or agent to a node.
+	protocolForward = "fedstore-forward/1"
 	// protocolMultipath is one subflow of a session of package multipath.
 	protocolMultipath = "fedstore-multipath/1"
 	// protocolOptionalSubflow is one that the session can do without.

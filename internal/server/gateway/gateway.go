@@ -37,6 +37,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	runtime.ServeReports(nil)
 	hub := relay.NewHub(runtime.Principal.Site)
 	runtime.Server.SetRelay(hub)
+	runtime.Server.SetForwarder(relay.NewForwarder(runtime.Trust, runtime.Dialer.GetProxy(), pb.NewStorageMaintenanceClient(runtime.Core)))
 	runtime.AddCollector(func(_ context.Context, samples node.Samples) error {
 		samples.AddGauge("connected_agents", "Agents that the gateway can relay to.", float64(hub.CountConnectedAgents()))
 		return nil

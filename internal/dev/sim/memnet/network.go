@@ -30,6 +30,7 @@ type Network struct {
 	connections map[*Connection]bool
 	traffic     map[string]wan.Traffic
 	isStalled   func(*Connection) bool
+	isDropped   func(*Host, string) bool
 	// changed wakes the dials that a cut holds.
 	changed  signal
 	lastPort uint16
@@ -49,6 +50,11 @@ func (n *Network) SetConditions(conditions wan.Conditions) {
 // call. isStalled may be nil, and runs under the network's mutex.
 func (n *Network) SetStalls(isStalled func(*Connection) bool) {
 	n.applyChange(func() { n.isStalled = isStalled })
+}
+
+// SetFirewall silently drops the connection attempts for which isDropped returns true.
+func (n *Network) SetFirewall(isDropped func(source *Host, address string) bool) {
+	n.applyChange(func() { n.isDropped = isDropped })
 }
 
 // GetTraffic returns the cross-site bytes of each site.
@@ -166,6 +172,9 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 
 func (h *Host) canReach(site, address string) bool {
 	conditions := h.network.conditions
+	if h.network.isDropped != nil && h.network.isDropped(h, address) {
+		return false
+	}
 	return !h.isPaused && !conditions.Cuts[wan.Path{From: h.Site, To: site}] && !conditions.Cuts[wan.Path{From: site, To: h.Site}] &&
 		(site == h.Site || !slices.Contains(conditions.BlockedAddresses, address))
 }

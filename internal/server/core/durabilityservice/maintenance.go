@@ -29,7 +29,7 @@ const (
 
 // GetStorageSites implements pb.StorageMaintenanceServer.
 func (s *service) GetStorageSites(ctx context.Context, _ *pb.Empty) (*pb.StorageSites, error) {
-	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
+	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin, principal.RoleGateway); err != nil {
 		return nil, err
 	}
 	if err := s.replica.CatchUp(ctx); err != nil {

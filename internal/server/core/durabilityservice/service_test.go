@@ -64,7 +64,7 @@ func TestEveryCallRefusesOtherRoles(t *testing.T) {
 		"CommitStripe": "agent", "AbortStripe": "agent", "RenewSession": "agent", "EndSession": "agent", "ExtendRetention": "agent", "GetStripe": "agent store gateway",
 		"MarkProtectedPaths": "agent", "GetRepairManifest": "store",
 		"ListStripes": "admin", "GetFederationStatus": "admin", "ListRepairs": "store", "FinishRepairs": "store", "ReportDamage": "store", "AdoptGroup": "store",
-		"ListStoreGroups": "store", "AcquireBandwidth": "store agent", "GetStorageSites": "admin", "CheckManifests": "admin",
+		"ListStoreGroups": "store", "AcquireBandwidth": "store agent", "GetStorageSites": "admin gateway", "CheckManifests": "admin",
 		"ChangeDisk": "admin", "ApproveRelease": "admin", "DeclareStoreLost": "admin", "UpdateCopies": "user admin",
 		"ListStoreOutages": "user admin",
 	}

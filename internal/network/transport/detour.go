@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http/httpproxy"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+)
+
+// Some networks of users and agents permit only port 443, or only a proxy. A dialer then takes a detour: through the
+// proxy of HTTPS_PROXY, through a gateway of its own site that listens on that port, or through both.
+const (
+	httpsPort = "443"
+	// detourDelay is the head start of the direct attempt, unless that has lost the last time.
+	detourDelay = 300 * time.Millisecond
+	// directSuccessLifetime is how long a direct connection shows that the network needs no detour.
+	directSuccessLifetime = time.Minute
+)
+
+// rawDialer opens the connection beneath TLS.
+type rawDialer func(context.Context) (net.Conn, error)
+
+// directHistory describes the direct attempts on one kind of address.
+type directHistory struct {
+	successTime atomic.Pointer[time.Time]
+	hasLost     atomic.Bool
+}
+
+// detours is a dialer's knowledge of its network. It is safe for concurrent use.
+type detours struct {
+	// findProxy applies HTTPS_PROXY and NO_PROXY. It never selects a proxy for a loopback address.
+	findProxy func(*url.URL) (*url.URL, error)
+	logins    *loginLimiter
+	// histories is indexed by whether the address is at the dialer's own site, and whether it has httpsPort.
+	histories [2][2]directHistory
+}
+
+func newDetours() *detours {
+	return &detours{findProxy: httpproxy.FromEnvironment().ProxyFunc(), logins: newLoginLimiter()}
+}
+
+func hasHTTPSPort(address string) bool { return strings.HasSuffix(address, ":"+httpsPort) }
+
+func getIndex(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// listDetours returns the other ways to address. The nodes of a site have none, since their ports must be open anyway.
+func (d *Dialer) listDetours(address string) (dialers []rawDialer) {
+	if d.credentials != nil && d.credentials.GetPrincipal().Role.IsSiteNode() {
+		return nil
+	}
+	if proxyURL, _ := d.detours.findProxy(&url.URL{Scheme: "https", Host: address}); proxyURL != nil && d.proxy.url == nil {
+		dialers = append(dialers, func(ctx context.Context) (net.Conn, error) {
+			if proxyURL.Scheme != "http" {
+				return nil, fmt.Errorf("HTTPS_PROXY has the scheme %q, expected http", proxyURL.Scheme)
+			}
+			withPort := &url.URL{User: proxyURL.User, Host: net.JoinHostPort(proxyURL.Hostname(), cmp.Or(proxyURL.Port(), "80"))}
+			return Proxy{Host: d.proxy.Host, url: withPort, logins: d.detours.logins}.Dial(ctx, address)
+		})
+	}
+	if d.credentials == nil || hasHTTPSPort(address) {
+		return dialers
+	}
+	for _, gateway := range GetGatewayTargets(d.trust.GetSite(d.credentials.GetPrincipal().Site)) {
+		if hasHTTPSPort(gateway.Address) {
+			dialers = append(dialers, func(ctx context.Context) (net.Conn, error) { return d.dialThroughGateway(ctx, gateway, address) })
+		}
+	}
+	return dialers
+}
+
+// dialAnyWay returns the first verified connection to target. The direct attempt uses the configured proxy, if any.
+func (d *Dialer) dialAnyWay(ctx context.Context, target Target, protocol string) (*secureConnection, error) {
+	dialDirectly := func(ctx context.Context) (net.Conn, error) { return d.proxy.Dial(ctx, target.Address) }
+	others := d.listDetours(target.Address)
+	if len(others) == 0 {
+		return d.dialSecurely(ctx, target, protocol, dialDirectly, &d.Traffic)
+	}
+	isOwnSite := d.credentials != nil && d.credentials.GetPrincipal().Site == target.Peer.Site
+	history := &d.detours.histories[getIndex(isOwnSite)][getIndex(hasHTTPSPort(target.Address))]
+	if last := history.successTime.Load(); last != nil && time.Since(*last) < directSuccessLifetime {
+		others = nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		index      int
+		connection *secureConnection
+		err        error
+	}
+	outcomes, directEnded, headStart := make(chan outcome), make(chan struct{}), detourDelay
+	if history.hasLost.Load() {
+		headStart = 0
+	}
+	for index, dial := range append([]rawDialer{dialDirectly}, others...) {
+		go func() {
+			if index > 0 {
+				select {
+				case <-directEnded:
+				case <-time.After(headStart):
+				case <-ctx.Done():
+				}
+			}
+			connection, err := d.dialSecurely(ctx, target, protocol, dial, &d.Traffic)
+			outcomes <- outcome{index, connection, err}
+		}()
+	}
+	failures := make([]error, 1+len(others))
+	for remainingCount := len(failures) - 1; remainingCount >= 0; remainingCount-- {
+		next := <-outcomes
+		if failures[next.index] = next.err; next.err != nil {
+			if next.index == 0 {
+				close(directEnded)
+			}
+			continue
+		}
+		if history.hasLost.Store(next.index > 0); next.index == 0 {
+			history.successTime.Store(new(time.Now()))
+		}
+		go func() {
+			for range remainingCount {
+				if late := <-outcomes; late.err == nil {
+					_ = late.connection.Close()
+				}
+			}
+		}()
+		return next.connection, nil
+	}
+	return nil, joinDialErrors(target, failures)
+}
+
+// joinDialErrors takes results of newDialError, the direct attempt's first.
+func joinDialErrors(target Target, failures []error) error {
+	var text strings.Builder
+	for _, failure := range failures[1:] {
+		text.WriteString("; " + strings.TrimPrefix(failure.Error(), "connect to "+target.String()+": "))
+	}
+	return errcode.New(errcode.Unavailable, "%w%s", failures[0], text.String())
+}
