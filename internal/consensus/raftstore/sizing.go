@@ -41,6 +41,9 @@ func (s *Store) getCacheBytes() int64 {
 // GetRetainedLogBytes returns how much of the log of group is worth keeping, given its flushed state. It is 0 if that is
 // unknown.
 func (s *Store) GetRetainedLogBytes(group uint32) uint64 {
+	if s.Mirror == nil {
+		return 0 // ReadMovedGroup opens one copy, without a mirror.
+	}
 	stateBytes, err := s.getState(group).EstimateDiskUsage(makePrefix(group, 0), makePrefix(group, 0xff))
 	if err != nil {
 		return 0
