@@ -301,6 +301,11 @@ linters:
           files: ["**/internal/server/agent/regions/**", "!$test"]
           deny:
             - {pkg: github.com/fedstore/fedstore/internal/server/agent/protectjob, desc: a later package of the agent}
+        agent-protectjob:
+          list-mode: lax
+          files: ["**/internal/server/agent/protectjob/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server/agent/jobrunner, desc: a later package of the agent}
         dev:
           list-mode: lax
           files: ["**/internal/dev/**", "!$test"]

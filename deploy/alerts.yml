@@ -127,6 +127,13 @@ groups:
         annotations:
           summary: "{{ $value }} stripes have held expired data for more than 7 days"
           runbook: compaction-is-overdue
+      - alert: FedstoreJobsFailing
+        expr: fedstore_jobs_failing > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} scheduled or detached protects of this site are overdue or have failed"
+          runbook: jobs-are-failing
       - alert: FedstorePledgeNearlyFull
         expr: fedstore_site_used_bytes > 0.8 * fedstore_site_pledged_bytes
         for: 1h

@@ -57,6 +57,7 @@ func TestRecordLog(t *testing.T) {
 	replaceSite(t, federation)
 	runMoveCommands(t, federation)
 	runGroupCommands(t, federation)
+	runJobCommands(t, federation)
 	runOtherCommands(t, federation)
 	terminateNode(t, federation, "core")
 	require.NoError(t, federation.Stop(t.Context()))

@@ -22,6 +22,7 @@ var readOnlyCommands = []string{
 	"stat", "status", "stripe list", "user list", "version", "whoami",
 	"group list", "guest list", "group show", "project cite", "search",
 	"du", "usage", "verify",
+	"job list", "job wait",
 	// These derive a secret from the profile.
 	"console", "s3 credentials", "s3 profile",
 	// These create a federation or run its nodes.

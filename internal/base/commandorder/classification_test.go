@@ -30,7 +30,8 @@ var unorderedMethods = map[string]string{
 		SearchProjects AuthenticateGuest GetWebEndpoint`,
 	"it reports on stored data, and logs at most what the state implies": `GetTotals CheckArchive BackUpArchive
 		ConfirmArchive CheckArchivedPaths InspectPath GetUsage`,
-	"it names a history, and only a restore opposes it": `ConfirmSite ConfirmNames`,
+	"it names a job, which never becomes active again, or only reads jobs": `BeginJobAttempt ReportJob ListJobs WakeJobs`,
+	"it names a history, and only a restore opposes it":                    `ConfirmSite ConfirmNames`,
 	"it reads the suspension, or passes its command on": `GetRestoreStatus DescribeCollection CheckCollection
 		ApplyRestoreRecord`,
 	"it only calls other methods, and passes its command on": `Publish Protect Compact ScanPaths ResolveLinks EnrollUser
@@ -47,6 +48,7 @@ var unorderedMethods = map[string]string{
 
 // unorderedVariants is the same for the log commands that are not in orderedVariants.
 var unorderedVariants = map[string]string{
+	"it names a job, which never becomes active again":  `fence_job begin_job_attempt report_job`,
 	"it names a history, and only a restore opposes it": `confirm_site confirm_names`,
 	"it names a protect session, a stage or an attempt": `reserve_stripes reassign_groups abort_stripe
 		renew_session end_session switch_stripes stage_entries stage_items abandon_stages change_holds`,

@@ -36,7 +36,7 @@ type Rule struct {
 }
 
 func newRule[Request any](group raftgroup.ID, flags Flags, getKeys func(Call, Request) Keys) *Rule {
-	return &Rule{group, flags, func(call Call, request any) Keys { return getKeys(call, request.(Request)) }}
+	return &Rule{group, flags, func(call Call, request any) Keys { return addJobFence(getKeys(call, request.(Request)), call) }}
 }
 
 const access, durability = raftgroup.Access, raftgroup.Durability
@@ -90,6 +90,8 @@ var rules = map[string]*Rule{
 	pb.Snapshots_UndoPrunes_FullMethodName:                newRule(durability, AppliedOnce, getPruneUndoKeys),
 	pb.Archives_HoldArchive_FullMethodName:                newRule(durability, 0, getArchiveKeys),
 	pb.Quotas_SetQuota_FullMethodName:                     newRule(durability, AppliedOnce, getQuotaKeys),
+	pb.Jobs_CreateJob_FullMethodName:                      newRule(durability, AppliedOnce, getJobCreationKeys),
+	pb.Jobs_CancelJob_FullMethodName:                      newRule(durability, AppliedOnce, getJobCancellationKeys),
 	pb.Regions_NarrowRegion_FullMethodName:                newRule(durability, SeparateCommand, getNarrowingKeys),
 }
 
@@ -112,6 +114,7 @@ var orderedVariants = map[protoreflect.Name]bool{
 
 	"change_disk": true, "update_store": true, "update_copies": true, "open_stage": true, "commit_stage": true,
 	"prune_snapshots": true, "narrow_region": true, "link_copies": true, "commit_stripe": true,
+	"create_job": true, "cancel_job": true, "exclude_from_jobs": true, "include_in_jobs": true,
 	"archive_versions": true, "undo_prunes": true, "set_quota": true,
 }
 

@@ -403,7 +403,9 @@ type ProtectProgress struct {
 	ReusedFileCount uint64 `protobuf:"varint,61,opt,name=reused_file_count,json=reusedFileCount,proto3" json:"reused_file_count,omitempty"`
 	ReusedBytes     uint64 `protobuf:"varint,62,opt,name=reused_bytes,json=reusedBytes,proto3" json:"reused_bytes,omitempty"`
 	// The error of a call to a core that the agent is repeating.
-	StallReason   string `protobuf:"bytes,63,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
+	StallReason string `protobuf:"bytes,63,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
+	// The size of the files that the plan has found unsaved so far. planned_bytes has only those that are next.
+	UnsavedBytes  uint64 `protobuf:"varint,64,opt,name=unsaved_bytes,json=unsavedBytes,proto3" json:"unsaved_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,13 @@ func (x *ProtectProgress) GetStallReason() string {
 		return x.StallReason
 	}
 	return ""
+}
+
+func (x *ProtectProgress) GetUnsavedBytes() uint64 {
+	if x != nil {
+		return x.UnsavedBytes
+	}
+	return 0
 }
 
 // BlockRun selects consecutive blocks of a file version.
@@ -810,7 +819,7 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\x12?\n" +
 	"\vcaller_root\x18) \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
 	"callerRoot\x12/\n" +
-	"\x13defers_verification\x18* \x01(\bR\x12defersVerification\"\xe6\x04\n" +
+	"\x13defers_verification\x18* \x01(\bR\x12defersVerification\"\x8b\x05\n" +
 	"\x0fProtectProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -831,7 +840,8 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\tomissions\x18< \x03(\v2\x18.fedstore.v1.FileFailureR\tomissions\x12*\n" +
 	"\x11reused_file_count\x18= \x01(\x04R\x0freusedFileCount\x12!\n" +
 	"\freused_bytes\x18> \x01(\x04R\vreusedBytes\x12!\n" +
-	"\fstall_reason\x18? \x01(\tR\vstallReason\"z\n" +
+	"\fstall_reason\x18? \x01(\tR\vstallReason\x12#\n" +
+	"\runsaved_bytes\x18@ \x01(\x04R\funsavedBytes\"z\n" +
 	"\bBlockRun\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +

@@ -1798,9 +1798,12 @@ type ProjectRequest struct {
 	AtNs       int64   `protobuf:"varint,6,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
 	SnapshotId *uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
 	// For StreamAddItems and StreamUpdateItems.
-	Mirroring     *MirroringOptions `protobuf:"bytes,80,opt,name=mirroring,proto3" json:"mirroring,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mirroring *MirroringOptions `protobuf:"bytes,80,opt,name=mirroring,proto3" json:"mirroring,omitempty"`
+	// For an agent's update: the schedule that names the project, and in whose creator's name the call is made.
+	JobCollectionId uint64 `protobuf:"varint,330,opt,name=job_collection_id,json=jobCollectionId,proto3" json:"job_collection_id,omitempty"`
+	JobId           uint64 `protobuf:"varint,331,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProjectRequest) Reset() {
@@ -1908,6 +1911,20 @@ func (x *ProjectRequest) GetMirroring() *MirroringOptions {
 		return x.Mirroring
 	}
 	return nil
+}
+
+func (x *ProjectRequest) GetJobCollectionId() uint64 {
+	if x != nil {
+		return x.JobCollectionId
+	}
+	return 0
+}
+
+func (x *ProjectRequest) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
 }
 
 type ProjectResponse struct {
@@ -2325,7 +2342,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vcollections\x18\x14 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x1aU\n" +
 	"\x11RefusedFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\xc8\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\x8d\x04\n" +
 	"\x0eProjectRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1d\n" +
 	"\n" +
@@ -2340,7 +2357,9 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\x12$\n" +
 	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01\x12;\n" +
-	"\tmirroring\x18P \x01(\v2\x1d.fedstore.v1.MirroringOptionsR\tmirroringB\x0e\n" +
+	"\tmirroring\x18P \x01(\v2\x1d.fedstore.v1.MirroringOptionsR\tmirroring\x12+\n" +
+	"\x11job_collection_id\x18\xca\x02 \x01(\x04R\x0fjobCollectionId\x12\x16\n" +
+	"\x06job_id\x18\xcb\x02 \x01(\x04R\x05jobIdB\x0e\n" +
 	"\f_snapshot_id\"\xe3\x04\n" +
 	"\x0fProjectResponse\x12.\n" +
 	"\aproject\x18\x01 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12\x1d\n" +

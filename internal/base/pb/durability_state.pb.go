@@ -2778,6 +2778,7 @@ type DurabilityCommand struct {
 	//	*DurabilityCommand_DeleteReplacedStripes
 	//	*DurabilityCommand_SyncUsage
 	//	*DurabilityCommand_SetQuota
+	//	*DurabilityCommand_Job
 	Command       isDurabilityCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3091,6 +3092,15 @@ func (x *DurabilityCommand) GetSetQuota() *SetQuotaCommand {
 	return nil
 }
 
+func (x *DurabilityCommand) GetJob() *JobCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_Job); ok {
+			return x.Job
+		}
+	}
+	return nil
+}
+
 type isDurabilityCommand_Command interface {
 	isDurabilityCommand_Command()
 }
@@ -3203,6 +3213,10 @@ type DurabilityCommand_SetQuota struct {
 	SetQuota *SetQuotaCommand `protobuf:"bytes,301,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
 
+type DurabilityCommand_Job struct {
+	Job *JobCommand `protobuf:"bytes,330,opt,name=job,proto3,oneof"`
+}
+
 func (*DurabilityCommand_SyncSites) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_UpdateStore) isDurabilityCommand_Command() {}
@@ -3257,6 +3271,8 @@ func (*DurabilityCommand_SyncUsage) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_SetQuota) isDurabilityCommand_Command() {}
 
+func (*DurabilityCommand_Job) isDurabilityCommand_Command() {}
+
 // DurabilityResult is the result of a DurabilityCommand.
 type DurabilityResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3284,7 +3300,8 @@ type DurabilityResult struct {
 	// The copies that were not released because they are archived, by index in the command's files.
 	ArchivedIndexes []uint32 `protobuf:"varint,300,rep,packed,name=archived_indexes,json=archivedIndexes,proto3" json:"archived_indexes,omitempty"`
 	// UpdateCopiesCommand.range has other copies than its digest says, so nothing has changed.
-	IsRangeOutdated bool `protobuf:"varint,310,opt,name=is_range_outdated,json=isRangeOutdated,proto3" json:"is_range_outdated,omitempty"`
+	IsRangeOutdated bool        `protobuf:"varint,310,opt,name=is_range_outdated,json=isRangeOutdated,proto3" json:"is_range_outdated,omitempty"`
+	Job             *JobAttempt `protobuf:"bytes,330,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3417,11 +3434,18 @@ func (x *DurabilityResult) GetIsRangeOutdated() bool {
 	return false
 }
 
+func (x *DurabilityResult) GetJob() *JobAttempt {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
 var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x17fedstore/v1/quota.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\x82\b\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x15fedstore/v1/job.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x17fedstore/v1/quota.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\x82\b\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -3655,7 +3679,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0fdelete_after_ns\x18\x02 \x01(\x03R\rdeleteAfterNs\x12\x1d\n" +
 	"\n" +
 	"copy_count\x18\x03 \x01(\rR\tcopyCount\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xd1\x11\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\x85\x12\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3695,8 +3719,9 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x17delete_replaced_stripes\x18\xa2\x01 \x01(\v2).fedstore.v1.DeleteReplacedStripesCommandB\x04\x88\xb5\x18\x02H\x00R\x15deleteReplacedStripes\x12E\n" +
 	"\n" +
 	"sync_usage\x18\xac\x02 \x01(\v2\x1d.fedstore.v1.SyncUsageCommandB\x04\x88\xb5\x18\x04H\x00R\tsyncUsage\x12B\n" +
-	"\tset_quota\x18\xad\x02 \x01(\v2\x1c.fedstore.v1.SetQuotaCommandB\x04\x88\xb5\x18\x04H\x00R\bsetQuotaB\t\n" +
-	"\acommand\"\x86\a\n" +
+	"\tset_quota\x18\xad\x02 \x01(\v2\x1c.fedstore.v1.SetQuotaCommandB\x04\x88\xb5\x18\x04H\x00R\bsetQuota\x122\n" +
+	"\x03job\x18\xca\x02 \x01(\v2\x17.fedstore.v1.JobCommandB\x04\x88\xb5\x18\x04H\x00R\x03jobB\t\n" +
+	"\acommand\"\xb8\a\n" +
 	"\x10DurabilityResult\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x12%\n" +
@@ -3711,7 +3736,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x12supersedes_stripes\x18\x84\x01 \x01(\bB\x04\x88\xb5\x18\x03R\x11supersedesStripes\x12;\n" +
 	"\x16superseding_stripe_ids\x18\xf0\x01 \x03(\x04B\x04\x88\xb5\x18\x04R\x14supersedingStripeIds\x12*\n" +
 	"\x10archived_indexes\x18\xac\x02 \x03(\rR\x0farchivedIndexes\x12+\n" +
-	"\x11is_range_outdated\x18\xb6\x02 \x01(\bR\x0fisRangeOutdated\x1a@\n" +
+	"\x11is_range_outdated\x18\xb6\x02 \x01(\bR\x0fisRangeOutdated\x120\n" +
+	"\x03job\x18\xca\x02 \x01(\v2\x17.fedstore.v1.JobAttemptB\x04\x88\xb5\x18\x04R\x03job\x1a@\n" +
 	"\x12RetainUntilNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +
@@ -3811,8 +3837,10 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*ClearGarbageMarksCommand)(nil),     // 63: fedstore.v1.ClearGarbageMarksCommand
 	(*DeleteReplacedStripesCommand)(nil), // 64: fedstore.v1.DeleteReplacedStripesCommand
 	(*SyncUsageCommand)(nil),             // 65: fedstore.v1.SyncUsageCommand
-	(*SnapshotResult)(nil),               // 66: fedstore.v1.SnapshotResult
-	(*HoldSet)(nil),                      // 67: fedstore.v1.HoldSet
+	(*JobCommand)(nil),                   // 66: fedstore.v1.JobCommand
+	(*SnapshotResult)(nil),               // 67: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                      // 68: fedstore.v1.HoldSet
+	(*JobAttempt)(nil),                   // 69: fedstore.v1.JobAttempt
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	40, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
@@ -3884,16 +3912,18 @@ var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	64, // 66: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
 	65, // 67: fedstore.v1.DurabilityCommand.sync_usage:type_name -> fedstore.v1.SyncUsageCommand
 	30, // 68: fedstore.v1.DurabilityCommand.set_quota:type_name -> fedstore.v1.SetQuotaCommand
-	43, // 69: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	38, // 70: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	66, // 71: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	39, // 72: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	67, // 73: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	66, // 69: fedstore.v1.DurabilityCommand.job:type_name -> fedstore.v1.JobCommand
+	43, // 70: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	38, // 71: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	67, // 72: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	39, // 73: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	68, // 74: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	69, // 75: fedstore.v1.DurabilityResult.job:type_name -> fedstore.v1.JobAttempt
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -3907,6 +3937,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_durability_proto_init()
 	file_fedstore_v1_holds_proto_init()
+	file_fedstore_v1_job_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_quota_proto_init()
@@ -3942,6 +3973,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 		(*DurabilityCommand_DeleteReplacedStripes)(nil),
 		(*DurabilityCommand_SyncUsage)(nil),
 		(*DurabilityCommand_SetQuota)(nil),
+		(*DurabilityCommand_Job)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

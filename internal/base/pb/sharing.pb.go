@@ -1538,7 +1538,9 @@ type Collection struct {
 	// Number of times that the collection has been unpublished; each empties its index.
 	Incarnation uint64 `protobuf:"varint,12,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Number of times that the collection has been bound to another agent or root. Its shard and entries stay.
-	MoveCount     uint64 `protobuf:"varint,40,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	MoveCount uint64 `protobuf:"varint,40,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	// Number of times that the collection has got another owner under federation version 4.
+	TransferCount uint64 `protobuf:"varint,330,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1660,6 +1662,13 @@ func (x *Collection) GetIncarnation() uint64 {
 func (x *Collection) GetMoveCount() uint64 {
 	if x != nil {
 		return x.MoveCount
+	}
+	return 0
+}
+
+func (x *Collection) GetTransferCount() uint64 {
+	if x != nil {
+		return x.TransferCount
 	}
 	return 0
 }
@@ -2410,7 +2419,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\rrecords_links\x18\xc8\x01 \x01(\bB\x04\x88\xb5\x18\x04R\frecordsLinks\x1aB\n" +
 	"\aRemoval\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\xee\x02\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\x9c\x03\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -2429,7 +2438,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\vunpublished\x18\v \x01(\bR\vunpublished\x12 \n" +
 	"\vincarnation\x18\f \x01(\x04R\vincarnation\x12#\n" +
 	"\n" +
-	"move_count\x18( \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"\xe4\x01\n" +
+	"move_count\x18( \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\x12,\n" +
+	"\x0etransfer_count\x18\xca\x02 \x01(\x04B\x04\x88\xb5\x18\x04R\rtransferCount\"\xe4\x01\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.fedstore.v1.GrantRoleR\x04role\x12\x1d\n" +

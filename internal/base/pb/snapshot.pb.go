@@ -1538,8 +1538,10 @@ type StageScanRequest struct {
 	TraversedDirectories [][]byte `protobuf:"bytes,11,rep,name=traversed_directories,json=traversedDirectories,proto3" json:"traversed_directories,omitempty"`
 	// From federation version 4 on: only the paths from start_path up to, but without, end_path are compared, so that
 	// failed_paths can omit the others. An empty end_path is no bound.
-	StartPath     []byte `protobuf:"bytes,30,opt,name=start_path,json=startPath,proto3" json:"start_path,omitempty"`
-	EndPath       []byte `protobuf:"bytes,31,opt,name=end_path,json=endPath,proto3" json:"end_path,omitempty"`
+	StartPath []byte `protobuf:"bytes,30,opt,name=start_path,json=startPath,proto3" json:"start_path,omitempty"`
+	EndPath   []byte `protobuf:"bytes,31,opt,name=end_path,json=endPath,proto3" json:"end_path,omitempty"`
+	// For a job: the tree gets no entry in the paths that an unprotect has excluded from jobs.
+	IsForJob      bool `protobuf:"varint,32,opt,name=is_for_job,json=isForJob,proto3" json:"is_for_job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1665,6 +1667,13 @@ func (x *StageScanRequest) GetEndPath() []byte {
 	return nil
 }
 
+func (x *StageScanRequest) GetIsForJob() bool {
+	if x != nil {
+		return x.IsForJob
+	}
+	return false
+}
+
 type PathList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In ascending order.
@@ -1725,8 +1734,10 @@ type StageScanProgress struct {
 	// protect.
 	ReusedFileCount uint64 `protobuf:"varint,191,opt,name=reused_file_count,json=reusedFileCount,proto3" json:"reused_file_count,omitempty"`
 	ReusedBytes     uint64 `protobuf:"varint,192,opt,name=reused_bytes,json=reusedBytes,proto3" json:"reused_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With is_for_job: the excluded paths that the index has.
+	ExcludedPaths [][]byte `protobuf:"bytes,30,rep,name=excluded_paths,json=excludedPaths,proto3" json:"excluded_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageScanProgress) Reset() {
@@ -1806,6 +1817,13 @@ func (x *StageScanProgress) GetReusedBytes() uint64 {
 		return x.ReusedBytes
 	}
 	return 0
+}
+
+func (x *StageScanProgress) GetExcludedPaths() [][]byte {
+	if x != nil {
+		return x.ExcludedPaths
+	}
+	return nil
 }
 
 type CommitSnapshotRequest struct {
@@ -2354,7 +2372,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"is_aborted\x18\x02 \x01(\bR\tisAborted\x12'\n" +
 	"\x0fpending_indexes\x18\x03 \x03(\rR\x0ependingIndexes\x123\n" +
 	"\tsnapshots\x18\x04 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots\x12\x17\n" +
-	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\xf6\x03\n" +
+	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\x94\x04\n" +
 	"\x10StageScanRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\x12\x14\n" +
@@ -2373,9 +2391,11 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x15traversed_directories\x18\v \x03(\fR\x14traversedDirectories\x12\x1d\n" +
 	"\n" +
 	"start_path\x18\x1e \x01(\fR\tstartPath\x12\x19\n" +
-	"\bend_path\x18\x1f \x01(\fR\aendPath\" \n" +
+	"\bend_path\x18\x1f \x01(\fR\aendPath\x12\x1c\n" +
+	"\n" +
+	"is_for_job\x18  \x01(\bR\bisForJob\" \n" +
 	"\bPathList\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\fR\x05paths\"\xb0\x02\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\"\xd7\x02\n" +
 	"\x11StageScanProgress\x12=\n" +
 	"\runsaved_files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\funsavedFiles\x12\x1d\n" +
 	"\n" +
@@ -2385,7 +2405,8 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\vis_compared\x18\xbe\x01 \x01(\bR\n" +
 	"isCompared\x12+\n" +
 	"\x11reused_file_count\x18\xbf\x01 \x01(\x04R\x0freusedFileCount\x12\"\n" +
-	"\freused_bytes\x18\xc0\x01 \x01(\x04R\vreusedBytes\"\x8b\x01\n" +
+	"\freused_bytes\x18\xc0\x01 \x01(\x04R\vreusedBytes\x12%\n" +
+	"\x0eexcluded_paths\x18\x1e \x03(\fR\rexcludedPaths\"\x8b\x01\n" +
 	"\x15CommitSnapshotRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\x122\n" +

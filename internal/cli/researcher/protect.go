@@ -16,28 +16,45 @@ import (
 func (c commands) newProtectCommand() *cobra.Command {
 	var options client.ProtectOptions
 	var isDryRun bool
+	job := &jobFlags{}
 	protect := c.newTargetCommand("protect NAME:PATH", "Scan, and save a snapshot at partner sites; again, save only what is new", 1,
 		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
 			if !options.RetainUntil.IsZero() && options.RetainUntil.Before(time.Now()) {
 				return errcode.New(errcode.Invalid, "--retain-until %s is in the past, so it would retain nothing", command.FormatTime(options.RetainUntil))
 			}
+			if job.isRequested() {
+				return c.runJobFlags(ctx, user, target, job, options)
+			}
 			if isDryRun {
 				return c.printProtectPlan(ctx, user, target)
 			}
-			progress := c.startProgress("protect")
-			options.ReportFailure, options.ReportWarning = progress.messages.printFailure, progress.messages.printWarning
-			options.ReportProgress = func(result client.ProtectResult) {
-				progress.updateProgress(min(result.SentBytes, result.PlannedBytes), result.PlannedBytes, formatCount(result.FileCount, "file")+" saved")
-			}
-			result, err := user.Protect(ctx, target, options)
-			progress.removeBar()
-			value, text := formatProtectResult(result)
-			return c.printOutcome(err, result.FileCount+result.FailedCount > 0, value, text)
+			return c.watchProtect(options, 0, func(options client.ProtectOptions) (client.ProtectResult, error) {
+				return user.Protect(ctx, target, options)
+			})
 		})
 	protect.Flags().StringVar(&options.Region, "region", "", "narrow the collection's legal region")
 	protect.Flags().Var((*command.Time)(&options.RetainUntil), "retain-until", "refuse to release the copies before this date")
 	protect.Flags().BoolVar(&isDryRun, "dry-run", false, "scan, and list the files without a durable copy instead of saving them")
+	job.addFlags(protect)
 	return protect
+}
+
+// watchProtect shows the progress and the result of run, which is that of a job unless jobID is 0.
+func (c commands) watchProtect(
+	options client.ProtectOptions, jobID uint64, run func(client.ProtectOptions) (client.ProtectResult, error),
+) error {
+	progress := c.startProgress("protect")
+	options.ReportFailure, options.ReportWarning = progress.messages.printFailure, progress.messages.printWarning
+	options.ReportProgress = func(result client.ProtectResult) {
+		progress.updateProgress(min(result.SentBytes, result.PlannedBytes), result.PlannedBytes, formatCount(result.FileCount, "file")+" saved")
+	}
+	result, err := run(options)
+	progress.removeBar()
+	value, text := formatProtectResult(result)
+	if jobID != 0 {
+		value["job_id"] = jobID
+	}
+	return c.printOutcome(err, result.FileCount+result.FailedCount > 0 || jobID != 0, value, text)
 }
 
 func formatProtectResult(result client.ProtectResult) (map[string]any, string) {

@@ -29,6 +29,7 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 	)
 	c.addGroupCommands(root)
 	c.addDescriptionCommands(root)
+	c.addJobCommands(root)
 	command.GetGroup(root, "snapshot", "List, compare and prune the trees that protect has saved").AddCommand(
 		c.newSnapshotListCommand(), c.newSnapshotDiffCommand(), c.newSnapshotPruneCommand(),
 	)

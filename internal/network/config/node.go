@@ -66,6 +66,8 @@ type Node struct {
 	AllowSharedDevice bool `toml:"allow_shared_device,omitempty"`
 	// PublishRoots are the directories beneath which an agent may publish.
 	PublishRoots []string `toml:"publish_roots,omitempty,multiline"`
+	// JobFailureCommand is a program and its arguments, which an agent runs after each failed run of a job.
+	JobFailureCommand []string `toml:"job_failure_command,omitempty"`
 	// RescanInterval is the pause between an agent's scheduled scans of a collection, and
 	// RescanFilesPerSecond their combined rate.
 	RescanInterval       string `toml:"rescan_interval,omitempty"`
@@ -209,6 +211,7 @@ func (n *Node) Validate(path string) error {
 		{"scrub_interval", n.ScrubInterval, validateIf(n.Role == principal.RoleStore, n.ScrubInterval, validateInterval)},
 		{"disks", n.Disks, validateIf(n.Role == principal.RoleStore, n.Disks, validateDirectories)},
 		{"publish_roots", n.PublishRoots, validateIf(isAgent, n.PublishRoots, validateDirectories)},
+		{"job_failure_command", n.JobFailureCommand, validateIf(isAgent, n.JobFailureCommand, validateCommand)},
 		{"rescan_interval", n.RescanInterval, validateIf(isAgent, n.RescanInterval, validateInterval)},
 		{"web_certificate_file", n.WebCertificateFile, validateIf(hasWebFiles, n.WebCertificateFile, validateFile)},
 		{"web_key_file", n.WebKeyFile, validateIf(hasWebFiles, n.WebKeyFile, validateFile)},
@@ -241,6 +244,13 @@ func validateFile(path string) error {
 		return errors.New("expected an absolute path")
 	}
 	return nil
+}
+
+func validateCommand(arguments []string) error {
+	if len(arguments) == 0 {
+		return nil
+	}
+	return validateFile(arguments[0])
 }
 
 func validateInterval(text string) error {

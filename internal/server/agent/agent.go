@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/agent/collections"
 	"github.com/fedstore/fedstore/internal/server/agent/compactor"
 	"github.com/fedstore/fedstore/internal/server/agent/indexer"
+	"github.com/fedstore/fedstore/internal/server/agent/jobrunner"
 	"github.com/fedstore/fedstore/internal/server/agent/originals"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 	"github.com/fedstore/fedstore/internal/server/agent/protectjob"
@@ -34,6 +35,7 @@ type agent struct {
 	compactor *compactor.Service
 	regions   *regions.Service
 	jobs      *protectjob.Service
+	runner    *jobrunner.Runner
 	runtime   *node.Runtime
 }
 
@@ -48,13 +50,15 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	a.originals = originals.NewService(a.indexer)
 	a.regions = regions.NewService(a.originals, a.compactor)
 	a.jobs = protectjob.NewService(a.originals, a.regions)
+	a.runner = jobrunner.NewRunner(a.registry, a.jobs)
+	pb.RegisterJobRunnerServer(runtime.Server, jobRunnerServer{agent: a})
 	pb.RegisterAgentServer(runtime.Server, a)
 	pb.RegisterScanningServer(runtime.Server, scanningServer{agent: a})
 	pb.RegisterRestoreRecordsServer(runtime.Server, restoreRecordsServer{agent: a})
 	runtime.Server.HandleBulk("POST "+origin.Path, a.serveOrigin)
 	protect.RegisterRegeneration(runtime, a.openCollectionSource)
 	return func(ctx context.Context) error {
-		a.registry.RunUntilStopped(ctx, a.compactor.RunCompactions)
+		a.registry.RunUntilStopped(ctx, a.compactor.RunCompactions, a.runner.RunJobs)
 		cache.Close()
 		return nil
 	}, nil
@@ -87,5 +91,5 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 	if err := a.requireUnconfirmedOwner(ctx); err != nil {
 		return err
 	}
-	return a.jobs.RunProtect(ctx, request, stream)
+	return a.jobs.RunProtect(ctx, request, protectjob.Attempt{}, stream)
 }

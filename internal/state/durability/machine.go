@@ -148,6 +148,8 @@ func executeCommand(t *contentstate.Transaction, command *pb.DurabilityCommand) 
 			return err
 		}
 		return usagestate.CountEarlierStripes(t.GetKeyspace(), stripestate.ScanStripes)
+	case *pb.DurabilityCommand_Job:
+		return t.ExecuteJobCommand(command.Job)
 	case *pb.DurabilityCommand_SetQuota:
 		return usagestate.SetQuota(t.GetKeyspace(), command.SetQuota)
 	case *pb.DurabilityCommand_ChangeDisk:

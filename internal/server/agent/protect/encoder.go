@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/format/erasure"
@@ -41,6 +42,8 @@ type rangeFiller interface {
 
 // stripeEncoder turns a payload into group streams.
 type stripeEncoder struct {
+	// limiter, if set, paces the streams.
+	limiter  *rate.Limiter
 	payload  rangeFiller
 	geometry erasure.Geometry
 	// workers bounds the batches being encoded, over all stripes of a job, and admits them in order.

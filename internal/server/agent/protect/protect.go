@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -65,6 +66,9 @@ type Job struct {
 	IsOvertaken func(*pb.FileVersion) bool
 	// BeginLinks, if set, precedes IsOvertaken for files. end follows the call that links them.
 	BeginLinks func(files []*pb.FileVersion) (end func())
+	// Limiter, if set, paces the bytes of the fragments. MaxPayloadSize, unless it is 0, bounds those of a stripe.
+	Limiter        *rate.Limiter
+	MaxPayloadSize uint64
 	// BeginCommit, if set, precedes each call that commits items in a stripe. end follows the call.
 	BeginCommit func(stripeID uint64, items []*pb.PackItem) (end func())
 	// Report receives the job's cumulative counts when they change. Calls do not overlap, and the
@@ -75,7 +79,11 @@ type Job struct {
 // Run saves the job's files. A file that has changed or cannot be read is reported as a failure, and
 // the others are saved. An error means that the job stopped early; the counted files are saved.
 func Run(ctx context.Context, job Job) error {
-	p := newPipeline(job, pb.NewDurabilityClient(job.Runtime.Core), defaultLimits)
+	limits := defaultLimits
+	if job.MaxPayloadSize != 0 {
+		limits.maxPayloadSize = min(limits.maxPayloadSize, max(job.MaxPayloadSize, 2*limits.minSplitSize))
+	}
+	p := newPipeline(job, pb.NewDurabilityClient(job.Runtime.Core), limits)
 	p.blobs, p.saved = pb.NewBlobsClient(job.Runtime.Core), newOwnerReader(job.Runtime, job.Collection.GetName())
 	return p.runJob(ctx)
 }

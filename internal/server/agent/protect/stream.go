@@ -1,6 +1,7 @@
 package protect
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"errors"
@@ -83,7 +84,14 @@ func (s *groupStream) consumeBytes(write func([]byte) (int, error)) (int, error)
 			return 0, err
 		}
 	}
-	size, err := write(s.pending)
+	data := s.pending
+	if limiter := s.encoder.limiter; limiter != nil {
+		data = data[:min(len(data), limiter.Burst())]
+		if err := limiter.WaitN(s.ctx, len(data)); err != nil {
+			return 0, cmp.Or(context.Cause(s.ctx), err)
+		}
+	}
+	size, err := write(data)
 	s.pending = s.pending[size:]
 	s.sentBytes.Add(uint64(size))
 	if s.isComplete() {

@@ -86,6 +86,7 @@ func (p *jobPipeline) sendStripe(
 		markMostlyAcknowledged: sync.OnceFunc(func() { p.sendingStripeCount.Add(-1) }),
 		attempts:               make([]*attempt, geometry.GetGroupCount()),
 	}
+	upload.encoder.limiter = p.job.Limiter
 	defer upload.markMostlyAcknowledged()
 	if err := upload.sendAllGroups(ctx, stripe, reservation.GetLogIndex()); err != nil {
 		return err

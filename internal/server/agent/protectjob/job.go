@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -61,6 +62,7 @@ func (s *Service) getLocks(name string) *collectionLocks {
 type protectJob struct {
 	service  *Service
 	request  *pb.ProtectRequest
+	attempt  Attempt
 	source   *originals.Source
 	reporter *protectReporter
 	// isOwnerConfirmed is set once a majority has confirmed the owner as enabled.
@@ -78,10 +80,27 @@ type protectTarget struct {
 	unverified *fileQueue
 }
 
+// ProgressSink receives the progress of a protect. Calls do not overlap.
+type ProgressSink interface {
+	Send(*pb.ProtectProgress) error
+}
+
+// Attempt describes a protect that is an attempt of a detached or scheduled job. It is zero for a client's call.
+type Attempt struct {
+	// LogIndex is that of the entry with which it began.
+	LogIndex uint64
+	// IsRepetition is set for the runs of a schedule after the first.
+	IsRepetition bool
+	// These are as in protect.Job.
+	Limiter        *rate.Limiter
+	MaxPayloadSize uint64
+}
+
 // RunProtect runs request for the agent's owner, and reports to stream. It fails unless that user is enabled.
-func (s *Service) RunProtect(ctx context.Context, request *pb.ProtectRequest, stream pb.Agent_ProtectServer) error {
+func (s *Service) RunProtect(ctx context.Context, request *pb.ProtectRequest, attempt Attempt, stream ProgressSink) error {
 	job := &protectJob{
-		service: s, request: request, source: s.originals.NewSource(originals.PurposeProtect), reporter: newProtectReporter(stream),
+		service: s, request: request, attempt: attempt,
+		source: s.originals.NewSource(originals.PurposeProtect), reporter: newProtectReporter(stream),
 	}
 	defer job.source.CloseRoots()
 	err := job.runJob(protect.WithAttemptObserver(ctx, job.reporter.recordAttempt))

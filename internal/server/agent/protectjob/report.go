@@ -31,8 +31,8 @@ const maxFindingBatchCount = 128
 // protectReporter turns the progress of a protect into messages. It holds back the failures of an attempt,
 // since a later scan may save those files. It is safe for concurrent use.
 type protectReporter struct {
-	stream    pb.Agent_ProtectServer
-	workCount atomic.Uint64
+	stream                  ProgressSink
+	workCount, unsavedBytes atomic.Uint64
 	// stallReason holds the string for pb.ProtectProgress.
 	stallReason atomic.Value
 
@@ -51,7 +51,7 @@ type protectReporter struct {
 	reusedFileCount, reusedBytes uint64
 }
 
-func newProtectReporter(stream pb.Agent_ProtectServer) *protectReporter {
+func newProtectReporter(stream ProgressSink) *protectReporter {
 	return &protectReporter{stream: stream, totals: &pb.ProtectProgress{}, failedPaths: map[string]bool{}}
 }
 
@@ -102,6 +102,13 @@ func (r *protectReporter) beginStage() func(*pb.StageScanProgress) {
 		fileCount, byteCount = fileCount+progress.ReusedFileCount, byteCount+progress.ReusedBytes
 		r.reusedFileCount = max(r.reusedFileCount, fileCount-min(fileCount, earlier.FileCount))
 		r.reusedBytes = max(r.reusedBytes, byteCount-min(byteCount, earlier.TotalBytes))
+	}
+}
+
+// addUnsavedFiles counts files that the plan has passed to the uploads.
+func (r *protectReporter) addUnsavedFiles(files []*pb.FileVersion) {
+	for _, file := range files {
+		r.unsavedBytes.Add(file.Size)
 	}
 }
 
@@ -162,6 +169,13 @@ func (r *protectReporter) hasFailures() bool {
 	return r.failureCount > 0
 }
 
+// hasFailed is true if path, in the current collection, is known to have a failure.
+func (r *protectReporter) hasFailed(path []byte) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.failedPaths[r.pathPrefix+string(path)]
+}
+
 // mayHaveFailed is false if path, in the current collection, is known to have no failure.
 func (r *protectReporter) mayHaveFailed(path []byte) bool {
 	r.mutex.Lock()
@@ -181,16 +195,19 @@ func (r *protectReporter) addLinkWarning(path string, reason error) {
 
 // addOmission names an entry whose content is not saved in full, so that its owner does not delete it.
 func (r *protectReporter) addOmission(path string, kind dataset.OmissionKind) {
-	if !kind.OmitsContent {
-		return
+	if kind.OmitsContent {
+		r.sendOmission(path, errors.New(kind.Message))
 	}
+}
+
+func (r *protectReporter) sendOmission(path string, reason error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	message := proto.CloneOf(r.lastMessage)
 	if message == nil {
 		message = &pb.ProtectProgress{}
 	}
-	message.Omissions = []*pb.FileFailure{{Path: []byte(r.pathPrefix + path), Failure: errcode.ToFailure(errors.New(kind.Message))}}
+	message.Omissions = []*pb.FileFailure{{Path: []byte(r.pathPrefix + path), Failure: errcode.ToFailure(reason)}}
 	_ = r.stream.Send(message) // A broken stream cancels the scan's context.
 }
 
@@ -235,6 +252,7 @@ func (r *protectReporter) sendProgress(sendsFindings bool) {
 // sendLocked sends a message if anything has changed.
 func (r *protectReporter) sendLocked(sendsFindings bool) {
 	r.totals.ReusedFileCount, r.totals.ReusedBytes = r.reusedFileCount, r.reusedBytes
+	r.totals.UnsavedBytes = r.unsavedBytes.Load()
 	r.totals.StallReason, _ = r.stallReason.Load().(string)
 	for {
 		message := proto.CloneOf(r.totals)

@@ -46,9 +46,10 @@ var errStageAborted = errcode.New(errcode.Unavailable,
 // snapshotWriter takes one protect of a collection through its stages.
 type snapshotWriter struct {
 	*protectJob
-	target       *protectTarget
-	policy       *regions.Policy
-	snapshots    pb.SnapshotsClient
+	target    *protectTarget
+	policy    *regions.Policy
+	snapshots pb.SnapshotsClient
+	// firstStageID is the log index from which the protect leaves out what is released.
 	firstStageID uint64
 	// releasedLinkTargets are the released paths that overlap a scanned link target.
 	releasedLinkTargets map[string]bool
@@ -60,7 +61,7 @@ type snapshotWriter struct {
 // aborts its stage, it finishes its uploads and scans again.
 func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, policy *regions.Policy) (err error) {
 	w := &snapshotWriter{
-		protectJob: j, target: target, policy: policy,
+		protectJob: j, target: target, policy: policy, firstStageID: j.attempt.LogIndex,
 		snapshots: pb.NewSnapshotsClient(j.service.runtime.Core), releasedLinkTargets: map[string]bool{},
 	}
 	target.links = policy.NewLinkRegions()
@@ -156,6 +157,9 @@ func (w *snapshotWriter) planStage(
 	countReused := w.reporter.beginStage()
 	var offlinePath atomic.Pointer[[]byte]
 	checkProgress := func(progress *pb.StageScanProgress) {
+		for _, path := range progress.ExcludedPaths {
+			w.reportLeftOutPath(path)
+		}
 		if progress.OfflinePath != nil {
 			offlinePath.Store(&progress.OfflinePath)
 		}
@@ -201,9 +205,19 @@ func (w *snapshotWriter) reportReleasedPaths(stage *pb.OpenStageResponse) {
 			if names.IsWithin(w.target.Path, path) {
 				path = w.target.Path
 			}
-			w.reporter.addFailure(string(path), errcode.New(errcode.Conflict,
-				"left out, because unprotect released it during this protect; run protect again to save it"))
+			w.reportLeftOutPath(path)
 		}
+	}
+}
+
+// reportLeftOutPath takes a released path. That is no failure of a schedule's later run, which is not meant to save it.
+func (w *snapshotWriter) reportLeftOutPath(path []byte) {
+	switch {
+	case w.attempt.IsRepetition:
+		w.reporter.sendOmission(string(path), errors.New("left out, because unprotect released it; protect it, or undo that, to save it again"))
+	case !w.reporter.hasFailed(path):
+		w.reporter.addFailure(string(path), errcode.New(errcode.Conflict,
+			"left out, because unprotect released it during this protect; run protect again to save it"))
 	}
 }
 
@@ -297,6 +311,7 @@ func (w *snapshotWriter) callStageScan(
 	ctx context.Context, request *pb.StageScanRequest, beginCall func(), visit func(*pb.StageScanProgress) error,
 ) error {
 	callCount := 0
+	request.IsForJob = w.attempt.LogIndex != 0
 	var isInterrupted atomic.Bool
 	observeAttempt := grpc.OnFinish(func(err error) { isInterrupted.CompareAndSwap(false, err != nil) })
 	// The attempts share a connection, because that remembers which cores have failed.

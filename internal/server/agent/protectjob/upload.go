@@ -18,9 +18,10 @@ import (
 // which may hold the collection's index.
 type uploadStage struct {
 	// queues has the files up to endFirstPart, and those that turn up later, such as the targets of links.
-	queues  [2]*fileQueue
-	current *fileQueue
-	uploads *errgroup.Group
+	queues   [2]*fileQueue
+	current  *fileQueue
+	uploads  *errgroup.Group
+	reporter *protectReporter
 
 	mutex sync.Mutex
 	// uncommittedCount is the number of added files for which no commit has begun.
@@ -40,12 +41,12 @@ func (j *protectJob) startUploads(
 ) (*uploadStage, context.Context) {
 	directories := j.service.runtime.Config.StateDirectories
 	u := &uploadStage{
-		queues:        [2]*fileQueue{newFileQueue(directories), newFileQueue(directories)},
-		committingIDs: map[uint64]bool{}, changed: make(chan struct{}, 1), finished: make(chan struct{}),
+		queues:   [2]*fileQueue{newFileQueue(directories), newFileQueue(directories)},
+		reporter: j.reporter, committingIDs: map[uint64]bool{}, changed: make(chan struct{}, 1), finished: make(chan struct{}),
 	}
 	u.current = u.queues[0]
 	template.Runtime, template.Source, template.Collection = j.service.runtime, j.source, target.Collection
-	template.BeginCommit = u.beginCommit
+	template.BeginCommit, template.Limiter, template.MaxPayloadSize = u.beginCommit, j.attempt.Limiter, j.attempt.MaxPayloadSize
 	var planContext context.Context
 	u.uploads, planContext = errgroup.WithContext(ctx)
 	u.uploads.Go(func() error {
@@ -64,6 +65,7 @@ func (j *protectJob) startUploads(
 
 // addFiles takes files that ascend by path as far as possible. Calls must not overlap.
 func (u *uploadStage) addFiles(files []*pb.FileVersion) error {
+	u.reporter.addUnsavedFiles(files)
 	u.mutex.Lock()
 	u.uncommittedCount += len(files)
 	u.mutex.Unlock()

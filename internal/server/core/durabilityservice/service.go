@@ -23,6 +23,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/backups"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/jobs"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/quotas"
@@ -140,6 +141,7 @@ func registerService(
 	runtime.AddWarnings(s.repair.ListSchedulerWarnings)
 	monitor.Register(runtime)
 	pb.RegisterArchivesServer(runtime.Server, archives.NewService(runtime, replica, authorizer, monitor, requester))
+	jobs.Register(runtime, replica, authorizer)
 	pb.RegisterBlobsServer(runtime.Server, server)
 	pb.RegisterCompactionsServer(runtime.Server, server)
 	pb.RegisterDurabilityServer(runtime.Server, server)

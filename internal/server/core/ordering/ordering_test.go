@@ -121,6 +121,10 @@ var opposedCalls = [][2]call{
 		{"NarrowRegion", &pb.NarrowRegionRequest{Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, Paths: [][]byte{nil}}},
 		{"NarrowRegion", &pb.NarrowRegionRequest{Step: pb.NarrowingStep_NARROWING_STEP_CANCEL, Paths: [][]byte{nil}}},
 	},
+	{{"CreateJob", &pb.JobOptions{}}, {"CancelJob", &pb.CancelJobRequest{}}},
+	{{"CancelJob", &pb.CancelJobRequest{}}, {"CreateJob", &pb.JobOptions{}}},
+	{{"CreateJob", &pb.JobOptions{}}, unprotect},
+	{unprotect, {"CreateJob", &pb.JobOptions{}}},
 }
 
 // fixture is a core whose ordered methods all run serveCall, and whose state machines count their commands.

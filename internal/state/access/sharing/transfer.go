@@ -78,6 +78,9 @@ func (m *mutation) changeOwner(access *Access, newOwner string) (*pb.SharingResu
 	previousOwner := access.getOwner()
 	switch {
 	case access.Collection != nil:
+		if access.Collection.Owner != newOwner && m.entry.Version >= version.V4 {
+			access.Collection.TransferCount++
+		}
 		access.Collection.Owner = newOwner
 		return m.saveCollection(access.Collection, record)
 	case access.Group != nil:

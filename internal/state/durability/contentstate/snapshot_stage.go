@@ -52,9 +52,7 @@ func (u *collectionUpdate) openStage(request *pb.OpenStageRequest) error {
 	if request.FirstStageId != 0 {
 		return nil
 	}
-	return u.overtakeReleases(func(path []byte) bool {
-		return names.IsWithin(path, request.Path) || names.IsWithin(request.Path, path)
-	})
+	return u.beginManualProtect(request.Path)
 }
 
 // closeStage reports whether the open stage had entries.

@@ -47,6 +47,9 @@ const PrefixProjectMark = 'K'
 // PrefixArchive is followed by a version. The value is a contentstate.ArchiveRecord.
 const PrefixArchive = 'A'
 
+// PrefixJob begins the keys of package jobstate.
+const PrefixJob = 'j'
+
 // PrefixUsage begins the keys of package usagestate.
 const PrefixUsage = 'Q'
 

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
+	"github.com/fedstore/fedstore/internal/server/core/jobstatus"
 )
 
 type projectStream = grpc.ServerStreamingServer[pb.ProjectResponse]
@@ -45,5 +46,13 @@ func (s *Service) StreamRemoveItems(message *pb.ProjectRequest, stream projectSt
 }
 
 func (s *Service) StreamUpdateItems(message *pb.ProjectRequest, stream projectStream) error {
-	return view.ServeStream(s.core, message, stream, streamProgress(updateItems), pb.CatalogClient.StreamUpdateItems)
+	update := func(ctx context.Context, r *view.Request, message *pb.ProjectRequest, send func(*pb.ProjectResponse) error) (err error) {
+		if r.Caller.Role == principal.RoleAgent && message.JobId != 0 {
+			if r.Caller, err = jobstatus.AuthorizeUpdate(ctx, r.Replica, r.Caller, message); err != nil {
+				return err
+			}
+		}
+		return streamProgress(updateItems)(ctx, r, message, send)
+	}
+	return view.ServeStream(s.core, message, stream, update, pb.CatalogClient.StreamUpdateItems)
 }

@@ -32,8 +32,12 @@ type copyUpdate struct {
 func (s *Service) updateAllCopies(
 	ctx context.Context, collection *pb.Collection, request *pb.UpdateCopiesRequest, send func(*pb.UpdateCopiesProgress) error,
 ) error {
+	hasJobs, err := s.updateJobExclusion(ctx, collection.Id, request)
+	if err != nil {
+		return err
+	}
 	u := &copyUpdate{Service: s, request: request, send: send}
-	err := u.startBatches(ctx, collection.Id)
+	err = u.startBatches(ctx, collection.Id)
 	for len(u.pending) > 0 {
 		err = cmp.Or(err, u.finishBatch())
 	}
@@ -42,7 +46,7 @@ func (s *Service) updateAllCopies(
 	}
 	hasParts, err := s.releaseParts(ctx, collection.Id, request)
 	if err == nil && u.total == nil && !hasParts {
-		return errcode.New(errcode.NotFound, "%q has no durable copy", request.Collection+":"+string(request.Path))
+		return newNoCopyError(request, hasJobs)
 	}
 	return err
 }

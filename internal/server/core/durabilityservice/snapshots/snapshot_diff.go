@@ -21,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/jobstate"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -35,8 +36,10 @@ type scanDiff struct {
 	request    *pb.StageScanRequest
 	collection *pb.Collection
 	// failedPaths is sorted.
-	failedPaths                 [][]byte
-	isFailedPath, isOmittedPath map[string]bool
+	failedPaths                                  [][]byte
+	isFailedPath, isOmittedPath, isRequestedPath map[string]bool
+	// exclusions is nil unless the stage is that of a job.
+	exclusions *jobstate.Exclusions
 
 	proposals *errgroup.Group
 	// prepareReuse calls WaitForFailureDetector once.
@@ -75,6 +78,13 @@ func (s *Service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStre
 		Service: s, request: request, collection: collection, stream: stream,
 		failedPaths:  slices.SortedFunc(slices.Values(request.FailedPaths), bytes.Compare),
 		isFailedPath: newPathSet(request.FailedPaths), isOmittedPath: newPathSet(request.OmittedPaths),
+		isRequestedPath: newPathSet(request.Paths),
+	}
+	if request.IsForJob {
+		// A later exclusion aborts the stage.
+		if d.exclusions, err = jobstate.LoadExclusions(s.replica.GetReader(raftgroup.Durability), collection.Id); err != nil {
+			return err
+		}
 	}
 	proposals, proposalContext := errgroup.WithContext(ctx)
 	proposals.SetLimit(maxStagingBatchCount)
@@ -371,7 +381,7 @@ func (p *diffPage) findPreviousEntry(path []byte) (previous contentstate.TreeEnt
 // unless the tree has it.
 func (p *diffPage) compareAncestor(path []byte, isTraversed bool) error {
 	file, packed := &pb.FileVersion{Path: path}, p.findIndexedVersion(path)
-	if packed == nil {
+	if packed == nil || len(path) > 0 && p.exclusions.ExcludesSubtree(path) {
 		return nil
 	}
 	if err := index.DecodeVersion(packed, file); err != nil {
@@ -421,6 +431,13 @@ func (p *diffPage) comparePath(path []byte) error {
 	packed, isFailed := p.findIndexedVersion(path), isCovered(p.isFailedPath, path)
 	if packed == nil && p.isFailedPath[string(path)] {
 		packed = unknownVersion
+	}
+	if packed != nil && len(path) > 0 && p.exclusions.ExcludesSubtree(path) {
+		parent := path[:max(bytes.LastIndexByte(path, '/'), 0)]
+		if !p.exclusions.ExcludesSubtree(parent) || p.isRequestedPath[string(path)] {
+			p.progress.ExcludedPaths, p.pathBytes = append(p.progress.ExcludedPaths, bytes.Clone(path)), p.pathBytes+len(path)
+		}
+		packed = nil
 	}
 	if packed == nil && !isInTree {
 		return nil

@@ -1,0 +1,342 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+const (
+	// jobPollInterval separates the reads of WaitForJob.
+	jobPollInterval = 250 * time.Millisecond
+	// jobReportInterval is that at which an agent logs its progress.
+	jobReportInterval = 5 * time.Second
+)
+
+// JobOptions configure StartJob.
+type JobOptions struct {
+	// Region and RetainUntil are as in ProtectOptions.
+	Region      string
+	RetainUntil time.Time
+	// LimitBytesPerSecond, unless it is 0, bounds the rate of the job's uploads.
+	LimitBytesPerSecond uint64
+	// Interval, unless it is 0, makes the job a schedule, which replaces an earlier one of the same target.
+	Interval time.Duration
+	// UpdatedProject, if set, is updated after each run of a schedule that has saved everything.
+	UpdatedProject string
+}
+
+// Job is a protect that an agent runs without a client.
+type Job struct {
+	ID     uint64
+	Target Target
+	JobOptions
+	// Agent is NAME@SITE.
+	Agent string
+	// State is running, scheduled, failing, overdue, succeeded, failed, cancelled or fenced.
+	State string
+	// Message says why the job has ended, what its last run has failed with, or what it waits for.
+	Message string
+	// Result is that of the current run, or else of the last one.
+	Result ProtectResult
+	// LastSuccess is the start of the last run that saved everything. NextRun is set for a schedule between runs.
+	Created, LastSuccess, NextRun time.Time
+}
+
+func toProtectResult(result *pb.JobResult) ProtectResult {
+	progress := result.GetProgress()
+	return ProtectResult{
+		FileCount: progress.GetFileCount(), TotalBytes: progress.GetTotalBytes(), StripeCount: progress.GetStripeCount(),
+		StoredBytes: progress.GetStoredBytes(), FailedCount: result.GetFailureCount(),
+		UnresolvedLinkCount: result.GetUnresolvedLinkCount(), SnapshotID: progress.GetSnapshotId(),
+		PlannedBytes: progress.GetPlannedBytes(), SentBytes: min(progress.GetSentBytes(), progress.GetPlannedBytes()),
+	}
+}
+
+func toJob(status *pb.JobStatus) Job {
+	record, options := status.GetJob(), status.GetJob().GetOptions()
+	result := cmp.Or(record.GetCurrentRun(), record.GetLastRun()).GetResult()
+	job := Job{
+		ID: record.GetId(), Target: Target{Name: options.GetName(), Path: string(options.GetPath())}, Agent: status.GetAgent(),
+		JobOptions: JobOptions{
+			Region: options.GetRegion(), RetainUntil: fromNanos(options.GetRetainUntilNs()), LimitBytesPerSecond: options.GetLimitBytesPerSecond(),
+			Interval: time.Duration(options.GetIntervalNs()), UpdatedProject: options.GetUpdatedProject(),
+		},
+		State:   strings.ToLower(strings.TrimPrefix(status.GetState().String(), "JOB_STATE_")),
+		Message: cmp.Or(status.GetReason(), result.GetError().GetMessage(), result.GetProgress().GetStallReason()),
+		Result:  toProtectResult(result), Created: fromNanos(record.GetCreatedNs()), LastSuccess: fromNanos(record.GetLastSuccessNs()),
+	}
+	if failures := result.GetProgress().GetFailures(); job.Message == "" && len(failures) > 0 {
+		job.Message = fmt.Sprintf("failure 1 of %d: %q: %s", result.FailureCount, failures[0].Path, failures[0].Failure.GetMessage())
+	}
+	if record.GetCurrentRun() == nil {
+		job.NextRun = fromNanos(status.GetDueNs())
+	}
+	return job
+}
+
+func (c *Client) getJobsClient() pb.JobsClient { return pb.NewJobsClient(c.profile.Core) }
+
+// findJobCollection returns the one collection in which target lies, and the path of a job for it.
+func (c *Client) findJobCollection(ctx context.Context, target Target) (*pb.Collection, []byte, error) {
+	if err := target.validateFields(); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	info, err := c.catalog.GetName(ctx, &pb.GetNameRequest{Name: target.Name, Consistency: &pb.Consistency{Linearizable: true}})
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := c.requireJobs(ctx); err != nil {
+		return nil, nil, err
+	}
+	path, collections := []byte(target.Path), info.GetCollections()
+	if selectedName, _ := names.SplitProjectPath(path); info.GetProject() != nil && selectedName != "" {
+		collections = slices.DeleteFunc(collections, func(other *pb.Collection) bool { return other.GetName() != selectedName })
+	} else if info.GetProject() != nil && len(collections) > 0 {
+		path = []byte(collections[0].GetName())
+	}
+	switch {
+	case len(collections) == 0:
+		return nil, nil, errcode.New(errcode.NotFound, "project %q has nothing at %q", target.Name, target.Path)
+	case len(collections) > 1:
+		return nil, nil, errcode.New(errcode.Invalid, "a job covers one collection, and project %q has %d: start one for each, "+
+			"such as %[1]s:%[3]s", target.Name, len(collections), collections[0].GetName())
+	case collections[0].GetOwner() != c.GetUser():
+		return nil, nil, errcode.New(errcode.Denied, "only the owner of collection %q, %s, may start or cancel its jobs",
+			collections[0].GetName(), collections[0].GetOwner())
+	}
+	return collections[0], path, nil
+}
+
+// requireJobs fails until the federation has the version that added jobs.
+func (c *Client) requireJobs(ctx context.Context) error {
+	getVersion := func() uint32 { return version.Decode(c.profile.Trust.GetDirectory().GetFederationVersion()) }
+	if getVersion() >= version.V4 {
+		return nil
+	}
+	if err := c.profile.Core.RefreshDirectory(ctx); err != nil || getVersion() >= version.V4 {
+		return errcode.FromRPC(err)
+	}
+	return errcode.New(errcode.Unavailable, "jobs need federation version %d, but version %d is active", version.V4, getVersion())
+}
+
+// StartJob records a protect of target, which the agent of its collection runs and resumes by itself. It returns once the
+// job is in the log. In a project, target must lie in one collection.
+func (c *Client) StartJob(ctx context.Context, target Target, options JobOptions) (Job, error) {
+	if err := errors.Join(validateText("region", options.Region), validateText("project", options.UpdatedProject)); err != nil {
+		return Job{}, err
+	}
+	collection, path, err := c.findJobCollection(ctx, target)
+	if err == nil && options.UpdatedProject != "" {
+		_, err = c.GetProject(ctx, options.UpdatedProject)
+	}
+	wakeUp := &pb.WakeJobsRequest{CollectionId: collection.GetId()}
+	if err == nil && collection.GetName() == target.Name {
+		wakeUp.CallerRoot, err = c.getCallerRoot(collection)
+	}
+	if err == nil {
+		err = c.wakeAgent(ctx, collection, wakeUp)
+	}
+	if err != nil {
+		return Job{}, err
+	}
+	callContext, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	status, err := c.getJobsClient().CreateJob(callContext, &pb.JobOptions{
+		CollectionId: collection.GetId(), Name: target.Name, Path: path, IsForProject: collection.GetName() != target.Name,
+		Region: options.Region, RetainUntilNs: toNanos(options.RetainUntil), LimitBytesPerSecond: options.LimitBytesPerSecond,
+		IntervalNs: int64(options.Interval), UpdatedProject: options.UpdatedProject,
+	})
+	if err != nil {
+		return Job{}, errcode.FromRPC(err)
+	}
+	c.notifyAgent(ctx, collection, status)
+	return toJob(status), nil
+}
+
+// wakeAgent waits for an agent that is stopped, as Protect does.
+func (c *Client) wakeAgent(ctx context.Context, collection *pb.Collection, request *pb.WakeJobsRequest) error {
+	call := agentCall[pb.Empty]{site: collection.GetAgentSite(), name: collection.GetAgentName(), target: collection.GetName()}
+	attempt := func(ctx context.Context, failureCount int, _ *watchdog.Clock) error {
+		err := c.callJobRunner(ctx, collection, request, failureCount)
+		if transport.IsAgentAbsent(err) && failureCount+1 == reportedAbsenceCount && c.options.ReportStoppedAgent != nil {
+			c.options.ReportStoppedAgent(call.name + "@" + call.site)
+		}
+		return err
+	}
+	return c.repeatLongCall(ctx, fmt.Sprintf("agent %s@%s", call.name, call.site), attempt, func() uint64 { return 0 }, call.findBlockedRead)
+}
+
+func (c *Client) callJobRunner(ctx context.Context, collection *pb.Collection, request *pb.WakeJobsRequest, failureCount int) error {
+	target, err := fetch.GetAgentTarget(ctx, c.profile.Trust, collection.GetAgentSite(), collection.GetAgentName(), failureCount)
+	if err != nil {
+		return err
+	}
+	connection, err := c.profile.Dialer.GetConnection(target, "")
+	if err == nil {
+		_, err = pb.NewJobRunnerClient(connection).WakeJobs(ctx, request)
+	}
+	if errcode.IsUnimplemented(err) {
+		return errcode.New(errcode.Conflict, "agent %s@%s cannot run jobs; upgrade it", collection.GetAgentName(), collection.GetAgentSite())
+	}
+	return errcode.FromRPC(err)
+}
+
+// notifyAgent saves the agent the wait for its next listing of jobs.
+func (c *Client) notifyAgent(ctx context.Context, collection *pb.Collection, status *pb.JobStatus) {
+	ctx, cancel := context.WithTimeout(ctx, min(blockedReadTimeout, c.options.Timeout))
+	defer cancel()
+	_ = c.callJobRunner(ctx, collection, &pb.WakeJobsRequest{CollectionId: collection.GetId(), MinLogIndex: status.GetLogIndex()}, 0)
+}
+
+func (c *Client) listJobStatuses(ctx context.Context, request *pb.ListJobsRequest) (statuses []*pb.JobStatus, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	if err := c.requireJobs(ctx); err != nil {
+		return nil, err
+	}
+	stream, err := c.getJobsClient().ListJobs(ctx, request)
+	for err == nil {
+		var status *pb.JobStatus
+		if status, err = stream.Recv(); err == nil {
+			statuses = append(statuses, status)
+		}
+	}
+	switch {
+	case !errors.Is(err, io.EOF):
+		return nil, errcode.FromRPC(err)
+	case request.JobId != 0 && len(statuses) == 0:
+		return nil, errcode.New(errcode.NotFound, "user %s has no job %d", c.GetUser(), request.JobId)
+	}
+	return statuses, nil
+}
+
+// ListJobs returns the user's active jobs and the latest that have ended, oldest first.
+func (c *Client) ListJobs(ctx context.Context) (jobs []Job, _ error) {
+	statuses, err := c.listJobStatuses(ctx, &pb.ListJobsRequest{})
+	for _, status := range statuses {
+		jobs = append(jobs, toJob(status))
+	}
+	slices.SortFunc(jobs, func(a, b Job) int { return cmp.Compare(a.ID, b.ID) })
+	return jobs, err
+}
+
+func (c *Client) getJobStatus(ctx context.Context, jobID uint64) (*pb.JobStatus, error) {
+	if jobID == 0 {
+		return nil, errcode.New(errcode.NotFound, "no job has ID 0")
+	}
+	statuses, err := c.listJobStatuses(ctx, &pb.ListJobsRequest{JobId: jobID})
+	if err != nil {
+		return nil, err
+	}
+	return statuses[0], nil
+}
+
+// CancelJob ends a job, after which it commits nothing. What it has saved stays. A job that has ended is returned as it is.
+func (c *Client) CancelJob(ctx context.Context, jobID uint64) (Job, error) {
+	status, err := c.getJobStatus(ctx, jobID)
+	if err == nil && status.GetDueNs() != 0 {
+		status, err = c.cancelJob(ctx, &pb.CancelJobRequest{JobCollectionId: status.Job.Options.GetCollectionId(), JobId: jobID})
+	}
+	return toJob(status), err
+}
+
+// CancelSchedule is CancelJob for the schedule of exactly target. It returns errcode.NotFound if there is none.
+func (c *Client) CancelSchedule(ctx context.Context, target Target) (Job, error) {
+	collection, path, err := c.findJobCollection(ctx, target)
+	if err != nil {
+		return Job{}, err
+	}
+	var status *pb.JobStatus
+	if collection.GetName() == target.Name {
+		status, err = c.cancelJob(ctx, &pb.CancelJobRequest{JobCollectionId: collection.GetId(), SchedulePath: path})
+	}
+	if err == nil && status.GetJob() == nil {
+		err = errcode.New(errcode.NotFound, "%q has no schedule; 'fedstore job list' names the others", target.Name+":"+target.Path)
+	}
+	return toJob(status), err
+}
+
+func (c *Client) cancelJob(ctx context.Context, request *pb.CancelJobRequest) (*pb.JobStatus, error) {
+	callContext, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	status, err := c.getJobsClient().CancelJob(callContext, request)
+	if err == nil && status.GetJob().GetCurrentRun() != nil {
+		name, site, _ := strings.Cut(status.GetAgent(), "@")
+		c.notifyAgent(ctx, &pb.Collection{Id: request.JobCollectionId, AgentName: name, AgentSite: site}, status)
+	}
+	return status, errcode.FromRPC(err)
+}
+
+// WaitForJob ends as Protect would have, and uses only the report functions of options. For a schedule it takes the run in
+// progress, or else the last one. The job goes on if the wait times out or is cancelled.
+func (c *Client) WaitForJob(ctx context.Context, jobID uint64, options ProtectOptions) (ProtectResult, error) {
+	status, err := c.getJobStatus(ctx, jobID)
+	if err != nil {
+		return ProtectResult{}, err
+	}
+	request := &pb.ListJobsRequest{JobCollectionIds: []uint64{status.Job.Options.GetCollectionId()}, JobId: jobID}
+	runNumber, lastChange := cmp.Or(status.Job.CurrentRun, status.Job.LastRun).GetNumber(), time.Now()
+	var lastWork [3]uint64
+	for {
+		job, progress := toJob(status), status.Job.CurrentRun.GetResult().GetProgress()
+		work := [3]uint64{progress.GetWorkCount(), progress.GetSentBytes(), progress.GetFileCount()}
+		switch {
+		case status.Job.LastRun.GetNumber() >= runNumber && (status.Reason == "" || request.MinLogIndex != 0):
+			return c.reportJobResult(status.Job.LastRun.GetResult(), options)
+		case status.Reason != "":
+			return job.Result, errcode.New(errcode.Conflict, "job %d is %s: %s", jobID, job.State, status.Reason)
+		case work != lastWork:
+			lastWork, lastChange = work, time.Now()
+		case time.Since(lastChange) > c.options.Timeout+jobReportInterval:
+			return job.Result, errcode.New(errcode.Unavailable, "job %d has made no progress for %s, and continues: %s", jobID,
+				c.options.Timeout, cmp.Or(names.EscapeText(job.Message), "agent "+job.Agent+" reports none"))
+		}
+		if options.ReportProgress != nil {
+			options.ReportProgress(job.Result)
+		}
+		if err := timing.Sleep(ctx, jobPollInterval); err != nil {
+			return job.Result, err
+		}
+		request.MinLogIndex = status.LogIndex
+		statuses, err := c.listJobStatuses(ctx, request)
+		if err != nil {
+			return job.Result, err
+		}
+		status = statuses[0]
+	}
+}
+
+func (c *Client) reportJobResult(result *pb.JobResult, options ProtectOptions) (ProtectResult, error) {
+	failures := failureSummary{report: options.ReportFailure}
+	for _, failure := range result.GetProgress().GetFailures() {
+		failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
+	}
+	for _, warning := range result.GetProgress().GetWarnings() {
+		if options.ReportWarning != nil {
+			options.ReportWarning(FileFailure{Path: string(warning.GetPath()), Err: errcode.FromFailure(warning.GetFailure())})
+		}
+	}
+	err := errcode.FromFailure(result.GetError())
+	if namedCount := failures.count; err == nil && result.GetFailureCount() > namedCount {
+		err = errcode.New(errcode.Code(result.FailureCode), "%d files failed, of which the job has kept the names of %d; "+
+			"'fedstore find --unprotected' lists the others", result.FailureCount, namedCount)
+	}
+	return toProtectResult(result), cmp.Or(failures.getError(err), c.positions.recordPositions(result.GetProgress().GetPositions()))
+}

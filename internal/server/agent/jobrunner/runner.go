@@ -1,0 +1,164 @@
+// Package jobrunner runs the detached and scheduled protects of an agent. It stores nothing: the log has each job, and
+// decides when it is due and whether it has ended.
+package jobrunner
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/server/agent/collections"
+	"github.com/fedstore/fedstore/internal/server/agent/protectjob"
+	"github.com/fedstore/fedstore/internal/server/node"
+)
+
+const (
+	// listInterval bounds the delay of a job whose creator could not wake the agent. A listing is a local read of a core.
+	listInterval = 30 * time.Second
+	// listRetryDelay follows a listing that has failed.
+	listRetryDelay = 2 * time.Second
+	listTimeout    = 20 * time.Second
+)
+
+// Runner is safe for concurrent use.
+type Runner struct {
+	runtime  *node.Runtime
+	registry *collections.Registry
+	protects *protectjob.Service
+	core     pb.JobsClient
+	// wakeUps holds a token when the jobs must be listed again.
+	wakeUps chan struct{}
+
+	mutex sync.Mutex
+	// minLogIndex is the index of the durability group that the next listing must include.
+	minLogIndex uint64
+	// stops has the jobs that have a goroutine, by ID.
+	stops map[uint64]context.CancelFunc
+}
+
+// NewRunner returns a Runner whose RunJobs the caller must start.
+func NewRunner(registry *collections.Registry, protects *protectjob.Service) *Runner {
+	return &Runner{
+		runtime: registry.Runtime, registry: registry, protects: protects, core: pb.NewJobsClient(registry.Runtime.Core),
+		wakeUps: make(chan struct{}, 1), stops: map[uint64]context.CancelFunc{},
+	}
+}
+
+// WakeUp requests a listing that includes logIndex.
+func (r *Runner) WakeUp(logIndex uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.minLogIndex = max(r.minLogIndex, logIndex)
+	select {
+	case r.wakeUps <- struct{}{}:
+	default:
+	}
+}
+
+// RunJobs runs each active job of the agent when it is due, until ctx ends.
+func (r *Runner) RunJobs(ctx context.Context) {
+	for {
+		delay, err := r.startDueJobs(ctx)
+		if err != nil {
+			delay = listRetryDelay
+			if errcode.Get(err) != errcode.Unavailable {
+				delay = listInterval // The owner is disabled, or the site is suspended.
+			}
+		}
+		select {
+		case <-r.wakeUps:
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// startDueJobs also stops the runs of jobs that have ended. It returns the time until the next listing.
+func (r *Runner) startDueJobs(ctx context.Context) (time.Duration, error) {
+	statuses, err := r.listJobs(ctx)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delay := listInterval
+	for _, status := range statuses {
+		job, dueDelay := status.Job, time.Duration(status.DueNs-status.NowNs)
+		switch stop := r.stops[job.Id]; {
+		case stop != nil && status.DueNs == 0 && job.End != pb.JobEnd_JOB_END_FINISHED:
+			stop()
+		case stop != nil || job.End != pb.JobEnd_JOB_END_NONE:
+		case dueDelay > 0:
+			delay = min(delay, dueDelay)
+		default: // The first call for a fenced job logs its end.
+			r.startJob(ctx, job)
+		}
+	}
+	return delay, err
+}
+
+// startJob requires r.mutex.
+func (r *Runner) startJob(ctx context.Context, job *pb.Job) {
+	ctx, stop := context.WithCancel(ctx)
+	r.stops[job.Id] = stop
+	r.registry.StartBackground(func(context.Context) {
+		defer stop()
+		logIndex, err := r.runJob(ctx, job)
+		if err != nil && ctx.Err() == nil {
+			r.runtime.Logger.Warn("a job cannot run", "job_id", job.Id, "error", err)
+			_ = timing.Sleep(ctx, getRefusalDelay(err)) // The job keeps its entry meanwhile.
+		}
+		r.mutex.Lock()
+		delete(r.stops, job.Id)
+		r.mutex.Unlock()
+		r.WakeUp(logIndex)
+	})
+}
+
+// getRefusalDelay is short for a job that is not due by the log's time, or that has ended.
+func getRefusalDelay(err error) time.Duration {
+	if errcode.Get(err) == errcode.Conflict {
+		return listRetryDelay
+	}
+	return listInterval
+}
+
+func (r *Runner) listJobs(ctx context.Context) (statuses []*pb.JobStatus, _ error) {
+	if version.Decode(r.runtime.Trust.GetDirectory().GetFederationVersion()) < version.V4 {
+		return nil, nil
+	}
+	if !r.registry.HasOwner() {
+		return nil, errcode.New(errcode.Unavailable, "the agent does not know its collections yet")
+	}
+	r.mutex.Lock()
+	request := &pb.ListJobsRequest{MinLogIndex: max(r.minLogIndex, 1)}
+	r.mutex.Unlock()
+	for _, collection := range r.registry.ListCollections() {
+		if !r.registry.IsTransferred(collection) {
+			request.JobCollectionIds = append(request.JobCollectionIds, collection.Id)
+		}
+	}
+	if len(request.JobCollectionIds) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	stream, err := r.core.ListJobs(ctx, request)
+	for err == nil {
+		var status *pb.JobStatus
+		if status, err = stream.Recv(); err == nil {
+			statuses = append(statuses, status)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return statuses, nil
+	}
+	r.mutex.Lock()
+	r.minLogIndex = 0 // It may be an index that a restore has lost.
+	r.mutex.Unlock()
+	return nil, err
+}

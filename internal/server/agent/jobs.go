@@ -1,0 +1,26 @@
+package agent
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+type jobRunnerServer struct {
+	pb.UnimplementedJobRunnerServer
+	*agent
+}
+
+// WakeJobs implements pb.JobRunnerServer.
+func (s jobRunnerServer) WakeJobs(ctx context.Context, request *pb.WakeJobsRequest) (*pb.Empty, error) {
+	if err := s.requireOwner(ctx); err != nil {
+		return nil, err
+	}
+	collection := s.registry.GetCollection(request.CollectionId)
+	if collection == nil {
+		return nil, errcode.New(errcode.NotFound, "agent %q does not publish collection %d", s.runtime.Principal.GetAddress(), request.CollectionId)
+	}
+	s.runner.WakeUp(request.MinLogIndex)
+	return &pb.Empty{}, s.registry.CheckCallerRoot(string(collection.Root), request.CallerRoot)
+}

@@ -1,0 +1,284 @@
+// Package jobs serves the records of detached and scheduled protects to their owners and agents.
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
+	"github.com/fedstore/fedstore/internal/server/core/jobstatus"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability/jobstate"
+)
+
+const (
+	// minInterval keeps the entries of a schedule's runs a small part of the log.
+	minInterval = 10 * time.Second
+	maxInterval = 366 * 24 * time.Hour
+	// minLimitBytesPerSecond lets each of a stripe's uploads make progress within the stores' timeouts.
+	minLimitBytesPerSecond = 125_000
+)
+
+type service struct {
+	pb.UnimplementedJobsServer
+	site    string
+	replica *local.Replica
+	callers *callers.Authorizer
+}
+
+// Register makes runtime serve pb.JobsServer, and export the states of its site's jobs.
+func Register(runtime *node.Runtime, replica *local.Replica, authorizer *callers.Authorizer) {
+	s := &service{site: runtime.Principal.Site, replica: replica, callers: authorizer}
+	pb.RegisterJobsServer(runtime.Server, s)
+	runtime.AddCollector(s.collectMetrics)
+}
+
+// proposeCommand returns once the local replica has applied command.
+func (s *service) proposeCommand(ctx context.Context, command *pb.JobCommand) (*pb.JobAttempt, error) {
+	result, logIndex, err := s.replica.ProposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_Job{Job: command}})
+	if err != nil {
+		return nil, err
+	}
+	return result.Job, s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
+}
+
+// requireOwner confirms the state, and returns the calling user, who must own the collection.
+func (s *service) requireOwner(ctx context.Context, collectionID uint64) (principal.Principal, *pb.Collection, error) {
+	user, err := transport.RequirePeer(ctx, principal.RoleUser)
+	if err == nil {
+		err = s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability)
+	}
+	access := s.replica.GetReader(raftgroup.Access)
+	if err := cmp.Or(err, membership.VerifyAccess(access, user, user.GetAddress())); err != nil {
+		return user, nil, err
+	}
+	collection, err := sharing.GetCollection(access, collectionID)
+	if errcode.IsRefusal(err) || err == nil && collection.Owner != user.GetAddress() {
+		err = errcode.New(errcode.Denied, "only the owner of a collection may start or cancel its jobs")
+	}
+	return user, collection, err
+}
+
+func validateOptions(options *pb.JobOptions, collection *pb.Collection) error {
+	if err := cmp.Or(names.ValidateName(options.Name), names.ValidateTargetPath(options.Path)); err != nil {
+		return err
+	}
+	interval := time.Duration(options.IntervalNs)
+	switch {
+	case collection.Unpublished:
+		return errcode.New(errcode.NotFound, "collection %q is unpublished, so it has nothing to protect", collection.Name)
+	case options.IsForProject != (options.Name != collection.Name),
+		options.IsForProject && !names.IsWithin(options.Path, []byte(collection.Name)):
+		return errcode.New(errcode.Invalid, "path %q of %q is not in collection %q", options.Path, options.Name, collection.Name)
+	case interval != 0 && (interval < minInterval || interval > maxInterval):
+		return errcode.New(errcode.Invalid, "--every is %s; expected %s to 366d", interval, minInterval)
+	case interval != 0 && options.IsForProject:
+		return errcode.New(errcode.Invalid, "--every takes a collection, and %q is a project: schedule collection %q "+
+			"with --update-project %[1]s", options.Name, collection.Name)
+	case options.LimitBytesPerSecond != 0 && options.LimitBytesPerSecond < minLimitBytesPerSecond:
+		return errcode.New(errcode.Invalid, "--limit-mbit is %g; expected at least 1", float64(options.LimitBytesPerSecond)*8/1e6)
+	case len(options.Region) > names.MaxPathSize:
+		return errcode.New(errcode.Invalid, "--region has %d bytes, which is no region's name", len(options.Region))
+	case options.UpdatedProject != "" && interval == 0:
+		return errcode.New(errcode.Invalid, "--update-project needs --every")
+	case options.UpdatedProject != "":
+		return names.ValidateName(options.UpdatedProject)
+	}
+	return nil
+}
+
+func (s *service) CreateJob(ctx context.Context, options *pb.JobOptions) (*pb.JobStatus, error) {
+	user, collection, err := s.requireOwner(ctx, options.CollectionId)
+	if err == nil {
+		err = validateOptions(options, collection)
+	}
+	if err != nil {
+		return nil, err
+	}
+	created, err := s.proposeCommand(ctx, &pb.JobCommand{CollectionId: collection.Id, Command: &pb.JobCommand_CreateJob{CreateJob: &pb.Job{
+		Options: options, Creator: transport.ToSubject(user),
+		Incarnation: collection.Incarnation, MoveCount: collection.MoveCount, TransferCount: collection.TransferCount,
+	}}})
+	if err != nil {
+		return nil, err
+	}
+	return s.getStatus(created.Job)
+}
+
+func (s *service) getStatus(job *pb.Job) (*pb.JobStatus, error) {
+	status, _, err := jobstatus.GetStatus(s.replica.Node, job)
+	return status, err
+}
+
+// CancelJob returns a status without a job if request names a path that has no schedule.
+func (s *service) CancelJob(ctx context.Context, request *pb.CancelJobRequest) (*pb.JobStatus, error) {
+	_, collection, err := s.requireOwner(ctx, request.JobCollectionId)
+	if err := cmp.Or(err, names.ValidateTargetPath(request.SchedulePath)); err != nil {
+		return nil, err
+	}
+	cancelled, err := s.proposeCommand(ctx, &pb.JobCommand{CollectionId: collection.Id, Command: &pb.JobCommand_CancelJob{CancelJob: request}})
+	if err != nil || cancelled == nil {
+		return &pb.JobStatus{}, err
+	}
+	return s.getStatus(cancelled.Job)
+}
+
+// newVisibilityCheck returns which jobs the caller may list: a user those that they created, and an agent those of its
+// collections.
+func (s *service) newVisibilityCheck(ctx context.Context) (func(*pb.JobStatus, *pb.Collection) bool, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAgent)
+	if err != nil {
+		return nil, err
+	}
+	if caller.Role == principal.RoleAgent {
+		publisher, err := s.callers.RequireUnconfirmedPublisher(ctx)
+		return func(_ *pb.JobStatus, collection *pb.Collection) bool {
+			return collection.PublisherId == publisher.Id && collection.Owner == publisher.Owner
+		}, err
+	}
+	return func(status *pb.JobStatus, _ *pb.Collection) bool {
+			return principal.FromSubject(status.Job.Creator).GetAddress() == caller.GetAddress()
+		},
+		membership.VerifyAccess(s.replica.GetReader(raftgroup.Access), caller, caller.GetAddress())
+}
+
+func (s *service) ListJobs(request *pb.ListJobsRequest, stream grpc.ServerStreamingServer[pb.JobStatus]) error {
+	ctx := stream.Context()
+	_, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAgent)
+	if err == nil && request.MinLogIndex == 0 {
+		err = s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability)
+	} else if err == nil {
+		err = s.replica.WaitApplied(ctx, raftgroup.Durability, request.MinLogIndex)
+	}
+	if err != nil {
+		return err
+	}
+	isVisible, err := s.newVisibilityCheck(ctx)
+	if err != nil {
+		return err
+	}
+	collectionIDs := request.JobCollectionIds
+	if len(collectionIDs) == 0 {
+		collectionIDs = []uint64{0}
+	}
+	var statuses []*pb.JobStatus // No iterator stays open while the caller is slow.
+	for _, collectionID := range collectionIDs {
+		err := s.scanStatuses(collectionID, func(status *pb.JobStatus, collection *pb.Collection) {
+			if (request.JobId == 0 || status.Job.Id == request.JobId) && isVisible(status, collection) {
+				statuses = append(statuses, status)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, status := range statuses {
+		if err := stream.Send(status); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanStatuses skips a job whose collection the local replica lacks, as it may after a restore.
+func (s *service) scanStatuses(collectionID uint64, visit func(*pb.JobStatus, *pb.Collection)) error {
+	return jobstate.ScanJobs(s.replica.GetReader(raftgroup.Durability), collectionID, func(job *pb.Job) error {
+		status, collection, err := jobstatus.GetStatus(s.replica.Node, job)
+		if err == nil {
+			visit(status, collection)
+		} else if !errcode.IsRefusal(err) {
+			return err
+		}
+		return nil
+	})
+}
+
+// requireAgentJob confirms the access group. It logs the end of a fenced job, which frees its slot, and then fails.
+func (s *service) requireAgentJob(ctx context.Context, collectionID, jobID uint64) error {
+	if _, err := s.callers.RequireAgentCollection(ctx, collectionID); err != nil {
+		return err
+	}
+	job, err := local.RetryIfStale(ctx, s.replica, func() (*pb.Job, error) {
+		return jobstate.GetJob(s.replica.GetReader(raftgroup.Durability), collectionID, jobID)
+	}, raftgroup.Durability)
+	if err != nil {
+		return err
+	}
+	status, err := s.getStatus(job)
+	if err != nil || status.Reason == "" {
+		return err
+	}
+	if job.End == pb.JobEnd_JOB_END_NONE {
+		_, err = s.proposeCommand(ctx, &pb.JobCommand{CollectionId: collectionID, Command: &pb.JobCommand_FenceJob{FenceJob: jobID}})
+	}
+	return cmp.Or(err, errcode.New(errcode.Conflict, "job %d has ended: %s", jobID, status.Reason))
+}
+
+func (s *service) BeginJobAttempt(ctx context.Context, key *pb.JobKey) (*pb.JobAttempt, error) {
+	if err := s.requireAgentJob(ctx, key.CollectionId, key.JobId); err != nil {
+		return nil, err
+	}
+	return s.proposeCommand(ctx, &pb.JobCommand{CollectionId: key.CollectionId, Command: &pb.JobCommand_BeginJobAttempt{BeginJobAttempt: key.JobId}})
+}
+
+func (s *service) ReportJob(ctx context.Context, report *pb.JobReport) (*pb.JobStatus, error) {
+	if err := s.requireAgentJob(ctx, report.CollectionId, report.JobId); err != nil {
+		return nil, err
+	}
+	if size := proto.Size(report); size > jobstate.MaxReportSize {
+		return nil, errcode.New(errcode.Invalid, "the report has %d bytes; the maximum is %d", size, jobstate.MaxReportSize)
+	}
+	reported, err := s.proposeCommand(ctx, &pb.JobCommand{CollectionId: report.CollectionId, Command: &pb.JobCommand_ReportJob{ReportJob: report}})
+	if err != nil {
+		return nil, err
+	}
+	return s.getStatus(reported.Job)
+}
+
+// collectMetrics covers the jobs of the site's users. The core exports them, because a dead agent cannot.
+func (s *service) collectMetrics(_ context.Context, samples node.Samples) error {
+	counts, failingCount := map[pb.JobState]int{}, 0
+	err := s.scanStatuses(0, func(status *pb.JobStatus, collection *pb.Collection) {
+		job := status.Job
+		if job.Creator.GetSite() != s.site {
+			return
+		}
+		counts[status.State]++
+		if !jobstatus.IsActive(status) {
+			return
+		}
+		isFailing := status.State == pb.JobState_JOB_STATE_OVERDUE || !jobstate.HasSucceeded(job.LastRun.GetResult())
+		if isFailing {
+			failingCount++
+		}
+		if job.Options.IntervalNs == 0 {
+			return
+		}
+		labels := []string{"collection", collection.Name, "job_id", strconv.FormatUint(job.Id, 10)}
+		age := time.Duration(status.NowNs - cmp.Or(job.LastSuccessNs, job.CreatedNs))
+		samples.AddGauge("schedule_success_age_seconds",
+			"Time since the start of a schedule's last run without a failure, or since its creation.", age.Seconds(), labels...)
+		samples.AddFlag("schedule_failing", "Whether a schedule is overdue, or its last run has failed.", isFailing, labels...)
+	})
+	samples.AddGauge("jobs_failing", "Active jobs that are overdue, or whose last run has failed.", float64(failingCount))
+	for number, name := range pb.JobState_name {
+		samples.AddGauge("jobs", "Detached and scheduled protects of this site's users.", float64(counts[pb.JobState(number)]),
+			"state", strings.ToLower(strings.TrimPrefix(name, "JOB_STATE_")))
+	}
+	return err
+}

@@ -1,0 +1,119 @@
+// Package jobstatus combines the record of a detached or scheduled protect with the access group, which can end its
+// authority.
+package jobstatus
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability/jobstate"
+)
+
+// overdueDelay is the time after which a due run that has not begun, or a run without a report, is overdue. It exceeds
+// the agent's longest pause between two attempts.
+const overdueDelay = 2 * time.Minute
+
+// GetStatus derives the status of job from the local replica, and returns its collection.
+func GetStatus(replica *consensus.Node, job *pb.Job) (*pb.JobStatus, *pb.Collection, error) {
+	access := replica.GetReader(raftgroup.Access)
+	collection, err := sharing.GetCollection(access, job.Options.CollectionId)
+	if err != nil {
+		return nil, nil, err
+	}
+	status := &pb.JobStatus{
+		Job: job, Agent: collection.AgentName + "@" + collection.AgentSite, NowNs: replica.GetUnixNanos(),
+		LogIndex: replica.GetAppliedIndex(raftgroup.Durability),
+	}
+	switch job.End {
+	case pb.JobEnd_JOB_END_FINISHED:
+		if status.State = pb.JobState_JOB_STATE_FAILED; jobstate.HasSucceeded(job.LastRun.GetResult()) {
+			status.State = pb.JobState_JOB_STATE_SUCCEEDED
+		}
+	case pb.JobEnd_JOB_END_CANCELLED:
+		status.State, status.Reason = pb.JobState_JOB_STATE_CANCELLED, "it was cancelled"
+	case pb.JobEnd_JOB_END_REPLACED:
+		status.State, status.Reason = pb.JobState_JOB_STATE_CANCELLED, "a later schedule has replaced it"
+	case pb.JobEnd_JOB_END_RELEASED:
+		status.State, status.Reason = pb.JobState_JOB_STATE_FENCED, "unprotect has released a path of its collection"
+	default:
+		if status.Reason, err = findFence(access, job, collection, status.LogIndex); status.Reason != "" {
+			status.State = pb.JobState_JOB_STATE_FENCED
+		} else {
+			status.State, status.DueNs = getActiveState(job, status.NowNs), jobstate.GetDueTime(job)
+		}
+	}
+	return status, collection, err
+}
+
+// findFence returns what has ended the authority of job, or "". None of these events can be undone.
+func findFence(access kv.Reader, job *pb.Job, collection *pb.Collection, logIndex uint64) (reason string, _ error) {
+	directory, err := membership.GetDirectory(access)
+	if err != nil {
+		return "", err
+	}
+	creator := principal.FromSubject(job.Creator)
+	switch {
+	case raftgroup.IsLaterHistory(logIndex, job.Id):
+		return "the metadata was restored from a backup, which may lack a cancellation or an unprotect", nil
+	case collection.TransferCount != job.TransferCount || collection.Owner != creator.GetAddress():
+		return "its collection was transferred", nil
+	case collection.Incarnation != job.Incarnation || collection.Unpublished:
+		return "its collection was unpublished", nil
+	case collection.MoveCount != job.MoveCount:
+		return "its collection was moved", nil
+	case principal.VerifyCredentials(directory, membership.FindSite(directory, creator.Site), creator) != nil:
+		return "the credentials with which it was created were revoked", nil
+	case job.End == pb.JobEnd_JOB_END_FENCED:
+		return "its authority has ended", nil
+	}
+	return "", nil
+}
+
+func getActiveState(job *pb.Job, nowNanos int64) pb.JobState {
+	switch {
+	case nowNanos-cmp.Or(job.CurrentRun.GetReportNs(), jobstate.GetDueTime(job)) > int64(overdueDelay):
+		return pb.JobState_JOB_STATE_OVERDUE
+	case job.CurrentRun != nil:
+		return pb.JobState_JOB_STATE_RUNNING
+	case jobstate.HasSucceeded(job.LastRun.GetResult()):
+		return pb.JobState_JOB_STATE_SCHEDULED
+	}
+	return pb.JobState_JOB_STATE_FAILING
+}
+
+// IsActive reports whether the job of status can still run.
+func IsActive(status *pb.JobStatus) bool { return status.DueNs != 0 }
+
+// AuthorizeUpdate returns the user in whose name agent may make request, which names a running schedule of agent.
+func AuthorizeUpdate(
+	ctx context.Context, replica *consensus.Node, agent principal.Principal, request *pb.ProjectRequest,
+) (principal.Principal, error) {
+	refusal := errcode.New(errcode.Denied, "agent %q runs no schedule that updates project %q", agent.GetAddress(), request.Project)
+	if err := replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability); err != nil {
+		return agent, err
+	}
+	job, err := jobstate.GetJob(replica.GetReader(raftgroup.Durability), request.JobCollectionId, request.JobId)
+	if errcode.Get(err) == errcode.NotFound {
+		return agent, refusal
+	} else if err != nil {
+		return agent, err
+	}
+	status, collection, err := GetStatus(replica, job)
+	if err != nil {
+		return agent, err
+	}
+	if !IsActive(status) || job.CurrentRun == nil || status.Agent != agent.GetAddress() || job.Options.UpdatedProject == "" ||
+		job.Options.UpdatedProject != request.Project {
+		return agent, refusal
+	}
+	return principal.FromSubject(job.Creator), membership.VerifyAccess(replica.GetReader(raftgroup.Access), agent, collection.Owner)
+}
