@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -88,7 +89,7 @@ func (a *agent) runPublish(ctx context.Context, request *pb.PublishRequest, stre
 	if err := a.registry.CheckRegionOrder(ctx, request); err != nil {
 		return err
 	}
-	reporter := &publishReporter{stream: stream, updater: updater}
+	reporter := &publishReporter{stream: stream, updater: updater, isReported: map[uint64]bool{}}
 	if request.Move {
 		if err := a.moveCollection(ctx, request, root, reporter); err != nil {
 			return err
@@ -104,7 +105,7 @@ func (a *agent) runPublish(ctx context.Context, request *pb.PublishRequest, stre
 	// which previous may predate. It may also predate a move whose reply was lost, and that confirms nothing.
 	previous := a.registry.FindCollection(request.Name)
 	hasOtherRoot := previous != nil && string(previous.Root) != root
-	err = updater.RunExclusive(ctx, func(current *collections.Epoch) error {
+	hashedBytes, err := updater.RunCommand(ctx, func(current *collections.Epoch, large *indexer.LargeFiles) error {
 		// A core before federation version 3 would apply a queued batch to the index of the next incarnation.
 		if _, err := current.Session.Flush(ctx); err != nil {
 			return err
@@ -144,7 +145,7 @@ func (a *agent) runPublish(ctx context.Context, request *pb.PublishRequest, stre
 		}
 		position, err := updater.UpdateIndex(ctx, indexer.Update{
 			Epoch: current, Collection: collection, IsIndexEmpty: isEmpty, ConfirmsEpoch: !isEmpty, Targets: scan.WholeTree, Job: job,
-			Confirmation: confirmation,
+			Confirmation: confirmation, LargeFiles: large,
 		})
 		reporter.addPosition(position, false)
 		if err != nil {
@@ -155,6 +156,7 @@ func (a *agent) runPublish(ctx context.Context, request *pb.PublishRequest, stre
 		}
 		return nil
 	})
+	reporter.counts.HashedBytes.Add(hashedBytes)
 	stopReports()
 	reporter.sendProgress()
 	return err
@@ -170,6 +172,7 @@ type publishReporter struct {
 	failures, warnings []*pb.FileFailure
 	positions          []*pb.Position
 	isCreated          bool
+	isReported         map[uint64]bool
 	// lastMessage is the last message sent, without its lists.
 	lastMessage *pb.PublishProgress
 }
@@ -180,6 +183,12 @@ func (r *publishReporter) addWarning(path string, err error) { r.addReport(&r.wa
 func (r *publishReporter) addReport(reports *[]*pb.FileFailure, path string, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	// A repeated scan finds it again.
+	key := xxhash.Sum64String(path + "\x00" + err.Error())
+	if r.isReported[key] {
+		return
+	}
+	r.isReported[key] = true
 	*reports = append(*reports, &pb.FileFailure{Path: []byte(cmp.Or(path, ".")), Failure: errcode.ToFailure(err)})
 	if len(r.failures)+len(r.warnings) >= maxPendingReportCount {
 		r.sendLocked()

@@ -81,10 +81,11 @@ func (a *agent) runScanRequest(
 	job := scan.Job{Counts: &scan.Counts{}}
 	u.InterruptMonitor()
 	job.Watcher = u.GetWatcher()
-	return u.RunExclusive(ctx, func(current *collections.Epoch) error {
+	_, err := u.RunCommand(ctx, func(current *collections.Epoch, large *indexer.LargeFiles) error {
 		return run(ctx, u, indexer.Update{Epoch: current, Collection: a.registry.GetCollection(collection.Id), Targets: targets,
-			Job: job})
+			Job: job, LargeFiles: large})
 	})
+	return err
 }
 
 // ScanPaths implements pb.ScanningServer.

@@ -47,3 +47,5 @@ func (*Directory) IsLocal() bool                      { return false }
 func (*Directory) GetBirthTime(string) time.Time      { return time.Time{} }
 func (*Directory) GetMountSessionID() string          { return "" }
 func (Mount) IsLocal() bool                           { return false }
+
+func (*Directory) AcquireLease(File) (func() bool, bool) { return nil, false }

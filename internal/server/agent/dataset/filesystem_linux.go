@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -93,4 +94,20 @@ func (d *Directory) WaitForWrites(f File, ctimeNanos int64) (isTrusted bool) {
 	}
 	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
 	return unix.SyncFileRange(int(f), 0, 0, flags) == nil
+}
+
+// AcquireLease keeps other processes from opening f, a file in d, for writing until release is called, or for 45 s. It
+// returns nil if f is open for writing, or if a lease would prove nothing. isBusy is set in the first case.
+func (d *Directory) AcquireLease(f File) (release func() (wasHeld bool), isBusy bool) {
+	if !d.getTraits().isLocal {
+		return nil, false
+	}
+	if _, err := unix.FcntlInt(uintptr(f), unix.F_SETLEASE, unix.F_RDLCK); err != nil {
+		return nil, errors.Is(err, unix.EAGAIN)
+	}
+	return func() bool {
+		// The kernel refuses this once it has revoked the lease.
+		_, err := unix.FcntlInt(uintptr(f), unix.F_SETLEASE, unix.F_UNLCK)
+		return err == nil
+	}, false
 }

@@ -80,6 +80,8 @@ type Update struct {
 	// ConfirmsEpoch sends a batch even if nothing changed, to prove that no other process has written
 	// the index.
 	ConfirmsEpoch bool
+	// LargeFiles is nil, or comes from RunCommand.
+	LargeFiles *LargeFiles
 	// Confirmation, if set, saves the first batches a round trip.
 	Confirmation Confirmation
 	// ObserveChanges, if set, is called concurrently with what goes to the index.
@@ -244,6 +246,9 @@ func (u *Updater) UpdateIndex(ctx context.Context, update Update) (*pb.Position,
 	if job.Mode == scan.ModeCount {
 		return nil, job.Tasks.RunTask(ctx, scanPaths)
 	}
+	if update.LargeFiles != nil {
+		job.PostponeFile = update.LargeFiles.addPath
+	}
 	session := update.Epoch.Session
 	batches := &batcher{updater: u, epoch: update.Epoch, collection: update.Collection, confirmation: update.Confirmation}
 	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
@@ -275,6 +280,9 @@ func (u *Updater) UpdateIndex(ctx context.Context, update Update) (*pb.Position,
 	position, err := session.Flush(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if scanErr == nil && update.LargeFiles != nil && !update.LargeFiles.isEmpty() {
+		return position, errLargeFiles
 	}
 	return position, scanErr
 }

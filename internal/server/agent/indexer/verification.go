@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 
+	"github.com/fedstore/fedstore/internal/server/agent/changequeue"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
@@ -44,6 +45,6 @@ func (m *monitor) verifyBatch(ctx context.Context, firstPath string) (string, er
 	for _, path := range paths {
 		targets[path] = 0
 	}
-	job.ByteLimiter = m.Indexer.hashLimiter
+	job.ByteLimiter, job.QuietPeriod = m.Indexer.hashLimiter, changequeue.QuietPeriod
 	return paths[len(paths)-1], scan.ScanPaths(ctx, job, targets)
 }

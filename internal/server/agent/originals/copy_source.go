@@ -20,7 +20,7 @@ type CopySource struct {
 	ctx    context.Context
 	engine *fetch.Engine
 	state  *collections.State
-	// openersByHash has a func() (*copyReader, error) for each content, so that it is hashed once.
+	// openersByHash has a func() (content.BlockReader, error) for each content, so that it is hashed once.
 	openersByHash sync.Map
 	// ReadErr is the error of a read that has failed.
 	readErr atomic.Pointer[error]
@@ -36,29 +36,18 @@ func (o *Service) NewCopyEngine() *fetch.Engine {
 
 // OpenFile implements content.Source.
 func (s *CopySource) OpenFile(_ context.Context, file *pb.FileVersion) (content.BlockReader, error) {
-	open, _ := s.openersByHash.LoadOrStore(string(file.Hash), once.NewValues(func() (*copyReader, error) {
+	open, _ := s.openersByHash.LoadOrStore(string(file.Hash), once.NewValues(func() (content.BlockReader, error) {
 		return s.openReader(file)
 	}))
-	return open.(func() (*copyReader, error))()
+	return open.(func() (content.BlockReader, error))()
 }
 
-// openReader reads a file of several blocks once, to compute its block tree.
-func (s *CopySource) openReader(file *pb.FileVersion) (*copyReader, error) {
+func (s *CopySource) openReader(file *pb.FileVersion) (content.BlockReader, error) {
 	version, err := s.engine.LocateCopy(s.ctx, s.state.Name, file)
 	if err != nil {
 		return nil, s.recordError(file, err)
 	}
-	reader, pages := &copyReader{source: s, file: file, version: version}, map[content.PageID][]byte{}
-	reader.prover = content.NewProver(file, func(id content.PageID) ([]byte, error) { return pages[id], nil })
-	if file.Size > content.BlockSize {
-		_, err = content.HashFile(s.ctx, reader, file.Size, content.HashOptions{
-			StorePage: func(id content.PageID, page []byte) error {
-				pages[id] = bytes.Clone(page)
-				return nil
-			},
-		})
-	}
-	return reader, err
+	return NewPlainReader(s.ctx, file, &copyReader{source: s, file: file, version: version})
 }
 
 func (s *CopySource) recordError(file *pb.FileVersion, err error) error {
@@ -68,12 +57,11 @@ func (s *CopySource) recordError(file *pb.FileVersion, err error) error {
 	return err
 }
 
-// copyReader implements content.BlockReader.
+// copyReader reads the durable copy of file.
 type copyReader struct {
 	source  *CopySource
 	file    *pb.FileVersion
 	version *fetch.Version
-	prover  *content.Prover
 }
 
 // ReadAt implements io.ReaderAt within the size of the file.
@@ -90,27 +78,6 @@ func (r *copyReader) ReadAt(data []byte, offset int64) (int, error) {
 	s.state.WorkCount.Add(1)
 	return int(count), nil
 }
-
-// ReadFrame implements content.BlockReader.
-func (r *copyReader) ReadFrame(blockIndex uint64, frame []byte) error {
-	return content.ReadFrame(r.file, r, r.prover, blockIndex, frame)
-}
-
-// ReadChainingValues implements content.BlockReader.
-func (r *copyReader) ReadChainingValues(id content.PageID) ([]content.Hash, error) {
-	return r.prover.GetChainingValues(id)
-}
-
-// ReadSample implements content.BlockReader.
-func (r *copyReader) ReadSample(offset uint64, sample []byte) error {
-	return content.ReadSample(r.file, r, offset, sample)
-}
-
-// IsHole implements content.BlockReader.
-func (r *copyReader) IsHole(uint64) bool { return false }
-
-// Close implements content.BlockReader.
-func (r *copyReader) Close() error { return nil }
 
 // GetReadError returns the error of a read that has failed, or nil.
 func (s *CopySource) GetReadError() error {

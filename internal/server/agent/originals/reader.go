@@ -21,11 +21,12 @@ import (
 type fileReader struct {
 	service *Service
 	// ctx bounds the wait for a tree that is being rebuilt.
-	ctx       context.Context
-	file      *pb.FileVersion
-	path      string
-	fileCalls *watchdog.FileCalls
-	data      io.ReaderAt
+	ctx            context.Context
+	file           *pb.FileVersion
+	path           string
+	fileCalls      *watchdog.FileCalls
+	data           io.ReaderAt
+	observeRewrite func(*pb.FileVersion)
 	// provers use the tree of the last scan and the rebuilt one. proverIndex is the last that worked.
 	provers     [2]*content.Prover
 	proverIndex atomic.Uint32
@@ -144,7 +145,7 @@ func (r *fileReader) ReadChainingValues(id content.PageID) (values []content.Has
 func (r *fileReader) ReadSample(offset uint64, sample []byte) error {
 	defer r.fileCalls.BeginCall(r.path).End()
 	if err := content.ReadSample(r.file, r.data, offset, sample); err != nil {
-		return r.service.handleReadError(r.file, err)
+		return r.handleError(err)
 	}
 	return nil
 }
@@ -167,7 +168,7 @@ func (r *fileReader) readWithTree(read func(*content.Prover) error) error {
 		}
 	}
 	if err != nil {
-		return r.service.handleReadError(r.file, err)
+		return r.handleError(err)
 	}
 	return nil
 }
@@ -190,6 +191,13 @@ func (r *fileReader) Close() error {
 		return closer.Close()
 	}
 	return nil
+}
+
+func (r *fileReader) handleError(err error) error {
+	if err = r.service.handleReadError(r.file, err); errcode.Get(err) == errcode.Corrupt {
+		r.observeRewrite(r.file)
+	}
+	return err
 }
 
 // handleReadError gives err its code, and has a file that changed indexed again.

@@ -64,7 +64,9 @@ const (
 type Source struct {
 	service *Service
 	purpose Purpose
-	mutex   sync.Mutex
+	// ReportRewrite, if set, gets each file that could not be read because it has been written since its scan.
+	ReportRewrite func(*pb.FileVersion)
+	mutex         sync.Mutex
 	// roots holds the collections that have been opened, by ID.
 	roots map[uint64]sourceRoot
 }
@@ -127,7 +129,7 @@ func (s *Source) OpenFile(ctx context.Context, file *pb.FileVersion) (content.Bl
 	} else if names.IsUnlinkedFile(string(file.Path)) { // A project may have pinned it through an earlier release.
 		return nil, s.service.handleReadError(file, syscall.ENOENT)
 	}
-	reader := &fileReader{service: s.service, ctx: ctx, file: file}
+	reader := &fileReader{service: s.service, ctx: ctx, file: file, observeRewrite: s.observeRewrite}
 	root, err := s.getRoot(file.CollectionId)
 	if err == nil {
 		reader.path, reader.fileCalls = string(file.Path), root.fileCalls
@@ -139,9 +141,36 @@ func (s *Source) OpenFile(ctx context.Context, file *pb.FileVersion) (content.Bl
 		err = ErrMissingMount
 	}
 	if err != nil {
-		return nil, s.service.handleReadError(file, err)
+		return nil, reader.handleError(err)
 	}
 	return reader, nil
+}
+
+// observeRewrite follows a read of file that has found other content. It ignores a file with its indexed size and mtime,
+// which is damaged rather than rewritten.
+func (s *Source) observeRewrite(file *pb.FileVersion) {
+	if s.ReportRewrite == nil {
+		return
+	}
+	stat, err := s.GetStat(file.CollectionId, string(file.Path))
+	if err == nil && scan.CanCapture(stat) && (stat.Size != file.Size || stat.MtimeNanos != file.MtimeNs) {
+		s.ReportRewrite(file)
+	}
+}
+
+// GetStat returns the present attributes of the regular file at path.
+func (s *Source) GetStat(collectionID uint64, path string) (dataset.Stat, error) {
+	root, err := s.getRoot(collectionID)
+	if err != nil {
+		return dataset.Stat{}, err
+	}
+	defer root.fileCalls.BeginCall(path).End()
+	descriptor, err := root.OpenFile(path)
+	if err != nil {
+		return dataset.Stat{}, err
+	}
+	defer descriptor.Close()
+	return descriptor.GetFreshStat()
 }
 
 // isOnMissingMount explains the absence of file. root is nil if it is absent too.

@@ -213,7 +213,11 @@ func (p *jobPipeline) writeStripes(ctx context.Context) error {
 	lanes.observeReservation = func(stripe *pb.Stripe) {
 		addLanes.Do(func() {
 			site := p.job.Runtime.Trust.GetSite(p.job.Runtime.Principal.Site)
-			for range getLaneCount(site.GetLinkBytesPerSecond(), len(stripe.GetGroups())) - 1 {
+			laneCount := getLaneCount(site.GetLinkBytesPerSecond(), len(stripe.GetGroups()))
+			if limiter := p.job.Limiter; limiter != nil { // Further lanes would only delay each stripe's commit.
+				laneCount = min(laneCount, 1+int(float64(limiter.Limit())/streamBytesPerSecond)/len(stripe.GetGroups()))
+			}
+			for range laneCount - 1 {
 				running.Go(func() { lanes.runLane(ctx) })
 			}
 		})

@@ -38,11 +38,12 @@ type Service struct {
 	locks sync.Map
 }
 
-// collectionLocks orders the protects of one collection.
+// collectionLocks is what the protects of one collection share.
 type collectionLocks struct {
 	// stageLock is held while a protect opens a stage, and for as long as no other protect may abort that stage.
 	stageLock      *semaphore.Weighted
 	projectUploads projectUploads
+	changingPaths  changingPaths
 }
 
 // NewService returns a service that reads files from reads, and takes their regions from policies.
@@ -76,6 +77,8 @@ type protectTarget struct {
 	regions.Target
 	// links is set for a snapshot.
 	links *regions.LinkRegions
+	// changing is set for a snapshot, and belongs to its current stage.
+	changing *changingFiles
 	// unverified is set for a project. It has the files that this pass must verify and retain.
 	unverified *fileQueue
 }

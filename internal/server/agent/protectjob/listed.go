@@ -150,7 +150,8 @@ func (j *protectJob) saveListedFiles(ctx context.Context, target *protectTarget,
 	listing, endListing := j.service.getLocks(target.Collection.Name).projectUploads.beginListing()
 	defer endListing()
 	uploads, planContext := j.startUploads(ctx, target, policy, protect.Job{
-		Purpose: pb.SessionPurpose_SESSION_PURPOSE_PROJECT, IsOvertaken: listing.isOvertaken, BeginLinks: listing.beginPinCall,
+		Source: j.source, Purpose: pb.SessionPurpose_SESSION_PURPOSE_PROJECT,
+		IsOvertaken: listing.isOvertaken, BeginLinks: listing.beginPinCall,
 	})
 	// The uploads that have been planned finish even if a pin fails.
 	err := j.planListedFiles(planContext, target, policy, listing, uploads)

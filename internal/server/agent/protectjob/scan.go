@@ -91,7 +91,7 @@ func (j *protectJob) scanTarget(
 	name := target.Collection.Name
 	u := j.service.indexer.GetUpdater(name)
 	u.InterruptMonitor()
-	err := u.RunExclusive(ctx, func(current *collections.Epoch) error {
+	_, err := u.RunCommand(ctx, func(current *collections.Epoch, large *indexer.LargeFiles) error {
 		collection := j.service.registry.FindCollection(name)
 		if err := u.GetRegistrationError(); err != nil {
 			return err
@@ -100,7 +100,7 @@ func (j *protectJob) scanTarget(
 			return newUnpublishedError(name)
 		}
 		j.reporter.discardFindings()
-		update := indexer.Update{Epoch: current, Collection: collection, Confirmation: j.confirmation}
+		update := indexer.Update{Epoch: current, Collection: collection, Confirmation: j.confirmation, LargeFiles: large}
 		var sendErr error
 		isProofSent := false
 		sendProof := func() { sendErr, isProofSent = cmp.Or(sendErr, u.SendEmptyBatch(ctx, update)), true }
@@ -138,8 +138,12 @@ func (j *protectJob) scanInEpoch(
 	}
 	update.Job = scan.Job{Counts: &scan.Counts{}, ReportFailure: reportFailure, ReportUnstable: func(path string) {
 		reportFailure(path, errWrittenDuringScan)
+		if stat, err := j.source.GetStat(update.Collection.Id, path); err == nil && scan.CanCapture(stat) {
+			target.changing.addPath(path)
+		}
 		j.service.indexer.QueueChange(u.Name, path, 0)
 	}}
+	update.Job.Captures = target.changing.captures
 	update.Job.ReportOmission = j.reporter.addOmission
 	var candidates *pb.PathList
 	visitPaths := func(paths, traversedDirectories []string) error {
@@ -182,6 +186,7 @@ func (j *protectJob) scanInEpoch(
 	if _, err := u.UpdateIndex(ctx, update); err != nil {
 		return err
 	}
+	update.LargeFiles = nil // Nothing may repeat the scan once it is being staged.
 	incoming, err := target.links.FindIncomingLinks(ctx, update, update.Targets)
 	if err != nil {
 		return err

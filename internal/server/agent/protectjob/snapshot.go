@@ -55,6 +55,8 @@ type snapshotWriter struct {
 	releasedLinkTargets map[string]bool
 	// isTargetAbsent is set if the last scan found nothing at the path of target.
 	isTargetAbsent bool
+	// captureAttemptCount is the number of stages that were given up for files that had changed.
+	captureAttemptCount int
 }
 
 // saveSnapshot scans target, saves the content that has no copy, and commits a snapshot. If another command
@@ -106,7 +108,8 @@ func (w *snapshotWriter) newAbsenceError() error {
 }
 
 func isSuperseded(err error) bool {
-	return errors.Is(err, errStageAborted) || errors.Is(err, errCommitInterrupted) || errors.Is(err, errEpochEnded)
+	return errors.Is(err, errStageAborted) || errors.Is(err, errCommitInterrupted) || errors.Is(err, errEpochEnded) ||
+		errors.Is(err, errFilesChanged)
 }
 
 func (w *snapshotWriter) openStage(ctx context.Context) (*pb.OpenStageResponse, error) {
@@ -126,14 +129,18 @@ func (w *snapshotWriter) openStage(ctx context.Context) (*pb.OpenStageResponse, 
 func (w *snapshotWriter) writeStage(
 	ctx context.Context, stage *pb.OpenStageResponse, observeUnsaved func(*pb.FileVersion),
 ) error {
+	changing := w.service.getLocks(w.target.Collection.Name).changingPaths.beginStage(w.source)
+	w.target.changing = changing
+	w.source.ReportRewrite = func(file *pb.FileVersion) { changing.addPath(string(file.Path)) }
+	mayRepeat := func() bool { return w.captureAttemptCount < maxCaptureAttemptCount && changing.needsAnotherStage() }
 	uploads, planContext := w.startUploads(ctx, w.target, w.policy, protect.Job{
-		Purpose: pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, RetainUntilNanos: w.request.RetainUntilNs,
+		Source: changing, Purpose: pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, RetainUntilNanos: w.request.RetainUntilNs,
 	})
 	confirmPlan, err := w.planStage(planContext, ctx, stage, uploads, observeUnsaved)
 	uploads.endPlan(err)
 	var earlyResult *pb.CommitSnapshotProgress
 	if err == nil {
-		if err = confirmPlan(); err == nil {
+		if err = confirmPlan(); err == nil && !mayRepeat() {
 			earlyResult = w.commitBehindStripes(planContext, stage.StageId, uploads.waitForLastCommits())
 		}
 	}
@@ -143,6 +150,10 @@ func (w *snapshotWriter) writeStage(
 	w.reportReleasedPaths(stage)
 	if earlyResult != nil {
 		return w.recordCommit(earlyResult)
+	}
+	if mayRepeat() {
+		w.captureAttemptCount++
+		return errFilesChanged
 	}
 	// After the commit, a repeated call would find nothing to count.
 	w.reporter.sendProgress(false)

@@ -34,7 +34,7 @@ type uploadStage struct {
 	finished chan struct{}
 }
 
-// startUploads needs only the purpose and the hooks of template. The returned context ends when the uploads fail or end.
+// startUploads needs only the source, the purpose and the hooks of template. The returned context ends when the uploads fail or end.
 // The caller must call endPlan, and then waitForUploads.
 func (j *protectJob) startUploads(
 	ctx context.Context, target *protectTarget, policy *regions.Policy, template protect.Job,
@@ -45,7 +45,7 @@ func (j *protectJob) startUploads(
 		reporter: j.reporter, committingIDs: map[uint64]bool{}, changed: make(chan struct{}, 1), finished: make(chan struct{}),
 	}
 	u.current = u.queues[0]
-	template.Runtime, template.Source, template.Collection = j.service.runtime, j.source, target.Collection
+	template.Runtime, template.Collection = j.service.runtime, target.Collection
 	template.BeginCommit, template.Limiter, template.MaxPayloadSize = u.beginCommit, j.attempt.Limiter, j.attempt.MaxPayloadSize
 	var planContext context.Context
 	u.uploads, planContext = errgroup.WithContext(ctx)

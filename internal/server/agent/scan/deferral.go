@@ -12,7 +12,15 @@ import (
 // link or a remount. Only its content tells that from a write whose mtime was set back, so it is deferred:
 // hashed, but after every other file.
 
-// canDefer reports whether the file at path, which its record old does not prove unchanged, probably is.
+// A scan that holds the index hashes no larger file, because the collection's other changes would wait. A background
+// round reads 400 MB/s. A command is faster, but must scan again afterwards. The first scan of a collection delays nothing.
+const (
+	maxRoundFileSize   = 128 << 20
+	maxCommandFileSize = 2 << 30
+)
+
+// canDefer reports whether the file at path, which its record old does not prove unchanged, probably is, or whether
+// it is too large for a background round.
 // entry is that of its inode. Both may be nil.
 func (s *scanner) canDefer(path string, old *statcache.Record, stat dataset.Stat, entry *statcache.PathRecord) bool {
 	if !s.isDeferring || stat.Type != pb.EntryType_ENTRY_TYPE_FILE || s.targets[path]&ScopeVerified != 0 ||
@@ -22,7 +30,21 @@ func (s *scanner) canDefer(path string, old *statcache.Record, stat dataset.Stat
 	if old == nil && entry != nil && stat.Omissions&dataset.OmitsHardLinks != 0 {
 		old = &entry.Record
 	}
+	return seemsUnchanged(old, stat) || s.ReportDeferral != nil && s.hasRecords && stat.Size > maxRoundFileSize
+}
+
+// seemsUnchanged takes a record that may be nil.
+func seemsUnchanged(old *statcache.Record, stat dataset.Stat) bool {
 	return old != nil && old.Type == stat.Type && old.Size == stat.Size && old.MtimeNanos == stat.MtimeNanos
+}
+
+// postponeLargeFile reports whether the caller hashes the file at path, while it does not hold the index.
+func (s *scanner) postponeLargeFile(path string, stat dataset.Stat) bool {
+	if s.PostponeFile == nil || !s.hasRecords || stat.Type != pb.EntryType_ENTRY_TYPE_FILE || stat.Size <= maxCommandFileSize || s.mustHash(path) {
+		return false
+	}
+	s.PostponeFile(path)
+	return true
 }
 
 func (s *scanner) addDeferredPaths(paths []string) error {

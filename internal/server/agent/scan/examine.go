@@ -63,7 +63,7 @@ func (e *examiner) examinePath(path string, old *statcache.Record) error {
 	case isDirectory:
 		return e.examineDirectory(path, stat, old)
 	case old != nil && old.Type.IsDirectory() && e.withholdDeletion(path, old):
-	case e.mayHideWrites(stat) && (e.Mode != ModeCount || isReadForCount(stat, old)):
+	case e.shouldCapture(path, stat), e.mayHideWrites(stat) && (e.Mode != ModeCount || isReadForCount(stat, old)):
 		e.pending = append(e.pending, pendingPath{knownPath{path, old}, stat})
 	case e.isUnchanged(path, old, stat) && old.IsInspected:
 		e.addResult(path, old, old)
@@ -108,6 +108,7 @@ func (e *examiner) examineChangedPath(path string, old *statcache.Record, stat d
 	switch {
 	case isHashKnown && e.Mode != ModeDetect:
 		return e.reuseHash(path, old, stat, entry)
+	case !isHashKnown && e.postponeLargeFile(path, stat):
 	case !isHashKnown && e.canDefer(path, old, stat, entry):
 		e.deferred = append(e.deferred, path)
 	case e.Mode == ModeDetect || e.Mode == ModeCount && !isReadForCount(stat, old):

@@ -147,7 +147,12 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 		return nil, err
 	}
 	defer descriptor.Close()
-	if e.Mode == ModeVerify && pending.record != nil && descriptor.MayBeOffline() {
+	if e.shouldCapture(pending.path, pending.stat) && !descriptor.MayBeOffline() {
+		if captured, err := e.captureFile(ctx, descriptor, e.getHashOptions(ctx, pending.path, call)); captured != nil || err != nil {
+			return captured, err
+		}
+	}
+	if e.Mode == ModeVerify && seemsUnchanged(pending.record, pending.stat) && descriptor.MayBeOffline() {
 		return nil, errOffline
 	}
 	keepsHash := e.needsOnlyInspection(pending.path, pending.record, pending.stat) && !e.mayHideWrites(pending.stat)

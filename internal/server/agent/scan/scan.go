@@ -120,6 +120,10 @@ type Job struct {
 	IsArchived func(path string) bool
 	// ReportDeferral, if set, leaves deferred files to the caller. It follows each addition to the background's set.
 	ReportDeferral func()
+	// PostponeFile, if set, takes the large files that need hashing. The index keeps what it has for them.
+	PostponeFile func(path string)
+	// Captures, if set, names the files whose content is kept.
+	Captures *Captures
 }
 
 // Scope extends the examination of a path. Its values combine as bits.

@@ -1,0 +1,79 @@
+package protectjob
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/originals"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
+)
+
+const (
+	// maxChangingPathCount bounds the files of a collection that its protects capture.
+	maxChangingPathCount = 1024
+	// maxCaptureAttemptCount bounds the scans that a protect repeats for files that have changed.
+	maxCaptureAttemptCount = 2
+)
+
+var errFilesChanged = errcode.New(errcode.Unavailable, "files kept changing between their scan and their upload")
+
+// changingPaths has the files of a collection that have changed during its protects. It is safe for concurrent use.
+type changingPaths struct {
+	mutex sync.Mutex
+	paths map[string]bool
+}
+
+// changingFiles is the state of one stage. It implements content.Source with the captured files before the originals.
+type changingFiles struct {
+	known    *changingPaths
+	captures *scan.Captures
+	source   content.Source
+	// hasNewPath is set once a file has changed that captures lacks. known.mutex guards it.
+	hasNewPath bool
+}
+
+// beginStage returns the state of a stage that captures the known files.
+func (c *changingPaths) beginStage(source content.Source) *changingFiles {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &changingFiles{known: c, captures: scan.NewCaptures(maps.Clone(c.paths)), source: source}
+}
+
+// addPath makes the following stages capture the file at path.
+func (f *changingFiles) addPath(path string) {
+	c := f.known
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if f.captures.HasPath(path) {
+		return
+	}
+	// Most of a full set has probably stopped changing.
+	if c.paths == nil || len(c.paths) >= maxChangingPathCount && !f.hasNewPath {
+		c.paths = map[string]bool{}
+	}
+	if len(c.paths) < maxChangingPathCount {
+		c.paths[path], f.hasNewPath = true, true
+	}
+}
+
+// needsAnotherStage reports whether a stage that captures more files may be complete.
+func (f *changingFiles) needsAnotherStage() bool {
+	f.known.mutex.Lock()
+	defer f.known.mutex.Unlock()
+	return f.hasNewPath
+}
+
+// OpenFile implements content.Source.
+func (f *changingFiles) OpenFile(ctx context.Context, file *pb.FileVersion) (content.BlockReader, error) {
+	if f.captures.HasPath(string(file.Path)) && len(file.Hash) == content.HashSize {
+		if data, isCaptured := f.captures.FindContent(content.Hash(file.Hash)); isCaptured {
+			return originals.NewPlainReader(ctx, file, bytes.NewReader(data))
+		}
+	}
+	return f.source.OpenFile(ctx, file)
+}

@@ -1,0 +1,119 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+const (
+	// maxCapturedSize is the size in bytes up to which a file can be captured, and maxCapturedBytes bounds their sum.
+	maxCapturedSize  = 64 << 20
+	maxCapturedBytes = 256 << 20
+	// maxCaptureAge is the time after its last change from which a file is read like any other.
+	maxCaptureAge = time.Hour
+	// A capture waits for up to leaseTimeout until the file's writer has closed it.
+	leaseTimeout      = 2 * time.Second
+	leasePollInterval = time.Millisecond
+)
+
+// Captures keeps the content of files that keep changing, so that a protect saves the bytes that its scan has hashed. Each
+// is read under a lease, which proves that no writer had it open. It is safe for concurrent use.
+type Captures struct {
+	// paths is immutable.
+	paths map[string]bool
+
+	mutex         sync.Mutex
+	contentByHash map[content.Hash][]byte
+	byteCount     uint64
+}
+
+// NewCaptures returns Captures for the files at paths, which the caller must not change afterwards.
+func NewCaptures(paths map[string]bool) *Captures {
+	return &Captures{paths: paths, contentByHash: map[content.Hash][]byte{}}
+}
+
+// HasPath reports whether the file at path is captured if possible. c may be nil.
+func (c *Captures) HasPath(path string) bool { return c != nil && c.paths[path] }
+
+// FindContent returns the captured bytes with hash.
+func (c *Captures) FindContent(hash content.Hash) (data []byte, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	data, isFound = c.contentByHash[hash]
+	return data, isFound
+}
+
+func (c *Captures) reserveBytes(size uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.byteCount+size > maxCapturedBytes {
+		return false
+	}
+	c.byteCount += size
+	return true
+}
+
+func (s *scanner) shouldCapture(path string, stat dataset.Stat) bool {
+	return s.Captures.HasPath(path) && s.Mode == ModeIndex && CanCapture(stat) && time.Since(time.Unix(0, stat.CtimeNanos)) < maxCaptureAge
+}
+
+// CanCapture reports whether stat is that of a file that is small enough.
+func CanCapture(stat dataset.Stat) bool {
+	return stat.Type == pb.EntryType_ENTRY_TYPE_FILE && stat.Size <= maxCapturedSize
+}
+
+// captureFile returns nil and no error if the file cannot be captured. descriptor is a file of the entered directory.
+func (e *examiner) captureFile(ctx context.Context, descriptor dataset.File, options content.HashOptions) (*statcache.Record, error) {
+	stat, data, err := e.readUnderLease(ctx, descriptor)
+	if data == nil || err != nil {
+		return nil, err
+	}
+	// The record is not trusted, because a write within the same tick would leave its attributes as they are.
+	record := &statcache.Record{Stat: stat, IsInspected: true}
+	attributes, err := descriptor.GetAttributes()
+	if err != nil {
+		return nil, err
+	}
+	record.AddAttributes(attributes)
+	if record.Hash, err = content.HashFile(ctx, bytes.NewReader(data), stat.Size, options); err != nil {
+		return nil, err
+	}
+	e.Captures.mutex.Lock()
+	defer e.Captures.mutex.Unlock()
+	e.Captures.contentByHash[record.Hash] = data
+	return record, nil
+}
+
+// readUnderLease returns nil data if it gets no lease, or if the file is too large.
+func (e *examiner) readUnderLease(ctx context.Context, descriptor dataset.File) (stat dataset.Stat, data []byte, err error) {
+	deadline := time.Now().Add(leaseTimeout)
+	for range timing.Repeat(ctx, leasePollInterval, timing.FixedDelay, timing.Immediately) {
+		release, isBusy := e.directory.AcquireLease(descriptor)
+		if release == nil && isBusy && time.Now().Before(deadline) {
+			continue
+		} else if release == nil {
+			return stat, nil, nil
+		}
+		stat, err = descriptor.GetFreshStat()
+		if err == nil && CanCapture(stat) && e.Captures.reserveBytes(stat.Size) {
+			data = make([]byte, stat.Size)
+			reader := dataset.InspectingReader{File: descriptor, Size: stat.Size, ReportProgress: func(int) error { return ctx.Err() }}
+			for offset := 0; offset < len(data) && err == nil; offset += content.BlockSize {
+				_, err = reader.ReadAt(data[offset:min(len(data), offset+content.BlockSize)], int64(offset))
+			}
+		}
+		if wasHeld := release(); !wasHeld {
+			return stat, nil, nil
+		}
+		return stat, data, err
+	}
+	return stat, nil, ctx.Err()
+}
