@@ -77,11 +77,14 @@ Cases without a fix are in [one list](open-cases-of-version-4.md).
 - [Placement](decisions/placement.md)
 - [Provider accounts and user names](decisions/provider-accounts.md)
 - [Reading blobs](decisions/blob-reads.md)
+- [Rebalancing](decisions/rebalancing.md)
 - [Reconciliation by headers, disk errors and the scrub](decisions/reconciliation.md)
+- [Reconciling by directory entries](decisions/known-files.md)
 - [References to blobs](decisions/blob-references.md)
 - [Regeneration by ranges](decisions/regeneration-by-ranges.md)
 - [Region rules](decisions/region-rules.md)
 - [Renames, and a ctime that changes alone](decisions/renames-and-ctime.md)
+- [Repair at the links' rate](decisions/repair-bandwidth.md)
 - [Repeated and late commands](decisions/command-order.md)
 - [Repeating an interrupted `init` or `site join`](decisions/interrupted-setup.md)
 - [Replication under load: CPU time, joins and thin links](decisions/consensus-load.md)

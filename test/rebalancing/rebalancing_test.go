@@ -103,33 +103,40 @@ func TestSiteWithNewRoomIsFilledAlthoughNodesAreKilled(t *testing.T) {
 	t.Parallel()
 	topology := sim.NewTopology(7)
 	for i := range topology.Sites {
-		topology.Sites[i].DiskCount, topology.Sites[i].Pledge = new(3), "6MiB"
+		topology.Sites[i].DiskCount, topology.Sites[i].Pledge = new(3), "24MiB"
 	}
 	topology.Sites[6].Pledge = "1KiB"
 	virtual.Run(t, topology, func(t *testing.T, federation *simtest.Federation) {
-		_, files := saveFiles(t, federation, 40, 60_000)
-		federation.RunAsAdmin(t, "site07", "site", "set", "site07", "--pledge", "6MiB", "--pause", "rebalancing", "--for", "1h")
+		_, files := saveFiles(t, federation, 26, 125_000)
+		federation.RunAsAdmin(t, "site07", "site", "set", "site07", "--pledge", "24MiB", "--pause", "rebalancing", "--for", "1h")
 		time.Sleep(80 * time.Second)
 		require.Zero(t, getStatus(t, federation).Sites[6].UsedBytes)
 		text := string(federation.RunAsAdmin(t, owner, "status").Stdout)
 		require.Contains(t, text, "at site07, rebalancing is paused until")
 		require.Contains(t, text, "Rebalancing:")
 
-		federation.RunAsAdmin(t, "site07", "site", "set", "site07", "--resume", "rebalancing")
-		for _, site := range []string{"site07", "site03"} {
-			for deadline := time.Now().Add(3 * time.Minute); getStatus(t, federation).Repair.PendingGroupCount == 0; {
-				require.True(t, time.Now().Before(deadline), "no move has started")
-				time.Sleep(100 * time.Millisecond)
-			}
+		// At this rate the moves take over a second, from a minute after the change.
+		federation.RunAsAdmin(t, "site07", "site", "set", "site07", "--resume", "rebalancing", "--rebalancing-rate", "1MiB")
+		time.Sleep(59 * time.Second)
+		var interrupted status
+		for deadline := time.Now().Add(time.Minute); interrupted.Repair.PendingGroupCount+interrupted.Repair.RepairedBytes == 0; {
+			require.True(t, time.Now().Before(deadline), "no move has started")
+			time.Sleep(50 * time.Millisecond)
+			interrupted = getStatus(t, federation)
+		}
+		killedSites := []string{"site07", "site03"}
+		for _, site := range killedSites {
 			require.NoError(t, federation.KillTarget(t.Context(), site))
-			time.Sleep(15 * time.Second)
+		}
+		time.Sleep(15 * time.Second)
+		for _, site := range killedSites {
 			require.NoError(t, federation.StartTarget(t.Context(), site))
 		}
 		time.Sleep(100 * time.Second)
+		require.Greater(t, getStatus(t, federation).Repair.RepairedBytes, interrupted.Repair.RepairedBytes, "the kills followed the last move")
 		sites := getStatus(t, federation).Sites
 		for _, site := range sites[1:] {
-			// A gap of eight groups is over 5% of such a small pledge.
-			require.InDelta(t, sites[6].UsedBytes, site.UsedBytes, 0.1*site.PledgedBytes)
+			require.InDelta(t, sites[6].UsedBytes, site.UsedBytes, 0.05*site.PledgedBytes)
 		}
 		requireIntact(t, federation, files)
 	})

@@ -31,7 +31,7 @@ type fingerprints struct{ name, inode uint64 }
 func compareNames(a, b fingerprints) int { return cmp.Compare(a.name, b.name) }
 
 // HeaderCache lets a reconciliation accept a known file by its directory entry, or else by its inode, without reading it
-// (journal/decisions/reconciliation.md). It lies on the disk that it describes, so an old image of the disk has an old cache.
+// (journal/decisions/known-files.md). It lies on the disk that it describes, so an old image of the disk has an old cache.
 // A damaged or foreign entry matches no file, so the cache needs no checksum.
 type HeaderCache struct {
 	files  disk.FileSystem

@@ -1,0 +1,23 @@
+# Rebalancing
+
+**Problem.** A new disk or site got no existing data. Being the emptiest, it took part in every write instead: a 101st disk got 643 of
+643 groups, and an old one 50.
+
+**Moves.** Rebalancing is the scheduler's last scan, and proposes ordinary local repairs and copies, so `Apply` and the
+stores are unchanged. A move must close a gap of over 4% and over eight of its own units. It then lowers the variance, so moves cannot
+cycle. The scan decides from the group index, and loads only the manifests of candidates. One that finds no legal move backs off to six hours.
+
+Planning moves inside each store, without the log, was rejected: the manifest names the disks, and adoption would have to race with repair.
+
+**Writes.** Weighted random placement would have changed every choice of the planner. Instead, only a disk or site that is
+far below the median sits out writes at random, down to 1.7 times its peers' share.
+
+**What failed.** The first version also let a disk sit out repairs. `TestFullStoresWithAddedDisksStayRepairable` then left 9 of 86
+stripes degraded: a group that skips a large new disk wastes room that admission had counted on. Now only a new stripe may
+do that, since admission follows it, and only while the store has room. For the same reason, no fragment moves from a disk whose free
+bytes no group could use to one with fewer.
+
+**Limits.** A segment of a scan waits at its first blocked stripe, so one site's limit would have slowed every site's local repair. Limited sites have a scan of
+their own. A paused site is skipped rather than awaited. Pauses expire, because a forgotten one costs redundancy.
+
+**Not done.** A moved fragment is read with its whole group, which is eight times the bytes. Stores of one site are not balanced.

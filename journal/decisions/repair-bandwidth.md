@@ -1,0 +1,41 @@
+# Repair at the links' rate
+
+**Problem.** Repair had a fixed quarter of each link, so a site of 300 TB took 12 to 81 days, and a drain, which had only the
+leaving site's uplink, 106. With 13 owners the scheduler reached only 70% of even that budget.
+
+## The rate
+
+| Option | Verdict |
+|---|---|
+| Half of the link, and all of it without margin | Rejected on paper: 4.1 days at best, and a busy link would lose twice what it does today |
+| Yield while any stripe is reserved | Rejected on paper: with 2,000 hourly protects, one always is |
+| Queueing delay alone | It reacts only once the link is saturated, and then not within a short job. Kept for traffic that no node sees |
+| Measured foreground bytes | Chosen. The serving node counts them, and its core tells the other site's, so clients need no change |
+
+Repair subtracts four times the foreground rate, because a transfer that competes shows only part of its demand. Links below 500
+Mbit/s get at most half, since one piece of 1 MiB delays everything behind it. 10% stays free, so three owners' uplinks need 9.85 days.
+
+## The scheduler
+
+`BenchmarkSiteRepair`, days for owners at 13, 3 and no sites, one run each. The rooflines at 90% are 2.27, 9.85 and 18.2.
+
+| Change | 13 | 3 | 0 |
+|---|--:|--:|--:|
+| 90% of each link | 3.51 | 10.35 | 23.5 |
+| Also 256 segments, of 8 proposals a turn | 3.33 | 10.46 | 23.7 |
+| Also windows of 15 s and at least 4 groups | 2.45 | 10.61 | 22.6 |
+| Windows of up to 20 s, and a model that omits the busiest source, as stores do | 2.46 | 10.14 | 19.1 |
+| Decoding on idle links keeps its short window (final) | 2.35 | 10.50 | 19.1 |
+
+I expected the segments to explain the gap: 32 of them at 13 owners are a closed queueing network that is 73% busy. They gained
+little, because the targets blocked first: a run of stripes has the same three legal ones. Longer windows without more segments
+were not tried. The step from 22.6 to 19.1 changes the model too, so it is not all a gain. More decoding helps three owners and hurts
+thirteen, since a decode also reads from the owners' uplinks.
+
+A drain took 3.31 days with regeneration, and 2.34 with the longer windows.
+
+## Two failed disks
+
+The store keeps the group, and fetches one of the two lost fragments. That is an eighth of the traffic, but it all
+enters one downlink: without originals, 54 TB take 5.6 days there, where 430 TB over 13 links took 3.4 at best. The scheduler still charges a
+whole group to the window, because a change would have to be symmetric across the activation.
