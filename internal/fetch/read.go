@@ -92,7 +92,7 @@ func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source,
 }
 
 // ReadOpenRange is ReadRange for an output that may fail early, because its consumer wants only the start. It reads ahead
-// in proportion to what output has taken, which costs a long read about two more requests in sequence.
+// in proportion to what output has taken, which costs a long read about four more requests in sequence.
 func (e *Engine) ReadOpenRange(ctx context.Context, version *Version, source Source, offset, length uint64, output io.Writer) (uint64, error) {
 	return e.readRange(ctx, version, rangeRequest{source: source, offset: offset, length: length, isOpen: true}, output)
 }

@@ -28,12 +28,8 @@ const (
 	maxFragmentPartBlockCount = maxPendingBlockCount / 3
 	// UnreservedSize is what a range read buffers, in bytes, when the shared read-ahead memory is in use.
 	UnreservedSize = 2 << 20
-	// An open range starts with firstOpenBlockCount blocks, since the bytes of interest may straddle two. Its read-ahead grows
-	// by slowGrowthFactor blocks for each that is written, and from fastGrowthBlockCount on by fastGrowthFactor. The first
-	// blocks that are written prove little, because a socket's buffers take them at once.
-	firstOpenBlockCount                = 2
-	fastGrowthBlockCount               = 8
-	slowGrowthFactor, fastGrowthFactor = 1, 16
+	// An open range starts with firstOpenBlockCount blocks, since the bytes of interest may straddle two.
+	firstOpenBlockCount = 2
 	// backlogFactor defers the next part while the writer needs this many times longer for the blocks
 	// that are ready than the slowest pending part took.
 	backlogFactor = 2
@@ -168,14 +164,14 @@ func (r *readAhead) startParts(ctx context.Context) <-chan struct{} {
 	return nil
 }
 
-// getOpenLimit returns how many blocks may be pending, given those that have been written.
+// getOpenLimit returns how many blocks may be pending. It grows with the square of those that have been written: the
+// first few prove little, because a client's buffers take them whether or not it needs them.
 func (r *readAhead) getOpenLimit() uint64 {
 	if !r.isOpen {
 		return maxPendingBlockCount
 	}
-	writtenCount := r.nextBlock - r.firstBlock
-	slowCount := min(writtenCount, fastGrowthBlockCount)
-	return firstOpenBlockCount + slowGrowthFactor*slowCount + fastGrowthFactor*(writtenCount-slowCount)
+	writtenCount := min(r.nextBlock-r.firstBlock, maxPendingBlockCount)
+	return max(writtenCount*writtenCount/4, firstOpenBlockCount)
 }
 
 // getMaxPartDuration returns the longest time that the job of a pending part has taken so far.

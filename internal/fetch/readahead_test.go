@@ -126,13 +126,13 @@ func TestReadAhead(t *testing.T) {
 				&checkingWriter{expected: f.data["large"], beforeWrite: func(writtenSize int) {
 					synctest.Wait()
 					requestedSize := max(int(origin.endBlock)*content.BlockSize, int(f.stripes[1].RequestedSize.Load())*99/100)
-					if writtenSize <= 2<<20 {
-						require.LessOrEqual(t, requestedSize, 2*content.BlockSize+2*writtenSize)
+					if writtenSize <= 3*content.BlockSize {
+						require.LessOrEqual(t, requestedSize, 2*content.BlockSize+writtenSize)
 					}
 				}})
 			require.NoError(t, err)
 			require.EqualValues(t, size, writtenSize)
-			require.LessOrEqual(t, time.Since(start), 6*time.Second, "the read-ahead grew too slowly")
+			require.LessOrEqual(t, time.Since(start), 7*time.Second, "the read-ahead grew too slowly")
 		}
 	})
 

@@ -82,7 +82,7 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority, provide
 			background.Go(func() { _ = service(ctx) }) // They end only with ctx.
 		}
 		server := &http.Server{
-			Handler: access, BaseContext: func(net.Listener) context.Context { return ctx },
+			Handler: access, BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: web.WithConnection,
 			ReadHeaderTimeout: webRequestTimeout, IdleTimeout: webRequestTimeout, WriteTimeout: webReplyTimeout, MaxHeaderBytes: maxWebHeaderSize,
 			ErrorLog: slog.NewLogLogger(runtime.Logger.Handler(), slog.LevelError),
 		}

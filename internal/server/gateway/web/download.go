@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 const (
@@ -19,7 +21,16 @@ const (
 	maxReservedMemory     = 2 << 30
 	maxUserReservedMemory = maxReservedMemory / 4
 	maxReadAheadMemory    = 2 << 30
+	// maxOpenUnsentSize replaces the 4 MiB that a socket takes from the reply to an open range, in bytes.
+	maxOpenUnsentSize = 64 << 10
 )
+
+type connectionKey struct{}
+
+// WithConnection is the ConnContext of a server whose handlers call SendFile.
+func WithConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
 
 // The conditions of a request that prevent a reply with content.
 var (
@@ -145,6 +156,10 @@ func (c *Client) SendFile(ctx context.Context, response http.ResponseWriter, fil
 	return c.sendBody(ctx, body, int64(min(reply.Length, client.MinReadAheadSize)), func() error {
 		writeRange := file.WriteRange
 		if reply.isOpen {
+			// The read-ahead follows what is written, which must therefore follow what the client reads.
+			connection, _ := ctx.Value(connectionKey{}).(net.Conn)
+			transport.LimitUnsentSize(connection, maxOpenUnsentSize)
+			defer transport.LimitUnsentSize(connection, 0)
 			writeRange = file.WriteOpenRange
 		}
 		_, err := writeRange(ctx, body, reply.Offset, reply.Length)
