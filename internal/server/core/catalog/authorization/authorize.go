@@ -42,7 +42,12 @@ func (s *Service) Authorize(ctx context.Context, message *pb.AuthorizeRequest) (
 	if !isKnown {
 		return nil, errcode.New(errcode.Invalid, "read purpose %d is unknown", message.Purpose)
 	}
-	return view.ServeUnary(ctx, s.core, message, s.authorizeRead, pb.CatalogClient.Authorize, purpose.role)
+	return view.ServeUnary(ctx, s.core, message, s.serveAuthorize, pb.CatalogClient.Authorize, purpose.role)
+}
+
+func (s *Service) serveAuthorize(ctx context.Context, r *view.Request, message *pb.AuthorizeRequest) (*pb.AuthorizeResponse, error) {
+	defer r.PredictRecord(func(predicting *view.Request) { _, _ = s.authorizeRead(ctx, predicting, message) })()
+	return s.authorizeRead(ctx, r, message)
 }
 
 func validateAuthorizeRequest(message *pb.AuthorizeRequest) error {
