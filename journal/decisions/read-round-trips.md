@@ -41,5 +41,17 @@ htslib sends `bytes=N-` for each region and closes the connection after a few bl
 | Request everything, but read lazily | The sockets' buffers still take megabytes for each request |
 | **Only open ranges, and htslib's request for the header, start small** | Chosen. A request for the whole object or a bounded range states what it needs |
 
-The read-ahead starts at two blocks and grows by one for each block written. From 2 MiB on it grows by 16, since a socket takes
-the first blocks whether or not the client wants them.
+`bench/regions.sh`, three runs each, in MB that cross sites:
+
+| Change | MB |
+|---|---|
+| Before | 760, 761, 773 |
+| Two blocks, and one more for each that is written | 78, 103, 117 |
+| `TCP_NOTSENT_LOWAT` of 64 KiB on such replies | 35, 36, 71 |
+| A read-ahead of a quarter of the square of the written blocks | 25, 26, 37 |
+
+I expected the first step to suffice. But htslib keeps its old connection open until the next one has answered, and meanwhile the
+gateway's socket took 4 MiB, which counted as consumed. The client's own buffers still take two or three blocks.
+
+A whole download through `bytes=0-` pays for this with about four more requests in sequence: 1.33 s against 0.90 s for 70 MB at
+1 Gbit/s and 40 ms.
