@@ -130,7 +130,8 @@ func runOtherCommands(t *testing.T, federation *simtest.Federation) {
 
 	federation.RequireExit(t, 4, federation.GetAdminProfile(readerSite),
 		"node", "select", "store", "store", "absent", "--timeout", "1s")
-	federation.RunAsAdmin(t, readerSite, "site", "set", readerSite, "--pledge", "50GiB", "--repair-mbit", "500")
+	federation.RunAsAdmin(t, readerSite, "site", "set", readerSite, "--pledge", "50GiB", "--repair-mbit", "500",
+		"--pause", "scrub", "--for", "1h", "--rebalancing-rate", "8MiB")
 	for _, site := range []string{revokedSite, expiredSite} {
 		federation.RunAsAdmin(t, site, "site", "away", site, "--for", "1h")
 	}

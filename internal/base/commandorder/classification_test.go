@@ -20,7 +20,7 @@ var unorderedMethods = map[string]string{
 		ReportVoterSet ListDeletions GetStripe ListStripes GetFederationStatus RenewCertificate GetInstance GetKeyEpoch
 		WatchKeyState ProveShares GetPartials GetAnnouncedPartials CheckManifests GetDirectory GetPublisher
 		GetSiteRelease ListAdmissions ListAgents ListUsers GetUser ListProbeResults GetReachReport CheckAddress ExchangeAddresses
-		ResolveRegions ListRepairs ListStoreGroups AcquireBandwidth CheckStore CheckStripes GetReplicaStatus TrustDisk
+		ResolveRegions ListRepairs ListStoreGroups AcquireBandwidth ReportForeground CheckStore CheckStripes GetReplicaStatus TrustDisk
 		BackUp ListSnapshots ListTags ListServingProjects IssueS3Credentials IssueConsoleLink GetNodeReport
 		GetSnapshotProgress ListRegionRules WatchLog RaiseLogSizes GetLogSizes StreamServingProjects
 		GetCachedDirectory GetReplicaExtract GetNewestBackup ListRestoreSources ReadSourceGroup ListStoredStripes CheckHistory CheckKeptGroup

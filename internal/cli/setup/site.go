@@ -105,7 +105,7 @@ func newSiteSetCommand(environment *command.Environment) *cobra.Command {
 		maintenance    maintenanceFlags
 		request        pb.UpdateSiteRequest
 	)
-	subcommand = newSiteCommand(environment, "set SITE", "Change your site's pledge, link rate, repair budget or addresses",
+	subcommand = newSiteCommand(environment, "set SITE", "Change your site's pledge, link rate or addresses, or pause or limit its background work",
 		func(ctx context.Context, core siteClient, site string) (*pb.Directory, error) {
 			update, err := maintenance.getUpdate(subcommand.Flags())
 			if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/origin"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/agent/collections"
@@ -37,6 +38,8 @@ type agent struct {
 	jobs      *protectjob.Service
 	runner    *jobrunner.Runner
 	runtime   *node.Runtime
+
+	foreground *bandwidth.ForegroundMeter
 }
 
 // New registers the agent's handlers on runtime.Server.
@@ -55,9 +58,11 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	pb.RegisterAgentServer(runtime.Server, a)
 	pb.RegisterScanningServer(runtime.Server, scanningServer{agent: a})
 	pb.RegisterRestoreRecordsServer(runtime.Server, restoreRecordsServer{agent: a})
+	a.foreground = bandwidth.NewForegroundMeter(runtime.Principal.Site, runtime.Core)
 	runtime.Server.HandleBulk("POST "+origin.Path, a.serveOrigin)
 	protect.RegisterRegeneration(runtime, a.openCollectionSource)
 	return func(ctx context.Context) error {
+		go a.foreground.RunReports(ctx)
 		a.registry.RunUntilStopped(ctx, a.compactor.RunCompactions, a.runner.RunJobs)
 		cache.Close()
 		return nil

@@ -34,7 +34,7 @@ func (a *agent) serveOrigin(response http.ResponseWriter, httpRequest *http.Requ
 	}
 	source := a.originals.NewSource(originals.PurposeFetch)
 	defer source.CloseRoots()
-	return origin.WriteResponse(ctx, response, request, source, refusals)
+	return origin.WriteResponse(ctx, a.foreground.WrapResponse(response, peer.Site), request, source, refusals)
 }
 
 // authorizeRead returns the refused runs by index, or an error if peer may read nothing.

@@ -1,3 +1,0 @@
-package commandorder
-
-func init() { unorderedMethods["it changes only the pace of repair"] = "ReportForeground" }
