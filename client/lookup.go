@@ -117,7 +117,8 @@ type ListOptions struct {
 	// Versions adds the durable copies of changed and deleted files.
 	Versions bool
 	// Totals counts the files beneath each directory of a listing that is not recursive.
-	Totals bool
+	Totals    bool
+	Prefilter Prefilter
 	// StartAfter omits the entries up to and including this path.
 	StartAfter string
 	// KeyOrder orders the entries, and applies StartAfter, by Entry.GetKey, as S3 does.
@@ -172,7 +173,7 @@ func (c *Client) listInKeyOrder(ctx context.Context, target Target, options List
 				Name: target.getTaggedName(), Path: []byte(target.Path), Consistency: consistency, Version: pin.Version,
 				Recursive: options.Recursive, IncludeVersions: options.Versions, StartAfter: startAfter,
 				AtNs: toNanos(options.At), SnapshotId: toSnapshotID(options.SnapshotID), RequiredRegion: options.requiredRegion,
-				IncludeLinkTargets: options.includesLinkTargets,
+				IncludeLinkTargets: options.includesLinkTargets, Prefilter: options.Prefilter.toMessage(),
 			})
 		}
 		visit := func(page *pb.ListPage) error {

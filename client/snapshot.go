@@ -1,15 +1,19 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"iter"
 	"math"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/commandorder"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
@@ -131,5 +135,46 @@ func (c *Client) DiffSnapshots(ctx context.Context, collection string, oldID, ne
 	listTree := func(id uint64) iter.Seq2[Entry, error] {
 		return c.List(ctx, Target{Name: collection}, ListOptions{Recursive: true, Linearizable: true, SnapshotID: id})
 	}
-	return compareListings(listTree(oldID), listTree(newID))
+	return func(yield func(Difference, error) bool) {
+		err := c.readChanges(ctx, collection, oldID, newID, yield)
+		if errors.Is(err, errNoChanges) {
+			compareListings(listTree(oldID), listTree(newID))(yield)
+		} else if err != nil && !errors.Is(err, errStopped) {
+			yield(Difference{}, err)
+		}
+	}
+}
+
+var errNoChanges = errors.New("the core lists the tree instead of its changes")
+
+// readChanges has the core compare the trees.
+func (c *Client) readChanges(ctx context.Context, collection string, oldID, newID uint64, yield func(Difference, error) bool) error {
+	if err := c.checkReadTarget(ctx, Target{Name: collection}); err != nil || oldID == 0 {
+		return cmp.Or(err, errNoChanges)
+	}
+	request := &pb.ListRequest{
+		Name: collection, Recursive: true, Consistency: c.positions.getConsistency(),
+		SnapshotId: toSnapshotID(newID), BaselineSnapshotId: toSnapshotID(oldID),
+	}
+	request.Consistency.Linearizable = true
+	open := func(ctx context.Context) (pb.Catalog_ListClient, error) {
+		return c.catalog.List(ctx, proto.CloneOf(request))
+	}
+	changes := map[pb.Change]Change{
+		pb.Change_CHANGE_ADDED: ChangeAdded, pb.Change_CHANGE_REMOVED: ChangeRemoved, pb.Change_CHANGE_CHANGED: ChangeChanged,
+	}
+	return watchdog.ReadStream(ctx, c.options.Timeout, open, func(page *pb.ListPage) error {
+		if !page.HasChanges && len(request.StartAfter) == 0 {
+			return errNoChanges
+		} else if !page.HasChanges {
+			return errcode.New(errcode.Other, "the comparison was resumed at a core of an earlier release; repeat it")
+		}
+		for _, entry := range page.Entries {
+			if !yield(Difference{string(entry.Path), changes[entry.Change]}, nil) {
+				return errStopped
+			}
+		}
+		request.StartAfter = page.ResumeAfter
+		return nil
+	})
 }

@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Change int32
+
+const (
+	Change_CHANGE_NONE    Change = 0
+	Change_CHANGE_ADDED   Change = 1
+	Change_CHANGE_REMOVED Change = 2
+	Change_CHANGE_CHANGED Change = 3
+)
+
+// Enum value maps for Change.
+var (
+	Change_name = map[int32]string{
+		0: "CHANGE_NONE",
+		1: "CHANGE_ADDED",
+		2: "CHANGE_REMOVED",
+		3: "CHANGE_CHANGED",
+	}
+	Change_value = map[string]int32{
+		"CHANGE_NONE":    0,
+		"CHANGE_ADDED":   1,
+		"CHANGE_REMOVED": 2,
+		"CHANGE_CHANGED": 3,
+	}
+)
+
+func (x Change) Enum() *Change {
+	p := new(Change)
+	*p = x
+	return p
+}
+
+func (x Change) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Change) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedstore_v1_catalog_proto_enumTypes[0].Descriptor()
+}
+
+func (Change) Type() protoreflect.EnumType {
+	return &file_fedstore_v1_catalog_proto_enumTypes[0]
+}
+
+func (x Change) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Change.Descriptor instead.
+func (Change) EnumDescriptor() ([]byte, []int) {
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{0}
+}
+
 type ReadPurpose int32
 
 const (
@@ -54,11 +106,11 @@ func (x ReadPurpose) String() string {
 }
 
 func (ReadPurpose) Descriptor() protoreflect.EnumDescriptor {
-	return file_fedstore_v1_catalog_proto_enumTypes[0].Descriptor()
+	return file_fedstore_v1_catalog_proto_enumTypes[1].Descriptor()
 }
 
 func (ReadPurpose) Type() protoreflect.EnumType {
-	return &file_fedstore_v1_catalog_proto_enumTypes[0]
+	return &file_fedstore_v1_catalog_proto_enumTypes[1]
 }
 
 func (x ReadPurpose) Number() protoreflect.EnumNumber {
@@ -67,7 +119,7 @@ func (x ReadPurpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReadPurpose.Descriptor instead.
 func (ReadPurpose) EnumDescriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{0}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{1}
 }
 
 // Consistency selects how current a read must be.
@@ -126,6 +178,8 @@ func (x *Consistency) GetMinPositions() []*Position {
 
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// See ListPage.has_changes.
+	Change Change `protobuf:"varint,480,opt,name=change,proto3,enum=fedstore.v1.Change" json:"change,omitempty"`
 	// Path within the name: for a project, COLLECTION/PATH. A directory that only groups other
 	// entries has a file of type DIRECTORY without a hash, and with its mode and mtime if they are known.
 	Path       []byte       `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -202,6 +256,13 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
 	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Entry) GetChange() Change {
+	if x != nil {
+		return x.Change
+	}
+	return Change_CHANGE_NONE
 }
 
 func (x *Entry) GetPath() []byte {
@@ -864,9 +925,13 @@ type ListRequest struct {
 	// A recursive listing also has the entries of type PARENT_DIRECTORY, as a fetch does.
 	IncludeParentDirectories bool `protobuf:"varint,60,opt,name=include_parent_directories,json=includeParentDirectories,proto3" json:"include_parent_directories,omitempty"`
 	// The version of the earlier pages. The call fails with DATA_LOSS once the project has another.
-	Version       *ListingVersion `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version *ListingVersion `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
+	// For a recursive listing. A page may then have no entry. 6960906 ignores it.
+	Prefilter *ListPrefilter `protobuf:"bytes,80,opt,name=prefilter,proto3" json:"prefilter,omitempty"`
+	// The core may list only how the tree differs from this snapshot, and then sets ListPage.has_changes.
+	BaselineSnapshotId *uint64 `protobuf:"varint,81,opt,name=baseline_snapshot_id,json=baselineSnapshotId,proto3,oneof" json:"baseline_snapshot_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -997,6 +1062,97 @@ func (x *ListRequest) GetVersion() *ListingVersion {
 	return nil
 }
 
+func (x *ListRequest) GetPrefilter() *ListPrefilter {
+	if x != nil {
+		return x.Prefilter
+	}
+	return nil
+}
+
+func (x *ListRequest) GetBaselineSnapshotId() uint64 {
+	if x != nil && x.BaselineSnapshotId != nil {
+		return *x.BaselineSnapshotId
+	}
+	return 0
+}
+
+// ListPrefilter has the conditions of client.Prefilter.
+type ListPrefilter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PathText      []byte                 `protobuf:"bytes,1,opt,name=path_text,json=pathText,proto3" json:"path_text,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	MinSize       uint64                 `protobuf:"varint,3,opt,name=min_size,json=minSize,proto3" json:"min_size,omitempty"`
+	MinMtimeNs    *int64                 `protobuf:"varint,4,opt,name=min_mtime_ns,json=minMtimeNs,proto3,oneof" json:"min_mtime_ns,omitempty"`
+	OmitsDurable  bool                   `protobuf:"varint,5,opt,name=omits_durable,json=omitsDurable,proto3" json:"omits_durable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPrefilter) Reset() {
+	*x = ListPrefilter{}
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPrefilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPrefilter) ProtoMessage() {}
+
+func (x *ListPrefilter) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPrefilter.ProtoReflect.Descriptor instead.
+func (*ListPrefilter) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListPrefilter) GetPathText() []byte {
+	if x != nil {
+		return x.PathText
+	}
+	return nil
+}
+
+func (x *ListPrefilter) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *ListPrefilter) GetMinSize() uint64 {
+	if x != nil {
+		return x.MinSize
+	}
+	return 0
+}
+
+func (x *ListPrefilter) GetMinMtimeNs() int64 {
+	if x != nil && x.MinMtimeNs != nil {
+		return *x.MinMtimeNs
+	}
+	return 0
+}
+
+func (x *ListPrefilter) GetOmitsDurable() bool {
+	if x != nil {
+		return x.OmitsDurable
+	}
+	return false
+}
+
 // RegionCheck compares the copies of a page with ListRequest.required_region.
 type RegionCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1010,7 +1166,7 @@ type RegionCheck struct {
 
 func (x *RegionCheck) Reset() {
 	*x = RegionCheck{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1178,7 @@ func (x *RegionCheck) String() string {
 func (*RegionCheck) ProtoMessage() {}
 
 func (x *RegionCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1191,7 @@ func (x *RegionCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionCheck.ProtoReflect.Descriptor instead.
 func (*RegionCheck) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegionCheck) GetInnerRegions() []string {
@@ -1053,9 +1209,11 @@ func (x *RegionCheck) GetFailure() *Failure {
 }
 
 type ListPage struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Entries     []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	StalenessNs int64                  `protobuf:"varint,2,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entries have only a path and a change.
+	HasChanges  bool     `protobuf:"varint,80,opt,name=has_changes,json=hasChanges,proto3" json:"has_changes,omitempty"`
+	Entries     []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	StalenessNs int64    `protobuf:"varint,2,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
 	// The start_after that resumes the listing after this page.
 	ResumeAfter []byte `protobuf:"bytes,3,opt,name=resume_after,json=resumeAfter,proto3" json:"resume_after,omitempty"`
 	// Earlier releases omit it.
@@ -1068,7 +1226,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1238,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1251,14 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListPage) GetHasChanges() bool {
+	if x != nil {
+		return x.HasChanges
+	}
+	return false
 }
 
 func (x *ListPage) GetEntries() []*Entry {
@@ -1158,7 +1323,7 @@ type ResolveFetchRequest struct {
 
 func (x *ResolveFetchRequest) Reset() {
 	*x = ResolveFetchRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1335,7 @@ func (x *ResolveFetchRequest) String() string {
 func (*ResolveFetchRequest) ProtoMessage() {}
 
 func (x *ResolveFetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1348,7 @@ func (x *ResolveFetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveFetchRequest.ProtoReflect.Descriptor instead.
 func (*ResolveFetchRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResolveFetchRequest) GetName() string {
@@ -1268,7 +1433,7 @@ type FetchPage struct {
 
 func (x *FetchPage) Reset() {
 	*x = FetchPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1445,7 @@ func (x *FetchPage) String() string {
 func (*FetchPage) ProtoMessage() {}
 
 func (x *FetchPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1458,7 @@ func (x *FetchPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchPage.ProtoReflect.Descriptor instead.
 func (*FetchPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FetchPage) GetEntries() []*Entry {
@@ -1355,7 +1520,7 @@ type TotalsRequest struct {
 
 func (x *TotalsRequest) Reset() {
 	*x = TotalsRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1532,7 @@ func (x *TotalsRequest) String() string {
 func (*TotalsRequest) ProtoMessage() {}
 
 func (x *TotalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1545,7 @@ func (x *TotalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TotalsRequest.ProtoReflect.Descriptor instead.
 func (*TotalsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TotalsRequest) GetName() string {
@@ -1451,7 +1616,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1628,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1641,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Totals) GetFileCount() uint64 {
@@ -1547,7 +1712,7 @@ type TotalsPage struct {
 
 func (x *TotalsPage) Reset() {
 	*x = TotalsPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1724,7 @@ func (x *TotalsPage) String() string {
 func (*TotalsPage) ProtoMessage() {}
 
 func (x *TotalsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1737,7 @@ func (x *TotalsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TotalsPage.ProtoReflect.Descriptor instead.
 func (*TotalsPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TotalsPage) GetTotals() []*Totals {
@@ -1618,7 +1783,7 @@ type AuthorizeRequest struct {
 
 func (x *AuthorizeRequest) Reset() {
 	*x = AuthorizeRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1795,7 @@ func (x *AuthorizeRequest) String() string {
 func (*AuthorizeRequest) ProtoMessage() {}
 
 func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1808,7 @@ func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeRequest.ProtoReflect.Descriptor instead.
 func (*AuthorizeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AuthorizeRequest) GetSubject() *Subject {
@@ -1714,7 +1879,7 @@ type AuthorizeResponse struct {
 
 func (x *AuthorizeResponse) Reset() {
 	*x = AuthorizeResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1891,7 @@ func (x *AuthorizeResponse) String() string {
 func (*AuthorizeResponse) ProtoMessage() {}
 
 func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1904,7 @@ func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeResponse.ProtoReflect.Descriptor instead.
 func (*AuthorizeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuthorizeResponse) GetRefusedFiles() map[uint32]*Failure {
@@ -1808,7 +1973,7 @@ type ProjectRequest struct {
 
 func (x *ProjectRequest) Reset() {
 	*x = ProjectRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1985,7 @@ func (x *ProjectRequest) String() string {
 func (*ProjectRequest) ProtoMessage() {}
 
 func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1998,7 @@ func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRequest.ProtoReflect.Descriptor instead.
 func (*ProjectRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProjectRequest) GetProject() string {
@@ -1957,7 +2122,7 @@ type ProjectResponse struct {
 
 func (x *ProjectResponse) Reset() {
 	*x = ProjectResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[21]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2134,7 @@ func (x *ProjectResponse) String() string {
 func (*ProjectResponse) ProtoMessage() {}
 
 func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[21]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2147,7 @@ func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectResponse.ProtoReflect.Descriptor instead.
 func (*ProjectResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProjectResponse) GetProject() *Project {
@@ -2082,7 +2247,7 @@ type ChangeNameRequest struct {
 
 func (x *ChangeNameRequest) Reset() {
 	*x = ChangeNameRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[22]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2259,7 @@ func (x *ChangeNameRequest) String() string {
 func (*ChangeNameRequest) ProtoMessage() {}
 
 func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[22]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2272,7 @@ func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNameRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeNameRequest) GetName() string {
@@ -2140,7 +2305,7 @@ type ChangeNameResponse struct {
 
 func (x *ChangeNameResponse) Reset() {
 	*x = ChangeNameResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[23]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2317,7 @@ func (x *ChangeNameResponse) String() string {
 func (*ChangeNameResponse) ProtoMessage() {}
 
 func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[23]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2330,7 @@ func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNameResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeNameResponse) GetPositions() []*Position {
@@ -2182,8 +2347,9 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x16fedstore/v1/link.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x1afedstore/v1/scanning.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xe3\x06\n" +
-	"\x05Entry\x12\x12\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\x91\a\n" +
+	"\x05Entry\x12,\n" +
+	"\x06change\x18\xe0\x03 \x01(\x0e2\x13.fedstore.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x18\n" +
 	"\adurable\x18\x03 \x01(\bR\adurable\x12\x1e\n" +
@@ -2249,7 +2415,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fitem_version\x18\x02 \x01(\x04R\vitemVersion\x12$\n" +
 	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01B\x0e\n" +
-	"\f_snapshot_id\"\xc9\x04\n" +
+	"\f_snapshot_id\"\xd3\x05\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -2266,12 +2432,25 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vsnapshot_id\x183 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01\x12<\n" +
 	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversionB\x0e\n" +
-	"\f_snapshot_id\"b\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x128\n" +
+	"\tprefilter\x18P \x01(\v2\x1a.fedstore.v1.ListPrefilterR\tprefilter\x125\n" +
+	"\x14baseline_snapshot_id\x18Q \x01(\x04H\x01R\x12baselineSnapshotId\x88\x01\x01B\x0e\n" +
+	"\f_snapshot_idB\x17\n" +
+	"\x15_baseline_snapshot_id\"\xb8\x01\n" +
+	"\rListPrefilter\x12\x1b\n" +
+	"\tpath_text\x18\x01 \x01(\fR\bpathText\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x19\n" +
+	"\bmin_size\x18\x03 \x01(\x04R\aminSize\x12%\n" +
+	"\fmin_mtime_ns\x18\x04 \x01(\x03H\x00R\n" +
+	"minMtimeNs\x88\x01\x01\x12#\n" +
+	"\romits_durable\x18\x05 \x01(\bR\fomitsDurableB\x0f\n" +
+	"\r_min_mtime_ns\"b\n" +
 	"\vRegionCheck\x12#\n" +
 	"\rinner_regions\x18\x01 \x03(\tR\finnerRegions\x12.\n" +
-	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\xf2\x01\n" +
-	"\bListPage\x12,\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\x93\x02\n" +
+	"\bListPage\x12\x1f\n" +
+	"\vhas_changes\x18P \x01(\bR\n" +
+	"hasChanges\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
 	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x12;\n" +
@@ -2384,7 +2563,12 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12\x1b\n" +
 	"\tnew_owner\x18\x03 \x01(\tR\bnewOwner\"I\n" +
 	"\x12ChangeNameResponse\x123\n" +
-	"\tpositions\x18\x01 \x03(\v2\x15.fedstore.v1.PositionR\tpositions*Y\n" +
+	"\tpositions\x18\x01 \x03(\v2\x15.fedstore.v1.PositionR\tpositions*S\n" +
+	"\x06Change\x12\x0f\n" +
+	"\vCHANGE_NONE\x10\x00\x12\x10\n" +
+	"\fCHANGE_ADDED\x10\x01\x12\x12\n" +
+	"\x0eCHANGE_REMOVED\x10\x02\x12\x12\n" +
+	"\x0eCHANGE_CHANGED\x10\x03*Y\n" +
 	"\vReadPurpose\x12\x17\n" +
 	"\x13READ_PURPOSE_ORIGIN\x10\x00\x12\x1a\n" +
 	"\x16READ_PURPOSE_FRAGMENTS\x10\x01\x12\x15\n" +
@@ -2426,165 +2610,169 @@ func file_fedstore_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_catalog_proto_rawDescData
 }
 
-var file_fedstore_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_fedstore_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_fedstore_v1_catalog_proto_goTypes = []any{
-	(ReadPurpose)(0),                // 0: fedstore.v1.ReadPurpose
-	(*Consistency)(nil),             // 1: fedstore.v1.Consistency
-	(*Entry)(nil),                   // 2: fedstore.v1.Entry
-	(*GetNameRequest)(nil),          // 3: fedstore.v1.GetNameRequest
-	(*NameInfo)(nil),                // 4: fedstore.v1.NameInfo
-	(*ListNamesResponse)(nil),       // 5: fedstore.v1.ListNamesResponse
-	(*ResolveLinkChainRequest)(nil), // 6: fedstore.v1.ResolveLinkChainRequest
-	(*StatRequest)(nil),             // 7: fedstore.v1.StatRequest
-	(*StatResponse)(nil),            // 8: fedstore.v1.StatResponse
-	(*StatReply)(nil),               // 9: fedstore.v1.StatReply
-	(*ListingVersion)(nil),          // 10: fedstore.v1.ListingVersion
-	(*ListRequest)(nil),             // 11: fedstore.v1.ListRequest
-	(*RegionCheck)(nil),             // 12: fedstore.v1.RegionCheck
-	(*ListPage)(nil),                // 13: fedstore.v1.ListPage
-	(*ResolveFetchRequest)(nil),     // 14: fedstore.v1.ResolveFetchRequest
-	(*FetchPage)(nil),               // 15: fedstore.v1.FetchPage
-	(*TotalsRequest)(nil),           // 16: fedstore.v1.TotalsRequest
-	(*Totals)(nil),                  // 17: fedstore.v1.Totals
-	(*TotalsPage)(nil),              // 18: fedstore.v1.TotalsPage
-	(*AuthorizeRequest)(nil),        // 19: fedstore.v1.AuthorizeRequest
-	(*AuthorizeResponse)(nil),       // 20: fedstore.v1.AuthorizeResponse
-	(*ProjectRequest)(nil),          // 21: fedstore.v1.ProjectRequest
-	(*ProjectResponse)(nil),         // 22: fedstore.v1.ProjectResponse
-	(*ChangeNameRequest)(nil),       // 23: fedstore.v1.ChangeNameRequest
-	(*ChangeNameResponse)(nil),      // 24: fedstore.v1.ChangeNameResponse
-	nil,                             // 25: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	(*Position)(nil),                // 26: fedstore.v1.Position
-	(*FileVersion)(nil),             // 27: fedstore.v1.FileVersion
-	(*Extent)(nil),                  // 28: fedstore.v1.Extent
-	(*Failure)(nil),                 // 29: fedstore.v1.Failure
-	(PinKind)(0),                    // 30: fedstore.v1.PinKind
-	(*Blob)(nil),                    // 31: fedstore.v1.Blob
-	(*LinkTarget)(nil),              // 32: fedstore.v1.LinkTarget
-	(*Project)(nil),                 // 33: fedstore.v1.Project
-	(*Collection)(nil),              // 34: fedstore.v1.Collection
-	(*PinnedLink)(nil),              // 35: fedstore.v1.PinnedLink
-	(*Stripe)(nil),                  // 36: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),                // 37: fedstore.v1.KeyEpoch
-	(*Subject)(nil),                 // 38: fedstore.v1.Subject
-	(*KeyRange)(nil),                // 39: fedstore.v1.KeyRange
-	(*ProjectPath)(nil),             // 40: fedstore.v1.ProjectPath
-	(*Grant)(nil),                   // 41: fedstore.v1.Grant
-	(*MirroringOptions)(nil),        // 42: fedstore.v1.MirroringOptions
-	(*FileFailure)(nil),             // 43: fedstore.v1.FileFailure
-	(*ItemCounts)(nil),              // 44: fedstore.v1.ItemCounts
-	(*LocateRangesRequest)(nil),     // 45: fedstore.v1.LocateRangesRequest
-	(*ReadAuditRequest)(nil),        // 46: fedstore.v1.ReadAuditRequest
-	(*ResolvedLink)(nil),            // 47: fedstore.v1.ResolvedLink
-	(*LocateRangesResponse)(nil),    // 48: fedstore.v1.LocateRangesResponse
-	(*AuditPage)(nil),               // 49: fedstore.v1.AuditPage
+	(Change)(0),                     // 0: fedstore.v1.Change
+	(ReadPurpose)(0),                // 1: fedstore.v1.ReadPurpose
+	(*Consistency)(nil),             // 2: fedstore.v1.Consistency
+	(*Entry)(nil),                   // 3: fedstore.v1.Entry
+	(*GetNameRequest)(nil),          // 4: fedstore.v1.GetNameRequest
+	(*NameInfo)(nil),                // 5: fedstore.v1.NameInfo
+	(*ListNamesResponse)(nil),       // 6: fedstore.v1.ListNamesResponse
+	(*ResolveLinkChainRequest)(nil), // 7: fedstore.v1.ResolveLinkChainRequest
+	(*StatRequest)(nil),             // 8: fedstore.v1.StatRequest
+	(*StatResponse)(nil),            // 9: fedstore.v1.StatResponse
+	(*StatReply)(nil),               // 10: fedstore.v1.StatReply
+	(*ListingVersion)(nil),          // 11: fedstore.v1.ListingVersion
+	(*ListRequest)(nil),             // 12: fedstore.v1.ListRequest
+	(*ListPrefilter)(nil),           // 13: fedstore.v1.ListPrefilter
+	(*RegionCheck)(nil),             // 14: fedstore.v1.RegionCheck
+	(*ListPage)(nil),                // 15: fedstore.v1.ListPage
+	(*ResolveFetchRequest)(nil),     // 16: fedstore.v1.ResolveFetchRequest
+	(*FetchPage)(nil),               // 17: fedstore.v1.FetchPage
+	(*TotalsRequest)(nil),           // 18: fedstore.v1.TotalsRequest
+	(*Totals)(nil),                  // 19: fedstore.v1.Totals
+	(*TotalsPage)(nil),              // 20: fedstore.v1.TotalsPage
+	(*AuthorizeRequest)(nil),        // 21: fedstore.v1.AuthorizeRequest
+	(*AuthorizeResponse)(nil),       // 22: fedstore.v1.AuthorizeResponse
+	(*ProjectRequest)(nil),          // 23: fedstore.v1.ProjectRequest
+	(*ProjectResponse)(nil),         // 24: fedstore.v1.ProjectResponse
+	(*ChangeNameRequest)(nil),       // 25: fedstore.v1.ChangeNameRequest
+	(*ChangeNameResponse)(nil),      // 26: fedstore.v1.ChangeNameResponse
+	nil,                             // 27: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	(*Position)(nil),                // 28: fedstore.v1.Position
+	(*FileVersion)(nil),             // 29: fedstore.v1.FileVersion
+	(*Extent)(nil),                  // 30: fedstore.v1.Extent
+	(*Failure)(nil),                 // 31: fedstore.v1.Failure
+	(PinKind)(0),                    // 32: fedstore.v1.PinKind
+	(*Blob)(nil),                    // 33: fedstore.v1.Blob
+	(*LinkTarget)(nil),              // 34: fedstore.v1.LinkTarget
+	(*Project)(nil),                 // 35: fedstore.v1.Project
+	(*Collection)(nil),              // 36: fedstore.v1.Collection
+	(*PinnedLink)(nil),              // 37: fedstore.v1.PinnedLink
+	(*Stripe)(nil),                  // 38: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),                // 39: fedstore.v1.KeyEpoch
+	(*Subject)(nil),                 // 40: fedstore.v1.Subject
+	(*KeyRange)(nil),                // 41: fedstore.v1.KeyRange
+	(*ProjectPath)(nil),             // 42: fedstore.v1.ProjectPath
+	(*Grant)(nil),                   // 43: fedstore.v1.Grant
+	(*MirroringOptions)(nil),        // 44: fedstore.v1.MirroringOptions
+	(*FileFailure)(nil),             // 45: fedstore.v1.FileFailure
+	(*ItemCounts)(nil),              // 46: fedstore.v1.ItemCounts
+	(*LocateRangesRequest)(nil),     // 47: fedstore.v1.LocateRangesRequest
+	(*ReadAuditRequest)(nil),        // 48: fedstore.v1.ReadAuditRequest
+	(*ResolvedLink)(nil),            // 49: fedstore.v1.ResolvedLink
+	(*LocateRangesResponse)(nil),    // 50: fedstore.v1.LocateRangesResponse
+	(*AuditPage)(nil),               // 51: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
-	26, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
-	27, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
-	28, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
-	29, // 3: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
-	30, // 4: fedstore.v1.Entry.pin_kind:type_name -> fedstore.v1.PinKind
-	31, // 5: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
-	32, // 6: fedstore.v1.Entry.link_target:type_name -> fedstore.v1.LinkTarget
-	1,  // 7: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	33, // 8: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	34, // 9: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	34, // 10: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	33, // 11: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
-	35, // 12: fedstore.v1.ResolveLinkChainRequest.links:type_name -> fedstore.v1.PinnedLink
-	1,  // 13: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
-	2,  // 14: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
-	8,  // 15: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
-	29, // 16: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
-	1,  // 17: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
-	10, // 18: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
-	29, // 19: fedstore.v1.RegionCheck.failure:type_name -> fedstore.v1.Failure
-	2,  // 20: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
-	12, // 21: fedstore.v1.ListPage.region_check:type_name -> fedstore.v1.RegionCheck
-	10, // 22: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
-	10, // 23: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 24: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	34, // 25: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	36, // 26: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	37, // 27: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	37, // 28: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
-	10, // 29: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
-	1,  // 30: fedstore.v1.TotalsRequest.consistency:type_name -> fedstore.v1.Consistency
-	10, // 31: fedstore.v1.TotalsRequest.version:type_name -> fedstore.v1.ListingVersion
-	17, // 32: fedstore.v1.TotalsPage.totals:type_name -> fedstore.v1.Totals
-	10, // 33: fedstore.v1.TotalsPage.version:type_name -> fedstore.v1.ListingVersion
-	38, // 34: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	0,  // 35: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	27, // 36: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	39, // 37: fedstore.v1.AuthorizeRequest.key_ranges:type_name -> fedstore.v1.KeyRange
-	25, // 38: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	36, // 39: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	34, // 40: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
-	40, // 41: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	41, // 42: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	42, // 43: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
-	33, // 44: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	26, // 45: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	43, // 46: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	41, // 47: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	43, // 48: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
-	44, // 49: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
-	34, // 50: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
-	26, // 51: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	29, // 52: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 53: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 54: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	7,  // 55: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	11, // 56: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	16, // 57: fedstore.v1.Catalog.GetTotals:input_type -> fedstore.v1.TotalsRequest
-	6,  // 58: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
-	14, // 59: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	45, // 60: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
-	19, // 61: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	21, // 62: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	21, // 63: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	21, // 64: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	21, // 65: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	21, // 66: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
-	21, // 67: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
-	21, // 68: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
-	21, // 69: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	21, // 70: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	21, // 71: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	23, // 72: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	23, // 73: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	46, // 74: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	46, // 75: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 76: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 77: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	8,  // 78: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	13, // 79: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	18, // 80: fedstore.v1.Catalog.GetTotals:output_type -> fedstore.v1.TotalsPage
-	47, // 81: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
-	15, // 82: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	48, // 83: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
-	20, // 84: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	22, // 85: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	22, // 86: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	22, // 87: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	22, // 88: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	22, // 89: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
-	22, // 90: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
-	22, // 91: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
-	22, // 92: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	22, // 93: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	22, // 94: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	24, // 95: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	24, // 96: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	49, // 97: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	49, // 98: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	76, // [76:99] is the sub-list for method output_type
-	53, // [53:76] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	28, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
+	0,  // 1: fedstore.v1.Entry.change:type_name -> fedstore.v1.Change
+	29, // 2: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
+	30, // 3: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
+	31, // 4: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
+	32, // 5: fedstore.v1.Entry.pin_kind:type_name -> fedstore.v1.PinKind
+	33, // 6: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
+	34, // 7: fedstore.v1.Entry.link_target:type_name -> fedstore.v1.LinkTarget
+	2,  // 8: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
+	35, // 9: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	36, // 10: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	36, // 11: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	35, // 12: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	37, // 13: fedstore.v1.ResolveLinkChainRequest.links:type_name -> fedstore.v1.PinnedLink
+	2,  // 14: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
+	3,  // 15: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
+	9,  // 16: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
+	31, // 17: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
+	2,  // 18: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
+	11, // 19: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
+	13, // 20: fedstore.v1.ListRequest.prefilter:type_name -> fedstore.v1.ListPrefilter
+	31, // 21: fedstore.v1.RegionCheck.failure:type_name -> fedstore.v1.Failure
+	3,  // 22: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
+	14, // 23: fedstore.v1.ListPage.region_check:type_name -> fedstore.v1.RegionCheck
+	11, // 24: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
+	11, // 25: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
+	3,  // 26: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
+	36, // 27: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	38, // 28: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	39, // 29: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	39, // 30: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
+	11, // 31: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 32: fedstore.v1.TotalsRequest.consistency:type_name -> fedstore.v1.Consistency
+	11, // 33: fedstore.v1.TotalsRequest.version:type_name -> fedstore.v1.ListingVersion
+	19, // 34: fedstore.v1.TotalsPage.totals:type_name -> fedstore.v1.Totals
+	11, // 35: fedstore.v1.TotalsPage.version:type_name -> fedstore.v1.ListingVersion
+	40, // 36: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	1,  // 37: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	29, // 38: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	41, // 39: fedstore.v1.AuthorizeRequest.key_ranges:type_name -> fedstore.v1.KeyRange
+	27, // 40: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	38, // 41: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	36, // 42: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
+	42, // 43: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	43, // 44: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	44, // 45: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
+	35, // 46: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	28, // 47: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	45, // 48: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	43, // 49: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	45, // 50: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
+	46, // 51: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
+	36, // 52: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
+	28, // 53: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	31, // 54: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	4,  // 55: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	2,  // 56: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	8,  // 57: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	12, // 58: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	18, // 59: fedstore.v1.Catalog.GetTotals:input_type -> fedstore.v1.TotalsRequest
+	7,  // 60: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
+	16, // 61: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	47, // 62: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
+	21, // 63: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	23, // 64: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	23, // 65: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	23, // 66: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	23, // 67: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	23, // 68: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
+	23, // 69: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
+	23, // 70: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
+	23, // 71: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	23, // 72: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	23, // 73: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	25, // 74: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	25, // 75: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	48, // 76: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	48, // 77: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	5,  // 78: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	6,  // 79: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	9,  // 80: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	15, // 81: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	20, // 82: fedstore.v1.Catalog.GetTotals:output_type -> fedstore.v1.TotalsPage
+	49, // 83: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
+	17, // 84: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	50, // 85: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
+	22, // 86: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	24, // 87: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	24, // 88: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	24, // 89: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	24, // 90: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	24, // 91: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
+	24, // 92: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
+	24, // 93: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
+	24, // 94: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	24, // 95: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	24, // 96: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	26, // 97: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	26, // 98: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	51, // 99: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	51, // 100: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	78, // [78:101] is the sub-list for method output_type
+	55, // [55:78] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -2603,18 +2791,19 @@ func file_fedstore_v1_catalog_proto_init() {
 	file_fedstore_v1_sharing_proto_init()
 	file_fedstore_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[10].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[13].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[11].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[14].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[16].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[20].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[17].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_catalog_proto_rawDesc), len(file_fedstore_v1_catalog_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   25,
+			NumEnums:      2,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -285,6 +285,10 @@ func (c commands) newFindCommand() *cobra.Command {
 			if err := conditions.validateConditions(); err != nil {
 				return err
 			}
+			selected.options.Prefilter = client.Prefilter{
+				PathText: client.FindLiteralText(conditions.namePattern), Hash: conditions.hash, MinSize: uint64(conditions.minSize),
+				NewerThan: time.Time(conditions.newerThan.Time), Unprotected: conditions.isUnprotected,
+			}
 			return c.printListing(ctx, user, target, selected)
 		})
 	flags := find.Flags()

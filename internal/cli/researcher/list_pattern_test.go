@@ -1,6 +1,7 @@
 package researcher
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -31,4 +32,25 @@ func TestNamePatternDistinguishesInvalidBytes(t *testing.T) {
 		}
 	}
 	require.True(t, (&filter{namePattern: "?[\xe0-\xef]"}).matchesEntry(client.Entry{Path: "\xff\xee"}))
+}
+
+func TestEveryMatchHasTheLiteralTextOfItsPattern(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	drawText := func(parts ...string) (text string) {
+		for range 1 + random.IntN(4) {
+			text += parts[random.IntN(len(parts))]
+		}
+		return text
+	}
+	matchCount := 0
+	for range 200_000 {
+		pattern := drawText("a", "b", "/", "*", "**", "?", "[ab]", "[!a]", "{a,b/}", "{,ab}", `\*`, `\a`, "é", "\xc3")
+		path, conditions := drawText("a", "b", "/", "*", "é", "\xc3"), &filter{namePattern: pattern}
+		if text := client.FindLiteralText(pattern); text != "" && conditions.matchesEntry(client.Entry{Path: path}) {
+			require.Contains(t, path, text, "%q", pattern)
+			matchCount++
+		}
+	}
+	require.Greater(t, matchCount, 1000)
+	require.Equal(t, ".bam", client.FindLiteralText("r?n[0-9]*.bam"))
 }

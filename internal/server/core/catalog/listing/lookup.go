@@ -187,6 +187,9 @@ func listEntries(ctx context.Context, r *view.Request, message *pb.ListRequest, 
 	listQuery := &Query{Path: message.Path, StartAfter: message.StartAfter, Recursive: message.Recursive, IncludeVersions: message.IncludeVersions, isForProtect: message.IsForProtect}
 	listQuery.IncludeParents = message.IncludeParentDirectories && message.Recursive
 	listQuery.Version, listQuery.AtNanos, listQuery.SnapshotID = message.Version, message.AtNs, message.SnapshotId
+	if message.Recursive {
+		listQuery.prefilter, listQuery.baselineID = newPrefilter(message.Prefilter), message.BaselineSnapshotId
+	}
 	markChainLinks := newChainLinkMarker(ctx, r, message.Path)
 	return ScanPages(ctx, r, message.Name, message.Consistency, listQuery, func(resolved *view.Resolution, groups []raftgroup.ID, result *Page) error {
 		if message.MarksChainLinks && resolved.Project != nil {
@@ -206,7 +209,7 @@ func listEntries(ctx context.Context, r *view.Request, message *pb.ListRequest, 
 		message.StartAfter, message.Version = result.ResumeAfter, listQuery.Version
 		return send(&pb.ListPage{
 			Entries: result.Entries, StalenessNs: r.GetStalenessNanos(groups), ResumeAfter: result.ResumeAfter,
-			Version: listQuery.Version, RegionCheck: regionCheck,
+			Version: listQuery.Version, RegionCheck: regionCheck, HasChanges: listQuery.baselineID != nil,
 		})
 	})
 }

@@ -45,6 +45,9 @@ type Query struct {
 	SnapshotID *uint64
 	// selectedPaths is pb.ResolveFetchRequest.selected_paths.
 	selectedPaths [][]byte
+	// prefilter and baselineID are those of pb.ListRequest.
+	prefilter *prefilter
+	baselineID *uint64
 	// MaxPathCount is maxPagePathCount if it is 0.
 	MaxPathCount int
 	// Version is that of the earlier pages, and nil before the first.
@@ -59,7 +62,7 @@ type Page struct {
 	// IsFull is false for the last page.
 	IsFull bool
 
-	pathCount, estimatedBytes int
+	pathCount, omittedCount, estimatedBytes int
 }
 
 func newDirectoryEntry(path []byte) *pb.Entry {
@@ -101,6 +104,12 @@ func findChildDirectory(directory, path []byte) []byte {
 
 // ReadPage reads the local replica, which must hold the items of resolved.
 func ReadPage(core *view.Core, resolved *view.Resolution, query *Query) (*Page, error) {
+	if query.baselineID != nil {
+		if differences, err := readDifferences(core, resolved, query); !errors.Is(err, errComparesInClient) || len(query.StartAfter) > 0 {
+			return differences, err
+		}
+		query.baselineID = nil
+	}
 	result := &Page{ResumeAfter: query.StartAfter}
 	for _, collection := range resolved.SelectCollections(query.Path) {
 		if _, hasPaths := getStart(resolved, collection, result.ResumeAfter); !hasPaths {
@@ -135,6 +144,7 @@ func (p *Page) appendRun(resolved *view.Resolution, collection *pb.Collection, j
 	if err != nil {
 		return false, err
 	}
+	rootPath := resolved.ToNamePath(collection, nil)
 	for path := range names.WalkSubtree(cursor, resolved.ToCollectionPath(query.Path), start) {
 		if !query.Recursive {
 			if directory := findChildDirectory(query.Path, resolved.ToNamePath(collection, path)); directory != nil {
@@ -148,10 +158,19 @@ func (p *Page) appendRun(resolved *view.Resolution, collection *pb.Collection, j
 			}
 		}
 		previousCount := len(p.Entries)
-		if p.Entries, err = join.appendEntries(p.Entries); err != nil {
-			return false, err
+		if !query.prefilter.omitsPath(rootPath, path) {
+			if p.Entries, err = join.appendEntries(p.Entries); err != nil {
+				return false, err
+			}
 		}
 		added := p.Entries[previousCount:]
+		if query.prefilter.omitsEntries(added) {
+			p.Entries = p.Entries[:previousCount]
+			if len(path) > 0 && p.omitPath(func() []byte { return bytes.Clone(resolved.ToNamePath(collection, path)) }) {
+				break
+			}
+			continue
+		}
 		if len(added) > 0 {
 			path = added[0].File.Path
 		} else {
@@ -256,8 +275,8 @@ func ScanPages(ctx context.Context, r *view.Request, name string, consistency *p
 		if err != nil {
 			return err
 		}
-		isMatched = isMatched || result.hasMatch()
-		if len(result.Entries) > 0 && (isMatched || result.IsFull) {
+		isMatched = isMatched || result.hasMatch() || result.omittedCount > 0 || query.baselineID != nil
+		if len(result.Entries) > 0 && (isMatched || result.IsFull) || result.omittedCount > 0 || query.baselineID != nil {
 			if err := visit(resolved, groups, result); err != nil {
 				return err
 			}
