@@ -81,7 +81,13 @@ func TestCollectionGrantFollowsItsRole(t *testing.T) {
 
 		l.runCommand(owner, 0, "grant data @site02 --role manager")
 		l.runCommand(deputy, 0, "project create own")
+		l.writeFile("c", "c1")
+		l.runCommand(deputy, 0, "protect data:")
+		require.Equal(l.t, "c1", l.runCommand(deputy, 0, "cat data:c --source durable"))
+		require.Regexp(l.t, `researcher@site02 +request-protect`, l.runCommand(owner, 0, "audit data"))
+		l.runCommand(deputy, 0, "verify data:")
 		for _, line := range []string{
+			"protect data: --detach", "protect data: --every 1h", "archive data:",
 			"protect data: --region valley", "protect data: --retain-until +1d", "unprotect data:", "snapshot prune data --keep-last 1",
 			"unpublish data", "project add own data:a", "grant data @site04", "audit data", "compact data", "project list data:",
 			"transfer data @site02", "publish " + l.root + " --name data --move",

@@ -45,6 +45,16 @@ func init() {
 		collection := chooseOne(w, collections...)
 		return w.newGrant(w.chooseActor(collection), collection, chooseOne(w, users[2:]...), chooseOne(w, "reader", "manager"))
 	})
+	registerAction("protect as a manager", 2, func(w *world) *operation {
+		collection, user := chooseOne(w, collections...), chooseOne(w, users[2:]...)
+		if w.state[newPathFact(kindGrant, collection, user)] == "" {
+			w.runOperation(w.newGrant(w.getOwner(collection), collection, user, "manager"), "")
+		}
+		w.editTreeRandomly(collection)
+		o := w.newProtect(user, collection, "")
+		o.buildOpposite = nil // A revocation does not cancel a protect that the agent has begun.
+		return o
+	})
 	registerAction("transfer a group", 1, func(w *world) *operation {
 		group := w.prepareGroup()
 		return w.newTransfer(w.chooseActor(group), group)

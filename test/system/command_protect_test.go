@@ -102,7 +102,12 @@ func (w *world) newProtect(user, collection, subtree string, flags ...string) *o
 			w.retainSnapshot(s, collection, id, saved)
 		}
 		isAbsent := slices.Contains(leafPaths, subtree) && (files[subtree] == "" || files[subtree] == unknown)
-		return max(s.requireOwner(user, collection), mayFailIf(!s.isScanned(collection) || isAbsent || len(flags) > 0))
+		mayProtect := s.requireOwner(user, collection)
+		if len(flags) == 0 {
+			// A manager's protect runs at the owner's agent.
+			mayProtect = min(mayProtect, max(s.requireRole(user, collection, "manager"), min(mayFail, s.requireOwner(w.getOwner(collection), collection))))
+		}
+		return max(mayProtect, mayFailIf(!s.isScanned(collection) || isAbsent || len(flags) > 0))
 	}
 	o.buildOpposite = func() *operation { return w.newUnprotect(user, collection, w.chooseOverlappingPath(subtree)) }
 	return o

@@ -93,7 +93,7 @@ func (a *agent) requireUnconfirmedOwner(ctx context.Context) error {
 // Protect implements pb.AgentServer.
 func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServer) error {
 	ctx := stream.Context()
-	if err := a.requireUnconfirmedOwner(ctx); err != nil {
+	if err := a.requireProtector(ctx, request); err != nil {
 		return err
 	}
 	return a.jobs.RunProtect(ctx, request, protectjob.Attempt{}, stream)
