@@ -161,6 +161,13 @@ func TestConsoleExplainsOutages(t *testing.T) {
 		require.Len(t, directory.downloadLink("saved").body, 2<<20)
 		requirePromptFailure(directory.getLink("unsaved"), "no saved copy", time.Second)
 		requirePromptFailure(directory.getLink("Download all (.tar.gz)"), "no saved copy", time.Second)
+		owner := openConsole(t, federation, federation.GetUserProfile(ownerSite))
+		getCreation := func(target string) consoleForm {
+			return owner.openPage(t, http.StatusOK, target).getForm("Share selected…").submitFields(http.StatusOK, "item", "saved").getForm("Create project")
+		}
+		require.Contains(t, getCreation("/browse/data").submitFields(http.StatusServiceUnavailable, "project", "paper").getText("error"), "Nothing was changed")
+		owner.openPage(t, http.StatusNotFound, "/browse/paper")
+		getCreation("/browse/data?snapshot=1").submitFields(http.StatusOK, "project", "paper")
 
 		require.NoError(t, federation.KillTarget(t.Context(), "site05"))
 		require.Regexp(t, `^All saved data is readable, but 1 of 1 .* site05 has been unreachable since .* starts at \d{4}-`, getRisk())

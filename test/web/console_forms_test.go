@@ -307,3 +307,34 @@ func TestConsoleTagsAVersionForAGuest(t *testing.T) {
 		owner.openPage(t, http.StatusNotFound, "/about/study?tag=v1")
 	})
 }
+
+func TestConsoleStartsAndCancelsJobs(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, sim.NewTopology(5), func(t *testing.T, federation *simtest.Federation) {
+		shareFiles(t, federation, federation.WriteFiles(t, "data", map[string][]byte{"a": {1}}))
+		owner := openConsole(t, federation, federation.GetUserProfile(ownerSite))
+		getJobs := func() consolePage {
+			time.Sleep(30 * time.Second)
+			return owner.openPage(t, http.StatusOK, "/jobs")
+		}
+		getJobForm := func() consoleForm { return owner.openPage(t, http.StatusOK, "/versions/data").getForm("Save") }
+		schedule, unusedSchedule := getJobForm(), getJobForm()
+		for range 2 {
+			schedule.submitFields(http.StatusOK, "interval", "24h")
+		}
+		jobs := getJobs()
+		require.Regexp(t, `Schedule data: job \d+ scheduled Snapshot 1 .* every 24h, next at .* Cancel$`, jobs.getText("jobs"))
+		require.Equal(t, []byte{1}, federation.RunAsUser(t, ownerSite, "cat", "data:a", "--source", "durable").Stdout)
+		require.Empty(t, openConsole(t, federation, federation.GetUserProfile(readerSite)).openPage(t, http.StatusOK, "/jobs").getText("jobs"))
+
+		require.Contains(t, jobs.getForm("Cancel").submitFields(http.StatusOK).getText("jobs"), "cancelled")
+		schedule.submitFields(http.StatusOK, "interval", "24h")
+		unusedSchedule.submitFields(http.StatusConflict, "interval", "24h")
+		require.NotContains(t, getJobs().getText("jobs"), "Cancel")
+
+		protect := getJobForm()
+		federation.RunAsUser(t, ownerSite, "unprotect", "data:")
+		protect.submitFields(http.StatusConflict)
+		require.NotContains(t, getJobs().getText("jobs"), "succeeded")
+	})
+}

@@ -84,7 +84,7 @@ func TestConsoleByKeyboardOnAPhone(t *testing.T) {
 		files[fmt.Sprintf("many/%03d", i)] = nil
 	}
 	federation := startFederation(t, 5, files)
-	federation.RunAsUser(t, ownerSite, "protect", "data:")
+	federation.RunAsUser(t, ownerSite, "protect", "data:", "--every", "24h")
 	federation.RunAsUser(t, ownerSite, "project", "tag", "study", "v1")
 	federation.RunAsUser(t, ownerSite, "project", "describe", "study", "--title", "Soil cores of the valley", "--creator", "Doe, Jane")
 	provider, baseURL, caFile := installProvider(t, federation)
@@ -132,7 +132,7 @@ func TestConsoleByKeyboardOnAPhone(t *testing.T) {
 
 			for _, page := range []struct{ name, target, selector string }{
 				{"home", "/", "#projects"}, {"snapshots", "/versions/data", "#snapshots"}, {"usage", "/usage", "#users"},
-				{"groups", "/groups", "#create-group"},
+				{"jobs", "/jobs", "#jobs"}, {"groups", "/groups", "#create-group"},
 				{"search", "/search?text=soil", "#results"}, {"about", "/about/study", "#describe"}, {"landing", "/about/study?tag=v1", "#citation"},
 			} {
 				require.NoError(t, user.openURL(baseURL+page.target))

@@ -97,6 +97,7 @@ func New(options Options) *Console {
 		"GET /{$}":              showHome,
 		"GET /sites":            showSites,
 		"GET /usage":            withReadTimeout(showUsage),
+		"GET /jobs":             withReadTimeout(showJobs),
 		"GET /search":           withReadTimeout(showSearch),
 		"GET /groups":           withReadTimeout(showGroups),
 		"GET /browse/{name}":    withReadTimeout(showDirectory),
@@ -115,6 +116,8 @@ func New(options Options) *Console {
 		"POST /describe/{name}": acceptForm(describeProject),
 		"POST /tag/{name}":      acceptForm(createTag),
 		"POST /guest/{name}":    acceptForm(createGuest),
+		"POST /protect/{name}":  acceptForm(startJob),
+		"POST /cancel":          acceptForm(cancelJob),
 		"POST /groups":          acceptForm(createGroup),
 	} {
 		routes.Handle(strings.Replace(pattern, " ", " "+PathPrefix, 1), c.requireSession(serve))

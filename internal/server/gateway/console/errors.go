@@ -36,7 +36,10 @@ func explainError(request *http.Request, err error) errorView {
 		query.Set("incomplete", "1")
 		retry.RawQuery = query.Encode()
 		view.Links = []link{{"Download the other files", retry.RequestURI()}}
+	case errors.Is(err, web.ErrOriginOffline) && isForm:
+		view.Message = "Nothing was changed, because the files must be scanned first.\n" + view.Message
 	case errors.Is(err, web.ErrOriginOffline):
+		view.Message = "The download needs files that have no saved copy.\n" + view.Message
 		view.Links = []link{{"Try again", retry.RequestURI()}}
 	case code == errcode.Corrupt && query.Has("version"):
 		query.Del("version")
@@ -64,6 +67,8 @@ func getReturnLink(request *http.Request, name string) link {
 		return link{"Show the current access", getPageURL("sharing", name)}
 	case "tag":
 		return link{"Show the current tags", getPageURL("versions", name)}
+	case "protect":
+		return link{"Show the current jobs", jobsPath}
 	case "describe":
 		return link{"Show the current description", getPageURL("about", name)}
 	case "download":

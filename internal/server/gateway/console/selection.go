@@ -62,8 +62,11 @@ func showSelection(ctx context.Context, e *exchange) (err error) {
 }
 
 // addSelection calls add with the form's selection, and names the paths that fail.
-func addSelection(e *exchange, add func([]client.Target, client.ItemOptions) error) error {
+func addSelection(ctx context.Context, e *exchange, add func([]client.Target, client.ItemOptions) error) error {
 	selected, err := parseSelection(e)
+	if err == nil && selected.SnapshotID == 0 {
+		err = e.viewer.VerifyOrigins(ctx, selected.Name, selected.Name)
+	}
 	if err != nil {
 		return err
 	}
@@ -75,7 +78,7 @@ func addSelection(e *exchange, add func([]client.Target, client.ItemOptions) err
 
 func createProject(ctx context.Context, e *exchange) (string, error) {
 	project := e.getField("project")
-	return getPageURL("sharing", project), addSelection(e, func(targets []client.Target, options client.ItemOptions) error {
+	return getPageURL("sharing", project), addSelection(ctx, e, func(targets []client.Target, options client.ItemOptions) error {
 		return e.viewer.CreateProjectFromFiles(ctx, project, targets, options)
 	})
 }
@@ -83,7 +86,7 @@ func createProject(ctx context.Context, e *exchange) (string, error) {
 // addToProject reads the field "project" as NAME:VERSION.
 func addToProject(ctx context.Context, e *exchange) (string, error) {
 	project, versionText, _ := strings.Cut(e.getField("project"), ":")
-	return getPageURL("sharing", project), addSelection(e, func(targets []client.Target, options client.ItemOptions) (err error) {
+	return getPageURL("sharing", project), addSelection(ctx, e, func(targets []client.Target, options client.ItemOptions) (err error) {
 		if options.ReadVersion, err = parseVersion(versionText); err == nil {
 			_, err = e.viewer.AddItems(ctx, project, targets, options)
 		}

@@ -15,7 +15,7 @@ import (
 
 var templateFunctions = template.FuncMap{
 	"escapeText": escapeText, "escapeName": escapeName, "escapeLines": escapeLines, "formatBytes": humanize.IBytes,
-	"formatTime": formatTime, "formatCount": formatCount, "formatFileCount": formatFileCount, "join": strings.Join,
+	"formatTime": formatTime, "formatCount": formatCount, "formatFileCount": formatFileCount, "join": strings.Join, "formatInterval": formatInterval,
 	"getPageURL": getPageURL, "encodeField": url.QueryEscape, "describeAction": describeAction,
 }
 
@@ -63,6 +63,11 @@ func formatFileCount(count uint64) string {
 		return "1 file"
 	}
 	return formatCount(count) + " files"
+}
+
+// formatInterval omits the zero minutes and seconds of a time.Duration.
+func formatInterval(interval time.Duration) string {
+	return strings.Replace(strings.Replace(interval.String(), "m0s", "m", 1), "h0m", "h", 1)
 }
 
 // formatTime returns "" for the zero time.

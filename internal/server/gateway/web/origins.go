@@ -15,8 +15,8 @@ const originProbeTimeout = 3 * time.Second
 // ErrOriginOffline is the cause of the errors of VerifyOrigins.
 var ErrOriginOffline = errors.New("the machine that has the originals is offline")
 
-// VerifyOrigins fails if one of collections, which belong to name, is known to be offline. A download from it would
-// fail only after progressTimeout.
+// VerifyOrigins fails if one of collections, which belong to name, is known to be offline. A call that needs its
+// agent would fail only after progressTimeout.
 func (c *Client) VerifyOrigins(ctx context.Context, name string, collections ...string) error {
 	if len(collections) == 0 {
 		return nil
@@ -26,7 +26,7 @@ func (c *Client) VerifyOrigins(ctx context.Context, name string, collections ...
 	offline, _ := c.ListOfflineCollections(ctx, name) // The download reports any other failure.
 	for _, collection := range collections {
 		if slices.Contains(offline, collection) {
-			return errcode.New(errcode.Unavailable, "the download needs files of %q that have no saved copy, and %w", collection, ErrOriginOffline)
+			return errcode.New(errcode.Unavailable, "collection %q: %w", collection, ErrOriginOffline)
 		}
 	}
 	return nil

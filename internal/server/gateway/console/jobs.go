@@ -1,0 +1,63 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+)
+
+const jobsPath = PathPrefix + "/jobs"
+
+type jobRow struct {
+	client.Job
+	// Class is that of the state's badge.
+	Class    string
+	IsActive bool
+}
+
+func showJobs(ctx context.Context, e *exchange) (err error) {
+	var view struct {
+		Rows  []jobRow
+		Forms formSource
+	}
+	if view.Forms, err = e.prepareForms(ctx); err != nil {
+		return err
+	}
+	jobs, err := e.viewer.ListJobs(ctx)
+	if err != nil {
+		return err
+	}
+	classes := map[string]string{"succeeded": "good", "failing": "bad", "overdue": "bad", "failed": "bad", "fenced": "warning"}
+	for _, job := range slices.Backward(jobs) {
+		isActive := slices.Contains([]string{"running", "scheduled", "failing", "overdue"}, job.State)
+		view.Rows = append(view.Rows, jobRow{job, classes[job.State], isActive})
+	}
+	return e.renderPage("jobs", "Jobs", view)
+}
+
+// startJob protects a whole collection, once or on a schedule.
+func startJob(ctx context.Context, e *exchange) (string, error) {
+	interval, err := time.ParseDuration(cmp.Or(e.getField("interval"), "0"))
+	if err != nil {
+		return "", errcode.New(errcode.Invalid, "interval is %.40q, expected a duration such as 24h", e.getField("interval"))
+	}
+	name := e.request.PathValue("name")
+	if err = e.viewer.VerifyOrigins(ctx, name, name); err == nil {
+		_, err = e.viewer.StartJob(ctx, client.Target{Name: name}, client.JobOptions{Interval: interval})
+	}
+	return jobsPath, err
+}
+
+func cancelJob(ctx context.Context, e *exchange) (string, error) {
+	jobID, err := strconv.ParseUint(e.getField("job"), 10, 64)
+	if err != nil {
+		return "", errcode.New(errcode.Invalid, "job is %.40q, expected an ID", e.getField("job"))
+	}
+	_, err = e.viewer.CancelJob(ctx, jobID)
+	return jobsPath, err
+}
