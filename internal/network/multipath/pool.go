@@ -19,7 +19,7 @@ const (
 	answerTimeout = 2 * time.Second
 	// maxClientStreamCount streams share a session. The server allows more, since it learns of their ends later.
 	maxClientStreamCount = 256
-	// A session starts with one subflow for each expectedSizePerSubflow of its streams, but at most one for each
+	// A session starts with one subflow for each expectedSizePerSubflow of its open streams, but at most one for each
 	// assumedSubflowRate of its share, which is that of TCP at 60 ms and 0.1% loss, and at most maxInitialSubflowCount.
 	expectedSizePerSubflow = 256 << 10
 	assumedSubflowRate     = 800e3
@@ -70,9 +70,7 @@ type clientSession struct {
 	// ready is closed once the control subflow and one data subflow exist.
 	ready                        chan struct{}
 	connectedCount, pendingCount int
-	// expectedSize is the sum over all streams so far.
-	expectedSize int64
-	failureTime  time.Time
+	failureTime                  time.Time
 }
 
 // OpenStream returns a stream on which about expectedSize bytes will move. It waits only if the route has no session.
@@ -133,14 +131,15 @@ func (c *clientSession) tryAddStream(expectedSize int64) *Stream {
 
 // startStream requires c.mutex.
 func (c *clientSession) startStream(expectedSize int64) *Stream {
-	c.expectedSize = min(c.expectedSize+min(expectedSize, math.MaxInt32), math.MaxInt32)
 	if c.plannedSubflowCount < maxInitialSubflowCount {
 		time.AfterFunc(planningDelay, func() { c.withLock(c.addInitialSubflows) })
 	}
 	if len(c.streams) == 0 {
 		c.claimBothDirections()
 	}
-	return c.addStream()
+	stream := c.addStream()
+	stream.expectedSize = min(expectedSize, maxInitialSubflowCount*expectedSizePerSubflow)
+	return stream
 }
 
 // claimBothDirections counts the session as active until its first frames can have arrived. It requires c.mutex.
@@ -158,7 +157,11 @@ func (c *clientSession) addInitialSubflows() {
 	uplinkShare, sendingCount := c.claimUplink(0)
 	downlinkShare, receivingCount := c.link.claimShare(c.session, receiving, 0)
 	rate, sessionCount := getLowerShare(getLowerShare(uplinkShare, downlinkShare), maxRate), max(sendingCount, receivingCount)
-	count := min(int(c.expectedSize/expectedSizePerSubflow), int(math.Ceil(rate/assumedSubflowRate)), maxInitialSubflowCount)
+	var expectedSize int64
+	for _, stream := range c.streams {
+		expectedSize += stream.expectedSize
+	}
+	count := min(int(expectedSize/expectedSizePerSubflow), int(math.Ceil(rate/assumedSubflowRate)), maxInitialSubflowCount)
 	c.addSubflows(min(count, max(2*maxInitialSubflowCount/sessionCount, 2)))
 }
 

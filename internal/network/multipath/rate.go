@@ -20,7 +20,7 @@ const (
 	// A queue that overflows below soleUserFraction of the share has another user, whose TCP needs many seconds without
 	// another loss to grow. The rate then falls by overflowFactor, down to half of the share, and regains
 	// recoveryFraction of the share each second.
-	soleUserFraction, overflowFactor, recoveryFraction = 0.93, 0.7, 0.015
+	soleUserFraction, overflowFactor, recoveryFraction = 0.93, 0.7, 0.01
 	// The target grows by the length of the sender's own stalls, so that the queue bridges them. They are forgotten at the
 	// rate of one stallMemory.
 	maxStallDuration, stallMemory = 20 * time.Millisecond, time.Second
@@ -159,7 +159,7 @@ func (c *rateController) addReport(now time.Time, reportTime, delay, reverseDela
 	c.roundTrip = min(max(c.baseRoundTrip.addSample(now, delay+reverseDelay), time.Millisecond), 10*time.Second)
 	baseDelay := c.baseDelay.addSample(now, delay)
 	c.loss.roundDelay = max(c.loss.roundDelay, delay-baseDelay)
-	c.measureDelivery(reportTime)
+	c.measureDelivery(now, reportTime)
 	c.stepDelay = min(c.stepDelay, delay)
 	if c.stepTime.IsZero() {
 		c.stepTime = now
@@ -169,13 +169,14 @@ func (c *rateController) addReport(now time.Time, reportTime, delay, reverseDela
 		return false
 	}
 	c.queueDelay = max(min(c.stepDelay, c.lastStepDelay)-baseDelay, 0)
+	c.loss.addQueueDelay(now, c.queueDelay)
 	c.adjustRate(min(elapsed, 2*c.getStepDuration()))
 	c.stepTime, c.stepDelay, c.lastStepDelay, c.isRateLimited, c.isBacklogged = now, math.MaxInt64, c.stepDelay, false, false
 	return true
 }
 
 // measureDelivery uses the receiver's clock, because reports that a loss has held back arrive together.
-func (c *rateController) measureDelivery(reportTime time.Duration) {
+func (c *rateController) measureDelivery(now time.Time, reportTime time.Duration) {
 	elapsed := reportTime - c.deliveryTime
 	if c.hasDelay() && elapsed < max(c.roundTrip, 2*c.getStepDuration()) {
 		return
@@ -185,20 +186,20 @@ func (c *rateController) measureDelivery(reportTime time.Duration) {
 		// So do the frames that a stalled receiver reads, and a peak must therefore last for two intervals.
 		c.deliveredRate, c.peakRate = max(rate, c.lastDeliveredRate), max(c.peakRate, min(rate, c.lastDeliveredRate))
 		c.lastDeliveredRate = rate
-		c.adjustOverflowLimit(elapsed)
+		c.adjustOverflowLimit(now, elapsed)
 	}
 	c.deliveryTime, c.deliveredSize = reportTime, 0
 }
 
 // adjustOverflowLimit ends a round trip.
-func (c *rateController) adjustOverflowLimit(elapsed time.Duration) {
+func (c *rateController) adjustOverflowLimit(now time.Time, elapsed time.Duration) {
 	if c.overflowLimit > 0 {
 		c.overflowLimit += recoveryFraction * elapsed.Seconds()
 	}
 	if c.overflowLimit > 1 {
 		c.overflowLimit = 0
 	}
-	if fraction := c.rate / c.getSoleRate(); c.loss.endRound() && fraction < soleUserFraction {
+	if fraction := c.rate / c.getSoleRate(); c.loss.endRound(now, c.overflowLimit > 0) && fraction < soleUserFraction {
 		c.overflowLimit = max(overflowFactor*fraction, 0.5)
 	}
 }

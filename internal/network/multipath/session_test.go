@@ -256,19 +256,34 @@ func TestServerEndsASessionThatBreaksTheProtocol(t *testing.T) {
 	}
 }
 
-func TestOnlyLossBesideAQueueOnACleanPathIsAnOverflow(t *testing.T) {
-	for lossInterval, expected := range map[int]bool{1000: true, 2: false} {
+func TestOnlyRepeatedLossInAShortQueueOfACleanPathIsAnOverflow(t *testing.T) {
+	for _, test := range []struct {
+		quietLossInterval, lossCount int
+		queueDelay                   time.Duration
+		expected                     bool
+	}{
+		{1000, 2, 2 * minOverflowDelay, true},
+		{10, 2, 2 * minOverflowDelay, false},
+		{10, 3, 2 * minOverflowDelay, true},
+		{2, 3, 2 * minOverflowDelay, false},
+		{1000, 1, 2 * minOverflowDelay, false},
+		{1000, 2, minOverflowDelay / 2, false},
+		{1000, 2, deepQueueDelay, false},
+	} {
 		var history lossHistory
+		now := time.Now()
 		for round := 1; round <= 20; round++ {
-			if round%lossInterval == 0 {
+			if round%test.quietLossInterval == 0 {
 				history.addReport(lossPresent)
 			}
-			require.False(t, history.endRound())
+			require.False(t, history.endRound(now, false))
 		}
-		history.roundDelay = 2 * minOverflowDelay
-		history.addReport(lossAbsent)
-		require.False(t, history.endRound())
-		history.addReport(lossPresent)
-		require.Equal(t, expected, history.endRound())
+		history.roundDelay = test.queueDelay
+		history.addQueueDelay(now, test.queueDelay)
+		require.False(t, history.endRound(now, false))
+		for range test.lossCount {
+			history.addReport(lossPresent)
+		}
+		require.Equal(t, test.expected, history.endRound(now, false), "%+v", test)
 	}
 }

@@ -38,7 +38,9 @@ type Stream struct {
 	changed                          sync.Cond
 	readDeadline, writeDeadline      deadline
 	isClosed, isWriteClosed, isReset bool
-	progressTime                     time.Time
+	// expectedSize is set at the client.
+	expectedSize int64
+	progressTime time.Time
 
 	// chunks end with the queuedSize bytes before writtenSize that are in no frame yet. The peer permits those before sendLimit.
 	chunks                             []*chunk

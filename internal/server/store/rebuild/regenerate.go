@@ -49,6 +49,8 @@ func (t *transfer) receiveRegenerated(ctx context.Context) error {
 	var clock watchdog.Clock
 	ctx, stop := t.watchSite(ctx, t.Owner.GetSite(), &clock)
 	defer stop()
+	// The owner may refuse, and the budget releases one piece at a time, so the session starts with few connections.
+	ctx = transport.WithTransferSize(ctx, uint64(firstPieceSize))
 	var response io.ReadCloser
 	if err == nil && t.FragmentIndexes != nil {
 		group := &pb.Regeneration{StripeId: t.Stripe.GetId(), GroupIndex: uint32(t.groupIndex), LogIndex: t.Pending.GetLogIndex()}
@@ -58,7 +60,7 @@ func (t *transfer) receiveRegenerated(ctx context.Context) error {
 		})
 	} else if err == nil {
 		err = t.callOwner(t.Owner, func(target transport.Target) (err error) {
-			response, err = storeclient.RegenerateGroup(transport.WithTransferSize(ctx, t.geometry.GetGroupSize()), t.dialer, target, t.Stripe.GetId(), t.groupIndex, t.Pending.GetLogIndex())
+			response, err = storeclient.RegenerateGroup(ctx, t.dialer, target, t.Stripe.GetId(), t.groupIndex, t.Pending.GetLogIndex())
 			return err
 		})
 	}
