@@ -28,7 +28,7 @@ if [[ $scenario == readers ]]; then
   for site in $(seq -f site%02g 2 13); do run_as site01-user grant set-study "researcher@$site" >/dev/null; done
 else
   run_simulator fault set-link site01 100 >/dev/null
-  run_as site01-admin site set --link-mbit 100 >/dev/null
+  run_as site01-admin site set site01 --link-mbit 100 >/dev/null
   run_as site14-user status >/dev/null
 fi
 
