@@ -29,7 +29,7 @@ if [[ $scenario == readers ]]; then
 else
   run_simulator fault set-link site01 100 >/dev/null
   run_as site01-admin site set site01 --link-mbit 100 >/dev/null
-  run_as site14-user status >/dev/null
+  run_as site14-user ls set-study: >/dev/null
 fi
 
 # time_fetches CLIENT SITE... prints the time until the last site has finished.

@@ -40,7 +40,7 @@ func (r *Reader) sortGroups(groups []*pb.Group) []int {
 func (r *Reader) sortGroupsByLoad(groups []*pb.Group) []int {
 	order, loads := rand.Perm(len(groups)), make([]int64, len(groups))
 	for groupIndex, group := range groups {
-		loads[groupIndex] = int64(r.getStore(group).GetRank().Load)
+		loads[groupIndex] = r.getStore(group).GetRank().Load
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(loads[a], loads[b]) })
 	return r.demotePenalized(groups, order)
