@@ -87,6 +87,10 @@ func (j *Job) runPhases(ctx context.Context) (Result, error) {
 		StripeCount uint64 `json:"stripe_count"`
 		StoredBytes uint64 `json:"stored_bytes"`
 	}
+	// A fetch's syncfs would otherwise also write a dataset that has just been generated.
+	if err := syncFileSystem(j.DataDirectory); err != nil {
+		return j.result, err
+	}
 	if err := j.runPhase(ctx, "publish", owner, &published, []string{"publish", j.DataDirectory, "--name", collectionName}); err != nil {
 		return j.result, err
 	}
@@ -130,6 +134,13 @@ func (j *Job) runPhases(ctx context.Context) (Result, error) {
 	return j.result, nil
 }
 
+func syncFileSystem(path string) error {
+	if err := destination.SyncFileSystem(path); !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
+}
+
 func (j *Job) listGrantCommands(project string) [][]string {
 	return [][]string{
 		{"project", "create", project},
@@ -170,7 +181,7 @@ func (j *Job) measurePhase(ctx context.Context, name, profile string, output any
 		phase.CPUSecondsByRole["client"] += result.CPUTime.Seconds()
 	}
 	if j.IsOtherRelease && commands[0][0] == "fetch" {
-		if err := destination.SyncFileSystem(j.OutputDirectory); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		if err := syncFileSystem(j.OutputDirectory); err != nil {
 			return Phase{}, err
 		}
 	}
