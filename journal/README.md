@@ -110,6 +110,8 @@ Cases without a fix are in [one list](open-cases-of-version-4.md).
 - [The code and the fragment files](decisions/erasure-code-and-fragments.md)
 - [The cost of small incompressible files](decisions/small-files.md)
 - [The fetch pipeline](decisions/fetch-pipeline.md)
+- [Reading the origin and fragments at once](decisions/all-sources.md)
+- [The round trips and the read-ahead of small reads](decisions/read-round-trips.md)
 - [The output directory](decisions/output-directory.md)
 - [The packages of the catalog](decisions/catalog-packages.md)
 - [The packages of the store](decisions/store-packages.md)
