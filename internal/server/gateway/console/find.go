@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 )
 
@@ -71,6 +72,7 @@ func findFiles(ctx context.Context, e *exchange) (err error) {
 	defer cancel()
 	options := view.newListOptions()
 	options.Recursive, options.StartAfter, options.Version = true, query.Get("after"), &version
+	options.Prefilter.PathText = client.FindLiteralText(view.Text)
 	options.IncludeLinkTexts()
 	// Every version of a path up to searchedPath has been examined.
 	searchedPath, currentPath, matchedPath, isPageFull := options.StartAfter, options.StartAfter, "", false
