@@ -1,0 +1,46 @@
+#!/bin/bash
+# Times the commands that count, verify and archive a collection of small files, and then checks every byte that a
+# fetch returns without the originals. Needs python3.
+#
+# usage: bench/archive.sh BINARY
+# FILE_COUNT (1000000) is read from the environment.
+set -euo pipefail
+# shellcheck source=bench/simulation.sh
+source "$(dirname "$0")/simulation.sh"
+select_binary "$1"
+cd "$work_directory"
+python3 - "${FILE_COUNT:-1000000}" <<'END'
+import os, sys
+for index in range(int(sys.argv[1])):
+    if index % 100 == 0:
+        os.makedirs(f"data/lab/runs/{index // 100:05}")
+    with open(f"data/lab/runs/{index // 100:05}/{index:07}", "wb") as file:
+        file.write(os.urandom(64))
+END
+{ printf 'link_mbit = 1000\nround_trip_ms = 20\n'; print_sites 5; } | start_simulation
+
+time_command() {
+  local TIMEFORMAT="%R s: ${*//$work_directory\//}"
+  time run_as site01-user "$@" >/dev/null 2>messages.log || { cat messages.log >&2; return 1; }
+}
+time_command publish data/lab --name lab
+time_command du lab:
+time_command find lab: --unprotected
+time_command protect lab: --dry-run
+time_command protect lab:
+time_command du lab:
+echo notes >data/lab/notes.txt
+time_command protect lab:notes.txt
+time_command du lab:
+time_command ls -l lab:runs
+time_command usage
+time_command verify lab: --sample 1
+time_command verify lab:
+time_command archive lab:runs
+mv data/lab/runs originals
+time_command protect lab:
+time_command du lab:
+time_command ls -r lab:
+time_command protect lab:
+time_command fetch lab:runs copy
+diff -r originals copy/runs
