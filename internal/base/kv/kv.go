@@ -39,6 +39,15 @@ type Iterator interface {
 	Close() error
 }
 
+// LimitedSeeker is an Iterator whose moves read each deleted key that they pass.
+type LimitedSeeker interface {
+	// SeekGEWithLimit is SeekGE, but may stop once it knows that no key is in [key, limit). It then reports
+	// isAtLimit, and the next move must be a seek.
+	SeekGEWithLimit(key, limit []byte) (isValid, isAtLimit bool)
+	// NextWithLimit is the same for Next.
+	NextWithLimit(limit []byte) (isValid, isAtLimit bool)
+}
+
 // Writer is a transaction that reads its own writes. It copies its arguments.
 type Writer interface {
 	Reader

@@ -124,6 +124,7 @@ type spaceIterator struct {
 	reader   *spaceReader
 	iterator *pebble.Iterator
 	seekKey  []byte // starts with the prefix
+	limitKey []byte
 	value    []byte
 	// lower and upper are the bounds, with the prefix.
 	lower, upper []byte
@@ -146,6 +147,32 @@ func (it *spaceIterator) Next() bool  { return it.err == nil && it.finishMove(it
 func (it *spaceIterator) SeekGE(key []byte) bool {
 	it.seekKey = append(it.seekKey[:prefixSize], key...)
 	return it.err == nil && it.finishMove(it.iterator.SeekGE(it.seekKey))
+}
+
+// SeekGEWithLimit implements kv.LimitedSeeker.
+func (it *spaceIterator) SeekGEWithLimit(key, limit []byte) (isValid, isAtLimit bool) {
+	if it.err != nil {
+		return false, false
+	}
+	it.seekKey = append(it.seekKey[:prefixSize], key...)
+	return it.finishLimitedMove(it.iterator.SeekGEWithLimit(it.seekKey, it.encodeLimit(limit)))
+}
+
+// NextWithLimit implements kv.LimitedSeeker.
+func (it *spaceIterator) NextWithLimit(limit []byte) (isValid, isAtLimit bool) {
+	if it.err != nil {
+		return false, false
+	}
+	return it.finishLimitedMove(it.iterator.NextWithLimit(it.encodeLimit(limit)))
+}
+
+func (it *spaceIterator) encodeLimit(limit []byte) []byte {
+	it.limitKey = append(append(it.limitKey[:0], it.reader.prefix...), limit...)
+	return it.limitKey
+}
+
+func (it *spaceIterator) finishLimitedMove(state pebble.IterValidityState) (isValid, isAtLimit bool) {
+	return it.finishMove(state == pebble.IterValid), state == pebble.IterAtLimit
 }
 
 // SeekExact relies on the default comparer, for which the prefix of a key is all of it.

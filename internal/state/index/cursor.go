@@ -65,6 +65,7 @@ func copyFile(collectionID uint64, path, value []byte) (*pb.FileVersion, error) 
 type EntryCursor struct {
 	keyCursor
 	collectionID uint64
+	limitKey     []byte
 }
 
 // NewEntryCursor returns an unpositioned cursor, which the caller must close.
@@ -78,6 +79,37 @@ func NewEntryCursor(reader kv.Reader, collectionID uint64) (*EntryCursor, error)
 
 // Seek implements names.PathCursor.
 func (c *EntryCursor) Seek(target []byte) ([]byte, bool) { return c.seekKey(target) }
+
+// SeekBefore is Seek, but may return false instead of a path that is not less than limit. Unlike Seek, it does not read
+// the deleted entries beyond limit.
+func (c *EntryCursor) SeekBefore(target, limit []byte) ([]byte, bool) {
+	seeker, canLimit := c.iterator.(kv.LimitedSeeker)
+	if !canLimit {
+		return c.seekKey(target)
+	}
+	ascending := c.positioned && bytes.Compare(target, c.target[c.prefixSize:]) >= 0
+	c.target = append(c.target[:c.prefixSize], target...)
+	c.limitKey = append(append(c.limitKey[:0], c.target[:c.prefixSize]...), limit...)
+	isAtLimit := false
+	if ascending && c.isBehind() {
+		c.valid, isAtLimit = seeker.NextWithLimit(c.limitKey)
+	}
+	if !ascending || c.isBehind() {
+		c.valid, isAtLimit = seeker.SeekGEWithLimit(c.target, c.limitKey)
+	}
+	if c.positioned = !isAtLimit; !c.valid {
+		return nil, false
+	}
+	return c.iterator.Key()[c.prefixSize:], true
+}
+
+// FindHashAmongDeleted is FindHash for a path that many deleted entries may follow.
+func (c *EntryCursor) FindHashAmongDeleted(path []byte) ([]byte, error) {
+	if actual, found := c.SeekBefore(path, names.AppendSuccessor(nil, path)); !found || !bytes.Equal(actual, path) {
+		return nil, c.iterator.GetError()
+	}
+	return getHash(c.iterator.Value())
+}
 
 // GetFile returns the entry that Seek found.
 func (c *EntryCursor) GetFile() (*pb.FileVersion, error) {

@@ -65,24 +65,28 @@ func (c *Cursor) Close() error {
 // Seek implements names.PathCursor.
 func (c *Cursor) Seek(target []byte) ([]byte, bool) {
 	c.file, c.isInIndex = nil, true
-	indexed, hasIndexed := c.entries.Seek(target)
-	for c.records != nil && c.err == nil {
+	if c.records == nil {
+		return c.entries.Seek(target)
+	}
+	for c.err == nil {
+		// No record is at or beneath an indexed path that follows the last record.
 		recorded, hasRecord := c.records.Seek(target)
-		if hasIndexed && (!hasRecord || bytes.Compare(indexed, recorded) <= 0) {
-			c.file, c.err = c.resolver.convertEmptyDirectory(indexed, c.entries.GetValue())
-			break
-		}
 		if !hasRecord {
-			break
+			return c.entries.Seek(target)
 		}
-		path := bytes.Clone(recorded)
+		limit := names.AppendSuccessor(nil, recorded)
+		if indexed, hasIndexed := c.entries.SeekBefore(target, limit); hasIndexed && bytes.Compare(indexed, recorded) <= 0 {
+			c.file, c.err = c.resolver.convertEmptyDirectory(indexed, c.entries.GetValue())
+			return indexed, c.err == nil
+		}
+		path := limit[:len(recorded):len(recorded)]
 		if c.file, c.err = c.resolver.resolvePath(path); c.file != nil && c.err == nil {
 			c.isInIndex = false
 			return path, true
 		}
-		target = names.AppendSuccessor(nil, path)
+		target = limit
 	}
-	return indexed, hasIndexed && c.err == nil
+	return nil, false
 }
 
 // IsIndexed reports whether the entry that Seek found is exactly that of the index.
@@ -117,7 +121,11 @@ func (c *Cursor) IsParent() bool {
 
 // FindHash returns the hash of path, or nil. It is valid until the cursor moves.
 func (c *Cursor) FindHash(path []byte) ([]byte, error) {
-	hash, err := c.entries.FindHash(path)
+	findHash := c.entries.FindHash
+	if c.records != nil {
+		findHash = c.entries.FindHashAmongDeleted
+	}
+	hash, err := findHash(path)
 	c.file, c.isInIndex = nil, hash != nil
 	switch {
 	case c.records == nil || err != nil:

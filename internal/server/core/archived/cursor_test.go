@@ -106,6 +106,26 @@ func describeEntry(t *testing.T, cursor *Cursor) string {
 	return fmt.Sprint(file.Type, file.MtimeNs)
 }
 
+// limitedReader returns iterators that stop at every limit.
+type limitedReader struct{ kv.Reader }
+
+type limitedIterator struct{ kv.Iterator }
+
+func (r limitedReader) NewIterator(lower, upper []byte) (kv.Iterator, error) {
+	iterator, err := r.Reader.NewIterator(lower, upper)
+	return limitedIterator{iterator}, err
+}
+
+func (it limitedIterator) SeekGEWithLimit(key, limit []byte) (isValid, isAtLimit bool) {
+	isValid = it.SeekGE(key) && bytes.Compare(it.Key(), limit) < 0
+	return isValid, !isValid
+}
+
+func (it limitedIterator) NextWithLimit(limit []byte) (isValid, isAtLimit bool) {
+	isValid = it.Next() && bytes.Compare(it.Key(), limit) < 0
+	return isValid, !isValid
+}
+
 func TestCursorEqualsTheReference(t *testing.T) {
 	for seed := range uint64(2000) {
 		random, shard, durability := rand.New(rand.NewPCG(seed, 0)), kv.NewMemory(), kv.NewMemory()
@@ -132,7 +152,7 @@ func TestCursorEqualsTheReference(t *testing.T) {
 			excludedName, collection.Excludes = "b", []string{"b"}
 		}
 		expected, actual := mergeTrees(indexed, archives, excludedName), map[string]string{}
-		cursor, err := NewCursor(shard, durability, collection)
+		cursor, err := NewCursor([]kv.Reader{shard, limitedReader{shard}}[seed%2], durability, collection)
 		require.NoError(t, err)
 		for entryPath := range names.WalkSubtree(cursor, nil, nil) {
 			actual[string(entryPath)] = describeEntry(t, cursor)

@@ -58,6 +58,16 @@ func hasPathBeneath(cursor names.PathCursor, directory []byte) bool {
 	return found && bytes.HasPrefix(path, prefix)
 }
 
+// hasEntryBeneath is hasPathBeneath for the index, in which the deleted originals may follow directory.
+func (r *resolver) hasEntryBeneath(directory []byte) bool {
+	prefix := getChildPrefix(directory)
+	if len(prefix) == 0 {
+		return hasPathBeneath(r.entries, directory)
+	}
+	path, found := r.entries.SeekBefore(prefix, names.AppendSubtreeEnd(nil, directory))
+	return found && bytes.HasPrefix(path, prefix)
+}
+
 func (r *resolver) decodeVersion(path, packed []byte) (*pb.FileVersion, error) {
 	file := &pb.FileVersion{CollectionId: r.collectionID, Path: path}
 	return file, index.DecodeVersion(packed, file)
@@ -90,13 +100,14 @@ func (r *resolver) isDirectoryOpen(directory []byte) (bool, error) {
 			break
 		}
 		var file *pb.FileVersion
-		hash, err := r.entries.FindHash(ancestor)
+		hash, err := r.entries.FindHashAmongDeleted(ancestor)
 		if hash != nil {
 			file, err = r.entries.GetFile()
-		} else if err == nil && !hasPathBeneath(r.entries, ancestor) {
+		} else if err == nil {
 			file, err = r.findArchivedLeaf(ancestor)
 		}
-		if err != nil || file != nil && !file.Type.IsDirectory() || r.isExcluded(ancestor, true) {
+		isFile := file != nil && !file.Type.IsDirectory()
+		if err != nil || isFile && (hash != nil || !r.hasEntryBeneath(ancestor)) || r.isExcluded(ancestor, true) {
 			return false, err
 		}
 	}
@@ -110,7 +121,7 @@ func (r *resolver) findVisibleLeaf(path []byte) (*pb.FileVersion, error) {
 	if file == nil || err != nil || r.isExcluded(path, file.Type.IsDirectory()) {
 		return nil, err
 	}
-	if hash, err := r.entries.FindHash(path); hash != nil || err != nil || hasPathBeneath(r.entries, path) {
+	if hash, err := r.entries.FindHashAmongDeleted(path); hash != nil || err != nil || r.hasEntryBeneath(path) {
 		return nil, err
 	}
 	if isOpen, err := r.isDirectoryOpen(getParentPath(path)); !isOpen {

@@ -2,6 +2,7 @@ package totals
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -194,4 +195,27 @@ func BenchmarkRoot(b *testing.B) {
 			require.EqualValues(b, fileCount, f.countPath(f.cache, "").FileCount)
 		}
 	})
+}
+
+// The deleted entries of the index leave tombstones, which a lookup of an archived file must not read.
+func BenchmarkArchivedRoot(b *testing.B) {
+	const fileCount = 200_000
+	f := newFixture(b)
+	f.addFiles(fileCount)
+	var records, deletions []write
+	for i := range fileCount {
+		path := getPath(i)
+		key := keyspace.AppendVersion(keyspace.EncodeKey(keyspace.PrefixArchive), 1, []byte(path), getHash(1))
+		records = append(records, write{key, append(binary.BigEndian.AppendUint64(nil, 1), newEntryWrite(path, 1).Value...)})
+		deletions = append(deletions, newEntryWrite(path, 0))
+	}
+	f.commitWrites(raftgroup.Durability, records...)
+	countRoot := func(b *testing.B) {
+		for b.Loop() {
+			require.EqualValues(b, fileCount, f.countPath(nil, "").FileCount)
+		}
+	}
+	b.Run("with originals", countRoot)
+	f.commitWrites(raftgroup.GetIndexID(0), deletions...)
+	b.Run("without originals", countRoot)
 }
