@@ -236,7 +236,8 @@ func (r *archiveRun) inspectOriginals(ctx context.Context) error {
 	if reportWarning == nil {
 		reportWarning = func(FileFailure) {}
 	}
-	return r.client.inspectPath(ctx, r.collection, r.target.Path, r.modifiedBeforeNanos, func() { r.result.ExcludedCount = 0 },
+	isExcluded := map[uint64]bool{} // The agent may scan more than once.
+	return r.client.inspectPath(ctx, r.collection, r.target.Path, r.modifiedBeforeNanos, func() {},
 		func(progress *pb.InspectProgress) {
 			for _, failure := range progress.Failures {
 				r.addFailure(FileFailure{Path: string(failure.Path), Err: errcode.FromFailure(failure.Failure)})
@@ -245,7 +246,8 @@ func (r *archiveRun) inspectOriginals(ctx context.Context) error {
 				reportWarning(FileFailure{Path: string(warning.Path), Err: errcode.FromFailure(warning.Failure)})
 			}
 			for _, path := range progress.ExcludedPaths {
-				r.result.ExcludedCount++
+				isExcluded[xxhash.Sum64(path)] = true
+				r.result.ExcludedCount = uint64(len(isExcluded))
 				reportWarning(FileFailure{Path: string(path), Err: errors.New("it is excluded from the collection, and so not archived")})
 			}
 		})

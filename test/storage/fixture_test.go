@@ -21,6 +21,8 @@ const (
 	retentionPeriod       = 20 * time.Second
 )
 
+func TestMain(m *testing.M) { simtest.RunTests(m) }
+
 // fixture is a federation in which the user of ownerSite has published files as "lab".
 type fixture struct {
 	*simtest.Federation
@@ -91,6 +93,7 @@ type output struct {
 	HistoryBytes            uint64  `json:"history_bytes"`
 	StoredBytes             uint64  `json:"stored_bytes"`
 	QuotaBytes              *uint64 `json:"quota_bytes"`
+	DoneBytes               uint64  `json:"done_bytes"`
 	CheckedCount            uint64  `json:"checked_count"`
 	FailedCount             uint64  `json:"failed_count"`
 	ExcludedCount           uint64  `json:"excluded_count"`
