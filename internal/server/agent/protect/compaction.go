@@ -180,16 +180,14 @@ func (c *compactor) replaceSources(
 	command := &pb.SwitchStripesCommand{SourceStripeIds: listStripeIDs(plan.Sources)}
 	var targets []*pb.Stripe
 	for targetIndex, target := range plan.Targets {
-		pipeline.session.mayBeOpen.Store(true)
-		payloadSize := target.PayloadSize + getKeyTableSize(c.Runtime, countKeyTableEntries(target), target.PayloadSize)
-		reservation, err := CallCore(ctx, pipeline.session.durability.ReserveStripes, &pb.ReserveStripesRequest{
-			SessionId: pipeline.session.template.SessionId, RequestId: []byte(rand.Text()),
-			CollectionId: c.Collection.Id, Region: target.Region, RegionVersion: plan.RegionVersion,
-			Purpose: pb.SessionPurpose_SESSION_PURPOSE_COMPACTION, SourceStripeIds: command.SourceStripeIds,
-			FormatVersion: plan.Sources[0].FormatVersion, PayloadSizes: []uint64{payloadSize},
-		})
+		tableSize := getKeyTableSize(c.Runtime, countKeyTableEntries(target), target.PayloadSize)
+		reservation, err := c.reserveTarget(ctx, pipeline.session, plan, target, tableSize)
+		if tableSize > 0 && errcode.Get(err) == errcode.Placement {
+			// Only a target that is no larger than its sources may use the room for repair.
+			reservation, err = c.reserveTarget(ctx, pipeline.session, plan, target, 0)
+		}
 		if err != nil {
-			return fmt.Errorf("reserve a stripe of %d bytes: %w", payloadSize, err)
+			return fmt.Errorf("reserve a stripe of %d bytes: %w", target.PayloadSize, err)
 		}
 		if err := c.writeTarget(ctx, pipeline, reservation, copied, targetIndex); err != nil {
 			return err
@@ -207,6 +205,18 @@ func (c *compactor) replaceSources(
 		}
 	}
 	return err
+}
+
+func (c *compactor) reserveTarget(
+	ctx context.Context, session *session, plan *pb.CompactionPlan, target *pb.CompactionTarget, keyTableSize uint64,
+) (*pb.ReserveStripesResponse, error) {
+	session.mayBeOpen.Store(true)
+	return CallCore(ctx, session.durability.ReserveStripes, &pb.ReserveStripesRequest{
+		SessionId: session.template.SessionId, RequestId: []byte(rand.Text()),
+		CollectionId: c.Collection.Id, Region: target.Region, RegionVersion: plan.RegionVersion,
+		Purpose: pb.SessionPurpose_SESSION_PURPOSE_COMPACTION, SourceStripeIds: listStripeIDs(plan.Sources),
+		FormatVersion: plan.Sources[0].FormatVersion, PayloadSizes: []uint64{target.PayloadSize + keyTableSize},
+	})
 }
 
 // getStoredSize requires stripes that have been read or written, and so have a valid geometry.

@@ -23,8 +23,11 @@ const (
 	minBulkWeight = 256
 	// bytesPerWeight is about the encoded size of an item, an entry or a file.
 	bytesPerWeight = 64
-	// These are for one copy. They keep four batches of releases in the window, or two of deletions.
-	updateWeight, deletionWeight = 2, 4
+	// These are for one copy. They keep four batches of releases in the window, or two of deletions. Those are twice
+	// the real cost, since nobody waits for most deletions.
+	updateWeight, deletionWeight = 2, 8
+	// MaxDeletedCopyCount copies make one batch of deletions, which takes about 30 ms to apply.
+	MaxDeletedCopyCount = admissionWindow / 2 / deletionWeight
 )
 
 // admissionWindows maps a caller's name to its *semaphore.Weighted. The core's own loops share the empty name.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 func TestOnlyBulkCommandsWaitForTheirCallersWindow(t *testing.T) {
@@ -23,16 +22,16 @@ func TestOnlyBulkCommandsWaitForTheirCallersWindow(t *testing.T) {
 				Action: pb.CopyAction_COPY_ACTION_DELETE, Range: &pb.CopyRange{CopyCount: copyCount},
 			}))
 		}
-		releaseFirst, err := admitDeletion(contentstate.MaxCopyBatchSize)
+		releaseFirst, err := admitDeletion(MaxDeletedCopyCount)
 		require.NoError(t, err)
-		_, err = admitDeletion(contentstate.MaxCopyBatchSize)
+		_, err = admitDeletion(MaxDeletedCopyCount)
 		require.NoError(t, err)
-		_, err = admitDeletion(contentstate.MaxCopyBatchSize)
+		_, err = admitDeletion(MaxDeletedCopyCount)
 		require.Equal(t, errcode.Unavailable, errcode.Get(err))
 		_, err = admitDeletion(1)
 		require.NoError(t, err)
 		releaseFirst()
-		_, err = admitDeletion(contentstate.MaxCopyBatchSize)
+		_, err = admitDeletion(MaxDeletedCopyCount)
 		require.NoError(t, err)
 	})
 }

@@ -26,9 +26,9 @@ const (
 	// maxTraceCount ends a batch too: the copy of a blob leaves a trace for each stripe, shared or not.
 	maxTraceCount = 8 * contentstate.MaxCopyBatchSize
 	// maxDeletionBatchCount batches are listed from one view, and take about a second.
-	maxDeletionBatchCount = 16
-	// maxPendingDeletionCount batches are under way: those that the replica admits, and one that is being checked.
-	maxPendingDeletionCount = 3
+	maxDeletionBatchCount = 32
+	// maxPendingDeletionCount batches are under way: the two that the replica admits, and two that are being checked.
+	maxPendingDeletionCount = 4
 )
 
 // runRetention deletes released copies while this core leads the durability group.
@@ -127,7 +127,7 @@ func scanReleasedBatches(reader kv.Reader, startNanos, endNanos int64, visit fun
 		return err
 	}
 	err := contentstate.ScanReleasedCopies(reader, startNanos, endNanos, func(file *pb.FileVersion) error {
-		if isBatchFull(len(files), pathBytes) || len(files) > 0 && file.CollectionId != files[0].CollectionId {
+		if len(files) == local.MaxDeletedCopyCount || isBatchFull(len(files), pathBytes) || len(files) > 0 && file.CollectionId != files[0].CollectionId {
 			if err := flushFiles(); err != nil {
 				return err
 			}
