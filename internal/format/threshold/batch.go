@@ -23,7 +23,7 @@ type Wrapper interface {
 	AppendCapsule(dst []byte, secret *Secret, label []byte) []byte
 }
 
-// CapsuleBatch makes capsules, and checks them together at about a twentieth of the cost of IsCapsuleOf.
+// CapsuleBatch makes capsules, and checks them together at about a fifteenth of the cost of IsCapsuleOf.
 //
 // A capsule is a function of its secret, its label and five points. AddCheck derives the scalars again, and
 // rebuilds the capsule from the points. Verify then tests, with the library's arithmetic and none of the tables, that

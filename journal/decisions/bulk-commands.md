@@ -1,0 +1,58 @@
+# Commits, releases and compactions of many small files
+
+Every replica applies `durability` on one thread, so the time of `Apply` for each file is the roofline of all three.
+Figures are for files of 64 bytes on seven sites with round trips of 20 ms. "Loaded" means a load average of 70 to 350
+on 32 cores, where only CPU time and bytes compare.
+
+## The cost of a commit grew with its collection
+
+Each file looks up its hash, which is absent, and `SeekGE` read one block at every level for it.
+
+| CPU µs for each file, at a collection size of | 1M | 5M | 10M |
+|---|--:|--:|--:|
+| `SeekGE` (an earlier measurement) | 19 | 36 | 86 |
+| `Get` (an earlier measurement) | 21 | 27 | 55 |
+| `SeekPrefixGE` with the filters of the last level, in key order | 9.3 | 12.1 | 12.4 |
+
+Pebble's `Get` never reads the filter of level 6, and opens each table again. In key order a stripe's 8,192 lookups find
+their tables open. Moving the lookup out of `Apply` was therefore not needed.
+
+## Release and deletion
+
+`unprotect` sent 2,048 files in each entry and waited for it. Each deleted copy took six lookups.
+
+| Change | Its own gain, for 200,000 files |
+|---|---|
+| An entry names a range and the digest of its copies | 181 MB between sites became 15 MB |
+| Batches overlap, and a transaction reuses Pebble's iterators through `SetOptions` | The command takes 2.5 s instead of 10.2 s, idle. These two were not measured apart |
+| With both, and blobs read in key order | All cores take 157 s of CPU time instead of 303 s, deletion included |
+
+A release that only marks a path, in constant time, would make every reader of a copy consult the marks: listings, holds,
+pins, sweeps and archives. The range keeps each rule as it was. Its digest matters because the proposer has checked
+particular versions against projects; a range that has gained a copy changes nothing, and the list is sent instead.
+
+Reading the hash traces in key order gained less than the noise of the loaded machine. What remains of a deletion is six
+writes, two of them at random keys, and Pebble's compactions of those.
+
+## Admission
+
+A core admits 16,384 units of one caller, where a unit is one file of a commit. Two full stripes fit, so one is applied while
+the next is replicated. Small commands pass at once. The core's own deletions count double and come in batches of 1,024, which
+limits their rate without a constant that would suit only one machine.
+
+## The pipeline
+
+- The planner examined 512 files, waited for the slowest, and went on. Up to eight such windows now overlap.
+- A lane reserved one stripe at a time, and a reservation waits behind the commits in `Apply`. Stripes under 8 MiB no longer
+  delay the next reservation. That raised the agent's memory to 812 MiB at 600,000 files, so a job now has at most seven
+  full stripes open.
+- A stripe with a root waited for the reply to its parts' commit, and large files chained those waits. It now names them, and
+  the core orders the proposals. The wait there is at most 200 ms, because the evidence of liveness ages meanwhile.
+
+These three were measured only together, and on the loaded machine: 12.0 s against 15.1 s for 200,000 files.
+
+## Compaction
+
+A plan of 8,192 small files is about 15 round trips for 2 MB. `compact` now runs eight at a time, and the core's lookups of blobs use
+one iterator. After 1% of churn in 200,000 files it took 10.7, 12.3 and 13.8 s on an idle machine, against 35.1 s in the one run
+of 6960906 that ended within the benchmark's time limit. Its last step, a backup of all groups at three sites, is unchanged.
