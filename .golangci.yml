@@ -63,6 +63,7 @@ linters:
           allow:
             - github.com/fedstore/fedstore/internal/state/durability/keyspace
             - github.com/fedstore/fedstore/internal/state/durability/usagestate
+            - github.com/fedstore/fedstore/internal/state/durability/jobstate
             - github.com/fedstore/fedstore/internal/state/durability/stripestate
           deny:
             - {pkg: github.com/fedstore/fedstore/internal/state/durability, desc: contentstate imports only the parts of durability below it}
@@ -72,6 +73,7 @@ linters:
           allow:
             - github.com/fedstore/fedstore/internal/state/durability/keyspace
             - github.com/fedstore/fedstore/internal/state/durability/usagestate
+            - github.com/fedstore/fedstore/internal/state/durability/jobstate
             - github.com/fedstore/fedstore/internal/state/durability/stripestate
             - github.com/fedstore/fedstore/internal/state/durability/contentstate
           deny:

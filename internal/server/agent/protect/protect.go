@@ -37,9 +37,9 @@ const (
 	minStreamCount       = 8
 	// maxLaneCount fills 10 Gbit/s with the default layout, in about 500 MiB of buffers.
 	maxLaneCount = 7
-	// A stripe of less than minPacedPayloadSize is sent in less time than its reservation takes, so it does not delay
-	// that of its successor.
-	minPacedPayloadSize = 8 << 20
+	// A stripe that its record count has ended below one part in smallStripeDivisor of the largest payload, or 8 MiB, is sent
+	// in less time than its reservation takes. So it does not delay that of its successor.
+	smallStripeDivisor = 128
 	// maxOpenRecordCount bounds a job's records from their plan to their commit, which take about 3 kB each. It covers the
 	// two stripes that a core admits, and those being reserved and sent.
 	maxOpenRecordCount = 7 * pack.MaxItemCount
@@ -265,7 +265,7 @@ func (l *laneGroup) runLane(ctx context.Context) {
 			return
 		}
 		signals, predecessors := newStripeSignals(), [2]*stripeSignals{previous, beforePrevious}
-		if plan.payloadSize < minPacedPayloadSize {
+		if plan.payloadSize < l.pipeline.limits.maxPayloadSize/smallStripeDivisor {
 			signals.nearEnd.fire()
 		}
 		previous, beforePrevious = signals, previous
