@@ -47,7 +47,7 @@ func (l *loader) applyEntry(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 		return durability.Apply(tx, entry)
 	}
 	buffer := &writeBuffer{Writer: tx, values: map[string][]byte{}}
-	if _, err := durability.ApplyCommands(buffer, kv.LogEntry{Index: loadGeneration, TimeNanos: entry.TimeNanos}, <-l.batches...); err != nil {
+	if _, err := durability.ApplyCommands(buffer, kv.LogEntry{Index: loadGeneration, TimeNanos: entry.TimeNanos, Version: entry.Version}, <-l.batches...); err != nil {
 		return nil, fmt.Errorf("load stripes: %s", err.Error())
 	}
 	return nil, buffer.flushWrites()
