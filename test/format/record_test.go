@@ -73,6 +73,7 @@ func TestRecordLog(t *testing.T) {
 	logs = append(logs, createCopyRangeLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createNarrowingLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createCompactionLog(t, finalStates[raftgroup.Durability]))
+	logs = append(logs, createStorageLog(t, finalStates[raftgroup.Durability]))
 	for seed := range uint64(simulationSeedCount) {
 		logs = append(logs, createSimulatedLog(t, seed, finalStates[raftgroup.Durability]))
 	}

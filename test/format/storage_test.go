@@ -3,30 +3,20 @@ package format
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
 // createStorageLog records the life of an archived copy, an undone prune, and a quota.
 func createStorageLog(t *testing.T, durabilityState *pb.RaftAppliedState) *recordedLog {
-	log := &recordedLog{Source: "storage", Group: raftgroup.Durability, InitialState: encodeMessage(durabilityState)}
-	r := newReplica(t, log)
-	driver := durabilitytest.NewDriver(r.machine, func(command []byte) ([]byte, error) {
-		result := appendEntry(t, log, r, r.encodeNextEntry(probeCommand{Body: command, Delay: time.Second})).result
-		return result.GetValue(), errcode.FromFailure(result.GetFailure())
-	})
+	log, driver := newDrivenLog(t, "storage", durabilityState)
 	execute := func(command *pb.DurabilityCommand) *pb.DurabilityResult {
 		result, err := driver.Execute(command)
 		require.NoError(t, err)
 		return result
 	}
-	require.NoError(t, driver.AddSites(6, 4))
 	file := &pb.FileVersion{CollectionId: 1, Path: []byte("run/file"), Hash: bytes.Repeat([]byte{1}, 32), Size: 1}
 	parent := &pb.FileVersion{Path: []byte("run"), Hash: file.Hash, Type: pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY}
 	require.NoError(t, driver.SavePrunedFile(file))
@@ -35,7 +25,7 @@ func createStorageLog(t *testing.T, durabilityState *pb.RaftAppliedState) *recor
 		&pb.SnapshotCommand{Command: &pb.SnapshotCommand_ArchiveVersions{ArchiveVersions: archive}})
 	require.NoError(t, err)
 
-	owner := &pb.CollectionOwner{CollectionId: 1, Owner: "alice@site01", AccessIndex: 1}
+	owner := &pb.CollectionOwner{CollectionId: 2, Owner: "alice@site01", AccessIndex: 1}
 	execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_SyncUsage{SyncUsage: &pb.SyncUsageCommand{Owners: []*pb.CollectionOwner{owner}}}})
 	for _, name := range []string{owner.Owner, "site01"} {
 		execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_SetQuota{SetQuota: &pb.SetQuotaCommand{
@@ -44,7 +34,7 @@ func createStorageLog(t *testing.T, durabilityState *pb.RaftAppliedState) *recor
 		}}})
 	}
 	for _, mayExceedQuota := range []bool{false, true} {
-		command, err := driver.PlanReservation(r.machine, 2, 1, 1000)
+		command, err := driver.PlanReservation(driver.Reader, 2, owner.CollectionId, 1000)
 		require.NoError(t, err)
 		command.GetReserveStripes().Owner, command.GetReserveStripes().MayExceedQuota = owner, mayExceedQuota
 		_, err = driver.Execute(command)
