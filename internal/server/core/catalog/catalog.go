@@ -72,17 +72,19 @@ func Register(core *view.Core) (pb.CatalogServer, node.Service) {
 	pb.RegisterProjectDeletionServer(core.Runtime.Server, s)
 	pb.RegisterGroupsServer(core.Runtime.Server, groups.NewService(core))
 	pb.RegisterGuestsServer(core.Runtime.Server, guests.NewService(core))
-	pb.RegisterDescriptionsServer(core.Runtime.Server, descriptions.NewService(core))
+	descriptionService := descriptions.NewService(core)
+	pb.RegisterDescriptionsServer(core.Runtime.Server, descriptionService)
 	core.Runtime.Server.SetLookupHandler(s.ServeLookups)
-	return s, func(ctx context.Context) error { return runMaintenance(ctx, core) }
+	return s, func(ctx context.Context) error { return runMaintenance(ctx, core, descriptionService) }
 }
 
-func runMaintenance(ctx context.Context, core *view.Core) error {
+func runMaintenance(ctx context.Context, core *view.Core, descriptionService *descriptions.Service) error {
 	defer core.AuditLog.Close()
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { auditquery.RunRepairs(ctx, core) })
 	if core.Replica.WaitForVersion(ctx, version.Minimum) {
+		loops.Go(func() { descriptionService.RunRefreshes(ctx) })
 		loops.Go(func() { linktargets.RunMaintenance(ctx, core) })
 		projects.RunMaintenance(ctx, core)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
@@ -98,6 +100,19 @@ func (c *textCache) loadTexts(state *consensus.View) (map[uint64]*searchText, er
 		c.latest.Store(&textIndex{descriptionIndex, texts})
 	}
 	return texts, err
+}
+
+// refreshInterval bounds how long after a start or a change a search has to update the cache itself.
+const refreshInterval = 10 * time.Second
+
+// RunRefreshes keeps the cache of texts current until ctx ends.
+func (s *Service) RunRefreshes(ctx context.Context) {
+	s.core.RepeatPass(ctx, refreshInterval, "index descriptions", func(context.Context) error {
+		state := s.core.Replica.OpenView(raftgroup.Access)
+		defer state.Close()
+		_, err := s.texts.loadTexts(state)
+		return err
+	})
 }
 
 type match struct {

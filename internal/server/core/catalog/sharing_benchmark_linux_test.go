@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,6 +33,29 @@ func proposeForEach(b *testing.B, f *catalogtest.Fixture, count int, getCommands
 		})
 	}
 	require.NoError(b, proposals.Wait())
+}
+
+// measureCalls also reports the process's CPU time for each call, which other load on the machine changes little.
+// prepareCall, which may be nil, is not measured.
+func measureCalls(b *testing.B, prepareCall, runCall func()) {
+	getCPUNanos := func() int64 {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	runtime.GC()
+	cpuNanos := -getCPUNanos()
+	for b.Loop() {
+		if prepareCall != nil {
+			b.StopTimer()
+			cpuNanos += getCPUNanos()
+			prepareCall()
+			cpuNanos -= getCPUNanos()
+			b.StartTimer()
+		}
+		runCall()
+	}
+	b.ReportMetric(float64(cpuNanos+getCPUNanos())/float64(b.N), "cpu-ns/op")
 }
 
 func newGrantCommand(grantee string) *pb.SharingCommand {
@@ -61,24 +86,22 @@ func BenchmarkGroupAuthorization(b *testing.B) {
 				})
 			}
 			b.Run("Authorize", func(b *testing.B) {
-				for b.Loop() {
-					require.Zero(b, f.GetFileCode(bob, "study", catalogtest.Origin, file, 0))
-				}
+				measureCalls(b, nil, func() { require.Zero(b, f.GetFileCode(bob, "study", catalogtest.Origin, file, 0)) })
 			})
 			b.Run("Uncached", func(b *testing.B) {
-				for b.Loop() {
+				measureCalls(b, nil, func() {
 					state := f.Core.Replica.OpenView(raftgroup.Access)
 					_, err := sharing.GetAccess(state, bob.GetAddress(), "study")
 					state.Close()
 					require.NoError(b, err)
-				}
+				})
 			})
 		})
 	}
 }
 
-// BenchmarkSearch has 20,000 listed projects with abstracts of about 1 KB that are not ASCII. Each search follows a
-// change of a description, whose time is excluded. Their owner has a role on all, and the outsider on none.
+// BenchmarkSearch has 20,000 listed projects with abstracts of about 1 KB that are not ASCII. Their
+// owner has a role on all, and the outsider on none.
 func BenchmarkSearch(b *testing.B) {
 	f := catalogtest.NewFixture(b)
 	describeProject := func(index int) (string, []*pb.SharingCommand) {
@@ -92,21 +115,20 @@ func BenchmarkSearch(b *testing.B) {
 		}
 	}
 	proposeForEach(b, f, 20_000, describeProject)
-	search := func(b *testing.B, user principal.Principal, text string) {
+	search := func(b *testing.B, prepareCall func(), user principal.Principal, text string) {
 		connection, err := f.Federation.NewDialer(user).GetConnection(f.Target, "")
 		require.NoError(b, err)
-		for b.Loop() {
-			b.StopTimer()
-			proposeForEach(b, f, 1, describeProject)
-			b.StartTimer()
+		runSearch := func() {
 			response, err := pb.NewDescriptionsClient(connection).SearchProjects(f.Ctx, &pb.SearchRequest{Text: text})
 			require.NoError(b, err)
 			require.NotEmpty(b, response.Projects)
 		}
+		runSearch() // It fills the cache, as the core does when it starts.
+		measureCalls(b, prepareCall, runSearch)
 	}
-	// With -benchtime 1x, this is the search that fills the cache.
-	b.Run("First", func(b *testing.B) { search(b, catalogtest.Carol, "wort54321") })
-	b.Run("FewMatches", func(b *testing.B) { search(b, catalogtest.Carol, "wort54321") })
-	b.Run("AllMatch", func(b *testing.B) { search(b, catalogtest.Carol, "soil cores") })
-	b.Run("OwnerOfAll", func(b *testing.B) { search(b, catalogtest.Alice, "wort54321") })
+	describeOne := func() { proposeForEach(b, f, 1, describeProject) }
+	b.Run("AfterAChange", func(b *testing.B) { search(b, describeOne, catalogtest.Carol, "wort54321") })
+	b.Run("FewMatches", func(b *testing.B) { search(b, nil, catalogtest.Carol, "wort54321") })
+	b.Run("AllMatch", func(b *testing.B) { search(b, nil, catalogtest.Carol, "soil cores") })
+	b.Run("OwnerOfAll", func(b *testing.B) { search(b, nil, catalogtest.Alice, "wort54321") })
 }
