@@ -46,7 +46,8 @@ linearizable state, and its ranking statistics would depend on unlisted projects
 
 The first version passed each description through the transformers of `x/text`, scanned the stored descriptions after every access entry, and loaded the
 role on each of the user's projects. On a busy machine it took 5.8 s for the first search and 0.7 s for the owner of all projects. Memoizing the
-fold of each character, a stored index of the last change, and a list of names without roles replaced those.
+fold of each character, a stored index of the last change, and a list of names without roles replaced those. They were measured only together: 0.4 to 0.6 s of CPU time for the first search, which a
+background pass now takes over, and 45 ms for that owner.
 
 ## Deleted projects
 
