@@ -37,6 +37,8 @@ const (
 	// for sending up to half of the groups again.
 	rateInterval     = 300 * time.Millisecond
 	reassignmentCost = time.Second
+	// A group of up to maxSmallGroupSize is moved as soon as its store has not answered for that time.
+	maxSmallGroupSize = 512 << 10
 )
 
 // uploadSummary compares the latest attempts of a stripe's groups.
@@ -113,10 +115,13 @@ func (m *attemptMonitor) watchAttempt(ctx, uploadContext context.Context) (*pb.G
 		m.observeStream()
 		summary := m.upload.getSummary()
 		m.compareWithMedian(summary, time.Since(lastCheck))
-		if err := m.checkLiveness(uploadContext); err != nil {
-			return nil, err
+		isSilent := m.isSmallAndSilent(uploadContext, summary)
+		if !isSilent {
+			if err := m.checkLiveness(uploadContext); err != nil {
+				return nil, err
+			}
 		}
-		if !m.isWorthMoving(uploadContext, summary) || uploadContext.Err() != nil {
+		if !isSilent && !m.isWorthMoving(uploadContext, summary) || uploadContext.Err() != nil {
 			lastCheck = time.Now()
 			continue
 		}
@@ -211,10 +216,27 @@ func (m *attemptMonitor) checkLiveness(ctx context.Context) error {
 	return nil
 }
 
+// isSmallAndSilent reports whether the store of a small group, unlike most others, has neither acknowledged it nor answered
+// a probe within reassignmentCost.
+func (m *attemptMonitor) isSmallAndSilent(ctx context.Context, summary uploadSummary) bool {
+	if m.attempt.number > 0 || m.upload.encoder.geometry.GetGroupSize() > maxSmallGroupSize || !m.mayMove(summary) ||
+		time.Since(m.attempt.start) < rateInterval || !m.lastProbe.IsZero() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, reassignmentCost)
+	defer cancel()
+	return !m.probeStore(ctx)
+}
+
+func (m *attemptMonitor) mayMove(summary uploadSummary) bool {
+	return summary.medianDuration != 0 && m.upload.pipeline.sendingStripeCount.Load() == 0 && !m.hasNoSubstitute &&
+		m.attempt.number+2 < maxAttemptCount
+}
+
 // isWorthMoving reports whether another site would finish the group sooner. While other stripes are
 // sending, a slow group costs nothing and is left alone.
 func (m *attemptMonitor) isWorthMoving(ctx context.Context, summary uploadSummary) bool {
-	if summary.medianDuration == 0 || m.upload.pipeline.sendingStripeCount.Load() > 0 || m.hasNoSubstitute || m.attempt.number+2 >= maxAttemptCount {
+	if !m.mayMove(summary) {
 		m.idleSince = time.Time{}
 		return false
 	}

@@ -75,7 +75,8 @@ func (s *Service) prepareEarlyCommit(ctx context.Context, check callers.AgentChe
 	defer cancel()
 	waitForCatchUp := s.callers.StartCatchUp(ctx, check)
 	stage, err := s.getStage(request)
-	if stage == nil || stage.RetainUntilNs != 0 { // Only one call may record the retention.
+	// Only one call may record the retention.
+	if stage == nil || stage.RetainUntilNs != 0 || len(s.health.ListSuspectedSites()) > 0 {
 		return cmp.Or(err, errCommitDeferred)
 	}
 	checked, err := s.replica.LoadSiteTable()

@@ -46,6 +46,7 @@ func (s *Service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 	if err := s.health.CheckMismatches(s.replica.GetMismatches()); err != nil {
 		return nil, err
 	}
+	request.AvoidSites = s.addSuspectedSites(request.AvoidSites)
 	stripes, logIndex, err := s.proposePlan(ctx, func(state local.Snapshot) (*pb.DurabilityCommand, error) {
 		activeVersion := s.replica.GetVersion(raftgroup.Durability)
 		command, err := planReservation(state, activeVersion, publisher, collection, request)
@@ -120,10 +121,11 @@ func planReservation(
 
 // ReassignGroups implements pb.DurabilityServer.
 func (s *Service) ReassignGroups(ctx context.Context, request *pb.ReassignGroupsRequest) (*pb.GetStripeResponse, error) {
-	publisher, err := s.callers.RequirePublisher(ctx)
+	publisher, err := s.callers.RequireJobPublisher(ctx)
 	if err != nil {
 		return nil, err
 	}
+	request.AvoidSites = s.addSuspectedSites(request.AvoidSites)
 	stripes, logIndex, err := s.proposePlan(ctx, func(state local.Snapshot) (*pb.DurabilityCommand, error) {
 		return planReassignment(state, publisher, request)
 	})
@@ -205,8 +207,12 @@ func (s *Service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	if err := s.VerifyPackCapsule(ctx, stripe, request.PackCapsule); err != nil {
 		return nil, err
 	}
+	listSilentGroups := s.startHolderCheck(ctx, stripe)
 	if err := s.prepareCommit(ctx, stripe, request.Items); err != nil {
 		return nil, err
+	}
+	if silentIndexes := listSilentGroups(); len(silentIndexes) > 0 {
+		return &pb.CommitStripeResponse{StaleGroupIndexes: silentIndexes}, nil
 	}
 	if !s.waitForPrecedingCommits(ctx, request.PrecedingStripeIds) {
 		return &pb.CommitStripeResponse{IsDeferred: true}, nil
