@@ -1,58 +1,64 @@
-#!/bin/bash
-# Times `protect` of one new random file on a new federation of 14 sites. Needs jq and taskset.
-#
-# usage: bench/protect.sh BINARY LINKS [FAULT]
-#   LINKS  shaped (1 Gbit/s), unshaped, or uneven (three sites at 50 Mbit/s that do not declare it)
-#   FAULT  kill, pause or partition: applied to the site of the last group after FAULT_SECONDS
-# SIZE_MIB (1000), FAULT_SECONDS (4) and AGENT_CORES (a CPU list; default all) are read from the environment.
+#!/usr/bin/env bash
+# Times protects on a new simulated federation, and compares the restored bytes. Any release can be BINARY.
+#   project     `protect PROJECT:` of FILE_COUNT (200,000) saved files, on 7 sites with round trips of 20 ms
+#   slow-links  13 sites each protect 8,000 files of 1 KB on links of 20 to 50 Mbit/s, and a 14th protects one file
 set -euo pipefail
-# shellcheck source=bench/simulation.sh
-source "$(dirname "$0")/simulation.sh"
-select_binary "$1"
-links=$2 fault=${3:-}
-cd "$work_directory"
+[ $# = 2 ] || { echo "usage: $0 BINARY project|slow-links" >&2; exit 2; }
+binary=$(realpath "$1") work=$(mktemp -d)
+trap '"$binary" sim down --dir "$work/sim" >/dev/null; rm -rf "$work"' EXIT
 
-print_topology() {
-  case $links in
-    shaped) ;;
-    unshaped) print_unshaped_links ;;
-    uneven) echo 'hide_link_rates = true' ;;
-    *) echo "LINKS is '$links'; expected shaped, unshaped or uneven" >&2; exit 2 ;;
-  esac
-  for index in $(seq -w 1 14); do
-    printf '[[site]]\nname = "site%s"\n' "$index"
-    if [[ $links == uneven && $index =~ 04|08|11 ]]; then echo 'link_mbit = 50'; fi
-  done
-  if [[ $links == uneven ]]; then printf '[[link]]\nsites = ["site01", "site%s"]\nround_trip_ms = 150\n' 04 06 09; fi
+# write_files DIRECTORY COUNT SIZE
+write_files() {
+  python3 - "$@" <<'END'
+import os, sys
+for index in range(int(sys.argv[2])):
+    directory = f"{sys.argv[1]}/{index // 100:05}"
+    os.makedirs(directory, exist_ok=True)
+    with open(f"{directory}/{index}", "wb") as file:
+        file.write(os.urandom(int(sys.argv[3])))
+END
 }
-get_status() { run_simulator status --json; }
+start_federation() { "$binary" sim up --dir "$work/sim" --topology "$work/topology" --publish-root "$work" >/dev/null; }
+# run_command SITE ARGUMENT...
+run_command() { "$binary" --profile "$work/sim/profiles/$1-user" "${@:2}" >/dev/null 2>"$work/$1.log" || { cat "$work/$1.log" >&2; return 1; }; }
+# time_command LABEL SITE ARGUMENT...
+time_command() {
+  local start=$EPOCHREALTIME
+  run_command "${@:2}"
+  awk -v label="$1" -v start="$start" -v end="$EPOCHREALTIME" 'BEGIN { printf "%s %.1f s\n", label, end - start }'
+}
+# compare_restore SITE COLLECTION
+compare_restore() { run_command "$1" fetch "$2:" "$work/restored-$2" --source durable && diff -r "$work/$2" "$work/restored-$2"; }
 
-topology=$(print_topology)
-mkdir data
-head -c "${SIZE_MIB:-1000}M" /dev/urandom >data/file
-sync data/file
-start_simulation <<<"$topology"
-run_as site01-user publish data --name data >/dev/null
-if [[ -n ${AGENT_CORES:-} ]]; then
-  taskset -a -p -c "$AGENT_CORES" "$(get_status | jq '.sites[0].processes[] | select(.role == "agent").pid')" >/dev/null
-fi
-if [[ -n $fault ]]; then
-  (
-    sleep "${FAULT_SECONDS:-4}"
-    site=$(run_as site01-admin stripe list --reserved --json | jq -rs 'map(select(.state == "reserved"))[0].fragments[-1].site')
-    run_simulator fault "$fault" "$site" >/dev/null
-  ) &
-fi
-before=$(get_status) start=$(date +%s.%N)
-result=$(run_as site01-user protect data: --json)
-end=$(date +%s.%N) after=$(get_status)
-wait
-run_as site01-user cat data:file --source durable | cmp - data/file
-jq -nr --argjson before "$before" --argjson after "$after" --argjson result "$result" --argjson start "$start" --argjson finish "$end" '
-  def round_cents: . * 100 | round / 100;
-  def get_cpu($role): [.sites[].processes[] | select(.role == $role).cpu_seconds] | add;
-  def get_cost($role): (($after | get_cpu($role)) - ($before | get_cpu($role))) / $result.total_bytes * 1e9 | round_cents;
-  ($finish - $start) as $seconds |
-  "\($seconds | round_cents) s, \($result.total_bytes / $seconds / 1e6 | round) MB/s, " +
-  "\(($after.sites[0].sent_bytes - $before.sites[0].sent_bytes) / $result.total_bytes | round_cents) bytes sent per byte, " +
-  "CPU-s/GB: agent \(get_cost("agent")), stores \(get_cost("store")), cores \(get_cost("core"))"'
+case $2 in
+project)
+  { echo "round_trip_ms = 20"; printf '[[site]]\nname = "site%02d"\ndisk_count = 4\n' {1..7}; } >"$work/topology"
+  write_files "$work/data" "${FILE_COUNT:-200000}" 64
+  start_federation
+  run_command site01 publish "$work/data" --name data
+  run_command site01 protect data:
+  run_command site01 project create study
+  run_command site01 project add study data:
+  time_command project site01 protect study:
+  compare_restore site01 data
+  ;;
+slow-links)
+  for index in {1..14}; do printf '[[site]]\nname = "site%02d"\nlink_mbit = %d\n' "$index" $((20 + 10 * (index % 4))); done >"$work/topology"
+  start_federation
+  for site in site{01..14}; do
+    write_files "$work/$site" "$([ "$site" = site14 ] && echo 1 || echo 8000)" 1000
+    run_command "$site" publish "$work/$site" --name "$site"
+  done
+  sleep 3
+  for site in site{01..13}; do time_command slowest "$site" protect "$site:" >"$work/$site.time" & done
+  sleep 2
+  time_command one-file site14 protect site14:
+  wait
+  [ "$(cat "$work"/*.time | wc -l)" = 13 ]
+  sort -k2 -n "$work"/*.time | tail -1
+  for site in site{01..14}; do { compare_restore "$site" "$site" || touch "$work/differs"; } & done
+  wait
+  [ ! -e "$work/differs" ]
+  ;;
+*) echo "unknown case $2" >&2; exit 2 ;;
+esac

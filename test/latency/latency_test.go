@@ -1,4 +1,4 @@
-// Package latency measures commands, mostly in virtual time, in which only links and timers take time. The measurements
+// Package latency measures commands in virtual time, in which only links and timers take time. The measurements
 // run only with FEDSTORE_TEST_MEASURE=1, and log their results: use go test -v.
 package latency
 
@@ -18,19 +18,12 @@ import (
 	"github.com/fedstore/fedstore/test/virtual"
 )
 
-// learnerSite has no vote, so that each of its commits takes two round trips.
-const learnerSite = "site14"
-
 func TestMain(m *testing.M) { simtest.RunTests(m) }
 
-func skipUnlessMeasuring(t *testing.T) {
+func runMeasurement(t *testing.T, topology sim.Topology, measure func(*testing.T, *simtest.Federation)) {
 	if os.Getenv("FEDSTORE_TEST_MEASURE") == "" {
 		t.Skip("FEDSTORE_TEST_MEASURE is not set")
 	}
-}
-
-func runMeasurement(t *testing.T, topology sim.Topology, measure func(*testing.T, *simtest.Federation)) {
-	skipUnlessMeasuring(t)
 	t.Parallel()
 	virtual.Run(t, topology, measure)
 }
@@ -52,6 +45,11 @@ func TestRoundTripsOfCommands(t *testing.T) {
 	topology := sim.NewTopology(14)
 	topology.RoundTripMS = new(float64(roundTrip.Milliseconds()))
 	runMeasurement(t, topology, func(t *testing.T, federation *simtest.Federation) {
+		time.Sleep(30 * time.Second)
+		health, err := federation.GetHealth(t.Context(), "site01")
+		require.NoError(t, err)
+		// It leads no group, so each of its commits takes two round trips.
+		learnerSite := slices.DeleteFunc(health.KeyHolders, func(site string) bool { return slices.Contains(health.Voters, site) })[0]
 		var labels []string
 		countsByLabel := map[string][]string{}
 		measure := func(label string, arguments ...string) {
@@ -69,7 +67,7 @@ func TestRoundTripsOfCommands(t *testing.T) {
 			measure("publish", "publish", root, "--name", name)
 			measure("project create", "project", "create", project)
 			measure("project add", "project", "add", project, name+":")
-			measure("grant", "grant", project, sim.GetUser("site13"))
+			measure("grant", "grant", project, sim.GetUser(health.Voters[0]))
 			measure("protect, indexed file", "protect", name+":")
 			measure("protect, unchanged", "protect", name+":")
 			require.NoError(t, os.WriteFile(filepath.Join(root, "second"), second, 0o644))
@@ -91,7 +89,7 @@ func TestProtectsDuringFailover(t *testing.T) {
 			runMeasurement(t, sim.NewTopology(14), func(t *testing.T, federation *simtest.Federation) {
 				const protectCount = 30
 				time.Sleep(30 * time.Second)
-				health, err := federation.GetHealth(t.Context(), learnerSite)
+				health, err := federation.GetHealth(t.Context(), "site01")
 				require.NoError(t, err)
 				leaderSite := slices.MaxFunc(health.Voters, func(a, b string) int { return health.Leaders[a] - health.Leaders[b] })
 				sites := slices.DeleteFunc(slices.Clone(health.KeyHolders), func(site string) bool { return site == leaderSite })
@@ -123,42 +121,4 @@ func TestProtectsDuringFailover(t *testing.T) {
 			})
 		})
 	}
-}
-
-// TestProtectsOnSlowLinks has 13 sites protect 8,000 files of 1 KB each, while the last site protects one file.
-func TestProtectsOnSlowLinks(t *testing.T) {
-	skipUnlessMeasuring(t)
-	const fileCount = 8000
-	topology := sim.NewTopology(14)
-	for index := range topology.Sites {
-		topology.Sites[index].LinkMbit = new(float64(20 + 10*(index%4)))
-	}
-	federation := simtest.Start(t, topology) // Virtual links have no rate.
-	samples := map[string][]byte{}
-	for index, site := range topology.Sites {
-		files, data := map[string][]byte{}, simtest.GenerateBytes(byte(index), fileCount*1000)
-		for number := range fileCount {
-			if number == 0 || site.Name != learnerSite {
-				files[fmt.Sprintf("%02d/%d", number/100, number)] = data[number*1000:][:1000]
-			}
-		}
-		samples[site.Name] = files["00/0"]
-		federation.RunAsUser(t, site.Name, "publish", federation.WriteFiles(t, site.Name, files), "--name", site.Name)
-	}
-	time.Sleep(10 * time.Second)
-	durations := make([]time.Duration, len(topology.Sites))
-	var protects sync.WaitGroup
-	for index, site := range topology.Sites {
-		if site.Name == learnerSite {
-			time.Sleep(2 * time.Second)
-		}
-		protects.Go(func() {
-			durations[index] = timeCommand(t, federation, site.Name, "protect", site.Name+":").Round(100 * time.Millisecond)
-		})
-	}
-	protects.Wait()
-	for site, expected := range samples {
-		requireRestored(t, federation, site, site, "00/0", expected)
-	}
-	t.Logf("slow links: slowest %s, one file %s, all %s", slices.Max(durations), durations[13], durations)
 }
