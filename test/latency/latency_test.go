@@ -37,7 +37,7 @@ func timeCommand(t *testing.T, federation *simtest.Federation, site string, argu
 // requireRestored compares the durable copy of the file at path of collection with expected.
 func requireRestored(t *testing.T, federation *simtest.Federation, site, collection, path string, expected []byte) {
 	result := federation.RunAsUser(t, site, "cat", collection+":"+path, "--source", "durable")
-	require.Equal(t, expected, []byte(result.Stdout))
+	require.Equal(t, expected, result.Stdout)
 }
 
 func TestRoundTripsOfCommands(t *testing.T) {
@@ -82,12 +82,13 @@ func TestRoundTripsOfCommands(t *testing.T) {
 	})
 }
 
-// TestProtectsDuringFailover starts a one-file protect every 500 ms at other sites than the one that fails.
+// TestProtectsDuringFailover starts one-file protects at other sites than the one that fails: every 40 ms around the
+// failure, so that it meets each of their steps, and then every 700 ms.
 func TestProtectsDuringFailover(t *testing.T) {
 	for _, fault := range []string{"kill", "pause"} {
 		t.Run(fault, func(t *testing.T) {
 			runMeasurement(t, sim.NewTopology(14), func(t *testing.T, federation *simtest.Federation) {
-				const protectCount = 30
+				const protectCount, failureIndex, denseCount = 36, 12, 18
 				time.Sleep(30 * time.Second)
 				health, err := federation.GetHealth(t.Context(), "site01")
 				require.NoError(t, err)
@@ -107,9 +108,11 @@ func TestProtectsDuringFailover(t *testing.T) {
 						durations[index] = timeCommand(t, federation, getSite(index), "protect", fmt.Sprint("data", index, ":")).
 							Round(10 * time.Millisecond)
 					})
-					if time.Sleep(500 * time.Millisecond); index == 3 && fault == "kill" {
+					if time.Sleep(40 * time.Millisecond); index >= denseCount {
+						time.Sleep(660 * time.Millisecond)
+					} else if index == failureIndex && fault == "kill" {
 						require.NoError(t, federation.KillTarget(t.Context(), leaderSite))
-					} else if index == 3 {
+					} else if index == failureIndex {
 						require.NoError(t, federation.PauseTarget(t.Context(), leaderSite))
 					}
 				}

@@ -61,6 +61,7 @@ func findFence(access kv.Reader, job *pb.Job, collection *pb.Collection, logInde
 		return "", err
 	}
 	creator := principal.FromSubject(job.Creator)
+	isRevoked := errcode.IsRefusal(principal.VerifyCredentials(directory, membership.FindSite(directory, creator.Site), creator))
 	switch {
 	case raftgroup.IsLaterHistory(logIndex, job.Id):
 		return "the metadata was restored from a backup, which may lack a cancellation or an unprotect", nil
@@ -70,7 +71,7 @@ func findFence(access kv.Reader, job *pb.Job, collection *pb.Collection, logInde
 		return "its collection was unpublished", nil
 	case collection.MoveCount != job.MoveCount:
 		return "its collection was moved", nil
-	case principal.VerifyCredentials(directory, membership.FindSite(directory, creator.Site), creator) != nil:
+	case isRevoked:
 		return "the credentials with which it was created were revoked", nil
 	case job.End == pb.JobEnd_JOB_END_FENCED:
 		return "its authority has ended", nil
