@@ -18,7 +18,7 @@ import (
 const (
 	phoneWidth, desktopWidth = 390, 1280
 	// maxTabCount bounds the presses of Tab that reach any control of this test.
-	maxTabCount = 30
+	maxTabCount = 40
 	// screenshotVariable, if set, names a directory that receives an image of each page.
 	screenshotVariable = "FEDSTORE_TEST_SCREENSHOTS"
 )

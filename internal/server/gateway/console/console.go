@@ -16,8 +16,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
@@ -55,8 +53,10 @@ type Console struct {
 	templates       *template.Template
 	links, sessions tokenTable
 	history         *history
-	// countSlots has one unit for each count of a directory that may outlast its page.
-	countSlots *semaphore.Weighted
+	counts          countLimiter
+	// lifetime ends with Close.
+	lifetime context.Context
+	stop     context.CancelFunc
 }
 
 // page is the data of every template.
@@ -82,7 +82,9 @@ type handler func(ctx context.Context, e *exchange) error
 
 // New returns a console.
 func New(options Options) *Console {
-	c := &Console{options: options, history: newHistory(options.Clients), countSlots: semaphore.NewWeighted(maxBackgroundCountCount)}
+	c := &Console{options: options}
+	c.lifetime, c.stop = context.WithCancel(context.Background())
+	c.history = &history{clients: options.Clients, lifetime: c.lifetime}
 	c.templates = template.Must(template.New("").Funcs(templateFunctions).ParseFS(assets, "assets/*.html"))
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET "+PathPrefix+"/style.css", func(response http.ResponseWriter, request *http.Request) {
@@ -127,7 +129,7 @@ func New(options Options) *Console {
 }
 
 // Close stops the console's background work.
-func (c *Console) Close() { c.history.stop() }
+func (c *Console) Close() { c.stop() }
 
 func (c *Console) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	header := response.Header()

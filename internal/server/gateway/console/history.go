@@ -45,7 +45,6 @@ type siteSample struct {
 type history struct {
 	clients  *web.Clients
 	lifetime context.Context
-	stop     context.CancelFunc
 
 	mutex    sync.Mutex
 	samples  []sample
@@ -54,12 +53,6 @@ type history struct {
 	viewer principal.Principal
 	// started is nil while no sampler runs, and closed after its first sample.
 	started chan struct{}
-}
-
-func newHistory(clients *web.Clients) *history {
-	h := &history{clients: clients}
-	h.lifetime, h.stop = context.WithCancel(context.Background())
-	return h
 }
 
 // getSamples returns the recent samples, oldest first, and keeps sampling as administrator.

@@ -10,30 +10,30 @@ import (
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
 
-const (
-	// A count that misses its page continues for countTimeout, so that the core has it for the next one.
-	countTimeout            = time.Minute
-	maxBackgroundCountCount = 16
-)
+// countTimeout lets a count that misses its page continue, so that the core has it for the next one.
+const countTimeout = time.Minute
 
 // addTotals counts the directory and those among v.Rows, which options have listed, if that takes at most detailTimeout.
 func (v *directoryView) addTotals(ctx context.Context, e *exchange, options client.ListOptions) {
 	if v.IncludesDeleted {
 		return // The totals are those of the current files.
 	}
-	countContext, release := ctx, func() {}
-	if e.console.countSlots.TryAcquire(1) {
-		countContext, release = e.console.history.lifetime, func() { e.console.countSlots.Release(1) }
+	waitContext, cancel := context.WithTimeout(ctx, detailTimeout)
+	defer cancel()
+	release := e.console.counts.acquireName(waitContext, v.Name)
+	if v.IsCounting = release == nil; v.IsCounting {
+		return
 	}
 	var totals *client.Totals
 	var counted []entryRow
 	rowCount, finished := len(v.Rows), make(chan struct{})
 	hasDirectories := slices.ContainsFunc(v.Rows, func(row entryRow) bool { return row.HasEntries })
-	options.Totals, options.Version = true, new(v.version)
+	// The listing of v.Rows has brought the replica up to date.
+	options.Totals, options.Linearizable, options.Version = true, false, new(v.version)
 	go func() {
 		defer close(finished)
 		defer release()
-		ctx, cancel := context.WithTimeout(countContext, countTimeout)
+		ctx, cancel := context.WithTimeout(e.console.lifetime, countTimeout)
 		defer cancel()
 		if result, _, err := e.viewer.GetTotals(ctx, v.Target, client.TotalsOptions{SnapshotID: v.SnapshotID}); err == nil {
 			totals = &result
@@ -44,7 +44,7 @@ func (v *directoryView) addTotals(ctx context.Context, e *exchange, options clie
 	}()
 	select {
 	case <-finished:
-	case <-time.After(detailTimeout):
+	case <-waitContext.Done():
 		v.IsCounting = true
 		return
 	}
