@@ -43,3 +43,12 @@ The tests use Glewlwyd, the one OpenID Connect server that was tried, with a sma
 - The core lists only forwards. "Previous page" comes from a trail of up to 1 KiB in the URL.
 - Browsers change line feeds and invalid UTF-8 in form fields, so paths are percent-encoded within them.
 - A reload resets the keyboard focus, so the Sites page reloads only on request.
+
+## A million files
+
+| Change | Effect, on a saturated machine |
+|---|---|
+| The core filters a search | A match at the end of a million saved files arrives after 0.4 to 0.7 s, instead of 5.3 to 9.4 s |
+| A page waits 500 ms for totals, and the count then continues alone, so that the core caches it | The first page takes 0.56 s instead of the whole count |
+| Only one such count of a name runs | Before, each view of a cold collection started another, up to 16, and all pages took 1 to 8 s. Now none exceeds 0.8 s |
+| The listing with totals is not linearizable, since the page's own listing just was | The top directory takes 0.06 s instead of 0.16 s |

@@ -338,3 +338,26 @@ func TestConsoleStartsAndCancelsJobs(t *testing.T) {
 		require.NotContains(t, getJobs().getText("jobs"), "succeeded")
 	})
 }
+
+func TestConsoleSharesBeforeVersion4(t *testing.T) {
+	t.Parallel()
+	virtual.RunAtVersion3(t, sim.NewTopology(3), func(t *testing.T, federation *simtest.Federation) {
+		shareFiles(t, federation, federation.WriteFiles(t, "data", map[string][]byte{"a": {1}}))
+		owner, user := openConsole(t, federation, federation.GetUserProfile(ownerSite)), sim.GetUser("site03")
+		selection := owner.openPage(t, http.StatusOK, "/browse/data").getForm("Share selected…").submitFields(http.StatusOK, "item", "")
+		grant := selection.getForm("Create project").submitFields(http.StatusOK, "project", "paper").getForm("Grant")
+		revocation := grant.submitFields(http.StatusOK, "user", user).getForm("Revoke")
+		reader := openConsole(t, federation, federation.GetUserProfile("site03"))
+		require.Equal(t, "\x01", decodeArchive(t, reader.sendRequest(t, http.MethodGet, "/archive/paper"))["paper/data/a"])
+		revocation.submitFields(http.StatusOK)
+		grant.submitFields(http.StatusConflict, "user", user)
+		reader.openPage(t, http.StatusNotFound, "/archive/paper")
+
+		for _, refusal := range []consolePage{
+			owner.openPage(t, http.StatusServiceUnavailable, "/jobs"),
+			owner.openPage(t, http.StatusOK, "/groups").getForm("Create group").submitFields(http.StatusServiceUnavailable, "group", "lab"),
+		} {
+			require.Contains(t, refusal.getText("error"), "until its upgrade to version 4 is complete")
+		}
+	})
+}

@@ -33,7 +33,7 @@ func (u keyboardUser) waitForText(selector, expected string) {
 	u.t.Helper()
 	simtest.WaitUntil(u.t, func() error {
 		actual, err := u.evaluateScript(fmt.Sprintf(
-			"document.readyState != 'complete' ? '' : document.querySelector(%q)?.innerText ?? 'absent in: ' + document.body.innerText", selector))
+			"document.readyState != 'complete' ? 'absent in: a loading page' : document.querySelector(%q)?.innerText ?? 'absent in: ' + document.body.innerText", selector))
 		if err != nil || !strings.Contains(actual, expected) || strings.HasPrefix(actual, "absent in: ") {
 			return fmt.Errorf("%s has text %.500q, expected %q: %w", selector, actual, expected, err)
 		}

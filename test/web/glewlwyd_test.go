@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -23,6 +24,8 @@ import (
 )
 
 const (
+	// providerPort is free on the host of a simulated site, which no other federation shares.
+	providerPort     = 7480
 	providerPassword = "password"
 	providerScopes   = "openid profile email"
 	// The files of Debian's package glewlwyd.
@@ -64,18 +67,15 @@ func (p identityProvider) getIssuer() string { return p.baseURL + "/api/oidc" }
 
 func startIdentityProvider(t *testing.T, host, redirectURL string) identityProvider {
 	program, directory := findProgram(t, "glewlwyd"), t.TempDir()
-	listener, err := net.Listen("tcp", host+":0")
-	require.NoError(t, err)
-	port := listener.Addr().(*net.TCPAddr).Port
+	address := net.JoinHostPort(host, strconv.Itoa(providerPort))
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "static"), 0o700))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "static/login.html"), []byte(providerLoginPage), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "settings"), fmt.Appendf(nil, glewlwydSettings, host, port, directory), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "settings"), fmt.Appendf(nil, glewlwydSettings, host, providerPort, directory), 0o600))
 	output, err := exec.Command(findProgram(t, "sqlite3"), "-cmd", "PRAGMA synchronous=OFF", filepath.Join(directory, "database"), ".read "+glewlwydSchemaPath).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	var log bytes.Buffer
 	process := exec.Command(program, "--config-file="+filepath.Join(directory, "settings"))
 	process.Stdout, process.Stderr = &log, &log
-	require.NoError(t, listener.Close())
 	require.NoError(t, process.Start())
 	t.Cleanup(func() {
 		_ = process.Process.Signal(os.Interrupt)
@@ -83,9 +83,9 @@ func startIdentityProvider(t *testing.T, host, redirectURL string) identityProvi
 			t.Log(log.String())
 		}
 	})
-	provider := identityProvider{baseURL: "http://" + listener.Addr().String()}
+	provider := identityProvider{baseURL: "http://" + address}
 	simtest.WaitUntil(t, func() error {
-		connection, err := net.Dial("tcp", listener.Addr().String())
+		connection, err := net.Dial("tcp", address)
 		if err == nil {
 			err = connection.Close()
 		}

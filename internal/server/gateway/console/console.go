@@ -160,17 +160,18 @@ func (c *Console) requireSession(serve handler) http.HandlerFunc {
 			return
 		}
 		viewer, err := c.options.Clients.Acquire(principal)
+		e := &exchange{c, response, request, viewer}
 		if err == nil {
 			defer viewer.Release()
 			// Some pages make no call that a core could refuse.
 			err = cmp.Or(viewer.VerifyGateway(request.Context()), viewer.VerifyNotRevoked())
 		}
 		if err == nil {
-			err = serve(request.Context(), &exchange{c, response, request, viewer})
+			err = serve(request.Context(), e)
 		}
 		if err != nil {
 			status := web.GetStatusCode(err)
-			c.renderPage(response, status, "error", page{Title: http.StatusText(status), Viewer: principal, Content: explainError(request, err)})
+			c.renderPage(response, status, "error", page{Title: http.StatusText(status), Viewer: principal, Content: e.explainError(err)})
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
 
@@ -26,7 +27,8 @@ func showUnknownPage(context.Context, *exchange) error {
 }
 
 // explainError says what has happened in a researcher's terms, and how to go on.
-func explainError(request *http.Request, err error) errorView {
+func (e *exchange) explainError(err error) errorView {
+	request := e.request
 	view, retry := errorView{Message: err.Error()}, *request.URL
 	isForm, query := request.Method == http.MethodPost, retry.Query()
 	switch code := errcode.Get(err); {
@@ -52,6 +54,9 @@ func explainError(request *http.Request, err error) errorView {
 	case code == errcode.Unavailable:
 		view.Message, view.Details = "Part of the federation does not answer at the moment. Sites shows what is down.", view.Message
 		view.Links = []link{{"Try again", retry.RequestURI()}, {"Sites", PathPrefix + "/sites"}}
+	}
+	if view.Details != "" && e.viewer != nil && version.Decode(e.viewer.Profile.Trust.GetDirectory().GetFederationVersion()) < version.V4 {
+		view.Message += "\nThe federation also lacks groups, descriptions, guests and jobs until its upgrade to version 4 is complete."
 	}
 	if name := request.PathValue("name"); name != "" {
 		view.Links = append(view.Links, getReturnLink(request, name))

@@ -79,7 +79,7 @@ func findFiles(ctx context.Context, e *exchange) (err error) {
 	for entry, err := range e.viewer.List(ctx, view.Target, options) {
 		if err != nil {
 			if isPageFull = ctx.Err() != nil && searchedPath != options.StartAfter; !isPageFull {
-				view.Failure = new(explainError(e.request, err))
+				view.Failure = new(e.explainError(err))
 			}
 			break
 		}
