@@ -22,7 +22,7 @@ func TestPausedDownloadEndsOnlyIfAnotherNeedsItsMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, writeErrors := newDownloadMemory(2), make(chan error)
 		server, reader := net.Pipe()
-		body := &bodyWriter{response: pipeResponse{server}}
+		body := &bodyWriter{response: pipeResponse{server}, writeHeader: func(http.ResponseWriter) {}}
 		release, err := memory.reserveBytes(t.Context(), body, 1)
 		require.NoError(t, err)
 		go func() {
