@@ -50,7 +50,7 @@ func BenchmarkMainJobDuringRepair(b *testing.B) {
 		budget, site, name := []string{"125", "0"}[trial%2], topology.Sites[1+trial%5].Name, fmt.Sprint("job", trial)
 		directory, output := publishFiles(site, name, 1), b.TempDir()
 		federation.RunAsUser(b, site, "grant", name, sim.GetUser(owner))
-		federation.RunAsAdmin(b, site, "site", "set", site, "--repair-mbit", budget, "--pledge", "1")
+		federation.RunAsAdmin(b, site, "site", "set", site, "--repair-mbit", budget, "--pledge", "200MB")
 		time.Sleep(4 * time.Second)
 		sentBytes, start := getSentBytes(site), time.Now()
 		time.Sleep(time.Second)
@@ -62,7 +62,7 @@ func BenchmarkMainJobDuringRepair(b *testing.B) {
 		jobSeconds[budget] = append(jobSeconds[budget], time.Since(start).Seconds())
 		require.Positive(b, getPendingCount(), "the repair has ended before the job")
 		require.NoError(b, dataset.CompareTrees(directory, output))
-		federation.RunAsAdmin(b, site, "site", "set", site, "--pledge", "1TB", "--repair-mbit", "0")
+		federation.RunAsAdmin(b, site, "site", "set", site, "--pledge", "100GiB", "--repair-mbit", "0")
 		for getPendingCount() > 0 {
 			time.Sleep(time.Second)
 		}
