@@ -45,30 +45,29 @@ func BenchmarkMainJobDuringRepair(b *testing.B) {
 	getPendingCount := func() int {
 		return simtest.DecodeLines[status](b, federation.RunAsAdmin(b, owner, "status", "--json"))[0].Repair.PendingGroupCount
 	}
-	jobSeconds, repairRates := map[string][]float64{}, map[string][]float64{}
+	jobSeconds := map[string][]float64{}
 	for trial := range 2 * roundCount {
 		budget, site, name := []string{"125", "0"}[trial%2], topology.Sites[1+trial%5].Name, fmt.Sprint("job", trial)
 		directory, output := publishFiles(site, name, 1), b.TempDir()
 		federation.RunAsUser(b, site, "grant", name, sim.GetUser(owner))
-		federation.RunAsAdmin(b, site, "site", "set", site, "--repair-mbit", budget, "--pledge", "200MB")
+		// The quota of this pledge holds the site's jobs.
+		federation.RunAsAdmin(b, site, "site", "set", site, "--repair-mbit", budget, "--pledge", fmt.Sprint(220*(1+trial/5), "MB"))
 		time.Sleep(4 * time.Second)
 		sentBytes, start := getSentBytes(site), time.Now()
 		time.Sleep(time.Second)
-		repairRates[budget] = append(repairRates[budget], (getSentBytes(site)-sentBytes)*8/1e6/time.Since(start).Seconds())
+		repairMbit := (getSentBytes(site) - sentBytes) * 8 / 1e6 / time.Since(start).Seconds()
 
 		start = time.Now()
 		federation.RunAsUser(b, site, "protect", name+":")
 		federation.RunAsUser(b, owner, "fetch", name+":", output, "--source", "origin")
 		jobSeconds[budget] = append(jobSeconds[budget], time.Since(start).Seconds())
+		b.Logf("--repair-mbit %s: repair at %.0f Mbit/s, and then a job of %.2f s", budget, repairMbit, time.Since(start).Seconds())
 		require.Positive(b, getPendingCount(), "the repair has ended before the job")
 		require.NoError(b, dataset.CompareTrees(directory, output))
 		federation.RunAsAdmin(b, site, "site", "set", site, "--pledge", "100GiB", "--repair-mbit", "0")
 		for getPendingCount() > 0 {
 			time.Sleep(time.Second)
 		}
-	}
-	for budget := range jobSeconds {
-		b.Logf("--repair-mbit %s: jobs of %.2f s, after repair at %.0f Mbit/s", budget, jobSeconds[budget], repairRates[budget])
 	}
 	b.ReportMetric(slices.Sorted(slices.Values(jobSeconds["125"]))[1], "fixed-s")
 	b.ReportMetric(slices.Sorted(slices.Values(jobSeconds["0"]))[1], "adaptive-s")

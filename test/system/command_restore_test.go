@@ -140,7 +140,7 @@ func (w *world) revertState(backup savedBackup) state {
 			}
 		case kindWasArchived:
 			reverted[key] = isSet
-		case kindPledge, kindPublisher, kindUnpublished, kindTransferred, kindManifest:
+		case kindPledge, kindScrubRate, kindPublisher, kindUnpublished, kindTransferred, kindManifest:
 			reverted[key] = merged
 		}
 	}

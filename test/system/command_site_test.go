@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
@@ -57,9 +58,17 @@ func (w *world) resumeSite(site string) {
 
 func (w *world) newPledgeChange(site string) *operation {
 	pledge := fmt.Sprint((100 + w.random.Int64N(20)) << 30)
-	o := w.newAdminOperation(site, "site", "set", site, "--pledge", pledge)
+	arguments := []string{"site", "set", site, "--pledge", pledge}
+	setsMaintenance := w.state[newFact(kindVersion, "")] == fmt.Sprint(version.Supported)
+	if setsMaintenance {
+		arguments = append(arguments, "--scrub-rate", pledge, "--pause", "rebalancing", "--for", "1m")
+	}
+	o := w.newAdminOperation(site, arguments...)
 	o.apply = func(s state) verdict {
 		s[newFact(kindPledge, site)] = pledge
+		if setsMaintenance {
+			s[newFact(kindScrubRate, site)] = pledge
+		}
 		return mustSucceed
 	}
 	o.buildOpposite = func() *operation { return w.newPledgeChange(site) }

@@ -14,6 +14,7 @@ const (
 	kindVersion     = "version"     // the active federation version
 	kindSite        = "site"        // SITE: its state
 	kindPledge      = "pledge"      // SITE: bytes
+	kindScrubRate   = "scrub-rate"  // SITE: bytes per second, unless it is the default
 	kindDisabled    = "disabled"    // USER
 	kindRevoked     = "revoked"     // USER: the credentials of the profile are revoked
 	kindOwner       = "owner"       // COLLECTION or PROJECT: a user
@@ -48,7 +49,8 @@ type federationStatus struct {
 	Warnings          []struct{ Kind, Node, Message string }
 	Sites             []struct {
 		Name, State  string
-		PledgedBytes uint64 `json:"pledged_bytes"`
+		PledgedBytes uint64      `json:"pledged_bytes"`
+		ScrubRate    json.Number `json:"scrub_bytes_per_second"`
 	}
 }
 
@@ -99,6 +101,7 @@ func (w *world) observeState() observation {
 		// The voters may report a silence after its end.
 		observed.addValue(newFact(kindSite, site.Name), strings.Replace(site.State, "unreachable", "up", 1))
 		observed.addValue(newFact(kindPledge, site.Name), fmt.Sprint(site.PledgedBytes))
+		observed.addValue(newFact(kindScrubRate, site.Name), string(site.ScrubRate))
 	}
 	w.observeQuotas(observed)
 	var activeOwnerCount int
