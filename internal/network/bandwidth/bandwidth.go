@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -23,6 +24,10 @@ const (
 	maxQueuedBytes  = 512 << 20
 )
 
+// maxWaitingBytes keeps a node from booking the link far ahead. A grant keeps its time when the rate then falls for
+// foreground traffic.
+const maxWaitingBytes = 2 * PieceSize
+
 // GetIdleTimeout returns the time without a byte after which a peer with the given repair budget has failed.
 func GetIdleTimeout(budgetBytesPerSecond uint64) time.Duration {
 	return baseIdleTimeout + time.Duration(maxQueuedBytes/budgetBytesPerSecond)*time.Second
@@ -33,27 +38,36 @@ func GetIdleTimeout(budgetBytesPerSecond uint64) time.Duration {
 type Limiter struct {
 	client      pb.RepairClient
 	receiveRate atomic.Uint64
+	// sending and receiving bound the bytes that wait for a grant or for its start.
+	sending, receiving *semaphore.Weighted
 }
 
 // NewLimiter returns a limiter that asks core.
 func NewLimiter(core grpc.ClientConnInterface) *Limiter {
-	return &Limiter{client: pb.NewRepairClient(core)}
+	return &Limiter{
+		client: pb.NewRepairClient(core), sending: semaphore.NewWeighted(maxWaitingBytes), receiving: semaphore.NewWeighted(maxWaitingBytes),
+	}
 }
 
 // WaitToSend returns when the caller may send byteCount bytes to another site.
 func (l *Limiter) WaitToSend(ctx context.Context, byteCount int) error {
-	return l.waitForGrant(ctx, &pb.AcquireBandwidthRequest{SendBytes: uint64(byteCount)})
+	return l.waitForGrant(ctx, l.sending, &pb.AcquireBandwidthRequest{SendBytes: uint64(byteCount)})
 }
 
 // WaitToReceive returns when the caller may request byteCount bytes from another site.
 func (l *Limiter) WaitToReceive(ctx context.Context, byteCount int) error {
-	return l.waitForGrant(ctx, &pb.AcquireBandwidthRequest{ReceiveBytes: uint64(byteCount)})
+	return l.waitForGrant(ctx, l.receiving, &pb.AcquireBandwidthRequest{ReceiveBytes: uint64(byteCount)})
 }
 
 // GetReceiveRate returns the bytes per second of the site's downlink at the last grant, or 0 if that is unknown.
 func (l *Limiter) GetReceiveRate() uint64 { return l.receiveRate.Load() }
 
-func (l *Limiter) waitForGrant(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
+func (l *Limiter) waitForGrant(ctx context.Context, waiting *semaphore.Weighted, request *pb.AcquireBandwidthRequest) error {
+	weight := int64(min(request.SendBytes+request.ReceiveBytes, maxWaitingBytes))
+	if err := waiting.Acquire(ctx, weight); err != nil {
+		return context.Cause(ctx)
+	}
+	defer waiting.Release(weight)
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := l.client.AcquireBandwidth(requestContext, request)

@@ -7,6 +7,6 @@ import (
 	"runtime"
 )
 
-func (osFileSystem) GetUsage(path string) (deviceUsage, error) {
-	return deviceUsage{}, fmt.Errorf("get usage of disk %q: a store does not run on %s", path, runtime.GOOS)
+func (OSFileSystem) GetUsage(path string) (Usage, error) {
+	return Usage{}, fmt.Errorf("get usage of disk %q: a store does not run on %s", path, runtime.GOOS)
 }
