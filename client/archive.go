@@ -141,7 +141,7 @@ func (r *archiveRun) protectFiles(ctx context.Context) error {
 	if r.result.SnapshotID = result.SnapshotID; result.SnapshotID != 0 && (err == nil || failureCount > 0) {
 		return nil
 	}
-	return cmp.Or(err, error(errcode.New(errcode.Other, "the protect has committed no snapshot")))
+	return cmp.Or(err, errcode.New(errcode.Other, "the protect has committed no snapshot"))
 }
 
 // readStep passes the pages of one of the core's steps to visit, and resumes a broken stream.
@@ -171,7 +171,7 @@ func (r *archiveRun) readStep(
 	if errors.Is(err, errStopped) {
 		return nil
 	}
-	return cmp.Or(err, error(errcode.New(errcode.Other, "the core has ended a step of the archive before its last page")))
+	return cmp.Or(err, errcode.New(errcode.Other, "the core has ended a step of the archive before its last page"))
 }
 
 func (r *archiveRun) holdFiles(ctx context.Context) error {

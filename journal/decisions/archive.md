@@ -25,3 +25,7 @@ The same scan names every omission, so the protect job needed no option.
 with a `.DS_Store` impossible to archive.
 
 **Files whose originals are gone** are skipped. Otherwise a monthly `archive --older-than` would read the whole history each time.
+
+Deleting archived originals leaves a tombstone in the index for each file, and a plain seek reads all of them up to the next
+live key. Lookups for archived files therefore pass Pebble a limit. `BenchmarkArchivedRoot` counts 200,000 such files in
+1.5 s instead of 3.4 s on a loaded machine, and the time no longer grows with the square of their number.

@@ -222,3 +222,29 @@ func TestUpgradedFederationHasArchivesAndUsageButNoQuota(t *testing.T) {
 		f.RunAsAdmin(t, ownerSite, "fsck")
 	})
 }
+
+func TestGranteeReadsArchivedFilesUntilTheyAreHidden(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		reader := f.GetUserProfile(readerSite)
+		f.runAsOwner("grant", "lab", sim.GetUser(readerSite), "--role", "manager")
+		f.RequireExit(t, 3, reader, "archive", "lab:runs")
+		f.runAsOwner("archive", "lab:runs")
+		f.RequireExit(t, 3, reader, "unprotect", "lab:runs", "--archived")
+		f.runAsOwner("grant", "lab", sim.GetUser(readerSite), "--role", "reader")
+		f.removeOriginals("runs")
+		f.runAsOwner("protect", "lab:")
+		time.Sleep(time.Second)
+		require.Equal(t, f.files, f.fetchFiles(readerSite, "lab:"))
+		totals := f.decodeLines(f.RunAsUser(t, readerSite, "du", "lab:", "--json"))[0]
+		require.EqualValues(t, 3, totals.ArchivedFileCount)
+		require.Zero(t, totals.StoredBytes)
+		f.RequireExit(t, 3, reader, "du", "lab:", "--snapshot", "1")
+
+		f.runAsOwner("publish", f.root, "--name", "lab", "--exclude", "deep/")
+		f.runAsOwner("unprotect", "lab:runs/2026", "--archived")
+		time.Sleep(time.Second)
+		f.RequireExit(t, 3, reader, "cat", "lab:runs/2025/deep/b.raw")
+		f.RequireExit(t, 3, reader, "cat", "lab:runs/2026/c.raw")
+		require.EqualValues(t, 1, f.decodeLines(f.RunAsUser(t, readerSite, "du", "lab:", "--json"))[0].ArchivedFileCount)
+	})
+}

@@ -46,7 +46,7 @@ type Query struct {
 	// selectedPaths is pb.ResolveFetchRequest.selected_paths.
 	selectedPaths [][]byte
 	// prefilter and baselineID are those of pb.ListRequest.
-	prefilter *prefilter
+	prefilter  *prefilter
 	baselineID *uint64
 	// MaxPathCount is maxPagePathCount if it is 0.
 	MaxPathCount int
