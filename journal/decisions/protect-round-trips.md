@@ -1,0 +1,52 @@
+# Round trips of a protect
+
+**Problem.** A one-file `protect` took 23 to 27 sequential round trips, and took 6 in 35c7da3. Each fix had added a check that
+waited for the one before it.
+
+**Method.** `FEDSTORE_TEST_MEASURE=1 go test ./test/latency -v` runs 14 sites in virtual time with round trips of 100 ms, from a
+site without a vote. Only links and timers take time there, so a duration is a count. The 0.2 is the scan's wait for a clock tick.
+
+**Roofline.** Open 2, reservation 2, upload 1, liveness 1, commit 2, agreement 1: 9. Liveness cannot overlap the upload, because
+its evidence must be newer than the acknowledgements. A file that is not indexed yet adds the index's commit, 2.
+
+| After this change, five runs each | Indexed file | New file | Unchanged | `publish` | `protect PROJECT:` |
+|---|--:|--:|--:|--:|--:|
+| Before | 23.2 to 27.2 | 25.2 to 29.2 | 12.2 to 13.2 | 6.2 | 18 to 19 |
+| Concurrent checks, the job's first read reused, and the early commit | 12.0 to 13.0 | 13.8 to 14.2 | 9.2 | 7.2 | 17 to 18 |
+| One read in `ResolveRegions` instead of three; none for a command's first batches; no `ListNames` | 10.3 to 11.2 | 12.3 to 13.2 | 8.2 | 4.2 | 15 to 16 |
+| The epoch's proof sent before the staging ends; concurrent checks of pins | 9.2 to 11.2 | 11.7 to 14.0 | 8.2 | 4.2 | 12 to 13 |
+
+The first row's three changes were not measured apart. A run takes 11.2 when a group goes to a store to which the agent has no
+connection yet. The first measurements did not fix the voters, so a site sometimes led an index shard: that explains the 6.2.
+
+## Decisions
+
+- **The snapshot's commit is a second proposal behind the stripes', not a merged entry.** `Apply` already publishes no stage with
+  a pending entry, and one core's proposals keep their order. So no format changes, and a wrong guess of the last stripe costs
+  nothing. The stripes' copies do not exist during the checks, so those require every store and disk to be healthy, and otherwise
+  leave the commit to the ordinary call.
+- **Preparatory calls reuse the job's first read of `access` for 2 s.** The core remembers it by publisher. A token in the request
+  would have needed every caller to pass it. Each commit still reads again.
+- **`OpenStage` proposes beside its read**, unless it has a retention or the replica is stale. A stage that a just-revoked agent opens
+  can only abort another, as a delayed proposal always could.
+- **The audit record is written beside the checks** if they are presumed to pass. Overlapping its witness with the proposal instead
+  would let a commit take effect unwitnessed. The cost is a record for a commit that a fresh failure then refuses.
+
+## Failover
+
+`TestProtectsDuringFailover` kills or pauses the site with most leaders. With a protect every 500 ms, the slowest took 12.6 s
+(killed) and 6.2 s (paused). With the changes above they took 1.8 and 6.9 s. Three further changes gave 1.8 and 3.4 s: plans avoid
+a site whose core has been silent for 2.5 s, a small group moves after one unanswered probe, and a small stripe's commit pings its
+holders.
+
+Those runs missed a window. With a protect every 40 ms around the failure, 35 of 36 take at most 1.8 and 3.4 s, and **one takes
+12 s**. That is the failure detector's delay, which a protect waits for when a holder fails between the commits of its stripe and its
+snapshot. Ending that wait needs a way to tell `Apply` not to reuse a copy that the table still counts as healthy.
+
+## Not done
+
+- **Staged pins.** A project's protect shares the upload stage with a snapshot's, but still claims, pins and verifies copies. Its
+  pins now go in eight concurrent batches of 2,048 instead of serial ones of 512. Version 3 needs the present path, so staging
+  would have added a second one.
+- `grant` (3) and `project add` (8.5) still read the project first. A stale version is only refused, but a retry cannot tell that
+  from a revocation of its own first attempt.
