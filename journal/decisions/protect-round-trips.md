@@ -40,7 +40,7 @@ a site whose core has been silent for 2.5 s, a small group moves after one unans
 holders.
 
 Those runs missed a window. With a protect every 40 ms around the failure, 35 of 36 take at most 1.8 and 3.4 s, and **one takes
-12 s**. That case was not traced. It matches the failure detector's delay, which a protect waits for when a holder fails between the commits of its stripe and its
+12 s** (before: two and three took 13 s, and 14 more of the paused run took 5 to 7 s). That case was not traced. It matches the failure detector's delay, which a protect waits for when a holder fails between the commits of its stripe and its
 snapshot. Ending that wait needs a way to tell `Apply` not to reuse a copy that the table still counts as healthy.
 
 ## Not done
