@@ -126,7 +126,7 @@ func (s *scheduler) takeSamples() {
 func (s *scheduler) getCopyLatency() time.Duration { return cmp.Or(s.latency, defaultLatency) * 3 / 2 }
 
 func (s *scheduler) getBacklogSeconds() float64 {
-	return max(minBacklogTime, 4*s.getCopyLatency()).Seconds()
+	return max(minBacklogTime, 3*s.getCopyLatency()).Seconds()
 }
 
 // sourceLoad is the work that a source has been given, in bytes of content, and its rate.

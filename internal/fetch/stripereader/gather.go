@@ -315,11 +315,11 @@ func (g *gather) isSlow(read *groupRead, elapsed time.Duration) bool {
 	transferTime := elapsed - time.Duration(read.firstByteDelay.Load())
 	remainingSize := read.endOffset - receivedSize
 	remaining := peerhealth.EstimateRemainingTime(transferTime, float64(receivedSize), float64(remainingSize))
-	margin := slowMargin
 	if g.BalancesLoad {
-		margin = balancedSlowMargin
+		// The busiest store of many readers may well take twice as long as the typical one.
+		return elapsed > typical+balancedSlowMargin && remaining > 4*typical+balancedSlowMargin
 	}
-	return elapsed > typical+margin && remaining > typical+margin
+	return elapsed > typical+slowMargin && remaining > typical+slowMargin
 }
 
 // recordLateReads makes later chunks avoid the stores whose reads lost to their hedges.
