@@ -3,8 +3,10 @@ package fetch
 import (
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/erasure"
 )
 
 // A blob of one record without holes or compressed blocks has them at offsets that follow from its size. Their
@@ -25,14 +27,43 @@ func predictBlocks(runs []blockRun) (blocks []*nodeRead) {
 		for blockIndex := run.firstBlock; blockIndex < run.endBlock; blockIndex++ {
 			if run.lacksBlocks(blockIndex, blockIndex+1) {
 				block := &nodeRead{blockRun: run, isPredicted: true}
-				block.Index, block.Address = blockIndex, blob.GetRootRecordID(f.entry.GetBlob())
-				block.Offset += uint32(blockIndex * blob.MaxSegmentSize)
-				block.Size = uint32(content.GetBlockSize(f.getSize(), blockIndex) + blob.SegmentOverhead)
+				block.Index, block.Entry = blockIndex, predictEntry(f.entry, blockIndex)
 				blocks = append(blocks, block)
 			}
 		}
 	}
 	return blocks
+}
+
+// predictEntry returns the address and size of a block of a plain record.
+func predictEntry(entry *pb.Entry, blockIndex uint64) (predicted blob.Entry) {
+	predicted.Address = blob.GetRootRecordID(entry.GetBlob())
+	predicted.Offset += uint32(blockIndex * blob.MaxSegmentSize)
+	predicted.Size = uint32(content.GetBlockSize(entry.GetFile().GetSize(), blockIndex) + blob.SegmentOverhead)
+	return predicted
+}
+
+// predictRowStart returns the first block of entry that starts in the same row of its stripe as blockIndex. It
+// returns blockIndex unless entry is a plain record, since only pages locate other blocks.
+func predictRowStart(entry *pb.Entry, manifests map[uint64]*pb.Stripe, blockIndex uint64) uint64 {
+	if entry.GetBlob() == nil || !blob.IsPlainRecord(entry.GetBlob(), entry.GetFile().GetSize()) {
+		return blockIndex
+	}
+	address, isFound := blob.LocateSegment(entry.GetBlob().GetRanges(), predictEntry(entry, blockIndex))
+	if !isFound {
+		return blockIndex
+	}
+	return blockIndex - min(countPrecedingSegments(manifests[address.StripeID], uint64(address.Offset), blob.MaxSegmentSize), blockIndex)
+}
+
+// countPrecedingSegments returns how many segments fit between the start of offset's row and offset. It returns 0 for an
+// invalid manifest, which the read reports.
+func countPrecedingSegments(stripe *pb.Stripe, offset, segmentSize uint64) uint64 {
+	geometry, err := erasure.GetStripeGeometry(stripe)
+	if err != nil || offset >= geometry.GetPayloadSize() {
+		return 0
+	}
+	return (offset - geometry.GetRow(geometry.GetRowIndex(offset)).PayloadOffset) / segmentSize
 }
 
 // confirmBlocks reads the pages of runs, and completes each of predicted that they confirm. The next pass reads

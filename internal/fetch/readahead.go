@@ -11,7 +11,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
-	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/format/pack"
 )
 
@@ -222,15 +221,11 @@ func (r *readAhead) expectsOrigin() bool {
 // Parts that end there do not both have to read a whole row to decode their shares of it.
 func (v *resolvedCopy) getRowStart(extent *pb.Extent, blockIndex uint64) uint64 {
 	if v.entry.GetBlob() != nil {
-		return blockIndex // Only its pages tell where the blocks of a blob are.
+		return predictRowStart(v.entry, v.manifests, blockIndex)
 	}
-	geometry, err := erasure.GetStripeGeometry(v.manifests[extent.GetStripeId()])
 	offset, _ := pack.GetSegmentRange(v.entry.GetFile().GetSize(), extent, blockIndex)
-	if err != nil || offset >= geometry.GetPayloadSize() {
-		return blockIndex // The read of the part reports an invalid manifest.
-	}
 	_, segmentSize := pack.GetSegmentRange(v.entry.GetFile().GetSize(), extent, extent.GetFirstBlock())
-	precedingCount := (offset - geometry.GetRow(geometry.GetRowIndex(offset)).PayloadOffset) / uint64(segmentSize)
+	precedingCount := countPrecedingSegments(v.manifests[extent.GetStripeId()], offset, uint64(segmentSize))
 	return blockIndex - min(precedingCount, blockIndex-extent.GetFirstBlock())
 }
 

@@ -281,7 +281,12 @@ func (q *runQueue) startRead(maxWeight int64, keepsFirstBlock bool) (weight int6
 		if run.firstBlock += keptCount; run.isEmpty() || !run.file.hasFallback() || run.file.entry.GetIsCopyLost() {
 			return run.endBlock
 		}
-		run.firstBlock = run.endBlock - run.countBlocks(maxWeight-weight)
+		firstBlock := run.endBlock - run.countBlocks(maxWeight-weight)
+		// Only whole rows can be read from parity.
+		if maxWeight >= minCopyBacklog {
+			firstBlock = predictRowStart(run.file.entry, q.job.manifests, firstBlock)
+		}
+		run.firstBlock = max(run.firstBlock, firstBlock)
 		runs, weight = append(runs, run), weight+run.getTransferWeight()
 		return run.firstBlock
 	}

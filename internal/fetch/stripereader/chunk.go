@@ -43,7 +43,7 @@ func (c *chunk) hasWholeRows() bool {
 	for _, next := range c.parts {
 		size += next.Size
 	}
-	return c.weight <= size+size/64
+	return c.weight <= size+size/16
 }
 
 // part is the share of one range that lies in one chunk.
