@@ -106,6 +106,8 @@ func (f *federation) addWebProbes(probes map[string]probe, profileDirectory stri
 	probes["S3 listing"] = newHTTPProbe(browser, keys.Endpoint+"/study?list-type=2", signRequest)
 	probes["console download"] = newHTTPProbe(browser, keys.Endpoint+console.PathPrefix+"/download/study?path=data/file", nil)
 	probes["console listing"] = newHTTPProbe(browser, keys.Endpoint+console.PathPrefix+"/browse/study?path=data", nil)
+	probes["console archive"] = newHTTPProbe(browser, keys.Endpoint+console.PathPrefix+"/archive/study", nil)
+	probes["console search"] = newHTTPProbe(browser, keys.Endpoint+console.PathPrefix+"/find/study?name=file", nil)
 }
 
 // addKeyProbes asks the key holders directly, as a reader can who has kept the fragments.

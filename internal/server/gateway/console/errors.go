@@ -46,7 +46,7 @@ func (e *exchange) explainError(err error) errorView {
 	case code == errcode.Corrupt && query.Has("version"):
 		query.Del("version")
 		retry.RawQuery = query.Encode()
-		view.Message = "The project has changed since the previous page, so files may have been added before this point or removed."
+		view.Message = "Files have been added to the project, changed or removed since the previous page was shown."
 		view.Links = []link{{"Continue with the new version", retry.RequestURI()}}
 	case code == errcode.Unavailable && isForm:
 		view.Message, view.Details = "Part of the federation does not answer, so this change may or may not have been made. "+
