@@ -38,7 +38,9 @@ writes, two of them at random keys, and Pebble's compactions of those.
 
 A core admits 16,384 units of one caller, where a unit is one file of a commit. Two full stripes fit, so one is applied while
 the next is replicated. Small commands pass at once. The core's own deletions count double and come in batches of 1,024, which
-limits their rate without a constant that would suit only one machine.
+limits their rate without a constant that would suit only one machine. With batches of 2,048, another user's one-file protect
+took a median of 1.31 s during the release and deletion of 200,000 files, against 0.70 s before it, in one run on the loaded
+machine. The smaller batches have not been measured.
 
 ## The pipeline
 
@@ -50,6 +52,10 @@ limits their rate without a constant that would suit only one machine.
   the core orders the proposals. The wait there is at most 200 ms, because the evidence of liveness ages meanwhile.
 
 These three were measured only together, and on the loaded machine: 12.0 s against 15.1 s for 200,000 files.
+
+With every change, and on 32 idle cores, that first protect takes 4.2, 4.9 and 4.9 s against 7.0, 5.9 and 6.2 s with 6960906,
+in alternating runs. The agent takes 43 s of CPU time instead of 96 s. The guess of three times as fast was wrong for such a
+machine, on which the old capsules ran in parallel: 15 µs of `Apply` for each file are 3 s by themselves.
 
 ## Compaction
 
