@@ -34,6 +34,8 @@ Cases without a fix are in [one list](open-cases-of-version-4.md).
 - [A model test of the whole system](decisions/whole-system-model.md)
 - [A prune keeps the versions that projects pin](decisions/prune-keeps-pinned-versions.md)
 - [A relay between cores](decisions/core-relay.md)
+- [Detours through a proxy and through port 443](decisions/campus-detours.md)
+- [Many connections under one pacing rate](decisions/multipath.md)
 - [A restore consults the surviving nodes](decisions/restore-witnesses.md)
 - [A restore selects whole groups](decisions/restore-selection.md)
 - [A restore suspends access until it is confirmed](decisions/suspension.md)

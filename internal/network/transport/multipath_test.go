@@ -2,7 +2,9 @@ package transport_test
 
 import (
 	"bytes"
+	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"testing"
@@ -106,4 +108,50 @@ func TestOnlySiteNodesMakeCallsInASession(t *testing.T) {
 		_, err = pb.NewMembershipClient(connection).GetPublisher(t.Context(), &pb.Empty{})
 		require.Equal(t, expectedCode, errcode.Get(errcode.FromRPC(err)), err)
 	}
+}
+
+func TestLargeRequestReachesAServerWithoutSessions(t *testing.T) {
+	federation, data := newMultipathFederation(t), generateBytes(largeSize)
+	// This is the only protocol that a server of 6960906 shares with such a request.
+	const oldProtocol = "http/1.1;fedstore=3"
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{
+		Certificates: []tls.Certificate{*federation.NewCredentials(agentNode).GetTLSCertificate()}, NextProtos: []string{oldProtocol},
+	})
+	require.NoError(t, err)
+	server := &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		received, _ := io.ReadAll(request.Body)
+		_, _ = response.Write(received)
+	})}
+	go func() { _ = server.Serve(plainListener{listener}) }()
+	defer server.Close()
+	dialer, target := federation.NewDialer(alice), transport.Target{Address: listener.Addr().String(), Peer: agentNode}
+	for range 2 {
+		echoed, err := readResponse(t.Context(), dialer, target, http.MethodPost, "/echo", io.MultiReader(bytes.NewReader(data)), largeSize)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(data, echoed))
+	}
+}
+
+// plainListener hides TLS from net/http, which would refuse a protocol with a version.
+type plainListener struct{ net.Listener }
+
+func (l plainListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return struct{ net.Conn }{connection}, err
+}
+
+func TestSessionsLeaveHalfOfAGatewaysConnections(t *testing.T) {
+	const capacity, clientCount = 200, 6
+	federation, data := newMultipathFederation(t), generateBytes(4*largeSize)
+	gateway := federation.NewServer(principal.Principal{Site: "site01", Role: principal.RoleGateway, Name: "gateway"})
+	gateway.SetConnectionCapacity(capacity)
+	gateway.Start()
+	agent := startEchoServer(federation, agentNode, nil)
+	// With the 33 connections that it asks for, each client would take a third of the gateway's capacity.
+	for range clientCount {
+		echoed, err := readResponse(t.Context(), federation.NewDialer(alice), agent.Target, http.MethodPost, "/echo", bytes.NewReader(data), int64(len(data)))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(data, echoed))
+	}
+	require.Empty(t, gateway.ListWarnings())
 }
