@@ -110,7 +110,7 @@ func (c *rateController) setShare(share float64) {
 	if c.share > 0 && share > 0 {
 		if scaled := c.rate * share / c.share; share < c.share {
 			c.rate = min(c.rate, max(payloadFraction*share, scaled))
-		} else {
+		} else if c.queueDelay <= 2*c.getTargetDelay() {
 			c.rate = max(c.rate, min(payloadFraction*share, scaled))
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	minLateDelay = 30 * time.Millisecond
 	// lossyFlightSize is what one TCP connection carries in a round trip at 1% loss, in bytes. No session grows beyond that need.
 	lossyFlightSize = 12 << 10
+	// congestedActivityTimeout keeps a session's share while congestion delays its reports. The others would otherwise speed up.
+	congestedActivityTimeout = 4 * activityTimeout
 	// probeDuration is how long probes continue after the last frame, while that is not acknowledged.
 	probeDuration = 2 * time.Second
 	// totalSubflowCount is what the active sessions of one link ask for together.
@@ -69,7 +71,7 @@ func (s *session) claimUplink(duration time.Duration) (share float64, sessionCou
 // prepareToSend precedes new frames.
 func (s *session) prepareToSend() {
 	if now := time.Now(); len(s.readyStreams) == 0 && now.Sub(s.dispatchTime) > restartDelay {
-		share, _ := s.claimUplink(activityTimeout)
+		share, _ := s.claimUplink(activityTimeout + 2*s.controller.roundTrip)
 		s.controller.restartAfterIdle(now, share)
 		s.dispatchTime, s.growthTime = now, now
 	}
@@ -142,9 +144,19 @@ func (s *session) hasWindow(candidate *subflow) bool {
 	return !candidate.isStalled && candidate.inFlightSize < s.getWindow(candidate)
 }
 
-// selectSubflow returns the least loaded subflow that has window, or nil.
+// getNeededCount returns how many subflows the rate could need.
+func (s *session) getNeededCount() int {
+	return int(min(s.controller.rate*s.controller.roundTrip.Seconds()/lossyFlightSize, maxSubflowCount)) + 1
+}
+
+// selectSubflow returns the least loaded subflow that has window, or nil. It prefers the needed ones, since a subflow with
+// few packets recovers from a loss only by a timeout.
 func (s *session) selectSubflow() (selected *subflow) {
-	for _, candidate := range s.dataSubflows {
+	neededCount := s.getNeededCount()
+	for index, candidate := range s.dataSubflows {
+		if index >= neededCount && selected != nil {
+			break
+		}
 		if (selected == nil || candidate.inFlightSize < selected.inFlightSize) && s.hasWindow(candidate) {
 			selected = candidate
 		}
@@ -219,7 +231,11 @@ func (s *session) handleReport(next message) {
 	reportTime := time.Duration(next.time) * time.Microsecond
 	// Without a probe, the report may cover only frames that TCP has held back.
 	if next.id > 0 && s.controller.addReport(now, reportTime, time.Duration(next.offset)*time.Microsecond, now.Sub(s.startTime)-reportTime) {
-		share, sessionCount := s.claimUplink(activityTimeout - now.Sub(s.dispatchTime))
+		activeDuration := activityTimeout - now.Sub(s.dispatchTime)
+		if s.controller.queueDelay > 2*s.controller.getTargetDelay() && s.hasFrames() {
+			activeDuration = congestedActivityTimeout
+		}
+		share, sessionCount := s.claimUplink(activeDuration)
 		s.controller.setShare(share)
 		s.considerGrowth(now, min(totalSubflowCount/sessionCount, maxSubflowCount))
 	}
@@ -251,8 +267,7 @@ func (s *session) considerGrowth(now time.Time, maxCount int) {
 	wasLimitedByTCP := s.isLimitedByTCP
 	s.isLimitedByTCP = s.lateSize > s.acknowledgedSize/3 || s.hasLackedWindow && s.lateSize > s.acknowledgedSize/8
 	s.roundTime, s.acknowledgedSize, s.lateSize, s.hasLackedWindow = now, 0, 0, false
-	neededCount := int(s.controller.rate*s.controller.roundTrip.Seconds()/lossyFlightSize) + 1
-	count := min(2*len(s.dataSubflows), neededCount, maxCount)
+	count := min(2*len(s.dataSubflows), s.getNeededCount(), maxCount)
 	if !s.isLimitedByTCP || !wasLimitedByTCP || len(s.readyStreams) == 0 || s.controller.queueDelay > s.controller.getTargetDelay() ||
 		count <= len(s.dataSubflows) || now.Sub(s.growthTime) < growthRoundTripCount*roundTrip {
 		return
