@@ -11,13 +11,13 @@ its evidence must be newer than the acknowledgements. A file that is not indexed
 
 | After this change, five runs each | Indexed file | New file | Unchanged | `publish` | `protect PROJECT:` |
 |---|--:|--:|--:|--:|--:|
-| Before | 23.2 to 27.2 | 25.2 to 29.2 | 12.2 to 13.2 | 6.2 | 18 to 19 |
+| Before | 23.2 to 27.2 | 25.2 to 30.0 | 13.2 to 14.2 | 7.2 | 18 to 19 |
 | Concurrent checks, the job's first read reused, and the early commit | 12.0 to 13.0 | 13.8 to 14.2 | 9.2 | 7.2 | 17 to 18 |
 | One read in `ResolveRegions` instead of three; none for a command's first batches; no `ListNames` | 10.3 to 11.2 | 12.3 to 13.2 | 8.2 | 4.2 | 15 to 16 |
 | The epoch's proof sent before the staging ends; concurrent checks of pins | 9.2 to 11.2 | 11.7 to 14.0 | 8.2 | 4.2 | 12 to 13 |
 
 The first row's three changes were not measured apart. A run takes 11.2 when a group goes to a store to which the agent has no
-connection yet. The first measurements did not fix the voters, so a site sometimes led an index shard: that explains the 6.2.
+connection yet.
 
 ## Decisions
 
