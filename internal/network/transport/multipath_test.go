@@ -141,13 +141,13 @@ func (l plainListener) Accept() (net.Conn, error) {
 }
 
 func TestSessionsLeaveHalfOfAGatewaysConnections(t *testing.T) {
-	const capacity, clientCount = 200, 6
+	const capacity, clientCount = 400, 8
 	federation, data := newMultipathFederation(t), generateBytes(4*largeSize)
 	gateway := federation.NewServer(principal.Principal{Site: "site01", Role: principal.RoleGateway, Name: "gateway"})
 	gateway.SetConnectionCapacity(capacity)
 	gateway.Start()
 	agent := startEchoServer(federation, agentNode, nil)
-	// With the 33 connections that it asks for, each client would take a third of the gateway's capacity.
+	// With the 33 connections that it asks for, each client would take a sixth of the gateway's capacity.
 	for range clientCount {
 		echoed, err := readResponse(t.Context(), federation.NewDialer(alice), agent.Target, http.MethodPost, "/echo", bytes.NewReader(data), int64(len(data)))
 		require.NoError(t, err)

@@ -1,8 +1,10 @@
 package packetnet
 
 import (
+	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -33,7 +35,7 @@ func TestTCPCrossesALossyLinkNoFasterThanItsRateAndDelay(t *testing.T) {
 		Sites:  []wan.Site{{Name: "a", Host: Subnet + ".1"}, {Name: "b", Host: Subnet + ".2", BytesPerSecond: 2 * size}},
 		Delays: map[wan.Path]time.Duration{{From: "a", To: "b"}: delay, {From: "b", To: "a"}: delay},
 	})
-	if err != nil && os.Geteuid() != 0 {
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, os.ErrNotExist) || errors.Is(err, exec.ErrNotFound) {
 		t.Skip(err)
 	}
 	require.NoError(t, err)
