@@ -50,3 +50,8 @@ snapshot. Ending that wait needs a way to tell `Apply` not to reuse a copy that 
   would have added a second one.
 - `grant` (3) and `project add` (8.5) still read the project first. A stale version is only refused, but a retry cannot tell that
   from a revocation of its own first attempt.
+
+## A project of 50,000 saved files
+
+`FILE_COUNT=50000 bench/protect.sh BINARY project`, alternately, on a machine with a load of 240 to 650, so the times are rough.
+6960906 took 26.8, 28.7 and 14.9 s. This release took 7.1 and 1.1 s; its third run was not made. All restored bytes matched.
