@@ -33,6 +33,7 @@ get_received_bytes() { run_simulator status --json | jq '.sites[2].received_byte
 read -ra regions <<<"$(for index in $(seq 20); do printf 'chr1:%d-%d ' $((index * 1400000)) $((index * 1400000 + 1000)); done)"
 samtools view data/reads.bam "${regions[@]}" >expected.sam
 
+sleep 5 # The replication of the set-up is not counted.
 for _ in 1 2 3; do
   before=$(get_received_bytes) TIMEFORMAT='samtools: %R s'
   time samtools view s3://study/data/reads.bam "${regions[@]}" >actual.sam

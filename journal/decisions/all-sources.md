@@ -41,14 +41,24 @@ The slowest of 13 readers, 14 sites, 100 ms. One reader takes 8.9 to 9.1 s. The 
 | Hedges only after 1 s while both are read | 12.3, 12.5 | A hedge penalizes a busy store, and each partial row of it then costs a whole one |
 | Reads of half the backlog | 11.8, 12.2, 12.7 | Parity sites still send 90 MB and the others 120, because partial rows need their data groups |
 
-Reads that end at row boundaries would close that gap. The scheduler does not know rows: only a blob's pages locate its blocks.
+The remaining rows have the multipath transport beneath them, whose first request is slower, which enlarged the backlog.
+
+| Change | Seconds | What the traces showed |
+|---|---|---|
+| The transport alone | 12.9 to 17.8 in six runs | Up to six hedges for each reader, of stores that were only twice as slow as the others |
+| A hedge only if the rest takes four times the typical read; a backlog of three latencies, not four | 12.0, 12.2, 12.4 | Parity sites sent 75 MB and the others 125 |
+| Reads start at a row, where a plain record lets the scheduler compute it | 11.7, 11.9, 12.0 | 100 and 120 MB |
+
+That last build took 12.2 to 21.3 s in six later runs, at load averages of 220 to 450 and with a saturated disk, to which the 13
+readers sync 1.3 GB. At a load of about 100 it took 11.7, 11.7 and 12.1 s. It has not run on an idle machine. A compressed or scattered blob gets no alignment, since only its
+pages locate its blocks.
 
 ## Wrong guesses
 
 - I took the greater of the received and the delivered bytes as a source's rate. Eight streams complete their 512 KiB segments
   together, so 4 MB/s read as 12. Blocks now give only the compression ratio.
 - A backlog of 2 s in eight requests lost 7.8 MB of incomplete rows when all stores stopped, and cost 4.6 s in the model of
-  `TestSourcesAreDividedByTheirRates`. With 1 s and three requests it costs 1.9 to 3.1 s, of which 1 s is lost without a failure too.
+  `TestSourcesAreDividedByTheirRates`. With 1 s and three requests it costs 1.9 to 3.2 s, of which 1 s is lost without a failure too.
   An origin that crawls or stops costs 0.7 to 1.3 s there.
 - The silence timer restarted whenever another stream had received a byte since it was set, so an origin that stopped in
   mid-fetch could take 3 s. It now counts from the agent's last byte.

@@ -48,7 +48,7 @@ htslib sends `bytes=N-` for each region and closes the connection after a few bl
 | Before | 760, 761, 773 |
 | Two blocks, and one more for each that is written | 78, 103, 117 |
 | `TCP_NOTSENT_LOWAT` of 64 KiB on such replies | 35, 36, 71 |
-| A read-ahead of a quarter of the square of the written blocks | 25, 26, 37 |
+| A read-ahead of a quarter of the square of the written blocks | 25, 26, 37; 19, 22, 30 under less load |
 
 I expected the first step to suffice. But htslib keeps its old connection open until the next one has answered, and meanwhile the
 gateway's socket took 4 MiB, which counted as consumed. The client's own buffers still take two or three blocks.
