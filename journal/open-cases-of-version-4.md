@@ -9,3 +9,4 @@ Independent testers (models) reported these.
 | An addition of over 256 paths under version 3 is withheld until `project add --confirm-withheld`, if it precedes the last change of voters or of a site's state | No stored field tells it from an addition of version 2 |
 | A pinned copy that version 3 has swept is still deleted if an `unprotect` may cover its path | The two releases look alike, and no pin may override an owner's erasure |
 | `s5cmd sync --delete` can delete every local file after a failed listing, and exits with an error | It does so with any server. The next sync downloads them again |
+| With an agent of 6960906, a `protect` of a confirmed collection can exit 3 while another collection of that agent is suspended | Its collections share one epoch, which the refused background scan ends. Seen once under load; the test now repeats that one refusal for that agent |

@@ -42,7 +42,14 @@ func (f *federation) checkOwnerOnlyReads(commands *sim.Federation) {
 	f.requireRefusal(remedy, f.GetUserProfile(leadSite), "project", "tag", "study", "v2")
 
 	require.Len(f.t, f.runRestoreCommand(ownerSite, "confirm", "second"), 1)
-	f.checkProbes(newProbes("protect second:"), "")
+	simtest.WaitUntil(f.t, func() error {
+		// The collections of an agent of 6960906 share one epoch, which its background scan of data can end.
+		err := newCommandProbe(commands, ownerSite, "protect", "second:")(f.t.Context())
+		if commands == f.Federation.Federation || err == nil || !strings.Contains(err.Error(), `collection "data" is suspended`) {
+			require.NoError(f.t, err)
+		}
+		return err
+	})
 	f.runAs(ownerSite, "fetch", "second:later", f.t.TempDir(), "--source", "durable")
 	require.NotContains(f.t, string(f.runAs(ownerSite, "ls", "data:").Stdout), "later")
 
