@@ -180,7 +180,7 @@ func (m *Mirror) identifyEntry(ctx context.Context, parent *openDirectory, entry
 	if record.GetStamp() != 0 && record.Stamp == getStamp(info) {
 		return record, nil
 	}
-	if !matchesTypeAndSize(record.GetPending(), info) && !(record.GetIsOwn() && matchesTypeAndSize(record.Version, info)) {
+	if !matchesTypeAndSize(record.GetPending(), info) && (!record.GetIsOwn() || !matchesTypeAndSize(record.Version, info)) {
 		return nil, nil
 	}
 	hash, err := parent.hashEntry(ctx, info, m.progress)

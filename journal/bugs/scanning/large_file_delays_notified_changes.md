@@ -16,4 +16,6 @@
 
 A fix needs concurrent rounds or resumable hashes, whereas a scan now relies on being the stat cache's only writer.
 
-**Test.** `test/reproductions/other/large_file_delays_notified_changes.py`, an expected failure.
+**Fix.** Large files are now hashed outside the index lock.
+
+**Test.** `TestBackgroundHashOfALargeFileDelaysNoOtherChange`.
