@@ -30,26 +30,31 @@ Cases without a fix are in [one list](open-cases-of-version-4.md).
 
 ## Decisions
 
+- [A console that acts](decisions/console_that_acts.md)
 - [A mirror owns what it wrote](decisions/fetch-mirror.md)
 - [A model test of the whole system](decisions/whole-system-model.md)
 - [A prune keeps the versions that projects pin](decisions/prune-keeps-pinned-versions.md)
 - [A relay between cores](decisions/core-relay.md)
-- [Detours through a proxy and through port 443](decisions/campus-detours.md)
-- [Many connections under one pacing rate](decisions/multipath.md)
 - [A restore consults the surviving nodes](decisions/restore-witnesses.md)
 - [A restore selects whole groups](decisions/restore-selection.md)
 - [A restore suspends access until it is confirmed](decisions/suspension.md)
 - [A salt in the label of a blob](decisions/label-salt.md)
 - [An audit log that knows what it has lost](decisions/audit-losses.md)
+- [Archived files](decisions/archive.md)
 - [Background CPU time, and the round trips of a small job](decisions/background-cpu.md)
 - [Baseline](decisions/baseline.md)
+- [Checking capsules in batches](decisions/capsule-batches.md)
 - [Checking whole trees](decisions/tree-checks.md)
+- [Commits, releases and compactions of many small files](decisions/bulk-commands.md)
 - [Compaction](decisions/compaction.md)
 - [Compressing reads from the origin](decisions/origin-compression.md)
 - [Confirming disks](decisions/disk-confirmation.md)
 - [Consensus: decisions and failures](decisions/consensus.md)
 - [Damaged and hung metadata disks](decisions/metadata-disks.md)
 - [Decoding a lost group: gather or chain](decisions/repair-decoding.md)
+- [Detached and scheduled protects](decisions/jobs.md)
+- [Detours through a proxy and through port 443](decisions/campus-detours.md)
+- [Directory totals](decisions/directory_totals.md)
 - [Disk identity and health](decisions/disk-identity.md)
 - [Does the consensus simulation catch broken rules?](decisions/consensus-mutations.md)
 - [Evidence of key shares, and more than one key](decisions/key-evidence.md)
@@ -59,15 +64,18 @@ Cases without a fix are in [one list](open-cases-of-version-4.md).
 - [Four optimizations, each measured alone](decisions/tuning-runtime.md)
 - [Full disks, few descriptors and refused modes](decisions/output-directory-limits.md)
 - [Grants, audits of a path, and what people type](decisions/grants-and-audit.md)
+- [Groups, grants on collections and guests are all grants](decisions/groups-and-guests.md)
 - [Identity and membership](decisions/identity-and-membership.md)
 - [In which tree saving and regions resolve a link](decisions/links-in-saving.md)
 - [Independent check of repair and membership](decisions/acceptance-repair.md)
 - [Instance epochs](decisions/instance-epochs.md)
 - [Keeping repair within the links' budgets](decisions/repair-budget.md)
+- [Keys for ranges of small files](decisions/key-tables.md)
 - [Keys: capsule cost, wrong partials and resharing](decisions/keys.md)
 - [Layouts of small stripes](decisions/small-layouts.md)
 - [Limits for each kind of caller](decisions/caller-limits.md)
 - [Link targets are metadata, with one resolver](decisions/link-targets.md)
+- [Many connections under one pacing rate](decisions/multipath.md)
 - [Many small objects through S3](decisions/small-objects.md)
 - [Mirroring a project's directories](decisions/project-mirroring.md)
 - [One S3 key sees one version](decisions/s3-one-version-per-key.md)
@@ -75,10 +83,12 @@ Cases without a fix are in [one list](open-cases-of-version-4.md).
 - [One package for mirrored logs](decisions/mirrored-logs.md)
 - [One record of peer health](decisions/peer-health.md)
 - [Ordered reads: `cat`, `WriteRange` and S3 GET](decisions/ordered-reads.md)
+- [Packages of the agent](decisions/agent-packages.md)
 - [Parity inside each fragment file](decisions/fragment-trailer.md)
 - [Placement](decisions/placement.md)
 - [Provider accounts and user names](decisions/provider-accounts.md)
 - [Reading blobs](decisions/blob-reads.md)
+- [Reading the origin and fragments at once](decisions/all-sources.md)
 - [Rebalancing](decisions/rebalancing.md)
 - [Reconciliation by headers, disk errors and the scrub](decisions/reconciliation.md)
 - [Reconciling by directory entries](decisions/known-files.md)
@@ -94,6 +104,7 @@ Cases without a fix are in [one list](open-cases-of-version-4.md).
 - [Review of design and layout](decisions/review.md)
 - [Revoking credentials](decisions/credential-revocation.md)
 - [Room to repair at legal sites](decisions/repair-room.md)
+- [Round trips of a protect](decisions/protect-round-trips.md)
 - [S3 and the console on the gateway](decisions/s3-and-console.md)
 - [Scanning in bounded memory, with a disposable cache](decisions/agent-scan.md)
 - [Scenarios for late commands and departures](decisions/campaign-scenarios.md)
@@ -112,15 +123,15 @@ Cases without a fix are in [one list](open-cases-of-version-4.md).
 - [The code and the fragment files](decisions/erasure-code-and-fragments.md)
 - [The cost of small incompressible files](decisions/small-files.md)
 - [The fetch pipeline](decisions/fetch-pipeline.md)
-- [Reading the origin and fragments at once](decisions/all-sources.md)
-- [The round trips and the read-ahead of small reads](decisions/read-round-trips.md)
 - [The output directory](decisions/output-directory.md)
 - [The packages of the catalog](decisions/catalog-packages.md)
 - [The packages of the store](decisions/store-packages.md)
 - [The promise check](decisions/promise-check.md)
 - [The protect pipeline, and what it costs](decisions/protect-pipeline.md)
+- [The round trips and the read-ahead of small reads](decisions/read-round-trips.md)
 - [Transport](decisions/transport.md)
 - [Trying the guides as a new user](decisions/guide-trial.md)
+- [Usage and quotas](decisions/quotas.md)
 - [Violations found in identity and transport](decisions/violations-platform.md)
 - [Violations found in the consensus layer](decisions/violations-consensus.md)
 - [Violations found in the durable tier's control plane](decisions/violations-durability.md)
