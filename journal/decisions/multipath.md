@@ -45,6 +45,7 @@ Single runs under a load average of 150 to 400, so small differences are noise.
 
 - A session has a start of a few round trips, which the simulator's proxies did not have before. Frames and reports wake both ends often:
   stores use about twice the CPU time for each byte there, and about the same on packet-level links.
+- Before the later tuning, sessions by themselves made the three transfers 8% slower at 1 Gbit/s there, and 12% at 10 Gbit/s (medians of three alternating runs).
 - A pause of the sending process idles the link after a few milliseconds, where a full socket buffer did not.
 - Behind an HTTP proxy, a downloader's socket sees no loss, so the session keeps the longer queue.
 - A failed subflow ends its session. Frames are kept until they are acknowledged, so it could survive that.
