@@ -15,6 +15,11 @@ leaving site's uplink, 106. With 13 owners the scheduler reached only 70% of eve
 Repair subtracts four times the foreground rate, because a transfer that competes shows only part of its demand. Links below 500
 Mbit/s get at most half, since one piece of 1 MiB delays everything behind it. 10% stays free, so three owners' uplinks need 9.85 days.
 
+`BenchmarkMainJobDuringRepair` gave 3.61, 3.44 and 3.38 s, against 2.90, 2.76 and 2.84 s with a fixed quarter. My explanation, from the windows' sizes,
+is that five targets had a second of the source's uplink granted in advance, at the idle rate. With at most two pieces waiting at each node it gave 3.03,
+3.41 and 3.33 s, against 2.86, 2.93 and 3.36 s, on a busier host. The medians still differ by 0.4 s, so that gain is not established. Not tried: yielding
+from a stripe's reservation on, before its first byte, and repaying the bytes that were sent above the quarter meanwhile.
+
 ## The scheduler
 
 `BenchmarkSiteRepair`, days for owners at 13, 3 and no sites, one run each. The rooflines at 90% are 2.27, 9.85 and 18.2.
