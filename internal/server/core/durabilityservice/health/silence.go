@@ -20,11 +20,13 @@ const (
 	holderTimeout = 2 * PingInterval
 )
 
-// ListSuspectedSites returns the sites that count as online although their cores are silent.
+// ListSuspectedSites returns the sites that count as online although their cores have fallen silent. A core that has just
+// started has heard none, and must not take that for a reason to use the owner's site.
 func (m *Monitor) ListSuspectedSites() (names []string) {
 	peers := m.replica.GetPeers()
 	for _, site := range m.trust.GetDirectory().GetSites() {
-		if site.Name != m.site && placement.IsOnline(site.State) && time.Since(peers[site.Name].LastHeard) > suspicionDelay {
+		lastHeard := peers[site.Name].LastHeard
+		if site.Name != m.site && placement.IsOnline(site.State) && !lastHeard.IsZero() && time.Since(lastHeard) > suspicionDelay {
 			names = append(names, site.Name)
 		}
 	}
