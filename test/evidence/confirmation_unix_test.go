@@ -91,7 +91,15 @@ func TestReturningDisksGiveNoMarginUntilReconciled(t *testing.T) {
 		unblock = f.blockReconciliations(revertedSite)
 	})
 	f.waitForUnconfirmedDisks(revertedSite)
-	require.Zero(t, f.waitForStatus(func(status) bool { return true }).Stripes.ByMargin[2])
+	// The scrub can find a lost group meanwhile. Only a stripe that has all its files again may have full margin.
+	fullMarginCount := f.waitForStatus(func(status) bool { return true }).Stripes.ByMargin[2]
+	fileCounts, repairedCount := map[string]int{}, 0
+	for _, path := range f.listFragments("*") {
+		if fileCounts[filepath.Base(path)]++; fileCounts[filepath.Base(path)] == fragmentCount/stripes.Total {
+			repairedCount++
+		}
+	}
+	require.LessOrEqual(t, fullMarginCount, repairedCount)
 	unblock()
 	f.waitForStatus(status.hasFullMargin)
 	require.GreaterOrEqual(t, len(f.listFragments("*")), fragmentCount, "full margin was shown before the repair")
