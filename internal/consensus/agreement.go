@@ -64,7 +64,7 @@ func (n *Node) updateComparison(change func()) {
 		}
 		n.saveMismatches()
 	}
-	n.isDissenting.Store(slices.ContainsFunc(c.mismatches, func(m *pb.ReplicaMismatch) bool {
+	n.isDiverged.Store(slices.ContainsFunc(c.mismatches, func(m *pb.ReplicaMismatch) bool {
 		return isConflict(m) || c.isOutvoted(n.config.Site, m.GetGroup(), n.GetStatus(m.GetGroup()).Voters)
 	}))
 }
@@ -88,7 +88,7 @@ func (n *Node) GetMismatches() []*pb.ReplicaMismatch {
 // CheckNotDissenting returns errcode.Unavailable while this replica differs from most voters. Its
 // reads and proposals then fail too, but it still replicates, applies and votes.
 func (n *Node) CheckNotDissenting() error {
-	if !n.isDissenting.Load() {
+	if !n.isDiverged.Load() {
 		return nil
 	}
 	return errcode.New(errcode.Unavailable, "the metadata of site %s differs from that of most voters, so its core does not answer",

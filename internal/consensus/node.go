@@ -61,7 +61,7 @@ type Node struct {
 	voterTime atomic.Pointer[voterTimeSample]
 
 	comparison      comparison
-	isDissenting    atomic.Bool
+	isDiverged      atomic.Bool
 	upgradeBlockers atomic.Pointer[[]string]
 }
 
@@ -249,7 +249,7 @@ func (n *Node) runLoop(ctx context.Context) error {
 		now := time.Now()
 		elapsed := now.Sub(n.startedAt)
 		n.replica.SetMirrorCount(n.GetMirrorCount())
-		n.replica.SetDissenting(n.isDissenting.Load())
+		n.replica.SetDissenting(n.isDiverged.Load())
 		n.replica.AdvanceTime(elapsed, now.UnixNano())
 		event()
 		for range len(n.events) {

@@ -237,7 +237,7 @@ func (n *Node) validateSnapshotHeader(siteID uint32, header *pb.RaftSnapshotHead
 	case header.GetFormatVersion() > version.Supported:
 		return errcode.New(errcode.Invalid, "the snapshot has format %d; site %q reads up to format %d",
 			header.GetFormatVersion(), n.config.Site, version.Supported)
-	case n.isDissenting.Load():
+	case n.isDiverged.Load():
 		return n.CheckNotDissenting() // Its state is evidence.
 	case protocol.GetSiteID(header.GetSender().GetRaftId()) != siteID || len(header.GetState().GetMembership().GetVoterSet().GetVoters()) == 0:
 		return errcode.New(errcode.Invalid, "the snapshot from site ID %d names sender %x or has no voters", siteID, header.GetSender().GetRaftId())

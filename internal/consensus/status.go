@@ -100,7 +100,7 @@ func (n *Node) IsLeader(group raftgroup.ID) bool { return n.groups[group].isLead
 // earlier than that. A connected node that keeps up stays below 1.3 s plus a round trip.
 func (n *Node) GetStaleness(group raftgroup.ID) time.Duration {
 	confirmedAt := time.Duration(n.groups[group].confirmedAt.Load())
-	if confirmedAt == 0 || n.isDissenting.Load() {
+	if confirmedAt == 0 || n.isDiverged.Load() {
 		return unconfirmedStaleness
 	}
 	return time.Since(n.startedAt) - confirmedAt

@@ -109,7 +109,7 @@ func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) (
 			}
 		}
 		output = d.output
-		canRetry := isOvertaken(err)
+		canRetry := isSuperseded(err)
 		if destination.IsFull(err) && d.tree != nil {
 			canRetry, err = d.reclaimSpace(ctx, err)
 		}
@@ -124,7 +124,7 @@ func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) (
 	if output != nil {
 		err = cmp.Or(err, output.Close())
 	}
-	if isOvertaken(err) {
+	if isSuperseded(err) {
 		return fmt.Errorf("%w, after %d earlier changes; the output directory may mix versions", err, maxRecheckCount)
 	} else if destination.IsFatal(err) {
 		return fmt.Errorf("output directory %q: %w", request.OutputDirectory, err)
@@ -160,7 +160,7 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 	}
 	if err == nil {
 		d.tree.EndListing()
-	} else if isOvertaken(err) {
+	} else if isSuperseded(err) {
 		d.abort(err)
 	}
 	d.running.Wait()
@@ -177,8 +177,8 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 		return err
 	}
 	// An update explains failed files, and another job may have written the new version to the same directory.
-	err = d.markOvertaken(d.pin.checkCurrentVersion(ctx, d.getIdleTimeout()))
-	if !isOvertaken(err) && (d.tree.IsExclusive() || d.counters.FailedCount.Load() > 0) {
+	err = d.markSuperseded(d.pin.checkCurrentVersion(ctx, d.getIdleTimeout()))
+	if !isSuperseded(err) && (d.tree.IsExclusive() || d.counters.FailedCount.Load() > 0) {
 		return nil
 	}
 	return err

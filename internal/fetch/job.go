@@ -69,7 +69,7 @@ func (j *job) fetchFiles(ctx context.Context) {
 			return
 		}
 		cause := retry.Default.WaitBeforeRetry(j.ctx, passIndex)
-		if cause == nil && (time.Since(advanceTime) > j.timeout || !slices.ContainsFunc(j.files, j.isWorthRetrying)) {
+		if cause == nil && (time.Since(advanceTime) > j.timeout || !slices.ContainsFunc(j.files, j.shouldRetry)) {
 			cause = errcode.New(errcode.Unavailable, "no progress for %s", j.timeout)
 		}
 		if cause != nil {
@@ -88,8 +88,8 @@ func (j *job) fetchFiles(ctx context.Context) {
 	}
 }
 
-// isWorthRetrying reports whether f has a source that is untried, or has not caused a timeout before.
-func (j *job) isWorthRetrying(f *file) bool {
+// shouldRetry reports whether f has a source that is untried, or has not caused a timeout before.
+func (j *job) shouldRetry(f *file) bool {
 	_, isAbandoned := j.abandonedAgents.Load(f.getAgentID())
 	return f.originErr == nil || f.durableErr == nil ||
 		!j.hasStalled.Load() && (isRetryable(f.durableErr) || !isAbandoned)
@@ -111,7 +111,7 @@ func (j *job) removeFinishedFiles() {
 // failFile keeps the partial file if a later fetch can resume it, or an earlier one wrote it, perhaps from another source.
 func (j *job) failFile(f *file, err error) {
 	code := errcode.Get(err)
-	if code == errcode.Unavailable || code == errcode.Other || isOvertaken(err) || f.hasEarlierBlocks {
+	if code == errcode.Unavailable || code == errcode.Other || isSuperseded(err) || f.hasEarlierBlocks {
 		f.sink.Suspend()
 	} else {
 		f.sink.Discard()
@@ -198,7 +198,7 @@ func (j *job) refreshListing() {
 	if errcode.Get(err) == errcode.NotFound {
 		err = j.classifyAbsence(err)
 	}
-	if errcode.IsRefusal(err) || isOvertaken(err) {
+	if errcode.IsRefusal(err) || isSuperseded(err) {
 		j.abort(err)
 	}
 	if err != nil && !errors.Is(err, errEndOfRange) {
@@ -253,20 +253,20 @@ func (t *transfer) listPages(
 	if t.pin == nil {
 		return watchdog.ReadStream(ctx, timeout, open, visitPage)
 	}
-	return t.markOvertaken(ReadListing(ctx, timeout, t.pin, open, visitPage))
+	return t.markSuperseded(ReadListing(ctx, timeout, t.pin, open, visitPage))
 }
 
-// overtakenError reports that the project of a fetch has another version.
-type overtakenError struct{ error }
+// supersededError reports that the project of a fetch has another version.
+type supersededError struct{ error }
 
-func (e overtakenError) Unwrap() error { return e.error }
+func (e supersededError) Unwrap() error { return e.error }
 
-// markOvertaken classifies err, an error of a listing or of the pin.
-func (t *transfer) markOvertaken(err error) error {
+// markSuperseded classifies err, an error of a listing or of the pin.
+func (t *transfer) markSuperseded(err error) error {
 	if t.pin.IsProject() && errcode.Get(err) == errcode.Corrupt {
-		return overtakenError{err}
+		return supersededError{err}
 	}
 	return err
 }
 
-func isOvertaken(err error) bool { return errors.As(err, &overtakenError{}) }
+func isSuperseded(err error) bool { return errors.As(err, &supersededError{}) }

@@ -21,7 +21,7 @@ func (d *directoryFetch) reclaimSpace(ctx context.Context, fullErr error) (canRe
 		}
 		return nil
 	})
-	if isOvertaken(err) {
+	if isSuperseded(err) {
 		return true, err
 	} else if err != nil {
 		return false, fullErr

@@ -66,7 +66,7 @@ func (r *Replica) measureQuorumRoundTrip() time.Duration {
 		return 0
 	}
 	slices.Sort(roundTrips)
-	if r.isLowBandwidth || r.isCongested() || r.isDissenting || r.isClockWrong() {
+	if r.isLowBandwidth || r.isCongested() || r.isDiverged || r.isClockWrong() {
 		return lowBandwidthPenalty + roundTrips[getMajority(len(voters))-1]
 	}
 	return roundTrips[getMajority(len(voters))-1]

@@ -252,7 +252,7 @@ func (g *group) routeOutcome(outcome *pb.RaftOutcome) {
 		return
 	}
 	p := r.getPeer(outcome.GetSiteId())
-	if !g.isLeader() || r.isDissenting || p == nil || p.boot.GetNumber() != outcome.GetBoot() {
+	if !g.isLeader() || r.isDiverged || p == nil || p.boot.GetNumber() != outcome.GetBoot() {
 		return
 	}
 	lane, sizeBytes := ControlLane, len(outcome.GetResult().GetValue())

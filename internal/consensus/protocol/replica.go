@@ -77,7 +77,7 @@ type Replica struct {
 	hasDirectory                bool // SetDirectory has been called
 	isLost                      bool // the directory lists this site as lost
 	isLowBandwidth              bool
-	isDissenting                bool
+	isDiverged                  bool
 	congestedUntilTick          uint64
 	quorumRoundTrip             time.Duration
 
@@ -153,4 +153,4 @@ func (r *Replica) SetMirrorCount(count int) { r.mirrorCount = uint32(count) }
 
 // SetDissenting states whether the state differs from that of most voters. A dissenter hands its
 // groups to other voters, and reports no outcomes to them.
-func (r *Replica) SetDissenting(isDissenting bool) { r.isDissenting = isDissenting }
+func (r *Replica) SetDissenting(isDiverged bool) { r.isDiverged = isDiverged }

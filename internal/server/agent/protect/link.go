@@ -47,12 +47,12 @@ func (p *jobPipeline) linkFiles(ctx context.Context, files []*sourceFile) error 
 		defer p.job.BeginLinks(versions)()
 	}
 	files = slices.DeleteFunc(slices.Clone(files), func(file *sourceFile) bool {
-		isOvertaken := p.job.IsOvertaken != nil && p.job.IsOvertaken(file.version)
-		if isOvertaken {
+		isSuperseded := p.job.IsOvertaken != nil && p.job.IsOvertaken(file.version)
+		if isSuperseded {
 			p.progress.addFailure(file.version, errcode.New(errcode.Corrupt,
 				"content changed: a later protect has found another version of %q; run protect again", file.version.Path))
 		}
-		return isOvertaken
+		return isSuperseded
 	})
 	if len(files) == 0 {
 		return nil

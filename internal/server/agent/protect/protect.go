@@ -357,7 +357,7 @@ func (p *jobPipeline) reserveStripe(ctx context.Context, plan *stripePlan) (*res
 	}
 	remaining.keyTableSize = getKeyTableSize(p.job.Runtime, remaining.countKeyTableEntries(), remaining.payloadSize)
 	reservation, err := p.session.reserveStripe(ctx, remaining, regionVersion)
-	if p.job.route.isOvertaken(ctx, remaining, regionVersion, err) {
+	if p.job.route.isSuperseded(ctx, remaining, regionVersion, err) {
 		return p.reserveStripe(ctx, remaining)
 	}
 	if err != nil {
@@ -372,7 +372,7 @@ func (p *jobPipeline) reserveStripe(ctx context.Context, plan *stripePlan) (*res
 func (p *jobPipeline) writeStripe(ctx context.Context, stripe *reservedStripe, signals *stripeSignals) error {
 	for stripe != nil {
 		err := p.uploadAndCommit(ctx, stripe, signals)
-		if !errors.Is(err, errStripeObsolete) && !p.job.route.isOvertaken(ctx, stripe.plan, stripe.regionVersion, err) {
+		if !errors.Is(err, errStripeObsolete) && !p.job.route.isSuperseded(ctx, stripe.plan, stripe.regionVersion, err) {
 			return err
 		}
 		stripeID, plan := stripe.reservation.GetStripes()[0].GetId(), stripe.plan

@@ -164,8 +164,8 @@ func (r *regionRoute) getRegionVersion(ctx context.Context, plan *stripePlan) (u
 	return regionVersion, err
 }
 
-// isOvertaken reports whether a narrowing since regionVersion explains err, which ended the write of plan.
-func (r *regionRoute) isOvertaken(ctx context.Context, plan *stripePlan, regionVersion uint64, err error) bool {
+// isSuperseded reports whether a narrowing since regionVersion explains err, which ended the write of plan.
+func (r *regionRoute) isSuperseded(ctx context.Context, plan *stripePlan, regionVersion uint64, err error) bool {
 	if r == nil || errcode.Get(err) != errcode.Conflict {
 		return false
 	}

@@ -151,7 +151,7 @@ func (j *protectJob) saveListedFiles(ctx context.Context, target *protectTarget,
 	defer endListing()
 	uploads, planContext := j.startUploads(ctx, target, policy, protect.Job{
 		Source: j.source, Purpose: pb.SessionPurpose_SESSION_PURPOSE_PROJECT,
-		IsOvertaken: listing.isOvertaken, BeginLinks: listing.beginPinCall,
+		IsOvertaken: listing.isSuperseded, BeginLinks: listing.beginPinCall,
 	})
 	// The uploads that have been planned finish even if a pin fails.
 	err := j.planListedFiles(planContext, target, policy, listing, uploads)

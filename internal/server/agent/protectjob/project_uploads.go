@@ -83,7 +83,7 @@ func (l *uploadListing) addCurrentVersion(file *pb.FileVersion) {
 	}
 }
 
-// beginPinCall must precede isOvertaken for files. The caller runs end once the call has returned.
+// beginPinCall must precede isSuperseded for files. The caller runs end once the call has returned.
 func (l *uploadListing) beginPinCall(files []*pb.FileVersion) (end func()) {
 	call := &pinCall{map[uint64]uint64{}, make(chan struct{})}
 	for _, file := range files {
@@ -125,8 +125,8 @@ func (l *uploadListing) waitForEarlierPins(ctx context.Context, file *pb.FileVer
 	return nil
 }
 
-// isOvertaken reports whether a later listing has found another version than file.
-func (l *uploadListing) isOvertaken(file *pb.FileVersion) bool {
+// isSuperseded reports whether a later listing has found another version than file.
+func (l *uploadListing) isSuperseded(file *pb.FileVersion) bool {
 	l.uploads.mutex.Lock()
 	defer l.uploads.mutex.Unlock()
 	laterVersion, isFound := l.laterVersions[xxhash.Sum64(file.Path)]
@@ -141,7 +141,7 @@ func (l *uploadListing) redirectOvertakenPins(batchesByKind []*fileBatch) {
 		defer l.beginPinCall(files)()
 		kept, overtaken := &fileBatch{send: sendCurrent}, &fileBatch{send: batchesByKind[pb.PinKind_PIN_KIND_SUPERSEDED].send}
 		for _, file := range files {
-			if l.isOvertaken(file) {
+			if l.isSuperseded(file) {
 				overtaken.files = append(overtaken.files, file)
 			} else {
 				kept.files = append(kept.files, file)

@@ -17,7 +17,7 @@ func TestOnlyALaterListingMakesAPinSuperseded(t *testing.T) {
 	earlier, _ := uploads.beginListing()
 	later, endLater := uploads.beginListing()
 	earlier.addCurrentVersion(newFile("changed", 1))
-	require.False(t, later.isOvertaken(newFile("changed", 2)))
+	require.False(t, later.isSuperseded(newFile("changed", 2)))
 	later.addCurrentVersion(newFile("changed", 2))
 	later.addCurrentVersion(newFile("equal", 1))
 	endLater()

@@ -368,11 +368,11 @@ func TestReleaseWithinAPinnedDirectoryDoesNotOvertakeAProject(t *testing.T) {
 	directory := &pb.FileVersion{Path: []byte("run1")}
 	mark := call{"MarkProtectedPaths", &pb.MarkProtectedPathsRequest{Paths: [][]byte{directory.Path}, IsForProject: true}}
 	retention := call{"ExtendRetention", &pb.ExtendRetentionRequest{Files: []*pb.FileVersion{directory}}}
-	for releasedPath, isOvertaken := range map[string]bool{"run1/a": false, "run1": true, "": true} {
+	for releasedPath, isSuperseded := range map[string]bool{"run1/a": false, "run1": true, "": true} {
 		for _, sent := range []call{mark, makeProjectCommit("run1"), retention} {
 			ctx := f.beginCommand()
 			require.NoError(t, f.runCommand(makeCopyUpdate(pb.CopyAction_COPY_ACTION_RELEASE, releasedPath)))
-			require.Equal(t, isOvertaken, commandorder.IsStale(f.sendCall(ctx, f.direct, sent)), "%s, %q", sent.name, releasedPath)
+			require.Equal(t, isSuperseded, commandorder.IsStale(f.sendCall(ctx, f.direct, sent)), "%s, %q", sent.name, releasedPath)
 		}
 	}
 }
