@@ -26,11 +26,11 @@ Each file has the trigger, the cause and the fix of one bug, and is named after 
 | [stores-and-repair](bugs/stores-and-repair) | Disks, fragments, room and repair |
 | [upgrades](bugs/upgrades) | Mixed releases |
 
-Cases without a fix are in [one list](open-cases-of-version-4.md).
+[Cases without a fix](open-cases-of-version-4.md) and [remaining work](remaining-work.md) have one list each.
 
 ## Decisions
 
-- [A console that acts](decisions/console_that_acts.md)
+- [A console that acts](decisions/console-that-acts.md)
 - [A mirror owns what it wrote](decisions/fetch-mirror.md)
 - [A model test of the whole system](decisions/whole-system-model.md)
 - [A prune keeps the versions that projects pin](decisions/prune-keeps-pinned-versions.md)
