@@ -509,7 +509,7 @@ type PathRelease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	// A protect of an overlapping path began later, so the pass must start again.
-	IsOvertaken bool `protobuf:"varint,2,opt,name=is_overtaken,json=isSuperseded,proto3" json:"is_overtaken,omitempty"`
+	IsOvertaken bool `protobuf:"varint,2,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
 	// The log index of its last batch but the first, from federation version 3 on.
 	LastBatchIndex uint64 `protobuf:"varint,3,opt,name=last_batch_index,json=lastBatchIndex,proto3" json:"last_batch_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2299,7 +2299,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x12last_archive_index\x18\xac\x02 \x01(\x04R\x10lastArchiveIndex\"n\n" +
 	"\vPathRelease\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
-	"\fis_overtaken\x18\x02 \x01(\bR\visSuperseded\x12(\n" +
+	"\fis_overtaken\x18\x02 \x01(\bR\visOvertaken\x12(\n" +
 	"\x10last_batch_index\x18\x03 \x01(\x04R\x0elastBatchIndex\"\xb8\x01\n" +
 	"\x10OpenStageRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x1d\n" +
