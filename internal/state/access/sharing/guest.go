@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -93,32 +94,44 @@ func findGuest(reader kv.Reader, guestName string) (*Access, *pb.Grant, error) {
 	return access, grant, err
 }
 
-// isGuestValid reports whether the tag of guest exists, and its creator has the same credentials and may grant.
+// isGuestValid reports whether guest has not ended.
 func isGuestValid(reader kv.Reader, projectID uint64, guest *pb.Guest) (bool, error) {
+	creator, err := findValidCreator(reader, projectID, guest)
+	return creator != nil, err
+}
+
+// findValidCreator returns the role of the creator of guest, or nil unless the tag exists, and the creator has the same
+// credentials and may grant. A suspended group counts, because its confirmation returns that right.
+func findValidCreator(reader kv.Reader, projectID uint64, guest *pb.Guest) (*Access, error) {
 	creator, err := loadAccess(reader, projectID)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	directory, err := membership.GetDirectory(reader)
 	tag, tagErr := GetTag(reader, creator.Project, guest.Tag)
 	err = cmp.Or(err, tagErr, creator.loadRole(reader, getCreator(guest)),
 		membership.VerifyAccess(reader, principal.FromSubject(guest.Creator), getCreator(guest)))
 	if errcode.IsRefusal(err) {
-		return false, nil
+		return nil, nil
 	}
-	return err == nil && tag.Id == guest.TagId && creator.Role >= RoleManager &&
-		bytes.Equal(guest.AuthorityHash, hashAuthority(directory, guest.Creator.Site)), err
+	mayGrant := creator.Role >= RoleManager || slices.Contains(slices.Collect(maps.Values(creator.groupRoles)), RoleManager)
+	if err != nil || tag.Id != guest.TagId || !mayGrant || !bytes.Equal(guest.AuthorityHash, hashAuthority(directory, guest.Creator.Site)) {
+		return nil, err
+	}
+	return creator, nil
 }
 
 // GetGuestAccess returns the role of guest:ID of site on its project, and its grant. It fails with ErrUnknownGuest, or
-// with errcode.Denied while an owner or a site forbids the guest. Neither error has a name.
+// with errcode.Denied while an owner or a site forbids the guest, or its creator's group is suspended. No error has a name.
 func GetGuestAccess(reader kv.Reader, site, guestName string) (*Access, *pb.Grant, error) {
 	access, grant, err := findGuest(reader, guestName)
 	if grant == nil || grant.Guest.Creator.Site != site {
 		return nil, nil, cmp.Or(err, ErrUnknownGuest)
 	}
-	if isValid, err := isGuestValid(reader, access.GetID(), grant.Guest); !isValid {
+	if creator, err := findValidCreator(reader, access.GetID(), grant.Guest); creator == nil {
 		return nil, nil, cmp.Or(err, ErrUnknownGuest)
+	} else if creator.Role < RoleManager {
+		return nil, nil, errcode.New(errcode.Denied, "the guest is suspended after a restore of the metadata")
 	}
 	// A user who has the name of the guest's principal would lend it all their rights.
 	if _, err := membership.GetUser(reader, names.ToGuestUserName(guestName)+"@"+site); errcode.Get(err) != errcode.NotFound {

@@ -1,7 +1,9 @@
 package sharing
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -184,4 +186,36 @@ func TestNewUserRevokesEarlierCredentialsOfItsName(t *testing.T) {
 	require.ErrorContains(t, membership.VerifyAccess(f.state, credentials, user.Address), "revoked")
 	credentials.Generation = user.Version
 	require.NoError(t, membership.VerifyAccess(f.state, credentials, user.Address))
+}
+
+func TestGuestOfASuspendedGroupsMemberIsListedAndAwaitsTheConfirmation(t *testing.T) {
+	f, secretHash := &suspendedFixture{fixture: newGroupFixture(t)}, make([]byte, sha256.Size)
+	f.members.Execute = func(command *pb.MembershipCommand) ([]byte, error) {
+		return membership.Apply(f.state, f.entry, command)
+	}
+	held := &pb.HeldVersion{Tag: &pb.Tag{Name: "v1", ItemVersion: f.project.ItemVersion}}
+	tag := f.requireCode(errcode.OK, owner, "study", &pb.SharingCommand{Command: &pb.SharingCommand_AcceptHold{AcceptHold: held}}).Tag
+	f.requireCode(errcode.OK, outsider, "study", &pb.SharingCommand{
+		Actor: &pb.Subject{Site: "site01", Role: "user", Name: "outsider"},
+		Command: &pb.SharingCommand_AddGuest{AddGuest: &pb.Grant{
+			ExpiresNs: 9000, Guest: &pb.Guest{SecretHash: secretHash, Tag: "v1", TagId: tag.Id},
+		}},
+	})
+	for range 2 {
+		f.beginHistory()
+		require.NoError(t, PrepareRestore(f.state, f.entry))
+		grants, err := ListGrants(f.state, f.project.Id)
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(grants, func(grant *pb.Grant) bool { return grant.Guest != nil }), "%v", grants)
+	}
+	f.requireCode(errcode.OK, owner, "study", newRevocationOf(reader))
+	f.confirmSites()
+	f.applySuspension(errcode.OK, f.newConfirmation("owner", "data", "study"))
+	_, _, err := AuthenticateGuest(f.state, "site01", secretHash, 0)
+	require.Equal(t, errcode.Denied, errcode.Get(err), "%v", err)
+	require.NotContains(t, err.Error(), lab)
+
+	f.applySuspension(errcode.OK, f.newConfirmation("outsider", lab))
+	_, _, err = AuthenticateGuest(f.state, "site01", secretHash, 0)
+	require.NoError(t, err)
 }
