@@ -133,16 +133,21 @@ func (c *Client) AddGrant(ctx context.Context, project string, grant Grant) erro
 }
 
 // SetGrant gives grant.User access to project, which may also be a collection or group:NAME, or changes what grant sets.
-// It returns the grant that the user then has. A revocation that commits during the call makes it fail.
+// It returns the grant that the user then has. A revocation that commits during the call makes it fail. It fails
+// with KindDenied after the change if the user keeps the role or the snapshots that grant removes.
 func (c *Client) SetGrant(ctx context.Context, project string, grant Grant) (Grant, error) {
 	request := &pb.ProjectRequest{
 		Project: project, Grant: &pb.Grant{User: grant.User, ExpiresNs: toNanos(grant.Expiry)},
 		KeepsRole: grant.Role == "", KeepsExpiry: grant.Expiry.IsZero() && !grant.RemovesExpiry,
+		RemovesSnapshots: grant.RemovesSnapshots && !grant.WithSnapshots,
 	}
 	switch grant.Role {
 	case "", RoleReader:
 	case RoleManager:
 		request.Grant.Role = pb.GrantRole_GRANT_ROLE_MANAGER
+		if request.RemovesSnapshots {
+			return Grant{}, errcode.New(errcode.Invalid, "role %q includes the snapshots of a collection, so a grant cannot remove them", RoleManager)
+		}
 	default:
 		return Grant{}, errcode.New(errcode.Invalid, "role %q is neither %q nor %q", grant.Role, RoleReader,
 			RoleManager)

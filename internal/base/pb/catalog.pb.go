@@ -1957,6 +1957,8 @@ type ProjectRequest struct {
 	// For AddGrant, from federation version 2 on: an existing grant keeps its role, or its expiry.
 	KeepsRole   bool `protobuf:"varint,110,opt,name=keeps_role,json=keepsRole,proto3" json:"keeps_role,omitempty"`
 	KeepsExpiry bool `protobuf:"varint,111,opt,name=keeps_expiry,json=keepsExpiry,proto3" json:"keeps_expiry,omitempty"`
+	// For AddGrant: the call fails after its commit if the grantee still reads the collection's earlier versions.
+	RemovesSnapshots bool `protobuf:"varint,113,opt,name=removes_snapshots,json=removesSnapshots,proto3" json:"removes_snapshots,omitempty"`
 	// For AddGrant; see AuditRecord.needs_confirmation.
 	ConfirmsRestoredFiles bool `protobuf:"varint,112,opt,name=confirms_restored_files,json=confirmsRestoredFiles,proto3" json:"confirms_restored_files,omitempty"`
 	// For AddItems: pins the versions of a snapshot instead of the current ones; see ResolveFetchRequest.
@@ -2046,6 +2048,13 @@ func (x *ProjectRequest) GetKeepsRole() bool {
 func (x *ProjectRequest) GetKeepsExpiry() bool {
 	if x != nil {
 		return x.KeepsExpiry
+	}
+	return false
+}
+
+func (x *ProjectRequest) GetRemovesSnapshots() bool {
+	if x != nil {
+		return x.RemovesSnapshots
 	}
 	return false
 }
@@ -2521,7 +2530,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vcollections\x18\x14 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x1aU\n" +
 	"\x11RefusedFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\x8d\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\xba\x04\n" +
 	"\x0eProjectRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1d\n" +
 	"\n" +
@@ -2531,7 +2540,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x05grant\x18\x05 \x01(\v2\x12.fedstore.v1.GrantR\x05grant\x12\x1d\n" +
 	"\n" +
 	"keeps_role\x18n \x01(\bR\tkeepsRole\x12!\n" +
-	"\fkeeps_expiry\x18o \x01(\bR\vkeepsExpiry\x126\n" +
+	"\fkeeps_expiry\x18o \x01(\bR\vkeepsExpiry\x12+\n" +
+	"\x11removes_snapshots\x18q \x01(\bR\x10removesSnapshots\x126\n" +
 	"\x17confirms_restored_files\x18p \x01(\bR\x15confirmsRestoredFiles\x12\x13\n" +
 	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\x12$\n" +
 	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +

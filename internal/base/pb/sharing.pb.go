@@ -156,10 +156,12 @@ type SharingCommand struct {
 	// The caller, if any. The command fails if its credentials are revoked.
 	Actor *Subject `protobuf:"bytes,16,opt,name=actor,proto3" json:"actor,omitempty"`
 	// add_grant keeps the role, or the expiry, of an existing grant.
-	KeepsRole     bool `protobuf:"varint,110,opt,name=keeps_role,json=keepsRole,proto3" json:"keeps_role,omitempty"`
-	KeepsExpiry   bool `protobuf:"varint,111,opt,name=keeps_expiry,json=keepsExpiry,proto3" json:"keeps_expiry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepsRole   bool `protobuf:"varint,110,opt,name=keeps_role,json=keepsRole,proto3" json:"keeps_role,omitempty"`
+	KeepsExpiry bool `protobuf:"varint,111,opt,name=keeps_expiry,json=keepsExpiry,proto3" json:"keeps_expiry,omitempty"`
+	// The result of add_grant names the groups through which the grantee still reads snapshots.
+	RemovesSnapshots bool `protobuf:"varint,113,opt,name=removes_snapshots,json=removesSnapshots,proto3" json:"removes_snapshots,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SharingCommand) Reset() {
@@ -435,6 +437,13 @@ func (x *SharingCommand) GetKeepsRole() bool {
 func (x *SharingCommand) GetKeepsExpiry() bool {
 	if x != nil {
 		return x.KeepsExpiry
+	}
+	return false
+}
+
+func (x *SharingCommand) GetRemovesSnapshots() bool {
+	if x != nil {
+		return x.RemovesSnapshots
 	}
 	return false
 }
@@ -2298,7 +2307,7 @@ var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/options.proto\"\xe0\f\n" +
+	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/options.proto\"\x93\r\n" +
 	"\x0eSharingCommand\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -2332,7 +2341,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x05actor\x18\x10 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12#\n" +
 	"\n" +
 	"keeps_role\x18n \x01(\bB\x04\x88\xb5\x18\x02R\tkeepsRole\x12'\n" +
-	"\fkeeps_expiry\x18o \x01(\bB\x04\x88\xb5\x18\x02R\vkeepsExpiryB\t\n" +
+	"\fkeeps_expiry\x18o \x01(\bB\x04\x88\xb5\x18\x02R\vkeepsExpiry\x121\n" +
+	"\x11removes_snapshots\x18q \x01(\bB\x04\x88\xb5\x18\x04R\x10removesSnapshotsB\t\n" +
 	"\acommand\"\xc0\x04\n" +
 	"\rSharingResult\x127\n" +
 	"\n" +

@@ -68,7 +68,7 @@ func parseExpiry(date string) (time.Time, error) {
 func setGrant(ctx context.Context, e *exchange) (_ string, err error) {
 	name := e.request.PathValue("name")
 	grant := client.Grant{User: e.getField("user"), Role: client.Role(e.getField("role")), WithSnapshots: e.getField("snapshots") != ""}
-	grant.RemovesSnapshots = !grant.WithSnapshots
+	grant.RemovesSnapshots = !grant.WithSnapshots && grant.Role != client.RoleManager
 	if grant.Expiry, err = parseExpiry(e.getField("expiry")); err != nil {
 		return "", err
 	}

@@ -32,6 +32,8 @@ func getGrantedRole(grant *pb.Grant) Role {
 	return RoleReader
 }
 
+func isManagerGrant(grant *pb.Grant) bool { return getGrantedRole(grant) == RoleManager }
+
 func makeExpiryKey(id uint64, grant *pb.Grant) []byte {
 	return append(makeKey(tableExpiry, uint64(grant.ExpiresNs), id), grant.User...)
 }
@@ -96,9 +98,13 @@ func (m *mutation) addGrant(grant *pb.Grant) (*pb.SharingResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	if result.Grant = grant; previous != nil && getGrantedRole(grant) < getGrantedRole(previous) {
-		result.RemainingGroups, err = listGrantingGroups(m.tx, access.Name, grant.User, RoleManager)
-	}
+	// This does not depend on previous, so that a repeated narrowing fails too.
+	setsReader := !m.command.KeepsRole && getGrantedRole(grant) == RoleReader
+	removesSnapshots := m.command.RemovesSnapshots && access.Collection != nil
+	result.Grant = grant
+	result.RemainingGroups, err = listGrantingGroups(m.tx, access.Name, grant.User, func(granted *pb.Grant) bool {
+		return isManagerGrant(granted) && (setsReader || removesSnapshots) || granted.WithSnapshots && removesSnapshots
+	})
 	return result, err
 }
 
@@ -219,7 +225,7 @@ func (m *mutation) revokeGrant(user string) (*pb.SharingResult, error) {
 	}
 	result, err := m.saveUserRevocation(access, &pb.AuditRecord{Action: "revoke", TargetUser: user})
 	if err == nil {
-		result.RemainingGroups, err = listGrantingGroups(m.tx, access.Name, user, RoleReader)
+		result.RemainingGroups, err = listGrantingGroups(m.tx, access.Name, user, func(*pb.Grant) bool { return true })
 	}
 	return result, err
 }

@@ -108,10 +108,10 @@ func (a *Access) addGroupRoles(reader kv.Reader) error {
 				expiresNanos = member.ExpiresNs
 			}
 		}
-		if a.groupRoles == nil {
-			a.groupRoles = map[string]Role{}
+		if a.groupGrants == nil {
+			a.groupGrants = map[string]*pb.Grant{}
 		}
-		if a.groupRoles[group.Name] = getGrantedRole(grant); group.IsSuspended {
+		if a.groupGrants[group.Name] = grant; group.IsSuspended {
 			a.suspendedGroup = group
 		} else {
 			a.addRole(grant, expiresNanos)
@@ -120,18 +120,18 @@ func (a *Access) addGroupRoles(reader kv.Reader) error {
 	})
 }
 
-// listGrantingGroups returns the groups that give user at least role on name, or will once they are confirmed.
-func listGrantingGroups(reader kv.Reader, name, user string, role Role) (groups []string, _ error) {
+// listGroups returns, in order, the groups of a.User whose grants on the name are selected, suspended ones included.
+func (a *Access) listGroups(isSelected func(*pb.Grant) bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(a.groupGrants)), func(group string) bool { return !isSelected(a.groupGrants[group]) })
+}
+
+// listGrantingGroups is listGroups for user on name.
+func listGrantingGroups(reader kv.Reader, name, user string, isSelected func(*pb.Grant) bool) ([]string, error) {
 	access, err := findAccess(reader, user, name)
 	if access == nil {
 		return nil, err
 	}
-	for _, group := range slices.Sorted(maps.Keys(access.groupRoles)) {
-		if access.groupRoles[group] >= role {
-			groups = append(groups, group)
-		}
-	}
-	return groups, err
+	return access.listGroups(isSelected), err
 }
 
 // suspendGroups spares each authorization through a group the lookup of its confirmation.

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -114,7 +113,7 @@ func findValidCreator(reader kv.Reader, projectID uint64, guest *pb.Guest) (*Acc
 	if errcode.IsRefusal(err) {
 		return nil, nil
 	}
-	mayGrant := creator.Role >= RoleManager || slices.Contains(slices.Collect(maps.Values(creator.groupRoles)), RoleManager)
+	mayGrant := creator.Role >= RoleManager || len(creator.listGroups(isManagerGrant)) > 0
 	if err != nil || tag.Id != guest.TagId || !mayGrant || !bytes.Equal(guest.AuthorityHash, hashAuthority(directory, guest.Creator.Site)) {
 		return nil, err
 	}

@@ -44,8 +44,8 @@ type Access struct {
 	withSnapshots bool
 	// managerExpiresNanos is when the last grant ends that makes the user a manager, or 0 for never.
 	managerExpiresNanos int64
-	// groupRoles has the role that each group of the user has on the name, and suspendedGroup one that gives none now.
-	groupRoles     map[string]Role
+	// groupGrants has the grant that each group of the user has on the name, and suspendedGroup one that gives no role now.
+	groupGrants    map[string]*pb.Grant
 	suspendedGroup *pb.UserGroup
 }
 

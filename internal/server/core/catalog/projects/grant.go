@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
@@ -30,10 +31,15 @@ func (s *Service) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb
 	if err := validateGrantRequest(ctx, r, message); err != nil {
 		return nil, err
 	}
-	return proposeProjectChange(ctx, s.core, r.Caller, message, &pb.SharingCommand{
+	removesSnapshots := message.RemovesSnapshots && r.Replica.GetVersion(raftgroup.Access) >= version.V4
+	response, err := proposeProjectChange(ctx, s.core, r.Caller, message, &pb.SharingCommand{
 		Command: &pb.SharingCommand_AddGrant{AddGrant: grant}, KeepsRole: message.KeepsRole,
-		KeepsExpiry: message.KeepsExpiry,
+		KeepsExpiry: message.KeepsExpiry, RemovesSnapshots: removesSnapshots,
 	})
+	if err == nil && removesSnapshots && response.Project == nil && response.Grant.GetRole() == pb.GrantRole_GRANT_ROLE_MANAGER {
+		return nil, errcode.New(errcode.Denied, "%s is a manager of %q, and so still reads its snapshots: also pass --role reader", grant.User, message.Project)
+	}
+	return response, err
 }
 
 func (s *Service) RevokeGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
@@ -91,8 +97,8 @@ func validateGrantRequest(ctx context.Context, r *view.Request, message *pb.Proj
 	return nil
 }
 
-// newRemainingAccessError reports a committed revocation or demotion that has not ended the user's role.
+// newRemainingAccessError reports a committed revocation or narrowing that has not ended the user's access.
 func newRemainingAccessError(message *pb.ProjectRequest, groups []string) error {
-	return errcode.New(errcode.Denied, "the direct grant of %s on %q is changed as requested, but that user keeps the role through %s: "+
+	return errcode.New(errcode.Denied, "the direct grant of %s on %q is changed as requested, but that user keeps the access through %s: "+
 		"remove the user there with 'fedstore group remove', or revoke the group", message.Grant.GetUser(), message.Project, strings.Join(groups, ", "))
 }
