@@ -185,13 +185,16 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 }
 
 func (d *directoryFetch) openOutput(isProject bool) (err error) {
+	if d.output != nil && d.tree == nil && d.request.Mirror {
+		return d.output.Mirror.CheckSource(getMirrorSource(d.pin)) // A recheck may find another project with the name.
+	}
 	if d.output == nil {
 		options := destination.Options{
 			Overwrite: d.request.Overwrite, AppliesUmask: isProject && !d.request.PreserveModes, RecordsWrites: isProject,
 			LockTimeout: d.timeout, Progress: d.progress,
 		}
 		if d.request.Mirror {
-			options.MirroredName = getSourceName(d.query)
+			options.MirroredSource = getMirrorSource(d.pin)
 		}
 		d.output, err = destination.Open(d.request.OutputDirectory, options)
 		if err == nil && d.source == SourceDurable {

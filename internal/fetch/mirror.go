@@ -140,9 +140,9 @@ func (d *directoryFetch) isMirrorCurrent(ctx context.Context) bool {
 		!destination.IsMirror(d.request.OutputDirectory) {
 		return false
 	}
-	pin := d.newVersionPin()
-	if pin.checkCurrentVersion(ctx, d.getIdleTimeout()) != nil || !pin.IsProject() || d.openOutput(true) != nil ||
-		!d.output.Mirror.HasCompleted(d.getVersionID(pin.Version)) {
+	d.pin = d.newVersionPin()
+	if d.pin.checkCurrentVersion(ctx, d.getIdleTimeout()) != nil || !d.pin.IsProject() || d.openOutput(true) != nil ||
+		!d.output.Mirror.HasCompleted(d.getVersionID(d.pin.Version)) {
 		return false
 	}
 	fileCount, totalBytes, isUnchanged := d.output.Mirror.CountUnchangedFiles(ctx, d.query.GetPath())

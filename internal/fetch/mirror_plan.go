@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/fetch/destination"
+	"github.com/fedstore/fedstore/internal/fetch/mirrorstate"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
@@ -19,10 +20,10 @@ type MirrorChange struct {
 	TransferBytes uint64
 }
 
-// getSourceName returns the collection or project of query, without its tag.
-func getSourceName(query *pb.ResolveFetchRequest) string {
-	name, _, _ := names.ParseTaggedName(query.GetName()) // The core validates it.
-	return name
+// getMirrorSource identifies the collection or project whose version pin has, without its tag.
+func getMirrorSource(pin *VersionPin) string {
+	name, _, _ := names.ParseTaggedName(pin.Name) // The core validates it.
+	return mirrorstate.FormatSource(name, pin.Version.GetProjectId())
 }
 
 // PlanMirror visits what FetchDirectory would change for request, which has Mirror set. It writes nothing, and reads
@@ -30,11 +31,19 @@ func getSourceName(query *pb.ResolveFetchRequest) string {
 func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit func(MirrorChange) error) error {
 	t := &transfer{Engine: e, query: request.Query, source: request.Source, counters: request.Counters, progress: &watchdog.Clock{}}
 	t.pin = t.newVersionPin()
-	plan, err := destination.OpenMirrorPlan(request.OutputDirectory, getSourceName(t.query), t.progress)
-	if err != nil {
+	var plan destination.MirrorPlan
+	// openPlan follows the first page, which identifies the source.
+	openPlan := func() (err error) {
+		if plan.Mirror == nil {
+			plan, err = destination.OpenMirrorPlan(request.OutputDirectory, getMirrorSource(t.pin), t.progress)
+		}
 		return err
 	}
-	defer plan.Close()
+	defer func() {
+		if plan.Mirror != nil {
+			plan.Close()
+		}
+	}()
 	var originals originalTable
 	hasFailedEntry := false
 	planEntry := func(entry *pb.Entry, collection *pb.Collection) error {
@@ -74,7 +83,8 @@ func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit
 		}
 		return visit(change)
 	}
-	err = t.listPages(ctx, t.timeout, &pb.ResolveFetchRequest{}, func(page *pb.FetchPage) (err error) {
+	err := t.listPages(ctx, t.timeout, &pb.ResolveFetchRequest{}, func(page *pb.FetchPage) error {
+		err := openPlan()
 		collections, _ := indexPage(page)
 		for _, entry := range page.GetEntries() {
 			if err == nil {
@@ -83,6 +93,9 @@ func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit
 		}
 		return err
 	})
+	if err == nil {
+		err = openPlan()
+	}
 	if err != nil || hasFailedEntry {
 		return err
 	}

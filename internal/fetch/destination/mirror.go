@@ -34,7 +34,7 @@ type Mirror struct {
 	deletedCount atomic.Uint64
 }
 
-func openMirror(top *openDirectory, sourceName string, isReadOnly bool, progress *watchdog.Clock) (_ *Mirror, err error) {
+func openMirror(top *openDirectory, source string, isReadOnly bool, progress *watchdog.Clock) (_ *Mirror, err error) {
 	m := &Mirror{top: top, progress: progress}
 	if !isReadOnly {
 		err = ignoreError(top.root.Mkdir(mirrorDirectoryName, 0o700), fs.ErrExist)
@@ -51,7 +51,7 @@ func openMirror(top *openDirectory, sourceName string, isReadOnly bool, progress
 		err = errcode.New(errcode.Unavailable, "another fetch --mirror is writing it")
 	}
 	if err == nil {
-		m.state, err = mirrorstate.Open(stateRoot, sourceName, isReadOnly)
+		m.state, err = mirrorstate.Open(stateRoot, source, isReadOnly)
 	}
 	if err != nil {
 		if m.directory != nil {
@@ -61,6 +61,9 @@ func openMirror(top *openDirectory, sourceName string, isReadOnly bool, progress
 	}
 	return m, nil
 }
+
+// CheckSource returns errcode.Invalid unless m was opened for source.
+func (m *Mirror) CheckSource(source string) error { return m.state.CheckSource(source) }
 
 func (m *Mirror) closeState() error {
 	if m == nil {

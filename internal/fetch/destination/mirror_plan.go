@@ -19,14 +19,14 @@ import (
 type MirrorPlan struct{ *Mirror }
 
 // OpenMirrorPlan accepts an outputDirectory that is absent.
-func OpenMirrorPlan(outputDirectory, sourceName string, progress *watchdog.Clock) (plan MirrorPlan, _ error) {
+func OpenMirrorPlan(outputDirectory, source string, progress *watchdog.Clock) (plan MirrorPlan, _ error) {
 	var top *openDirectory
 	root, err := os.OpenRoot(outputDirectory)
 	if err == nil {
 		top, err = newOpenDirectory(root)
 	}
 	if err = ignoreError(err, fs.ErrNotExist); err == nil {
-		plan.Mirror, err = openMirror(top, sourceName, true, progress)
+		plan.Mirror, err = openMirror(top, source, true, progress)
 	}
 	if err != nil {
 		if top != nil {

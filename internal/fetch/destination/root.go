@@ -35,8 +35,8 @@ type Options struct {
 	AppliesUmask bool
 	// RecordsWrites lets a Tree replace and remove what an earlier Tree wrote, for 8 bytes an entry.
 	RecordsWrites bool
-	// MirroredName, if set, is the collection or project that the output directory mirrors. It replaces RecordsWrites.
-	MirroredName string
+	// MirroredSource, if set, is the mirrorstate.FormatSource of what the output directory mirrors. It replaces RecordsWrites.
+	MirroredSource string
 	// LockTimeout bounds the wait for another process that makes no progress.
 	LockTimeout time.Duration
 	// Progress is advanced by local reads and syncs.
@@ -45,7 +45,7 @@ type Options struct {
 
 // Root is an open output directory. It is safe for concurrent use.
 type Root struct {
-	// Mirror is nil without Options.MirroredName.
+	// Mirror is nil without Options.MirroredSource.
 	Mirror  *Mirror
 	options Options
 	path    string
@@ -91,8 +91,8 @@ func Open(outputDirectory string, options Options) (*Root, error) {
 	if options.AppliesUmask {
 		r.umask = getUmask()
 	}
-	if options.MirroredName != "" {
-		if r.Mirror, err = openMirror(r.top, options.MirroredName, false, options.Progress); err != nil {
+	if options.MirroredSource != "" {
+		if r.Mirror, err = openMirror(r.top, options.MirroredSource, false, options.Progress); err != nil {
 			r.top.closeDirectory()
 			return nil, fmt.Errorf("output directory %q: %w", outputDirectory, err)
 		}

@@ -59,11 +59,11 @@ type State struct {
 	offsetsByPath, offsetsByContent map[uint64]uint64
 }
 
-// Open loads the log in directory, which must be that of the collection or project sourceName. A read-only State
+// Open loads the log in directory, which must be that of source, a result of FormatSource. A read-only State
 // must not be changed, and its directory may be nil.
-func Open(directory *os.Root, sourceName string, isReadOnly bool) (*State, error) {
+func Open(directory *os.Root, source string, isReadOnly bool) (*State, error) {
 	s := &State{
-		directory: directory, header: headerPrefix + sourceName + "\n", seed: maphash.MakeSeed(),
+		directory: directory, header: headerPrefix + source + "\n", seed: maphash.MakeSeed(),
 		offsetsByPath: map[uint64]uint64{}, offsetsByContent: map[uint64]uint64{},
 	}
 	flag, err := os.O_RDWR, fs.ErrNotExist
@@ -93,12 +93,37 @@ func Open(directory *os.Root, sourceName string, isReadOnly bool) (*State, error
 	return s, nil
 }
 
+// FormatSource identifies a project, or a collection if projectID is 0. Any user can take the name of a deleted project,
+// but the name of a collection is never released.
+func FormatSource(name string, projectID uint64) string { return fmt.Sprint(name, " ", projectID) }
+
+// CheckSource returns errcode.Invalid unless s was opened with source.
+func (s *State) CheckSource(source string) error {
+	return compareHeaders(s.header, headerPrefix+source+"\n")
+}
+
+func compareHeaders(recorded, requested string) error {
+	getName := func(header string) string {
+		name, _, _ := strings.Cut(strings.TrimSpace(strings.TrimPrefix(header, headerPrefix)), " ")
+		return name
+	}
+	switch name := getName(recorded); {
+	case recorded == requested:
+		return nil
+	case name == getName(requested):
+		return errcode.New(errcode.Invalid, "it mirrors an earlier project or collection %q, and another one has that name now; "+
+			"use another output directory", name)
+	default:
+		return errcode.New(errcode.Invalid, "it mirrors %q; use another output directory", name)
+	}
+}
+
 func (s *State) loadIndex() error {
 	header, _ := bufio.NewReader(io.NewSectionReader(s.file, 0, maxRecordSize)).ReadString('\n')
-	if otherName, isKnown := strings.CutPrefix(header, headerPrefix); !isKnown {
+	if !strings.HasPrefix(header, headerPrefix) {
 		return errcode.New(errcode.Other, "%q is damaged, or of a later release", s.file.Name())
-	} else if header != s.header {
-		return errcode.New(errcode.Invalid, "it mirrors %q; use another output directory", strings.TrimSpace(otherName))
+	} else if err := compareHeaders(header, s.header); err != nil {
+		return err
 	}
 	s.fileSize = uint64(len(header))
 	return s.scanFrames(1<<62, func(record *pb.MirrorRecord, offset uint64, frame []byte) error {
