@@ -48,6 +48,21 @@ func (c commands) printGrants(ctx context.Context, user *client.Client, name str
 	return err
 }
 
+// printSnapshotReaders names the grants that an unpublication or exclusion does not affect. That command has taken effect,
+// so this ignores a failure, such as that of a core without grants on collections.
+func (c commands) printSnapshotReaders(ctx context.Context, user *client.Client, collection string) {
+	list, _ := user.GetGrants(ctx, collection)
+	var grantees []string
+	for _, grant := range list.Grants {
+		if grant.WithSnapshots || grant.Role == client.RoleManager {
+			grantees = append(grantees, grant.User)
+		}
+	}
+	if len(grantees) > 0 {
+		c.PrintMessage("The snapshots of %s stay readable by %s. End that with 'fedstore revoke %[1]s USER'.", collection, strings.Join(grantees, ", "))
+	}
+}
+
 // grantExpiry is the value of --expires.
 type grantExpiry struct{ grant *client.Grant }
 

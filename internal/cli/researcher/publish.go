@@ -28,6 +28,7 @@ func (c commands) newPublishCommand() *cobra.Command {
 			progress.removeBar()
 			if len(options.Excludes) > 0 && !options.DryRun && !result.Created && (err == nil || result.FailedCount > 0) {
 				c.printServingProjects(ctx, user, client.Target{Name: name}, client.ServingOptions{OnlyUnpublished: true})
+				c.printSnapshotReaders(ctx, user, name)
 			}
 			verb := "Published"
 			if options.DryRun {
@@ -78,6 +79,7 @@ func (c commands) newUnpublishCommand() *cobra.Command {
 				return err
 			}
 			c.printServingProjects(ctx, user, client.Target{Name: arguments[0]}, client.ServingOptions{})
+			c.printSnapshotReaders(ctx, user, arguments[0])
 			return c.PrintResult(map[string]any{"name": arguments[0]}, "Unpublished "+arguments[0])
 		})
 }

@@ -51,6 +51,10 @@ func (m *mutation) registerCollection(options *pb.CollectionOptions) (*pb.Sharin
 		case !collection.Unpublished && !bytes.Equal(collection.Root, options.Root):
 			return nil, errcode.New(errcode.Conflict, "collection %q has root %q, not %q: pass --move, unpublish it first, or choose another name",
 				name, collection.Root, options.Root)
+		case !bytes.Equal(collection.Root, options.Root):
+			if err := requireNoGrant(m.tx, collection, options.Root); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if _, err := m.checkDeletedName(); err != nil {
@@ -80,6 +84,24 @@ func (m *mutation) registerCollection(options *pb.CollectionOptions) (*pb.Sharin
 	result, err := m.saveCollection(collection, &pb.AuditRecord{Action: "publish"})
 	result.Created = access == nil || previous.Unpublished
 	return result, err
+}
+
+// requireNoGrant keeps the grants of an unpublished collection, which only version.V4 has, from covering another root.
+// It exempts a suspended one, whose agent repeats a lost publish, and whose confirmation shows the grants.
+func requireNoGrant(reader kv.Reader, collection *pb.Collection, root []byte) error {
+	grants, err := ListGrants(reader, collection.Id)
+	if len(grants) == 0 || err != nil {
+		return err
+	}
+	directory, err := membership.GetDirectory(reader)
+	if err != nil {
+		return err
+	}
+	if isSuspended, err := IsSuspended(reader, directory.History, collection.Id); isSuspended || err != nil {
+		return err
+	}
+	return errcode.New(errcode.Conflict, "collection %q had root %q, and its grants, such as that of %s, would also cover %q: "+
+		"revoke them, pass --move to keep them, or choose another name", collection.Name, collection.Root, grants[0].User, root)
 }
 
 // selectRegion returns region if some site is in it, or the default of siteName if it is empty.
