@@ -40,7 +40,14 @@ func beginCall(t *testing.T, profileDirectory, method string, request proto.Mess
 		stream, err := caller.Core.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, method)
 		require.NoError(t, err)
 		require.NoError(t, stream.SendMsg(request))
-		return stream.RecvMsg(&pb.Empty{})
+		if method != pb.Catalog_StreamUpdateItems_FullMethodName {
+			return stream.RecvMsg(&pb.Empty{})
+		}
+		// As for a client, the first message with a project ends the call.
+		for reply := (&pb.ProjectResponse{}); err == nil && reply.Project == nil; {
+			err = stream.RecvMsg(reply)
+		}
+		return err
 	}
 }
 
@@ -121,6 +128,7 @@ func TestCommandOrder(t *testing.T) {
 		{user, pb.Catalog_RevokeGrant_FullMethodName, change, []string{"grant", "study", "bob@site01"}},
 		{user, pb.Catalog_TransferName_FullMethodName, transfer, []string{"revoke", "study", "bob@site01"}},
 		{user, pb.Catalog_UpdateItems_FullMethodName, update, []string{"project", "update", "mirror"}},
+		{user, pb.Catalog_StreamUpdateItems_FullMethodName, update, []string{"project", "update", "mirror"}},
 		{user, pb.Catalog_AddItems_FullMethodName, addition, []string{"project", "update", "mirror"}},
 		{user, pb.Catalog_AddItems_FullMethodName, addition, []string{"publish", root, "--name=survey", "--exclude=x"}},
 		{user, pb.Tags_DeleteTag_FullMethodName, tag, []string{"project", "tag", "study", "v1"}},

@@ -67,6 +67,22 @@ func OmitMarks(ctx context.Context) context.Context {
 // OmitsMarks reports whether ctx derives from OmitMarks.
 func OmitsMarks(ctx context.Context) bool { return ctx.Value(unmarkedKey{}) != nil }
 
+type completionKey struct{}
+
+// WithCompletion returns a context in which CompleteCall runs complete.
+func WithCompletion(ctx context.Context, complete func() error) context.Context {
+	return context.WithValue(ctx, completionKey{}, complete)
+}
+
+// CompleteCall commits the marks that otherwise follow the handler of an ordered call. A stream's handler must call it
+// before it sends a message that its client takes as the result, because that client then cancels the call.
+func CompleteCall(ctx context.Context) error {
+	if complete, _ := ctx.Value(completionKey{}).(func() error); complete != nil {
+		return complete()
+	}
+	return nil
+}
+
 // GetHeader returns a copy of the header for the next call.
 func (c *Command) GetHeader() *pb.CommandHeader {
 	c.mutex.Lock()

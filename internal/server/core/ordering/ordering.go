@@ -2,6 +2,7 @@
 package ordering
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
@@ -75,16 +77,22 @@ func (s *service) orderCall(
 		ctx = commandorder.ReceiveCommand(ctx, header)
 	}
 	a := &attempt{service: s, rule: rule, command: commandorder.GetCommand(ctx), getRequest: getRequest}
-	err := handle(consensus.WithInterceptor(ctx, a.interceptProposal))
-	if err == nil && !a.hasProposed.Load() && rule.Flags&commandorder.Forwardable == 0 {
+	complete := once.NewValue(func() error { return a.commitMarks(ctx) })
+	err := handle(commandorder.WithCompletion(consensus.WithInterceptor(ctx, a.interceptProposal), complete))
+	if err == nil {
+		err = complete()
+	}
+	return cmp.Or(a.command.GetRejection(), err)
+}
+
+// commitMarks follows the proposals of a handler that has succeeded.
+func (a *attempt) commitMarks(ctx context.Context) (err error) {
+	if !a.hasProposed.Load() && a.rule.Flags&commandorder.Forwardable == 0 {
 		ctx, cancel := context.WithTimeout(ctx, markTimeout)
 		defer cancel()
-		_, err = a.proposeInOrder(ctx, consensus.Proposal{Group: rule.Group})
+		_, err = a.proposeInOrder(ctx, consensus.Proposal{Group: a.rule.Group})
 	}
-	if rejection := a.command.GetRejection(); rejection != nil {
-		return rejection
-	}
-	if err != nil {
+	if err := cmp.Or(a.command.GetRejection(), err); err != nil {
 		return err
 	}
 	return a.markInDurability(ctx)

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -28,6 +29,9 @@ func streamProgress(
 		r.Progress = &view.ProgressReporter{Send: send}
 		stopReports := timing.RepeatInBackground(view.ProgressInterval, r.Progress.SendProgress)
 		response, err := serve(ctx, r, message)
+		if err == nil {
+			err = commandorder.CompleteCall(ctx)
+		}
 		stopReports()
 		if err != nil {
 			return err
