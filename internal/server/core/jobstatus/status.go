@@ -98,23 +98,40 @@ func IsActive(status *pb.JobStatus) bool { return status.DueNs != 0 }
 func AuthorizeUpdate(
 	ctx context.Context, replica *consensus.Node, agent principal.Principal, request *pb.ProjectRequest,
 ) (principal.Principal, error) {
-	refusal := errcode.New(errcode.Denied, "agent %q runs no schedule that updates project %q", agent.GetAddress(), request.Project)
-	if err := replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability); err != nil {
-		return agent, err
-	}
-	job, err := jobstate.GetJob(replica.GetReader(raftgroup.Durability), request.JobCollectionId, request.JobId)
-	if errcode.Get(err) == errcode.NotFound {
-		return agent, refusal
-	} else if err != nil {
-		return agent, err
-	}
-	status, collection, err := GetStatus(replica, job)
+	status, collection, err := findUpdatingSchedule(ctx, replica, request)
 	if err != nil {
 		return agent, err
 	}
-	if !IsActive(status) || job.CurrentRun == nil || status.Agent != agent.GetAddress() || job.Options.UpdatedProject == "" ||
-		job.Options.UpdatedProject != request.Project {
-		return agent, refusal
+	if status == nil || status.Agent != agent.GetAddress() {
+		return agent, errcode.New(errcode.Denied, "agent %q runs no schedule that updates project %q", agent.GetAddress(), request.Project)
 	}
-	return principal.FromSubject(job.Creator), membership.VerifyAccess(replica.GetReader(raftgroup.Access), agent, collection.Owner)
+	return principal.FromSubject(status.Job.Creator), membership.VerifyAccess(replica.GetReader(raftgroup.Access), agent, collection.Owner)
+}
+
+// ConfirmUpdate fails unless the schedule of request, which user created, is still running. It follows the scans of the update,
+// so that this shares no file which was written after the schedule ended.
+func ConfirmUpdate(ctx context.Context, replica *consensus.Node, user principal.Principal, request *pb.ProjectRequest) error {
+	status, _, err := findUpdatingSchedule(ctx, replica, request)
+	if err == nil && (status == nil || principal.FromSubject(status.Job.Creator).GetAddress() != user.GetAddress()) {
+		return errcode.New(errcode.Denied, "job %d no longer updates project %q", request.JobId, request.Project)
+	}
+	return err
+}
+
+// findUpdatingSchedule is a linearizable read. The status is nil unless request names a running schedule of its project.
+func findUpdatingSchedule(ctx context.Context, replica *consensus.Node, request *pb.ProjectRequest) (*pb.JobStatus, *pb.Collection, error) {
+	if err := replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability); err != nil {
+		return nil, nil, err
+	}
+	job, err := jobstate.GetJob(replica.GetReader(raftgroup.Durability), request.JobCollectionId, request.JobId)
+	if errcode.Get(err) == errcode.NotFound {
+		return nil, nil, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	status, collection, err := GetStatus(replica, job)
+	if err != nil || !IsActive(status) || job.CurrentRun == nil || job.Options.UpdatedProject == "" || job.Options.UpdatedProject != request.Project {
+		return nil, nil, err
+	}
+	return status, collection, nil
 }

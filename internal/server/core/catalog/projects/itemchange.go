@@ -19,6 +19,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/linktargets"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
+	"github.com/fedstore/fedstore/internal/server/core/jobstatus"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -292,6 +293,11 @@ func (c *itemChange) listRetainingTags() (tagNames []string, _ error) {
 
 // publishStage makes the staged items visible. The response is nil if the stage is outdated.
 func (c *itemChange) publishStage(ctx context.Context) (*pb.ProjectResponse, error) {
+	if c.message.JobId != 0 {
+		if err := jobstatus.ConfirmUpdate(ctx, c.Replica, c.Caller, c.message); err != nil {
+			return nil, err
+		}
+	}
 	staged := c.stage.staged
 	if err := recordAddition(c.Request, c.message.Project, staged); err != nil {
 		return nil, err
