@@ -22,6 +22,15 @@ func BeginJobAttempt(ctx context.Context, collectionID, logIndex uint64) context
 	})
 }
 
+// GetJobAttemptIndex returns the logIndex of BeginJobAttempt, or 0 if the call of ctx belongs to no job.
+func GetJobAttemptIndex(ctx context.Context) (logIndex uint64) {
+	var collectionID uint64
+	if command := GetCommand(ctx); command != nil {
+		_, _ = fmt.Sscanf(string(command.GetHeader().GetId()), jobPrefix+"%d/%d", &collectionID, &logIndex) // Other IDs do not match.
+	}
+	return logIndex
+}
+
 func addJobFence(keys Keys, call Call) Keys {
 	if rest, isJob := bytes.CutPrefix(call.CommandID, []byte(jobPrefix)); isJob && !keys.IsEmpty() {
 		collectionID, _, _ := bytes.Cut(rest, []byte("/"))

@@ -7,6 +7,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -93,6 +94,27 @@ func getActiveState(job *pb.Job, nowNanos int64) pb.JobState {
 
 // IsActive reports whether the job of status can still run.
 func IsActive(status *pb.JobStatus) bool { return status.DueNs != 0 }
+
+// RequireRunningAttempt returns errcode.Conflict if the call of ctx belongs to an attempt of a job of collectionID that has
+// ended or is fenced. The local replica must have the entry that began the attempt.
+func RequireRunningAttempt(ctx context.Context, replica *consensus.Node, collectionID uint64) error {
+	attemptIndex := commandorder.GetJobAttemptIndex(ctx)
+	if attemptIndex == 0 {
+		return nil
+	}
+	active, _, err := jobstate.ListJobs(replica.GetReader(raftgroup.Durability), collectionID)
+	if err != nil {
+		return err
+	}
+	for _, job := range active {
+		if job.CurrentRun.GetAttemptIndex() == attemptIndex {
+			if status, _, err := GetStatus(replica, job); err != nil || IsActive(status) {
+				return err
+			}
+		}
+	}
+	return errcode.New(errcode.Conflict, "the job whose attempt began at log index %d has ended, or another process runs it", attemptIndex)
+}
 
 // AuthorizeUpdate returns the user in whose name agent may make request, which names a running schedule of agent.
 func AuthorizeUpdate(

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
+	"github.com/fedstore/fedstore/internal/server/core/jobstatus"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
@@ -80,6 +81,10 @@ func (s *Service) CommitSnapshot(
 func (s *Service) proposeCommit(
 	ctx context.Context, request *pb.CommitSnapshotRequest, send func(*pb.CommitSnapshotProgress) error,
 ) (isFinished bool, _ error) {
+	// The checks have confirmed both groups. The log orders a cancellation, but not the fences in access.
+	if err := jobstatus.RequireRunningAttempt(ctx, s.replica.Node, request.CollectionId); err != nil {
+		return false, err
+	}
 	result, logIndex, err := s.replica.ProposeSnapshotCommand(ctx, &pb.SnapshotCommand{
 		CollectionId: request.CollectionId, Command: &pb.SnapshotCommand_CommitStage{CommitStage: request.StageId},
 	})

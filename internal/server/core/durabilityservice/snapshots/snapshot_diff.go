@@ -20,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
+	"github.com/fedstore/fedstore/internal/server/core/jobstatus"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/jobstate"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -83,6 +84,10 @@ func (s *Service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStre
 	if request.IsForJob {
 		// A later exclusion aborts the stage.
 		if d.exclusions, err = jobstate.LoadExclusions(s.replica.GetReader(raftgroup.Durability), collection.Id); err != nil {
+			return err
+		}
+		// This follows their read, because the end of the last job deletes them.
+		if err := jobstatus.RequireRunningAttempt(ctx, s.replica.Node, collection.Id); err != nil {
 			return err
 		}
 	}
