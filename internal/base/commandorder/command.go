@@ -24,6 +24,8 @@ import (
 type Command struct {
 	// IsReceived states that another process began the command, and decides whether to repeat it.
 	IsReceived bool
+	// observeRejection, unless it is nil, gets each stale error of an outgoing call of a received command.
+	observeRejection func(error)
 
 	loadOnce once.Once
 	mutex    sync.Mutex
@@ -144,6 +146,9 @@ func (c *Command) RecordCallError(err error) {
 	case update == nil:
 	case c.IsReceived:
 		c.SetRejection(err)
+		if c.observeRejection != nil {
+			c.observeRejection(err)
+		}
 	default:
 		c.mergeHeader(update)
 	}

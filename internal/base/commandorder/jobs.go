@@ -15,11 +15,13 @@ import (
 const jobPrefix = "job/"
 
 // BeginJobAttempt returns a context whose calls belong to the attempt that began at logIndex of the durability group, in a
-// job of collectionID. A stale call is not repeated.
-func BeginJobAttempt(ctx context.Context, collectionID, logIndex uint64) context.Context {
-	return ReceiveCommand(ctx, &pb.CommandHeader{
+// job of collectionID. A stale call passes its error to endAttempt, because each repetition would be stale too.
+func BeginJobAttempt(ctx context.Context, collectionID, logIndex uint64, endAttempt func(error)) context.Context {
+	ctx = ReceiveCommand(ctx, &pb.CommandHeader{
 		Id: fmt.Appendf(nil, "%s%d/%d", jobPrefix, collectionID, logIndex), ReadIndexes: map[uint32]uint64{durability: logIndex},
 	})
+	GetCommand(ctx).observeRejection = endAttempt
+	return ctx
 }
 
 // GetJobAttemptIndex returns the logIndex of BeginJobAttempt, or 0 if the call of ctx belongs to no job.

@@ -111,7 +111,8 @@ func (r *Runner) runAttempt(ctx context.Context, attempt *pb.JobAttempt, result 
 	if job.Options.IntervalNs == 0 || job.Options.RetainUntilNs > job.CurrentRun.StartNs {
 		request.RetainUntilNs = job.Options.RetainUntilNs
 	}
-	commandContext := commandorder.BeginJobAttempt(ctx, job.Options.CollectionId, attempt.LogIndex)
+	commandContext := commandorder.BeginJobAttempt(ctx, job.Options.CollectionId, attempt.LogIndex,
+		func(err error) { cancel(errcode.FromRPC(err)) })
 	err := r.protects.RunProtect(commandContext, request, r.newAttemptOptions(attempt), result)
 	// The project gets no version that the run has failed to save.
 	if err == nil && job.Options.UpdatedProject != "" && result.getResult(nil).FailureCount == 0 {
