@@ -5,8 +5,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -49,12 +47,12 @@ func (s *Service) prepareCommit(
 	if err != nil || !hasEntries(stage) && stage.GetRetainUntilNs() == 0 {
 		return err
 	}
-	checks, checkContext := errgroup.WithContext(ctx)
-	checks.Go(func() error { return s.waitForTolerance(checkContext, check, stage, waitForCatchUp) })
-	if hasEntries(stage) {
-		checks.Go(func() error { return s.waitForClaimHolders(checkContext, request, send, waitForCatchUp) })
+	checkTolerance := func(ctx context.Context) error { return s.waitForTolerance(ctx, check, stage, waitForCatchUp) }
+	if !hasEntries(stage) {
+		return checkTolerance(ctx)
 	}
-	return checks.Wait()
+	checkHolders := func(ctx context.Context) error { return s.waitForClaimHolders(ctx, request, send, waitForCatchUp) }
+	return health.RunChecks(ctx, checkHolders, checkTolerance)
 }
 
 // waitForTolerance also records the retention of stage.
@@ -83,11 +81,13 @@ func (s *Service) prepareEarlyCommit(ctx context.Context, check callers.AgentChe
 	if err != nil {
 		return err
 	}
-	checks, checkContext := errgroup.WithContext(ctx)
-	checks.Go(func() error { return s.waitForTolerance(checkContext, check, stage, waitForCatchUp) })
-	checks.Go(func() error { return s.health.VerifyAllStores(checkContext, checked) })
-	checks.Go(func() error { return s.replica.WaitForStripeCommits(checkContext, request.CommittingStripeIds) })
-	if err := checks.Wait(); err != nil {
+	err = health.RunChecks(ctx,
+		func(ctx context.Context) error { return s.health.VerifyAllStores(ctx, checked) },
+		func(ctx context.Context) error { return s.waitForTolerance(ctx, check, stage, waitForCatchUp) },
+		func(ctx context.Context) error {
+			return s.replica.WaitForStripeCommits(ctx, request.CommittingStripeIds)
+		})
+	if err != nil {
 		return err
 	}
 	return s.checkCommittingStripes(request, checked)

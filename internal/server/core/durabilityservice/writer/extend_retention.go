@@ -3,8 +3,6 @@ package writer
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -74,18 +72,19 @@ func (s *Service) prepareRetention(
 		}
 		return s.callers.RecordChange(check.Collection.Owner, "retain", check.Collection, paths)
 	})
-	checks, checkContext := errgroup.WithContext(ctx)
-	checks.Go(waitForCatchUp)
-	if command.VerifiesCopies {
-		checks.Go(func() error {
-			return s.health.WaitForHoldersAfter(checkContext, waitForCatchUp, s.newUnsavedCopyScanner(command.Files))
-		})
+	checkHolders := func(ctx context.Context) error {
+		if !command.VerifiesCopies {
+			return waitForCatchUp()
+		}
+		return s.health.WaitForHoldersAfter(ctx, waitForCatchUp, s.newUnsavedCopyScanner(command.Files))
 	}
-	// A degraded pin cancels a release, and saves nothing.
-	if command.PinKind != pb.PinKind_PIN_KIND_DEGRADED {
-		checks.Go(func() error { return s.health.WaitForLossToleranceAfter(checkContext, waitForCatchUp) })
+	checkTolerance := func(ctx context.Context) error {
+		if command.PinKind == pb.PinKind_PIN_KIND_DEGRADED {
+			return nil // A degraded pin cancels a release, and saves nothing.
+		}
+		return s.health.WaitForLossToleranceAfter(ctx, waitForCatchUp)
 	}
-	if err := checks.Wait(); err != nil {
+	if err := health.RunChecks(ctx, checkTolerance, checkHolders); err != nil {
 		return err
 	}
 	return record()
