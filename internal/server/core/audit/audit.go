@@ -37,6 +37,8 @@ type batch struct {
 	firstNanos int64
 	// writeOnce writes the batch for all its appenders, so that none waits for a later batch.
 	writeOnce func() error
+	// segmentNanos is the start of its segment, once writeOnce has returned.
+	segmentNanos int64
 }
 
 // Log is safe for concurrent use.
@@ -47,6 +49,8 @@ type Log struct {
 	logger      *slog.Logger
 	retractions *mirrorlog.Log
 	hidden      hiddenRecords
+	// inheritedSegmentNanos is the start of the last segment of an earlier process.
+	inheritedSegmentNanos int64
 	// getUnixNanos dates the records.
 	getUnixNanos func() int64
 
@@ -76,7 +80,7 @@ func Open(stateDirectories []string, state *statedir.Store, logger *slog.Logger)
 		logger:      logger, segment: &mirrorlog.Writer{}, getUnixNanos: func() int64 { return time.Now().UnixNano() },
 	}
 	for _, segment := range log.listSegments() {
-		log.lastNanos = segment.firstNanos
+		log.lastNanos, log.inheritedSegmentNanos = segment.firstNanos, segment.firstNanos
 	}
 	if err := log.RepairMirror(); err != nil {
 		logger.Warn("cannot restore the mirror of the audit log", "error", err)
@@ -166,6 +170,7 @@ func (l *Log) writeBatch(records *batch) error {
 	if createErr != nil && l.segment.GetCopyCount() > 0 {
 		l.logger.Warn("a metadata disk does not accept audit segments", "error", createErr)
 	}
+	records.segmentNanos = l.segmentNanos
 	l.segmentSize += len(records.data)
 	err := l.segment.Append(records.data)
 	if l.segment.GetCopyCount() == 0 {

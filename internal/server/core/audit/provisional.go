@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -27,6 +25,7 @@ const (
 type Provisional struct {
 	log    *Log
 	record *pb.AuditRecord
+	batch  *batch
 	// err is valid once stored is closed.
 	stored chan struct{}
 	err    error
@@ -42,8 +41,8 @@ type hiddenRecords struct {
 
 // AppendProvisional sets the time of record, and begins to store it. The caller must not modify it.
 func (l *Log) AppendProvisional(record *pb.AuditRecord) *Provisional {
-	p := &Provisional{log: l, record: record, stored: make(chan struct{})}
 	joined, err := l.addToBatch(record, func() { l.hidden.hideRecord(record.TimeNs) })
+	p := &Provisional{log: l, record: record, batch: joined, stored: make(chan struct{})}
 	go func() {
 		defer close(p.stored)
 		if p.err = err; err == nil {
@@ -64,9 +63,10 @@ func (p *Provisional) Confirm() error {
 
 // Retract removes the record from all scans.
 func (p *Provisional) Retract() {
+	_ = p.batch.writeOnce() // It selects the segment. A failed write may still have left the record there.
 	copyCount, err := p.log.retractions.ApplyToDisks(func(_ int, directory string) error {
 		// The first newline ends a torn line.
-		line := fmt.Appendf(nil, "\n%s\n", getRecordID(p.record))
+		line := fmt.Appendf(nil, "\n%s\n", getRecordID(p.batch.segmentNanos, p.record))
 		_, err := mirrorlog.AppendToCopy(filepath.Join(directory, getDay(p.record)), mirrorlog.OpenOrCreate, line)
 		return err
 	})
@@ -87,9 +87,9 @@ func getDay(record *pb.AuditRecord) string {
 	return time.Unix(0, record.TimeNs).UTC().Format(dayLayout)
 }
 
-// getRecordID distinguishes the records of two processes whose clocks have given the same time.
-func getRecordID(record *pb.AuditRecord) string {
-	return fmt.Sprintf("%d %016x", record.TimeNs, xxhash.Sum64(fmt.Appendf(nil, "%q %q %q", record.User, record.Name, record.Action)))
+// getRecordID names the segment, since two processes can give equal records the same time, but never share a segment.
+func getRecordID(segmentNanos int64, record *pb.AuditRecord) string {
+	return fmt.Sprintf("%d %d", segmentNanos, record.TimeNs)
 }
 
 func (h *hiddenRecords) hideRecord(timeNanos int64) {
@@ -131,7 +131,7 @@ func (l *Log) newRetractionFilter() (_ *retractionFilter, closeFilter func()) {
 	return &retractionFilter{log: l, files: l.retractions.ListFiles()}, func() { l.hidden.addScans(-1) }
 }
 
-func (f *retractionFilter) isOmitted(record *pb.AuditRecord) bool {
+func (f *retractionFilter) isOmitted(segmentNanos int64, record *pb.AuditRecord) bool {
 	if dayIndex := record.TimeNs / int64(24*time.Hour); f.recordIDs == nil || dayIndex != f.dayIndex {
 		f.dayIndex, f.recordIDs = dayIndex, map[string]bool{}
 		for _, file := range f.files {
@@ -140,7 +140,8 @@ func (f *retractionFilter) isOmitted(record *pb.AuditRecord) bool {
 			}
 		}
 	}
-	return f.log.hidden.isHidden(record.TimeNs) || len(f.recordIDs) > 0 && f.recordIDs[getRecordID(record)]
+	isOfThisProcess := segmentNanos > f.log.inheritedSegmentNanos
+	return isOfThisProcess && f.log.hidden.isHidden(record.TimeNs) || len(f.recordIDs) > 0 && f.recordIDs[getRecordID(segmentNanos, record)]
 }
 
 func (f *retractionFilter) loadFile(file mirrorlog.File) {

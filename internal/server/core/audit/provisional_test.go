@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,4 +48,32 @@ func TestScanOmitsARecordThatIsRetractedWhileItRuns(t *testing.T) {
 func TestProvisionalRecordFailsWithoutADisk(t *testing.T) {
 	log := openLog(t, []string{filepath.Join(t.TempDir(), "absent", "mount")})
 	require.ErrorContains(t, log.AppendProvisional(&pb.AuditRecord{User: "reader"}).Confirm(), "no disk works")
+}
+
+// While the clock is behind the log, each process counts nanoseconds from a time that the last one has used.
+func TestRetractionHidesNoServedReadOfAnotherProcess(t *testing.T) {
+	for name, retractingIndex := range map[string]int{"later process": 0, "earlier process": 1} {
+		t.Run(name, func(t *testing.T) {
+			directories := []string{t.TempDir()}
+			var expected []string
+			for processIndex := range 2 {
+				log := openLog(t, directories)
+				log.SetClock(func() int64 { return int64(2-processIndex) * int64(time.Hour) })
+				if processIndex == 0 {
+					appendUsers(t, log, "first")
+					expected = append(expected, "first")
+				}
+				if processIndex == retractingIndex {
+					refused := log.AppendProvisional(&pb.AuditRecord{User: "reader"})
+					<-refused.stored
+					refused.Retract()
+				} else {
+					appendUsers(t, log, "reader")
+					expected = append(expected, "reader")
+				}
+				requireUsers(t, log, expected...)
+				log.Close()
+			}
+		})
+	}
 }

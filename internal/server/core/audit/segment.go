@@ -83,7 +83,7 @@ func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
 			record := &pb.AuditRecord{}
 			size += uint64(mirrorlog.GetRecordSize(payload))
 			decodeErr = proto.Unmarshal(payload, record)
-			if decodeErr == nil && record.TimeNs >= sinceNanos && !retractions.isOmitted(record) {
+			if decodeErr == nil && record.TimeNs >= sinceNanos && !retractions.isOmitted(segment.firstNanos, record) {
 				visitErr = visit(record)
 			}
 			return decodeErr == nil && visitErr == nil
