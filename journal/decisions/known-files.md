@@ -14,8 +14,8 @@ can repeat in three ways:
 - **The store rebuilds a missing file, and crashes.** The unfinished file could match the old entry. So a fragment that a manifest counts on is
   written under a temporary name, and renamed once it is synced.
 - **The disk is restored file by file.** The label's inode and ctime salt every entry.
-- **Somebody replaces single files.** The 4,096 inodes of each pass, the scrub, or any read finds that. Damage that a pass finds makes the next
-  one read every inode before the disk is confirmed.
+- **Somebody replaces single files.** The 4,096 inodes of each pass, the scrub, or any read finds that. A missing file, or a wrong size or header, makes the next
+  pass read every inode before the disk is confirmed.
 
 A disk with up to 4,096 files is checked exactly as before.
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
 	"github.com/fedstore/fedstore/internal/server/store/disk"
 )
 
@@ -106,4 +107,23 @@ func TestRebuiltFragmentGetsItsNameOnlyOnceItIsSynced(t *testing.T) {
 	require.NoError(t, f.reconcileDisks())
 	require.Positive(t, syncCount)
 	require.True(t, maps.Equal(expected, f.takeImage()))
+}
+
+// A read or a scrub rebuilds the fragment, so no pass meets its damage. A flipped bit says nothing about inodes.
+func TestTruncationThatACorrectionFindsMakesTheNextPassReadEveryInode(t *testing.T) {
+	f, stripes := newLargeStoreFixture(t)
+	expected, path := f.takeImage(), f.getFragmentPath(stripes[8], 0)
+	flipped := []byte(expected[path])
+	flipped[len(flipped)-1] ^= 1
+	require.NoError(t, os.WriteFile(path, flipped, disk.FileMode))
+	require.NoError(t, f.server.corrector.CorrectStripe(t.Context(), stripes[8].Id, correction.CorrectAll))
+	require.LessOrEqual(t, len(f.listInodeReads()), testInodeCheckCount+1)
+
+	for _, stripe := range stripes[8:] {
+		require.NoError(t, os.Truncate(f.getFragmentPath(stripe, 0), 100))
+	}
+	require.NoError(t, f.server.corrector.CorrectStripe(t.Context(), stripes[8].Id, correction.CorrectAll))
+	require.NotContains(t, f.runConfirmation(1), false)
+	require.True(t, maps.Equal(expected, f.takeImage()), "the disk was confirmed with a truncated fragment")
+	require.LessOrEqual(t, len(f.listInodeReads()), testInodeCheckCount+1)
 }

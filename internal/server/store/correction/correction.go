@@ -259,7 +259,10 @@ func (c *Corrector) correctLockedStripe(
 		if err := c.disks.ConfirmAttached(target, diskID); err == nil {
 			c.logger.Warn("rebuilding a damaged fragment", "stripe_id", stripeID, "disk_id", diskID, "error", failure)
 			c.damagedFragments.Inc()
-			c.disks.RecordDamage(target)
+			_, mismatch := disk.Call(ctx, c.disks, diskID, func() (any, error) {
+				return nil, fragment.NewHeaderCache(c.disks.Files, target).CheckFragment(location, fragmentIndex)
+			})
+			c.disks.RecordDamage(target, mismatch != nil)
 			damagedIndexes, faultyDiskIDs = append(damagedIndexes, fragmentIndex), append(faultyDiskIDs, diskID)
 		} else if slices.Contains(knownDiskIDs, diskID) {
 			faultyDiskIDs, verificationError = append(faultyDiskIDs, diskID), err

@@ -68,6 +68,8 @@ type Disk struct {
 	writeFailure error
 	// damageCount counts the damaged fragments, and errorCount the failed writes and probes, of the disk with id.
 	damageCount, errorCount uint64
+	// mismatchCount counts the damaged fragments that were missing, or had a wrong size or header.
+	mismatchCount uint64
 	// checkStart is zero unless a periodic check is running.
 	checkStart time.Time
 	// revokedChangeCount is the number of running calls of ChangeName whose lock has been revoked.
@@ -215,7 +217,7 @@ func (s *Set) CheckDisk(target *Disk) error {
 		if target.id != label.ID {
 			target.writeFailure, target.syncedDirectory = nil, ""
 			target.probeFailure, target.latency = nil, latencyMonitor{}
-			target.damageCount, target.errorCount = 0, 0
+			target.damageCount, target.errorCount, target.mismatchCount = 0, 0, 0
 		}
 		target.id, target.ownedID, target.usage, target.devices = label.ID, label.ID, usage, devices
 		target.sharingFailure = s.checkIndependence(target)

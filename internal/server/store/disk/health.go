@@ -6,18 +6,22 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
-// RecordDamage counts a fragment on target that was found missing or corrupt.
-func (s *Set) RecordDamage(target *Disk) {
+// RecordDamage counts a fragment on target that was found missing or corrupt. isMismatch is set unless its size and
+// header are right.
+func (s *Set) RecordDamage(target *Disk, isMismatch bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	target.damageCount++
+	if isMismatch {
+		target.mismatchCount++
+	}
 }
 
-// GetDamageCount returns the number of calls of RecordDamage for the disk that is at the path of target.
-func (s *Set) GetDamageCount(target *Disk) uint64 {
+// GetMismatchCount returns the number of mismatches that RecordDamage has counted for the disk that is at the path of target.
+func (s *Set) GetMismatchCount(target *Disk) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return target.damageCount
+	return target.mismatchCount
 }
 
 // ListHealth describes each disk that has had a valid label, once.

@@ -51,6 +51,8 @@ type Reconciler struct {
 	lastPreserved atomic.Pointer[preservedFiles]
 	// suspectDisks belongs to the passes. It repeats the marks of the header caches, which a disk may refuse to take.
 	suspectDisks map[uint64]bool
+	// mismatchCounts belongs to the passes too. It has each disk's count at the end of its last pass.
+	mismatchCounts map[uint64]uint64
 
 	mutex sync.Mutex
 	// lastEnd is that of the last complete pass, and zero if there was none since the store started.
@@ -63,7 +65,7 @@ type Reconciler struct {
 func NewReconciler(disks *disk.Set, views *fragment.ViewSource, corrector *correction.Corrector, logger *slog.Logger) *Reconciler {
 	r := &Reconciler{
 		InodeCheckCount: defaultInodeCheckCount, disks: disks, views: views, corrector: corrector, logger: logger,
-		suspectDisks: map[uint64]bool{},
+		suspectDisks: map[uint64]bool{}, mismatchCounts: map[uint64]uint64{},
 	}
 	r.RecordPass(time.Time{}, MinInterval)
 	return r
@@ -143,10 +145,7 @@ type reconciliation struct {
 	// a fragment that was not checked, or is still not intact.
 	requests    map[uint64]uint64
 	faultyDisks sync.Map
-	// damageCounts has each disk's count at the start, and hasMismatch the disks with a file that did not match its manifest.
-	damageCounts map[uint64]uint64
-	hasMismatch  map[uint64]bool
-	preserved    *preservedFiles
+	preserved   *preservedFiles
 	// isCountIncomplete is set if preserved may lack a file.
 	isCountIncomplete atomic.Bool
 }
@@ -156,16 +155,15 @@ type reconciliation struct {
 func (r *Reconciler) ReconcileDisks(ctx context.Context) (stripeCount int, err error) {
 	pass := &reconciliation{Reconciler: r, targets: r.disks.ListWritable(), caches: map[uint64]*fragment.HeaderCache{}}
 	pass.requests, pass.preserved = r.disks.ListConfirmationRequests(), &preservedFiles{}
-	pass.damageCounts, pass.hasMismatch = map[uint64]uint64{}, map[uint64]bool{}
 	pass.correcting.SetLimit(maxConcurrentCorrectionCount)
 	for diskID, source := range pass.targets {
 		cache, err := disk.Call(ctx, r.disks, diskID, func() (*fragment.HeaderCache, error) {
 			return fragment.LoadHeaderCache(r.disks.Files, source), nil
 		})
 		if err == nil {
-			pass.caches[diskID], pass.damageCounts[diskID] = cache, r.disks.GetDamageCount(source)
+			pass.caches[diskID] = cache
 			cache.LimitInodeChecks(r.InodeCheckCount)
-			if r.suspectDisks[diskID] {
+			if r.suspectDisks[diskID] || r.disks.GetMismatchCount(source) != r.mismatchCounts[diskID] {
 				cache.RequireAllInodes()
 			}
 		}
@@ -239,7 +237,6 @@ func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*fragment.I
 			for stripeID, failure := range failures {
 				if disk.IsDamage(failure) {
 					damagedDiskIDs[stripeID] = append(damagedDiskIDs[stripeID], diskID)
-					r.hasMismatch[diskID] = true
 				} else {
 					r.faultyDisks.Store(diskID, true)
 					r.recordSkip(failure)
@@ -291,12 +288,13 @@ func (r *reconciliation) checkHeaders(
 	return failures
 }
 
-// markSuspectDisks has the next pass, which starts at once, read every inode of the disks on which a mismatch has proved to
-// be damage. A mismatch alone can be a deletion or a repair that ran meanwhile.
+// markSuspectDisks has the next pass, which starts at once, read every inode of the disks on which a correction has found a
+// mismatch. One that only the pass has seen can be a deletion or a repair that ran meanwhile.
 func (r *reconciliation) markSuspectDisks() {
 	for diskID, cache := range r.caches {
-		r.suspectDisks[diskID] = cache.HasSkippedInodes() && r.hasMismatch[diskID] &&
-			r.disks.GetDamageCount(r.targets[diskID]) > r.damageCounts[diskID]
+		mismatchCount := r.disks.GetMismatchCount(r.targets[diskID])
+		r.suspectDisks[diskID] = cache.HasSkippedInodes() && mismatchCount != r.mismatchCounts[diskID]
+		r.mismatchCounts[diskID] = mismatchCount
 		if r.suspectDisks[diskID] {
 			r.faultyDisks.Store(diskID, true)
 			r.disks.RequestReconciliation()
