@@ -134,24 +134,28 @@ func TestFallbackToFragmentsFetchesNoBlockTwice(t *testing.T) {
 func TestStalledStreamOfAnActiveAgentCausesNoFallback(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newProtectedDataset(t)
-		f.setFault(stripetest.Silent, 0, 1, 2, 3, 4, 5) // The origin must deliver every block.
 		var requestCount atomic.Int64
-		f.wrapOrigin = func(_ context.Context, getResponse func() []byte) (io.Reader, error) {
+		f.wrapOrigin = func(ctx context.Context, getResponse func() []byte) (io.Reader, error) {
 			if requestCount.Add(1) == 1 {
 				time.Sleep(3 * fallbackSilence)
+				assert.NoError(t, context.Cause(ctx), "the stalled request was canceled")
 				return bytes.NewReader(getResponse()), nil
 			}
 			return pacedReader{bytes.NewReader(getResponse())}, nil
 		}
-		engine := NewEngine(f, testTimeout)
-		require.NoError(t, engine.FetchDirectory(t.Context(), DirectoryRequest{
-			Query: &pb.ResolveFetchRequest{Name: "data"}, OutputDirectory: t.TempDir(), Counters: &Counters{},
-			ReportFailure:  func(_ []byte, err error) { assert.NoError(t, err) },
-			ReportFallback: func(err error) { assert.NoError(t, err) },
-		}))
+		engine := NewEngine(slowLinkFederation{f}, testTimeout)
+		result := f.fetchWithEngine(t, engine, t.TempDir(), SourceAuto)
+		require.NoError(t, result.err)
+		require.EqualValues(t, len(f.data), result.FileCount.Load())
+		require.Zero(t, result.DurableBytes.Load())
 		require.False(t, engine.isAvoided(agentID{"origin", "agent"}))
 	})
 }
+
+// slowLinkFederation declares links that any origin fills, so fragments are read only after a failure.
+type slowLinkFederation struct{ *fakeFederation }
+
+func (slowLinkFederation) GetLinkRates(string) (readerRate, siteRate uint64) { return 1, 1 }
 
 // pacedReader delivers 64 KiB a second.
 type pacedReader struct{ io.Reader }
