@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -246,5 +247,31 @@ func TestGranteeReadsArchivedFilesUntilTheyAreHidden(t *testing.T) {
 		f.RequireExit(t, 3, reader, "cat", "lab:runs/2025/deep/b.raw")
 		f.RequireExit(t, 3, reader, "cat", "lab:runs/2026/c.raw")
 		require.EqualValues(t, 1, f.decodeLines(f.RunAsUser(t, readerSite, "du", "lab:", "--json"))[0].ArchivedFileCount)
+	})
+}
+
+// The index keeps the old entry of a file that a scan cannot read, while the original has a new mtime.
+func TestOlderThanPrintsNoFileThatIsBeingRewritten(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		const rewrittenPath = "runs/2026/c.raw"
+		for _, path := range []string{"runs/2025/a.raw", rewrittenPath} {
+			require.NoError(t, os.Chtimes(filepath.Join(f.root, path), time.Time{}, time.Now().AddDate(-1, 0, 0)))
+		}
+		done := make(chan sim.CommandResult, 1)
+		go func() {
+			result, _ := f.RunCommand(t.Context(), f.GetUserProfile(ownerSite), "archive", "lab:runs", "--older-than", "90d", "-0")
+			done <- result
+		}()
+		for !f.queryLines("stat", "lab:"+rewrittenPath)[0].Archived {
+			time.Sleep(10 * time.Millisecond)
+		}
+		for writeCount := 0; len(done) == 0; writeCount++ {
+			f.writeFile(rewrittenPath, fmt.Appendf(nil, "%09d", writeCount))
+			require.NoError(t, os.Chtimes(filepath.Join(f.root, rewrittenPath), time.Time{}, time.Now()))
+			time.Sleep(time.Millisecond)
+		}
+		result := <-done
+		require.Equal(t, "runs/2025/a.raw\x00", string(result.Stdout))
+		require.Equal(t, 5, result.ExitCode, "%s", result.Stderr)
 	})
 }

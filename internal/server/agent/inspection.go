@@ -14,12 +14,14 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/indexer"
+	"github.com/fedstore/fedstore/internal/server/agent/originals"
 )
 
 // inspection sends the findings of one scan.
 type inspection struct {
 	request    *pb.InspectRequest
 	collection *pb.Collection
+	originals  *originals.Service
 	mutex      sync.Mutex
 	stream     pb.Agent_InspectPathServer
 }
@@ -37,7 +39,7 @@ func (a *agent) InspectPath(request *pb.InspectRequest, stream pb.Agent_InspectP
 	if collection == nil {
 		return errcode.New(errcode.NotFound, "agent %q does not publish collection %.80q", a.runtime.Principal.GetAddress(), request.Collection)
 	}
-	i := &inspection{request: request, stream: stream}
+	i := &inspection{request: request, originals: a.originals, stream: stream}
 	var position *pb.Position
 	scanRequest := &pb.ScanRequest{CollectionId: collection.Id, Paths: [][]byte{request.Path}, CallerRoot: request.CallerRoot}
 	reportWork := func(workCount uint64) { i.sendProgress(&pb.InspectProgress{WorkCount: workCount}) }
@@ -77,8 +79,15 @@ func newFileFailures(path string, err error) []*pb.FileFailure {
 	return []*pb.FileFailure{{Path: []byte(path), Failure: errcode.ToFailure(err)}}
 }
 
+// hasSelectedEntry reports whether the index has an entry at path that is old enough.
+func (i *inspection) hasSelectedEntry(path string) bool {
+	record := i.originals.FindRecord(&pb.FileVersion{CollectionId: i.collection.Id, Path: []byte(path)})
+	return record != nil && record.MtimeNanos < i.request.GetModifiedBeforeNs()
+}
+
+// reportFailure also names a file that has become too new. The index keeps its old entry, which the core would confirm.
 func (i *inspection) reportFailure(path string, err error) {
-	if i.isSelected(path) {
+	if i.isSelected(path) || i.hasSelectedEntry(path) {
 		i.sendProgress(&pb.InspectProgress{Failures: newFileFailures(path, err)})
 	}
 }
