@@ -57,7 +57,20 @@ func (a *agent) InspectPath(request *pb.InspectRequest, stream pb.Agent_InspectP
 	if err != nil {
 		return err
 	}
+	if isLinkToDirectory(string(collection.Root), string(request.Path)) {
+		err := errcode.New(errcode.Other, "it is a symbolic link to a directory, whose files are not archived; name that directory")
+		i.sendProgress(&pb.InspectProgress{Failures: newFileFailures(string(request.Path), err), IsOmission: true})
+	}
 	return stream.Send(&pb.InspectProgress{Position: position})
+}
+
+// isLinkToDirectory is false for the root, which may be published through a link.
+func isLinkToDirectory(root, path string) bool {
+	if info, err := os.Lstat(filepath.Join(root, path)); path == "" || err != nil || info.Mode().Type() != os.ModeSymlink {
+		return false
+	}
+	info, err := os.Stat(filepath.Join(root, path))
+	return err == nil && info.IsDir()
 }
 
 func (i *inspection) sendProgress(progress *pb.InspectProgress) {
