@@ -26,17 +26,19 @@ type copyUpdate struct {
 	total *pb.UpdateCopiesProgress
 	// releaseIndex is the log index of the first batch that has released a copy, or 0.
 	releaseIndex uint64
+	// lacksExclusion is set if the collection's jobs still save the path, so that no copy may be released.
+	lacksExclusion bool
 }
 
 // updateAllCopies returns errcode.Conflict if a protect has overtaken it, or if it has released a copy without a mark.
 func (s *Service) updateAllCopies(
 	ctx context.Context, collection *pb.Collection, request *pb.UpdateCopiesRequest, send func(*pb.UpdateCopiesProgress) error,
 ) error {
-	hasJobs, err := s.updateJobExclusion(ctx, collection.Id, request)
+	hasJobs, isRefused, err := s.updateJobExclusion(ctx, collection.Id, request)
 	if err != nil {
 		return err
 	}
-	u := &copyUpdate{Service: s, request: request, send: send}
+	u := &copyUpdate{Service: s, request: request, send: send, lacksExclusion: isRefused}
 	err = u.startBatches(ctx, collection.Id)
 	for len(u.pending) > 0 {
 		err = cmp.Or(err, u.finishBatch())
@@ -84,6 +86,8 @@ func (u *copyUpdate) beginRelease(ctx context.Context, command *pb.UpdateCopiesC
 	}
 	if isRefused {
 		ctx = commandorder.OmitMarks(ctx)
+	} else if u.lacksExclusion {
+		return errcode.New(errcode.Conflict, "the copies within %q changed during the release", u.request.Path)
 	}
 	progress, err := u.updateCopyBatch(ctx, command)
 	if err != nil {
