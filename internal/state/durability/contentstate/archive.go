@@ -157,10 +157,11 @@ func (t *Transaction) endArchive(durableCopy *pb.DurableCopy) (err error) {
 }
 
 // RestoreArchive precedes the undoing of the release of durableCopy, and archives it again if that release ended its
-// hold. The caller then saves it.
+// hold, even if a protect has cancelled the release since. The caller then saves it.
 func (t *Transaction) RestoreArchive(durableCopy *pb.DurableCopy) error {
 	record, file := durableCopy.ReleasedArchiveRecord, durableCopy.File
-	if len(record) == 0 || durableCopy.DeleteAfterNs == 0 || durableCopy.SweepIndex != 0 {
+	isUndoable := durableCopy.DeleteAfterNs != 0 || durableCopy.PinRestorableUntilNs > t.Entry.TimeNanos
+	if len(record) == 0 || !isUndoable || durableCopy.SweepIndex != 0 {
 		return nil
 	}
 	durableCopy.IsArchived, durableCopy.IsPinned, durableCopy.ReleasedArchiveRecord = true, true, nil

@@ -41,6 +41,9 @@ func (t *Transaction) CancelRelease(durableCopy *pb.DurableCopy) error {
 	if durableCopy.DeleteAfterNs == 0 {
 		return nil
 	}
+	if len(durableCopy.ReleasedArchiveRecord) > 0 && durableCopy.SweepIndex == 0 {
+		durableCopy.PinRestorableUntilNs = durableCopy.DeleteAfterNs // An undo can archive it again until then.
+	}
 	key := encodeReleaseKey(durableCopy)
 	durableCopy.DeleteAfterNs, durableCopy.SweepIndex = 0, 0
 	return t.DeleteKey(key)
@@ -149,10 +152,10 @@ func (t *Transaction) keepCopy(
 	}
 	if command.Action == pb.CopyAction_COPY_ACTION_RESTORE && t.Entry.Version >= version.V3 {
 		durableCopy.IsPinned = durableCopy.IsPinned || durableCopy.PinRestorableUntilNs > t.Entry.TimeNanos
-		durableCopy.PinRestorableUntilNs = 0
 		if err := t.RestoreArchive(durableCopy); err != nil {
 			return err
 		}
+		durableCopy.PinRestorableUntilNs = 0
 		// The sweep that followed the end of its last reference may have skipped it as released.
 		if !IsOutsideSnapshots(durableCopy) {
 			if err := t.scheduleSweep(durableCopy.File.CollectionId, t.Entry.TimeNanos); err != nil {
