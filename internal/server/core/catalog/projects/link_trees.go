@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -58,12 +59,23 @@ func (s *itemSource) resolveInSource(ctx context.Context, links []*pb.FileVersio
 	}
 	for _, chain := range chains {
 		result := origin[string(chain.Link.Path)]
-		if !bytes.Equal(result.GetHash(), chain.Link.Hash) {
+		if !bytes.Equal(result.GetHash(), chain.Link.Hash) || s.isTargetArchived(result, chain) {
 			result = chain.ToResolvedLink()
 		}
 		results = append(results, result)
 	}
 	return results, nil
+}
+
+// isTargetArchived reports whether a link dangles at its origin only because chain, its resolution in the source, leads to
+// an archived entry without an original.
+func (s *itemSource) isTargetArchived(atOrigin *pb.ResolvedLink, chain *linktargets.LinkChain) bool {
+	absent := atOrigin.AbsentTarget
+	if len(absent) == 0 || chain.Err != nil || selectsDurableVersions(s.message) || !slices.Contains(chain.ListTargets(), string(absent)) {
+		return false
+	}
+	hash, _ := s.entries.FindHash(absent) // Close reports a failed read.
+	return hash != nil && s.entries.IsArchiveOnly()
 }
 
 func (s *itemSource) openSelectedSnapshot(ctx context.Context) (*listing.SnapshotCursor, error) {
