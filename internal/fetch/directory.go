@@ -81,6 +81,8 @@ type directoryFetch struct {
 	hasBaseEntry bool
 	// hasFailedTransfer is set once an entry has failed for another cause than what the reader has at its path.
 	hasFailedTransfer atomic.Bool
+	// withdrawalVersion is that of a mirror's project before the listing, or 0.
+	withdrawalVersion uint64
 }
 
 // FetchDirectory writes each entry of the query beneath the output directory, which it creates

@@ -19,6 +19,8 @@ type VersionPin struct {
 	GetName func(context.Context) (*pb.NameInfo, error)
 	// Version is nil until the first page. Each request must carry it.
 	Version *pb.ListingVersion
+	// withdrawalVersion is set by checkCurrentVersion if items may have been withdrawn from Version, which a tag keeps.
+	withdrawalVersion uint64
 }
 
 // IsProject is valid from the first page on.
@@ -39,6 +41,9 @@ func (p *VersionPin) checkCurrentVersion(ctx context.Context, timeout time.Durat
 		return err
 	}
 	actual := &pb.ListingVersion{ProjectId: info.GetProject().GetId(), ItemVersion: info.GetProject().GetItemVersion()}
+	if holdVersion := info.GetProject().GetHoldVersion(); holdVersion > actual.ItemVersion {
+		p.withdrawalVersion = holdVersion
+	}
 	if p.Version == nil {
 		p.Version = actual
 	} else if !proto.Equal(p.Version, actual) {

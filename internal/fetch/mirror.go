@@ -128,8 +128,8 @@ func (d *directoryFetch) removeUnlisted() error {
 
 // getVersionID identifies what a mirror of a project's version writes.
 func (d *directoryFetch) getVersionID(version *pb.ListingVersion) []byte {
-	hash := content.Sum(fmt.Appendf(nil, "%q %q %d %d %t %t", d.query.GetName(), d.query.GetPath(),
-		version.GetProjectId(), version.GetItemVersion(), d.request.Overwrite, d.request.PreserveModes))
+	hash := content.Sum(fmt.Appendf(nil, "%q %q %d %d %d %t %t", d.query.GetName(), d.query.GetPath(),
+		version.GetProjectId(), version.GetItemVersion(), d.withdrawalVersion, d.request.Overwrite, d.request.PreserveModes))
 	return hash[:]
 }
 
@@ -141,8 +141,11 @@ func (d *directoryFetch) isMirrorCurrent(ctx context.Context) bool {
 		return false
 	}
 	d.pin = d.newVersionPin()
-	if d.pin.checkCurrentVersion(ctx, d.getIdleTimeout()) != nil || !d.pin.IsProject() || d.openOutput(true) != nil ||
-		!d.output.Mirror.HasCompleted(d.getVersionID(d.pin.Version)) {
+	if d.pin.checkCurrentVersion(ctx, d.getIdleTimeout()) != nil || !d.pin.IsProject() {
+		return false
+	}
+	d.withdrawalVersion = d.pin.withdrawalVersion
+	if d.openOutput(true) != nil || !d.output.Mirror.HasCompleted(d.getVersionID(d.pin.Version)) {
 		return false
 	}
 	fileCount, totalBytes, isUnchanged := d.output.Mirror.CountUnchangedFiles(ctx, d.query.GetPath())

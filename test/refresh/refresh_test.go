@@ -271,3 +271,25 @@ func TestRandomChangesAreMirrored(t *testing.T) {
 		}
 	})
 }
+
+// A withdrawal changes what a tag serves, and not its item version.
+func TestMirrorOfATagNoticesAWithdrawal(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, sim.NewTopology(5), func(t *testing.T, federation *simtest.Federation) {
+		source := federation.WriteFiles(t, "data", map[string][]byte{"kept": []byte("a"), "withdrawn": []byte("b")})
+		f := &fixture{federation, t, source, filepath.Join(t.TempDir(), "data")}
+		for _, arguments := range [][]string{
+			{"publish", source, "--name", "data"}, {"project", "create", "study"}, {"project", "add", "study", "data:"},
+			{"grant", "study", sim.GetUser(readerSite)}, {"protect", "study:"}, {"project", "tag", "study", "first"},
+		} {
+			f.RunAsUser(t, ownerSite, arguments...)
+		}
+		time.Sleep(time.Second)
+		f.runMirror(0, "--tag", "first")
+		f.runMirror(0, "--tag", "first")
+		f.RunAsUser(t, ownerSite, "project", "remove", "study", "data/withdrawn")
+		time.Sleep(time.Second)
+		require.Equal(t, 1, f.runMirror(3, "--tag", "first", "--dry-run").FailedCount)
+		require.Equal(t, 1, f.runMirror(3, "--tag", "first").FailedCount)
+	})
+}
