@@ -169,28 +169,61 @@ func (t *Transaction) RestoreArchive(durableCopy *pb.DurableCopy) error {
 }
 
 // deleteArchiveAncestors follows the deletion of a copy. It deletes the records of the ancestors that have no other
-// record beneath them.
+// copy beneath them, since an undo may archive a released one again.
 func (t *Transaction) deleteArchiveAncestors(deleted *pb.DurableCopy) error {
-	if len(deleted.ReleasedArchiveRecord) == 0 {
-		return nil
-	}
 	file := deleted.File
+	if len(deleted.ReleasedArchiveRecord) == 0 {
+		if mayHaveRecords, err := t.mayHaveArchiveRecords(file.CollectionId); !mayHaveRecords {
+			return err
+		}
+	}
 	for ancestor := range names.WalkAncestors(file.Path) {
 		if len(ancestor) == 0 {
 			break // The root's record has no name.
 		}
-		prefix := append(append(keyspace.EncodeKey(keyspace.PrefixArchive, file.CollectionId), ancestor...), '/')
-		if hasRecord, err := keyspace.HasKeyWithPrefix(t.Tx, prefix); hasRecord || err != nil {
+		key := encodeArchiveKey(file.CollectionId, ancestor, parentHash)
+		if _, found, err := t.Tx.Get(key); err != nil {
+			return err
+		} else if !found {
+			continue
+		}
+		if hasCopy, err := t.hasCopyBeneath(ancestor, file); hasCopy || err != nil {
 			return err
 		}
-		key := encodeArchiveKey(file.CollectionId, ancestor, parentHash)
-		_, found, err := t.Tx.Get(key)
-		if found {
-			err = t.DeleteKey(key)
-		}
-		if err != nil {
+		if err := t.DeleteKey(key); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// mayHaveArchiveRecords spares the deletion of each copy of a collection without an archive its lookups.
+func (t *Transaction) mayHaveArchiveRecords(collectionID uint64) (bool, error) {
+	if t.collectionWithoutArchive == collectionID {
+		return false, nil
+	}
+	hasRecords, err := keyspace.HasKeyWithPrefix(t.Tx, keyspace.EncodeKey(keyspace.PrefixArchive, collectionID))
+	if !hasRecords {
+		t.collectionWithoutArchive = collectionID
+	}
+	return hasRecords, err
+}
+
+// hasCopyBeneath first looks after the deleted file within directory, because the keys before it are mostly tombstones.
+func (t *Transaction) hasCopyBeneath(directory []byte, deleted *pb.FileVersion) (hasCopy bool, _ error) {
+	encodePath := func(path []byte) []byte {
+		return append(keyspace.EncodeKey(keyspace.PrefixCopy, deleted.CollectionId), path...)
+	}
+	prefix := append(encodePath(directory), '/')
+	if len(deleted.Path) > len(directory) {
+		end := encodePath(names.AppendSubtreeEnd(nil, directory))
+		err := kv.ScanRange(t.Tx, encodePath(deleted.Path), end, func(_, _ []byte) error {
+			hasCopy = true
+			return kv.ErrStopScan
+		})
+		if hasCopy || err != nil {
+			return hasCopy, err
+		}
+	}
+	return keyspace.HasKeyWithPrefix(t.Tx, prefix)
 }

@@ -15,6 +15,8 @@ type Transaction struct {
 	savedStripe *pb.Stripe
 	// collectionWithoutTombstones is the ID of one that is known to have none, or 0.
 	collectionWithoutTombstones uint64
+	// collectionWithoutArchive is the same for archive records, of which an entry that deletes copies adds none.
+	collectionWithoutArchive uint64
 }
 
 // BeginTransaction returns the transaction for the commands of entry.
