@@ -59,6 +59,9 @@ const (
 // InspectEntry returns errcode.Conflict where the mirror would, for a file or symbolic link.
 func (p MirrorPlan) InspectEntry(ctx context.Context, entryPath string, version *pb.FileVersion, overwrites bool) (presence Presence, _ error) {
 	err := p.withEntry(entryPath, func(parent *openDirectory, info fs.FileInfo) error {
+		if info.IsDir() {
+			return p.checkRemovable(ctx, parent, entryPath, info, overwrites)
+		}
 		known, err := p.identifyEntry(ctx, parent, entryPath, info)
 		isCorrect := hasEqualContent(known.GetVersion(), version)
 		if err == nil && known == nil && matchesTypeAndSize(version, info) {
@@ -70,7 +73,7 @@ func (p MirrorPlan) InspectEntry(ctx context.Context, entryPath string, version 
 			return err
 		case isCorrect:
 			presence = Present
-		case !known.GetIsOwn() && !overwrites && !p.ownsDirectory(entryPath):
+		case !known.GetIsOwn() && !overwrites:
 			return newConflictError(info)
 		case info.Mode().IsRegular():
 			presence = Outdated
@@ -81,6 +84,35 @@ func (p MirrorPlan) InspectEntry(ctx context.Context, entryPath string, version 
 		return presence, ignoreError(err, fs.ErrNotExist)
 	}
 	return Absent, p.checkAncestors(ctx, entryPath)
+}
+
+// checkRemovable fails if the directory of parent with info would stay, because of an entry of the reader within it.
+func (p MirrorPlan) checkRemovable(ctx context.Context, parent *openDirectory, entryPath string, info fs.FileInfo, overwrites bool) error {
+	if !p.ownsDirectory(entryPath) {
+		if err := parent.requireEmptySubtree(entryPath, info); err != nil || overwrites {
+			return err
+		}
+		return newConflictError(info)
+	}
+	directory, err := parent.openChild(info)
+	if err != nil {
+		return err
+	}
+	defer directory.closeDirectory()
+	return directory.visitNames(func(name string) error {
+		childPath := path.Join(entryPath, name)
+		childInfo, err := directory.root.Lstat(name)
+		switch _, isTemporary := parseTemporaryName(name); {
+		case err != nil || isTemporary && p.state.GetRecord(childPath) == nil:
+			return ignoreError(err, fs.ErrNotExist)
+		case childInfo.IsDir():
+			return p.checkRemovable(ctx, directory, childPath, childInfo, overwrites)
+		}
+		if isOwn, _ := p.ownsEntry(ctx, directory, childPath, childInfo); !isOwn { // An entry that cannot be read stays.
+			return newOccupiedDirectoryError(childPath)
+		}
+		return nil
+	})
 }
 
 // checkAncestors refuses an entry of the reader that is at the path of a directory above entryPath.
