@@ -10,3 +10,5 @@ Independent testers (models) reported these.
 | A pinned copy that version 3 has swept is still deleted if an `unprotect` may cover its path | The two releases look alike, and no pin may override an owner's erasure |
 | `s5cmd sync --delete` can delete every local file after a failed listing, and exits with an error | It does so with any server. The next sync downloads them again |
 | With an agent of 6960906, a `protect` of a confirmed collection can exit 3 while another collection of that agent is suspended | Its collections share one epoch, which the refused background scan ends. Seen once under load; the test now repeats that one refusal for that agent |
+| A collection's reader without `--with-snapshots` gets an archived version again once the file that had replaced it is deleted | Run. A new file only hides an archived one; `unprotect --archived` ends it |
+| `Authorize` permits a grantee's archived file without confirming the `durability` group | By reading. Not fixed |
