@@ -10,6 +10,7 @@ Each file has the trigger, the cause and the fix of one bug, and is named after 
 
 | Area | Subject |
 |---|---|
+| [archive](bugs/archive) | Archived files and their holds |
 | [audit](bugs/audit) | Reads and changes that the audit log omitted or exposed |
 | [command-order](bugs/command-order) | Delayed or repeated commands that overrode later ones |
 | [copy-lifetime](bugs/copy-lifetime) | Pins, holds, releases, prunes and compaction |

@@ -12,3 +12,5 @@ Independent testers (models) reported these.
 | With an agent of 6960906, a `protect` of a confirmed collection can exit 3 while another collection of that agent is suspended | Its collections share one epoch, which the refused background scan ends. Seen once under load; the test now repeats that one refusal for that agent |
 | A collection's reader without `--with-snapshots` gets an archived version again once the file that had replaced it is deleted | Run. A new file only hides an archived one; `unprotect --archived` ends it |
 | `Authorize` permits a grantee's archived file without confirming the `durability` group | By reading. Not fixed |
+| Over its quota, a `protect` after a rename that empties a directory exits 6, although it saves no new content | Run. Not fixed |
+| A partly refused `unprotect` still drops archived files from scheduled snapshots | By reading. Not fixed |
