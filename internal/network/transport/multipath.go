@@ -144,6 +144,8 @@ func (s *Server) newAcceptor(rpcQueues []*ConnectionQueue, bulkQueue *Connection
 		case protocol == streamsOfRPC && getLimitsIndex(connection.caller.owner.kind) == siteNodeLimits:
 			rpcQueues[siteNodeLimits].Add(connection)
 		default:
+			// This ends the session. It keeps the identity of its first handshake, which may precede the caller's admission.
+			_ = stream.GetConnection().Close()
 			_ = stream.Close()
 		}
 	})

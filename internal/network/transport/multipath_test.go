@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -108,6 +109,30 @@ func TestOnlySiteNodesMakeCallsInASession(t *testing.T) {
 		_, err = pb.NewMembershipClient(connection).GetPublisher(t.Context(), &pb.Empty{})
 		require.Equal(t, expectedCode, errcode.Get(errcode.FromRPC(err)), err)
 	}
+}
+
+// A core that returns with an old directory needs the snapshots of a site that has joined meanwhile.
+func TestCallsInASessionStartToWorkOnceTheServerKnowsTheSite(t *testing.T) {
+	federation := newMultipathFederation(t)
+	server := startEchoServer(federation, storeNode, nil)
+	currentDirectory := proto.CloneOf(federation.Trust.GetDirectory())
+	credentials := federation.NewCredentials(principal.Principal{Site: "site02", Role: principal.RoleStore, Name: "store"})
+	dialer := transport.NewDialer(credentials, identity.NewTrust(proto.CloneOf(currentDirectory)), transport.Proxy{})
+	defer dialer.Close()
+	oldDirectory := proto.CloneOf(currentDirectory)
+	oldDirectory.Version, oldDirectory.Sites = oldDirectory.Version+1, oldDirectory.Sites[:1]
+	federation.Trust.Update(oldDirectory)
+	connection, err := dialer.GetMultipathConnection(server.Target, "")
+	require.NoError(t, err)
+	callServer := func() error {
+		_, err := pb.NewMembershipClient(connection).GetPublisher(t.Context(), &pb.Empty{})
+		return err
+	}
+	require.Error(t, callServer())
+
+	currentDirectory.Version += 2
+	federation.Trust.Update(currentDirectory)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoError(t, callServer()) }, 30*time.Second, 10*time.Millisecond)
 }
 
 func TestLargeRequestReachesAServerWithoutSessions(t *testing.T) {
