@@ -14,3 +14,9 @@ Independent testers (models) reported these.
 | `Authorize` permits a grantee's archived file without confirming the `durability` group | By reading. Not fixed |
 | Over its quota, a `protect` after a rename that empties a directory exits 6, although it saves no new content | Run. Not fixed |
 | A partly refused `unprotect` still drops archived files from scheduled snapshots | By reading. Not fixed |
+| A protect of a link saves its released target, but a schedule drops that again with a warning, and a prune then releases it | Run. Not fixed |
+| `NarrowRegion` has no job fence, a project job's pins ignore the fences of a move and an `unpublish`, and `OpenStage` clears a schedule's exclusions before it confirms its caller | By reading. Not fixed |
+| Behind a link of 0.3 Mbit/s that is declared as 1,000, a fetch took 122 s against 79 s for 6960906. At 1 Mbit/s it abandoned a live origin after 1.5 s | Run once. Not fixed |
+| A forwarded connection outlives a revocation, though each call is checked. An identified peer can make a server buffer 4 GiB for each session | By reading. Not fixed |
+| Seed 1 of the fault campaign failed twice at a machine load of 400 to 690: two small fetches blocked for 160 to 185 s | Unexplained. The unbounded `syncfs` after symbolic links is the suspect |
+| The campaign's `validateSuccessor` would flag a legal move between healthy disks, and the rebalancing test may kill a store with no move pending | By reading. These are gaps of the tests |
