@@ -145,8 +145,8 @@ func (f *File) inspectContent(ctx context.Context, parent *openDirectory, info f
 	if isCorrect && !f.hasAttributes(info) && f.correctsAttributes() {
 		if isHardLinked(info) {
 			isCorrect = false // A new inode replaces it, so that its other names keep their attributes.
-		} else if err = f.parent.checkStoredName(parent, f.getName()); err == nil && !parent.isUnchanged(info) {
-			err = ErrContended // The indexed mtime would hide that write.
+		} else if err = f.parent.checkStoredName(parent, f.getName()); err == nil && f.tree.Mirror != nil && !parent.isUnchanged(info) {
+			err = ErrContended // The indexed mtime would hide that write from later runs.
 		} else if err == nil {
 			err = f.setAttributes(existing, parent, f.getName())
 		}
