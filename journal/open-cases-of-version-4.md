@@ -20,3 +20,5 @@ Independent testers (models) reported these.
 | A forwarded connection outlives a revocation, though each call is checked. An identified peer can make a server buffer 4 GiB for each session | By reading. Not fixed |
 | Seed 1 of the fault campaign failed twice at a machine load of 400 to 690: two small fetches blocked for 160 to 185 s | Unexplained. The unbounded `syncfs` after symbolic links is the suspect |
 | The campaign's `validateSuccessor` would flag a legal move between healthy disks, and the rebalancing test may kill a store with no move pending | By reading. These are gaps of the tests |
+| `protect` of 4 GiB at 10 Gbit/s takes 8.5 to 9.4 s, against 6.1 to 6.2 s on 6960906, with 1.8 times the CPU time | Three alternating runs. The cause is not traced; multipath sessions are the suspect |
+| After its link fell from 600 to 100 Mbit/s, a stripe committed 16 to 33 s later, and once only with the next one | Six runs, and one failure of `TestWriterIsKilledWithPartOfAFileCommitted`, whose second stripe is now larger. Not compared with 6960906 |

@@ -11,8 +11,9 @@ import (
 )
 
 func TestWriterIsKilledWithPartOfAFileCommitted(t *testing.T) {
-	const writer, tailSize = "site02", 256 << 20
-	// With ten sites, an agent sends one stripe after the other.
+	// With ten sites, an agent starts the second stripe once it has encoded the first. They then share the link, so the
+	// tail must exceed what the first has left to send.
+	const writer, tailSize = "site02", 640 << 20
 	f := startFederation(t, 10)
 	background := f.startBackgroundReads()
 	known := f.listStripes()
