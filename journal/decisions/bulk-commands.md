@@ -57,6 +57,11 @@ With every change, and on 32 idle cores, that first protect takes 4.2, 4.9 and 4
 in alternating runs. The agent takes 43 s of CPU time instead of 96 s. The guess of three times as fast was wrong for such a
 machine, on which the old capsules ran in parallel: 15 µs of `Apply` for each file are 3 s by themselves.
 
+At 10 Gbit/s, all changes up to e875d9a8 together make the `protect` of 100,000 small files 32% shorter, and that of 4 GiB in large
+files **40% longer**, with 1.8 times the CPU time ([figures](../../docs/performance/turnaround.md#against-6960906)). The loss has not been
+traced to a change. On [slow links](../../docs/performance/protect.md#many-sites-on-slow-links), admission by caller shows no gain: a one-file
+protect still ends with the bulk protects of 13 other sites.
+
 ## Compaction
 
 A plan of 8,192 small files is about 15 round trips for 2 MB. `compact` now runs eight at a time, and the core's lookups of blobs use

@@ -19,6 +19,9 @@ its evidence must be newer than the acknowledgements. A file that is not indexed
 The first row's three changes were not measured apart. A run takes 11.2 when a group goes to a store to which the agent has no
 connection yet.
 
+On an idle machine at 50 ms, all changes up to e875d9a8 together cut the `protect` of `--shape job` to 40% of 6960906's time, and
+`publish` to 44%. `grant` did not change, and is now the largest phase ([figures](../../docs/performance/turnaround.md#against-6960906)).
+
 ## Decisions
 
 - **The snapshot's commit is a second proposal behind the stripes', not a merged entry.** `Apply` already publishes no stage with
