@@ -22,3 +22,4 @@ Independent testers (models) reported these.
 | The campaign's `validateSuccessor` would flag a legal move between healthy disks, and the rebalancing test may kill a store with no move pending | By reading. These are gaps of the tests |
 | `protect` of 4 GiB at 10 Gbit/s takes 8.5 to 9.4 s, against 6.1 to 6.2 s on 6960906, with 1.8 times the CPU time | Three alternating runs. The cause is not traced; multipath sessions are the suspect |
 | After its link fell from 600 to 100 Mbit/s, a stripe committed 16 to 33 s later, and once only with the next one | Six runs, and one failure of `TestWriterIsKilledWithPartOfAFileCommitted`, whose second stripe is now larger. Not compared with 6960906 |
+| After a `publish --move` to another agent, the model accepts an unpublished collection after every restore, and not only after one that lost the move | By reading. A gap of the test |

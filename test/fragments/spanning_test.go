@@ -56,7 +56,7 @@ func TestWriterIsKilledWithPartOfAFileCommitted(t *testing.T) {
 	}
 	require.NoError(t, f.RunAsUser(t, writer, "protect", "data:", "--json").DecodeJSON(&result))
 	// A part ends at a multiple of 64 MiB, and the layout stores 1.78 bytes per byte.
-	require.Less(t, result.StoredBytes, 2*(tailSize+64<<20), "the part was sent again")
+	require.Less(t, result.StoredBytes, (tailSize+64<<20)*178/100+70<<20, "the part was sent again")
 	f.requireRestorable(writer, "data", map[string][]byte{"large": large})
 	f.requireRestorable(origin, "background", background)
 }
