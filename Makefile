@@ -91,7 +91,7 @@ chaos-scenarios: ## Run the fault campaign's scenarios: opposite commands on sta
 		bin/chaos -scenario $$scenario -seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results/$$scenario; \
 	done
 
-model: ## Run the whole-system test of docs/model-test.md, such as: make model SEEDS=100-199
+model: ## Run the whole-system test of docs/testing/model-test.md, such as: make model SEEDS=100-199
 	FEDSTORE_MODEL_SEEDS=$(SEEDS) go test -count=1 -timeout 0 -run TestSeededPlans ./test/system
 
 planted: ## Show that the checkers catch each bug in test/planted, or those named in BUGS

@@ -45,7 +45,7 @@ type PublishResult struct {
 	ChangedCount, SkippedCount, FailedCount uint64
 	HashedBytes                             uint64
 	// OmissionCounts counts, by reason, the entries that are not indexed completely, such as those with an
-	// "acl" and each "external_link". docs/agent.md lists the reasons, and ReportWarning names the entries.
+	// "acl" and each "external_link". docs/reference/agent.md lists the reasons, and ReportWarning names the entries.
 	OmissionCounts map[string]uint64
 	// Created is set if the collection is new.
 	Created bool

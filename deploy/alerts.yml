@@ -1,5 +1,5 @@
 # Prometheus alert rules for one site's fedstore nodes, scraped as job "fedstore".
-# docs/runbooks.md has a section for each `runbook` annotation.
+# docs/operations/runbooks.md has a section for each `runbook` annotation.
 groups:
   - name: fedstore-nodes
     rules:

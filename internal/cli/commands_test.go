@@ -27,7 +27,7 @@ func TestReferenceListsEveryCommand(t *testing.T) {
 			}
 		}
 	}
-	reference, err := os.ReadFile("../../docs/commands.md")
+	reference, err := os.ReadFile("../../docs/reference/commands.md")
 	require.NoError(t, err)
 	var actual []string
 	for _, row := range regexp.MustCompile("(?m)^\\| `([a-z][^`]*)`").FindAllStringSubmatch(string(reference), -1) {

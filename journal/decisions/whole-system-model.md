@@ -3,7 +3,7 @@
 **Problem.** Only 2 of 610 recorded bugs were found by the campaign or a simulation. Neither runs `core restore`, links
 or `transfer`, and real processes spend most of a fault test waiting for timeouts.
 
-**Result.** [The test](../../docs/model-test.md) finds **2 of 10** undone fixes, before and after its improvement. The target was 7.
+**Result.** [The test](../../docs/testing/model-test.md) finds **2 of 10** undone fixes, before and after its improvement. The target was 7.
 
 ## Decisions
 

@@ -73,7 +73,7 @@ func (w *world) newPublish(user, collection string, flags ...string) *operation 
 			result = max(result, mayFailIf(s[newFact(kindExcluded, collection)] != isSet))
 			delete(s, newFact(kindExcluded, collection))
 		}
-		// A restore that has lost a move to another agent leaves the collection unpublished, as docs/suspension.md says.
+		// A restore that has lost a move to another agent leaves the collection unpublished, as docs/operations/suspension.md says.
 		if slices.Contains(flags, "--move") && s[publisher] != user {
 			s[newPathFact(kindFormer, collection, kindUnpublished)] = isSet
 		}

@@ -51,7 +51,7 @@ func TestEveryCommandIsReadOnlyOrInTheModel(t *testing.T) {
 	for _, registered := range actions {
 		classified = append(classified, registered.commands...)
 	}
-	require.ElementsMatch(t, listCommands(t, ""), classified, "list A is the command tree; docs/model-test.md says how to add a command")
+	require.ElementsMatch(t, listCommands(t, ""), classified, "list A is the command tree; docs/testing/model-test.md says how to add a command")
 }
 
 // TestEveryCommandSucceeds runs each action without a fault, so that none is listed and never takes effect.

@@ -1,5 +1,5 @@
 // Package system compares a whole federation with a model of every mutating command, under faults and in
-// virtual time. See docs/model-test.md.
+// virtual time. See docs/testing/model-test.md.
 package system
 
 import (

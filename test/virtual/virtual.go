@@ -1,5 +1,5 @@
 // Package virtual runs a federation of real nodes and commands in one process, in the virtual time of
-// testing/synctest and on the network of package memnet. See docs/model-test.md.
+// testing/synctest and on the network of package memnet. See docs/testing/model-test.md.
 package virtual
 
 import (

@@ -106,7 +106,7 @@ var accessChanges = map[string]accessChange{
 	"revoke-node": {true, func(t *testing.T, f *simtest.Federation) func() {
 		return func() {
 			f.RunAsAdmin(t, readerSite, "site", "revoke-node", "gateway", "gateway2")
-			time.Sleep(2 * time.Second) // docs/s3.md allows that.
+			time.Sleep(2 * time.Second) // docs/guides/s3.md allows that.
 		}
 	}},
 	"transfer": {true, func(t *testing.T, f *simtest.Federation) func() {

@@ -32,7 +32,7 @@ func runScript(t *testing.T, federation *simtest.Federation, directory, script s
 
 // readRecipe returns the code block of the manual that contains marker, after the line that gets keys.
 func readRecipe(t *testing.T, marker string) string {
-	manual, err := os.ReadFile("../../docs/s3.md")
+	manual, err := os.ReadFile("../../docs/guides/s3.md")
 	require.NoError(t, err)
 	for _, block := range regexp.MustCompile("(?s)```(\\w+)\n(.*?)```").FindAllStringSubmatch(string(manual), -1) {
 		if language, code := block[1], block[2]; strings.Contains(code, marker) {
@@ -76,7 +76,7 @@ func TestSettingsOfTheManualPresignAndCopyEveryName(t *testing.T) {
 	findProgram(t, "aws")
 	findProgram(t, "rclone")
 	federation := startFederation(t, 2, map[string][]byte{"file": []byte("content"), "control\x01": []byte("content")})
-	manual, err := os.ReadFile("../../docs/s3.md")
+	manual, err := os.ReadFile("../../docs/guides/s3.md")
 	require.NoError(t, err)
 	var settings, syncRecipe string
 	introduction, _, _ := strings.Cut(string(manual), "\n## ")

@@ -2,7 +2,7 @@
 //
 // Each call of a command carries the command's ID and a log index that its client learned while it waited. The
 // log rejects the call if a conflicting command came after that index. Only the client can continue with a later
-// index, so a command that it has abandoned never follows a later one. docs/consensus.md has the rules.
+// index, so a command that it has abandoned never follows a later one. docs/design/consensus.md has the rules.
 package commandorder
 
 import (

@@ -3,7 +3,7 @@
 //
 // A file survives the loss or corruption of all but one directory, or two once it is sealed. Each
 // copy carries a checksum and a generation, so a read returns the newest intact copy and replaces the
-// others. Files are readable only by their owner. docs/identity.md describes the format.
+// others. Files are readable only by their owner. docs/design/identity.md describes the format.
 package statedir
 
 import (

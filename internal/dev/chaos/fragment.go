@@ -18,7 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
 )
 
-// The fragment file format of docs/format.md, parsed here independently of the store.
+// The fragment file format of docs/design/format.md, parsed here independently of the store.
 const (
 	fragmentMagic           = "FEDSFRAG"
 	fragmentPrefixSize      = 80

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// stripeSize is the largest payload in docs/fragments.md. Proofs and tags take under 2 MiB of it.
+	// stripeSize is the largest payload in docs/design/fragments.md. Proofs and tags take under 2 MiB of it.
 	stripeSize     = 1 << 30
 	boundaryMargin = 2 << 20
 	largeFileSize  = stripeSize + 3*boundaryMargin

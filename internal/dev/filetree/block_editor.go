@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// blockSize is the unit of reuse, compression and holes in docs/format.md.
+	// blockSize is the unit of reuse, compression and holes in docs/design/format.md.
 	blockSize = 256 << 10
 	// A file that has reached maxBlockFileSize is truncated instead of extended.
 	maxBlockFileSize = 8 * blockSize

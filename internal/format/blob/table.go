@@ -3,7 +3,7 @@
 // A blob is a tree of segments. Its leaves are the blocks of the content, and the pages above them hold
 // each child's chaining value, key and address. Every segment has its own key, so a later version can share
 // the unchanged segments, and a reader of one version can open nothing that only the other has. A capsule
-// wraps the key of the root. The package performs no I/O; docs/format.md specifies the bytes.
+// wraps the key of the root. The package performs no I/O; docs/design/format.md specifies the bytes.
 package blob
 
 import (

@@ -93,7 +93,7 @@ func TestCompressorOutputIsPinned(t *testing.T) {
 	}
 }
 
-// TestSegmentFollowsTheSpecification computes docs/format.md without this package.
+// TestSegmentFollowsTheSpecification computes docs/design/format.md without this package.
 func TestSegmentFollowsTheSpecification(t *testing.T) {
 	computeF := func(key []byte, fields ...string) []byte {
 		mac := hmac.New(sha256.New, key)

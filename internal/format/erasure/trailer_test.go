@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The digests are those of docs/format.md, from an implementation that shares no code with this one.
+// The digests are those of docs/design/format.md, from an implementation that shares no code with this one.
 func TestFragmentFormatWithTrailerIsFrozen(t *testing.T) {
 	for _, vector := range []struct {
 		fragmentSize, fileSize uint64

@@ -1,6 +1,6 @@
 // Package keytable is the table at the end of a stripe of many small files. With it, one threshold decryption yields
 // the root keys of a range of 8, 64 or 512 records. It only repeats keys that the records' own capsules have, so a
-// reader that cannot use it loses time and nothing else. docs/format.md defines its bytes.
+// reader that cannot use it loses time and nothing else. docs/design/format.md defines its bytes.
 package keytable
 
 import (

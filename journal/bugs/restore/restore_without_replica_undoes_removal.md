@@ -30,7 +30,7 @@ the length. A manager who kept the raw audit replies of an earlier release can d
 **What that left.** The directory must be bounded, so it lacked a withdrawal with over 8 KiB of paths, and those before the last 64 KiB.
 Nor did it have an owner's own removals, which matters if the project was transferred later. Version 2 recorded nothing there.
 
-**Final fix.** Every restore [suspends](../../../docs/suspension.md) each collection, also for a project's owner, until its own owner has seen
+**Final fix.** Every restore [suspends](../../../docs/operations/suspension.md) each collection, also for a project's owner, until its own owner has seen
 its shared files and confirmed them. The mark and the sealed withdrawals [are gone](../../decisions/restore-selection.md). An owner who confirms without
 repeating a removal that no source has shares the file again.
 

@@ -13,7 +13,7 @@ indexes that a gateway had seen for all that its core had.
 
 **What that left.** A gateway still confirmed if its core committed and failed within a shorter pause, or while the gateway reached no core.
 
-**Final fix.** Every restore [suspends access](../../../docs/suspension.md), whatever a gateway reports. Its indexes now decide only whether the
+**Final fix.** Every restore [suspends access](../../../docs/operations/suspension.md), whatever a gateway reports. Its indexes now decide only whether the
 restore refuses to proceed without a stopped core.
 
 **Tests.** `TestPausedNodeMarksItsCommandIndexes`, `TestGatewaysAnswerForStoppedCoresOnlyIfEveryMajorityHasAWitness`,

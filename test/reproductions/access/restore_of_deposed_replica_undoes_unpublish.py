@@ -1,4 +1,4 @@
-"""B27, P66, docs/runbooks.md, step 4 of the restore: any gateway supplies later unpublications, and a replica later removals.
+"""B27, P66, docs/operations/runbooks.md, step 4 of the restore: any gateway supplies later unpublications, and a replica later removals.
 
 The leader of `access` is cut off, and the other sites commit a `project remove`, an `unpublish` and another command. All cores but
 one stop, and the former leader restores its own reset replica. Trigger: it has appended commands of its own site, which never

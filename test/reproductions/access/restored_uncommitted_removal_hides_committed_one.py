@@ -1,4 +1,4 @@
-"""B27, P73, docs/runbooks.md, step 4 of the restore: a current replica supplies the later removals from projects.
+"""B27, P73, docs/operations/runbooks.md, step 4 of the restore: a current replica supplies the later removals from projects.
 
 The leader of `access` is cut off, and the other sites commit a `project remove`. All cores but a current one stop, and
 the former leader's site restores its reset replica. Trigger: a manager at that site has tried to remove another file of the project, which

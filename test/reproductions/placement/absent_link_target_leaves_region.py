@@ -1,4 +1,4 @@
-"""P46, docs/regions.md: the target of a link gets the link's region from each `protect` that includes the link.
+"""P46, docs/design/regions.md: the target of a link gets the link's region from each `protect` that includes the link.
 
 Trigger: the target appears after the narrowing, and the link is deleted while the snapshot still has it.
 With --control, the link stays.

@@ -17,7 +17,7 @@ from harness import IS_CONTROL, check_promise, run_reproduction, start_federatio
 
 OWNER_SITE = "site07"
 REGION_SITES = [f"site{number:02d}" for number in range(1, 6)]
-GROUP_INDEX_OFFSET = 14  # In a fragment's header; see docs/format.md.
+GROUP_INDEX_OFFSET = 14  # In a fragment's header; see docs/design/format.md.
 
 
 def get_site_settings(number: int) -> str:

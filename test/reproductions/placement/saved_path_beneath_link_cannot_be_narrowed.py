@@ -1,4 +1,4 @@
-"""P45, docs/researcher-guide.md: `protect PATH --region R` moves the copies of every version of PATH into R.
+"""P45, docs/guides/start.md: `protect PATH --region R` moves the copies of every version of PATH into R.
 
 data/patients is saved in the wide region. data is renamed to run1, and the file is edited.
 Trigger: a link data -> run1 remains. With --control there is no link.

@@ -1,4 +1,4 @@
-"""P30, P156, docs/regions.md: a project's narrowing covers its files, and a link that a chain passes through gets no rule.
+"""P30, P156, docs/design/regions.md: a project's narrowing covers its files, and a link that a chain passes through gets no rule.
 
 Trigger: the project's only file is pinned from a snapshot through `latest`, which earlier led to a run in another
 region. With --control, the link names the file directly.

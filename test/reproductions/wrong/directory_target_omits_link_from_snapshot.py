@@ -1,4 +1,4 @@
-"""P78; docs/researcher-guide.md: `--links content` adds the targets, and a target leaves only with its last link.
+"""P78; docs/guides/start.md: `--links content` adds the targets, and a target leaves only with its last link.
 
 table -> views/current/table and all -> views are added, and table is removed. views/current leads to release.
 Trigger: table is added from a snapshot that equals the index. With --control it is added from the index.

@@ -1,4 +1,4 @@
-"""docs/researcher-guide.md: `--no-scan` pins the index as it is, and a target leaves a project only with its last link.
+"""docs/guides/start.md: `--no-scan` pins the index as it is, and a target leaves a project only with its last link.
 
 Trigger: a link within a chain is redirected, and `project add --links content --no-scan` runs before the agent has indexed that.
 With --control, the addition scans.

@@ -1,4 +1,4 @@
-"""docs/researcher-guide.md: a target leaves a project only with its last link.
+"""docs/guides/start.md: a target leaves a project only with its last link.
 
 Trigger: a link within a chain is redirected to the target of another link, and `project update --no-scan` pins that.
 Then the other link is removed. With --control, the update scans.

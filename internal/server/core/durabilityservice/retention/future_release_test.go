@@ -62,6 +62,6 @@ func TestFutureReleaseIsDueAlthoughEveryCoreRestarts(t *testing.T) {
 	for _, elapsed := range []time.Duration{0, testRetentionPeriod} {
 		require.NoError(t, f.expireFutureReleases(f.GetContext(), map[int64]time.Time{}, start.Add(elapsed), testRetentionPeriod))
 	}
-	require.False(t, isDeleted(), "the expected failure is absent; update docs/runbooks.md")
+	require.False(t, isDeleted(), "the expected failure is absent; update docs/operations/runbooks.md")
 	t.Skip("expected failure: a restart begins the retention period again")
 }
