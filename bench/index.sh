@@ -5,17 +5,31 @@
 #                                 COUNT files, then SIGKILL and restart of a core
 #   index.sh sites [COUNT...]     COUNT sites and 2,000 agents: idle, and all agents reconnecting
 #                                 under 20,000 lookups/s and 5,000 changes/s
+#   index.sh large COUNT          one replica on one disk, with COUNT entries of 2,000 agents under the
+#                                 whole load; run it with a limit on memory
+#
+# FEDSTORE_BINARY names a binary to use instead of a new build.
 set -euo pipefail
-dimension=${1:?expected entries or sites}
+dimension=${1:?expected entries, sites or large}
 shift
 # shellcheck source=bench/simulation.sh
 source "$(dirname "$0")/simulation.sh"
-build_binary
+if [[ -v FEDSTORE_BINARY ]]; then select_binary "$FEDSTORE_BINARY"; else build_binary; fi
 
 # run_case prints the label $1 and the result of `bench index` with the other arguments.
 run_case() {
 	printf '%s ' "$1"
 	"$fedstore" bench index --dir "$work_directory/sim" --json "${@:2}"
+}
+
+# remove_second_copy SITE_DIRECTORY leaves a stopped core one disk for its replica. Its keys still need the others.
+remove_second_copy() {
+	local directory
+	for directory in "$1"/metadata2/core "$1"/disk*/core; do
+		rm -rf "$directory/raft"
+		mkdir -p "$directory"
+		touch "$directory/raft"
+	done
 }
 
 case $dimension in
@@ -34,8 +48,15 @@ sites)
 		run_case "$count sites, reconnect" --case reconnect --agent-count 2000 --file-count 900000
 	done
 	;;
+large)
+	{ print_unshaped_links && print_sites 1; } | start_simulation
+	run_simulator fault kill site01-core >/dev/null
+	remove_second_copy "$work_directory/sim/sites/site01"
+	run_simulator fault start site01-core >/dev/null
+	run_case "$1 entries" --case large --file-count "$1" --agent-count 2000 --warm-up "${WARM_UP:-30s}" --duration "${DURATION:-60s}"
+	;;
 *)
-	echo "the dimension is $dimension, expected entries or sites" >&2
+	echo "the dimension is $dimension, expected entries, sites or large" >&2
 	exit 2
 	;;
 esac

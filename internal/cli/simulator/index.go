@@ -34,6 +34,8 @@ Cases:
              with --dir, also measures disk use and a restart
   project    builds, grants, lists and revokes a project of --large-file-count files under the load
   reconnect  all agents reconnect at once under the load
+  large      for a --file-count beyond the memory: uniform keys, a restart, and then uniform and
+             skewed keys, each for --duration (needs --dir)
   peak       closed loops of lookups and then of batches, each for --duration`
 
 type indexOptions struct {
@@ -88,8 +90,8 @@ func (o *indexOptions) validateFlags(hasProfileFlag bool) error {
 	case o.directory == "" && !hasProfileFlag:
 		// The default profile may belong to a federation in production.
 		return errcode.New(errcode.Invalid, "the benchmark needs --dir or an explicit --profile")
-	case o.directory == "" && o.measured.Name == "failover", o.directory != "" && len(o.otherProfiles) > 0:
-		return errcode.New(errcode.Invalid, "--case failover needs --dir, and --other-profile excludes it")
+	case o.directory == "" && (o.measured.Name == "failover" || o.measured.Name == "large"), o.directory != "" && len(o.otherProfiles) > 0:
+		return errcode.New(errcode.Invalid, "--case failover and --case large need --dir, and --other-profile excludes it")
 	}
 	return nil
 }

@@ -19,10 +19,10 @@ import (
 // rescanSampleCount random files of a rescan are looked up afterwards.
 const rescanSampleCount = 10_000
 
-// Case is one measurement on a prepared Load. The case failover needs a simulation.
+// Case is one measurement on a prepared Load. The cases failover and large need a simulation.
 type Case struct {
 	Name string
-	// Duration is that of the cases load, failover and each half of peak, and of the probes after a rescan.
+	// Duration is that of the cases load, failover and each part of peak and large, and of the probes after a rescan.
 	Duration time.Duration
 	// WarmUp is how long the load runs before the measurement, so that compactions of the initial
 	// files have ended. Only its errors count.
@@ -41,16 +41,14 @@ var underLoad = map[string]func(l *Load, ctx context.Context, c Case, result *Re
 }
 
 // GetCaseNames returns the valid values of Case.Name.
-func GetCaseNames() []string { return append(slices.Sorted(maps.Keys(underLoad)), "peak") }
+func GetCaseNames() []string { return append(slices.Sorted(maps.Keys(underLoad)), "large", "peak") }
 
 // RunCase measures c, and then checks that the index holds the last version of every file.
 func (l *Load) RunCase(ctx context.Context, c Case) (result Result, err error) {
-	var warmUp Result
-	if c.WarmUp > 0 {
-		stop := make(chan struct{})
-		time.AfterFunc(c.WarmUp, func() { close(stop) })
-		warmUp = l.Run(ctx, stop)
+	if c.Name == "large" {
+		return l.measureLargeIndex(ctx, c)
 	}
+	warmUp := l.runForDuration(ctx, c.WarmUp)
 	usage, err := l.beginUsage()
 	if err != nil {
 		return result, err
@@ -72,9 +70,23 @@ func (l *Load) RunCase(ctx context.Context, c Case) (result Result, err error) {
 	result.AddResult(warmUp)
 	result.AddError(l.VerifyChanges(ctx))
 	if c.Name == "rescan" && l.federation != nil {
-		err = l.measureStorage(ctx, c.LargeFileCount, &result)
+		err = l.measureStorage(ctx, l.namePrefix+"rescan", c.LargeFileCount, c.LargeFileCount+l.countFiles(), &result)
 	}
 	return result, errors.Join(err, ctx.Err())
+}
+
+func (l *Load) runForDuration(ctx context.Context, duration time.Duration) Result {
+	if duration <= 0 {
+		return Result{}
+	}
+	stop := make(chan struct{})
+	time.AfterFunc(duration, func() { close(stop) })
+	return l.Run(ctx, stop)
+}
+
+// countFiles returns the number of files that the publishers of the load hold.
+func (l *Load) countFiles() int {
+	return l.options.AgentCount * len(l.allSites[0].publishers[0].versions)
 }
 
 func (l *Load) waitForDuration(ctx context.Context, c Case, _ *Result) error {

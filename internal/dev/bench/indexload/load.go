@@ -65,6 +65,10 @@ type Load struct {
 	allSites   []*siteLoad
 	// activeSites share the load equally.
 	activeSites atomic.Pointer[[]*siteLoad]
+	// isUniform gives all publishers and files the same popularity. It changes only between runs.
+	isUniform bool
+	// setUpDuration is the time that the publishers took to enrol and to publish their files.
+	setUpDuration time.Duration
 	// sessionCtx ends the connections of all publishers and visitors.
 	sessionCtx   context.Context
 	stopSessions context.CancelFunc
@@ -120,6 +124,7 @@ func prepareOnHosts(ctx context.Context, profileDirectories []string, hosts map[
 		owner := load.allSites[number%len(load.allSites)]
 		owner.publishers = append(owner.publishers, load.newPublisher(owner, fmt.Sprint(number), max(1, options.FileCount/options.AgentCount)))
 	}
+	start := time.Now()
 	err := load.visitPublishers(func(publisher *syntheticPublisher) error {
 		ctx, cancel := context.WithTimeout(ctx, setUpTimeout)
 		defer cancel()
@@ -131,6 +136,7 @@ func prepareOnHosts(ctx context.Context, profileDirectories []string, hosts map[
 	if err != nil {
 		return nil, errors.Join(err, load.Close())
 	}
+	load.setUpDuration = time.Since(start)
 	return load, nil
 }
 
@@ -167,10 +173,14 @@ func (l *Load) ExcludeSites(names ...string) {
 }
 
 // newFileSource returns a function that picks a site uniformly, and a publisher and a file with
-// Zipf popularity. It is not safe for concurrent use.
+// Zipf popularity, unless l.isUniform. It is not safe for concurrent use.
 func (l *Load) newFileSource() func() (*syntheticPublisher, int) {
 	first := l.allSites[0].publishers
-	drawPublisher, drawFile := traffic.NewSkewedSource(len(first)), traffic.NewSkewedSource(len(first[0].versions))
+	newSource := traffic.NewSkewedSource
+	if l.isUniform {
+		newSource = func(count int) func() int { return func() int { return rand.IntN(count) } }
+	}
+	drawPublisher, drawFile := newSource(len(first)), newSource(len(first[0].versions))
 	return func() (*syntheticPublisher, int) {
 		sites := *l.activeSites.Load()
 		publishers := sites[rand.IntN(len(sites))].publishers

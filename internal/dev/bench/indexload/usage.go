@@ -75,8 +75,9 @@ func readPeakMebibytes(pid int) float64 {
 	return kibibytes / 1024
 }
 
-// measureStorage kills and restarts the first site's core, and measures the size of its metadata.
-func (l *Load) measureStorage(ctx context.Context, rescanFileCount int, result *Result) error {
+// measureStorage kills the first site's core, measures the size of its entryCount entries, and times
+// its restart until it answers for the last of the fileCount files of collection.
+func (l *Load) measureStorage(ctx context.Context, collection string, fileCount, entryCount int, result *Result) error {
 	site := l.allSites[0]
 	if err := l.federation.KillTarget(ctx, site.name+"-core"); err != nil {
 		return err
@@ -105,31 +106,30 @@ func (l *Load) measureStorage(ctx context.Context, rescanFileCount int, result *
 	if err != nil {
 		return err
 	}
-	entryCount := float64(rescanFileCount + l.options.AgentCount*len(site.publishers[0].versions))
-	result.SetFigure("index_disk_bytes_per_entry", indexBytes/entryCount)
-	result.SetFigure("all_metadata_disk_bytes_per_entry", totalBytes/entryCount)
+	result.SetFigure("index_disk_bytes_per_entry", indexBytes/float64(entryCount))
+	result.SetFigure("all_metadata_disk_bytes_per_entry", totalBytes/float64(entryCount))
 
 	start := time.Now()
 	if err := l.federation.StartTarget(ctx, site.name+"-core"); err != nil {
 		return err
 	}
-	if err := l.waitForLocalLookup(ctx, site, rescanFileCount); err != nil {
+	if err := l.waitForLocalLookup(ctx, site, collection, fileCount-1); err != nil {
 		return err
 	}
 	result.SetFigure("restart_seconds", time.Since(start).Seconds())
 	return nil
 }
 
-// waitForLocalLookup returns once site's own replica answers for the last file of the rescan. A
+// waitForLocalLookup returns once site's own replica answers for a file of collection. A
 // lookup connection is neither forwarded nor failed over.
-func (l *Load) waitForLocalLookup(ctx context.Context, site *siteLoad, rescanFileCount int) error {
+func (l *Load) waitForLocalLookup(ctx context.Context, site *siteLoad, collection string, fileIndex int) error {
 	ctx, cancel := context.WithTimeout(ctx, setUpTimeout)
 	defer cancel()
 	own, err := site.profile.Trust.WaitForSite(ctx, site.name)
 	if err != nil {
 		return err
 	}
-	request, err := transport.AppendMessage(nil, &pb.StatRequest{Name: l.namePrefix + "rescan", Path: traffic.GetFilePath(rescanFileCount - 1)})
+	request, err := transport.AppendMessage(nil, &pb.StatRequest{Name: collection, Path: traffic.GetFilePath(fileIndex)})
 	if err != nil {
 		return err
 	}
