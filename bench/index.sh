@@ -6,7 +6,7 @@
 #   index.sh sites [COUNT...]     COUNT sites and 2,000 agents: idle, and all agents reconnecting
 #                                 under 20,000 lookups/s and 5,000 changes/s
 #   index.sh large COUNT          one replica on one disk, with COUNT entries of 2,000 agents under the
-#                                 whole load; run it with a limit on memory
+#                                 whole load; the core runs in the memory control group CORE_CGROUP, if set
 #
 # FEDSTORE_BINARY names a binary to use instead of a new build.
 set -euo pipefail
@@ -32,6 +32,16 @@ remove_second_copy() {
 	done
 }
 
+# confine_core moves each process of site01's core into CORE_CGROUP, for as long as the simulation exists.
+confine_core() {
+	local pid confined_pid=
+	while sleep 0.02 && [[ -d $work_directory/sim ]]; do
+		if read -r pid _ <"$work_directory/sim/run/site01-core.pid" && [[ $pid != "$confined_pid" ]]; then
+			echo "$pid" >"$CORE_CGROUP/cgroup.procs" && confined_pid=$pid
+		fi
+	done 2>/dev/null
+}
+
 case $dimension in
 entries)
 	(($#)) || set -- 1000000 10000000 50000000
@@ -53,6 +63,11 @@ large)
 	run_simulator fault kill site01-core >/dev/null
 	remove_second_copy "$work_directory/sim/sites/site01"
 	run_simulator fault start site01-core >/dev/null
+	if [[ -v CORE_CGROUP ]]; then
+		confine_core &
+		sleep 1
+		[[ -n $(<"$CORE_CGROUP/cgroup.procs") ]] || { echo "the core cannot join CORE_CGROUP=$CORE_CGROUP" >&2 && exit 1; }
+	fi
 	run_case "$1 entries" --case large --file-count "$1" --agent-count 2000 --warm-up "${WARM_UP:-30s}" --duration "${DURATION:-60s}"
 	;;
 *)
