@@ -440,9 +440,11 @@ func (x *ChangeBatch) GetConfirmedAccessIndex() uint64 {
 }
 
 type ChangeAcknowledgement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Position *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The stream sends no further batch while this many bytes are unacknowledged. 0 sets no limit.
+	WindowBytes   uint32 `protobuf:"varint,3,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +493,13 @@ func (x *ChangeAcknowledgement) GetPosition() *Position {
 	return nil
 }
 
+func (x *ChangeAcknowledgement) GetWindowBytes() uint32 {
+	if x != nil {
+		return x.WindowBytes
+	}
+	return 0
+}
+
 var File_fedstore_v1_publishing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_publishing_proto_rawDesc = "" +
@@ -536,10 +545,11 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\n" +
 	"move_count\x18( \x01(\x04R\tmoveCount\x124\n" +
 	"\x16confirmed_access_index\x18Z \x01(\x04R\x14confirmedAccessIndexB\x0e\n" +
-	"\f_incarnation\"f\n" +
+	"\f_incarnation\"\x89\x01\n" +
 	"\x15ChangeAcknowledgement\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x121\n" +
-	"\bposition\x18\x02 \x01(\v2\x15.fedstore.v1.PositionR\bposition2\x96\x02\n" +
+	"\bposition\x18\x02 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12!\n" +
+	"\fwindow_bytes\x18\x03 \x01(\rR\vwindowBytes2\x96\x02\n" +
 	"\n" +
 	"Publishing\x12e\n" +
 	"\x12RegisterCollection\x12&.fedstore.v1.RegisterCollectionRequest\x1a'.fedstore.v1.RegisterCollectionResponse\x12M\n" +

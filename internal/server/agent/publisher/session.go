@@ -8,6 +8,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -28,6 +29,8 @@ const (
 	// The window of unacknowledged batches: 8 MiB carries 500,000 changes/s at a round trip of 150 ms.
 	maxPendingSize  = 8 << 20
 	maxPendingCount = 256
+	// initialStreamWindowSize applies until the core has named a stream's window. A core proposes no more at once.
+	initialStreamWindowSize = 2 << 20
 	// acknowledgementTimeout replaces a silent stream. It allows a full batch at 300 kbit/s.
 	acknowledgementTimeout = 30 * time.Second
 	// idleTimeout closes an unused stream, which would cost a health check every second.
@@ -45,6 +48,8 @@ type Session struct {
 	pendingSize          int
 	acknowledgedSequence uint64
 	position             *pb.Position
+	// streamWindowSize bounds the pending bytes that the current stream has sent.
+	streamWindowSize int
 	// lastProgress is when a batch was last acknowledged, or the window last became non-empty.
 	lastProgress time.Time
 	err          error
@@ -127,7 +132,7 @@ func (s *Session) Run(ctx context.Context) error {
 		s.mutex.Lock()
 		err = s.waitUntil(ctx, func() bool { return len(s.pending) > 0 })
 		firstSequence := s.acknowledgedSequence + 1
-		s.lastProgress = time.Now()
+		s.lastProgress, s.streamWindowSize = time.Now(), initialStreamWindowSize
 		s.mutex.Unlock()
 		if err != nil {
 			break
@@ -174,7 +179,7 @@ func (s *Session) sendBatches(ctx context.Context, stream pb.Publishing_PublishC
 	for ; ; sequence++ {
 		s.mutex.Lock()
 		var batch *pb.ChangeBatch
-		if s.waitUntil(ctx, func() bool { return len(s.pending) > 0 && s.getLastSequence() >= sequence }) == nil {
+		if s.waitUntil(ctx, func() bool { return s.canSendBatch(sequence) }) == nil {
 			sequence = max(sequence, s.acknowledgedSequence+1)
 			batch = s.pending[sequence-s.acknowledgedSequence-1].batch
 		}
@@ -205,6 +210,7 @@ func (s *Session) waitForTimeout(ctx context.Context) error {
 func (s *Session) acknowledgeBatches(acknowledgement *pb.ChangeAcknowledgement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.streamWindowSize = cmp.Or(int(acknowledgement.WindowBytes), maxPendingSize)
 	for len(s.pending) > 0 && s.acknowledgedSequence < acknowledgement.Sequence {
 		oldest := s.pending[0]
 		if oldest.onAcknowledged != nil {
@@ -220,8 +226,20 @@ func (s *Session) acknowledgeBatches(acknowledgement *pb.ChangeAcknowledgement) 
 	}
 }
 
-// getLastSequence, notifyChange and waitUntil require s.mutex.
+// getLastSequence, canSendBatch, notifyChange and waitUntil require s.mutex.
 func (s *Session) getLastSequence() uint64 { return s.acknowledgedSequence + uint64(len(s.pending)) }
+
+// canSendBatch reports whether the batch sequence is queued, and its predecessors leave room in the stream's window.
+func (s *Session) canSendBatch(sequence uint64) bool {
+	sentSize := 0
+	for index, queued := range s.pending {
+		if s.acknowledgedSequence+uint64(index)+1 >= sequence {
+			return sentSize < s.streamWindowSize
+		}
+		sentSize += queued.size
+	}
+	return false
+}
 
 func (s *Session) notifyChange() {
 	close(s.changed)

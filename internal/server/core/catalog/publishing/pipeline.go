@@ -64,14 +64,18 @@ func (s *Service) PublishChanges(stream grpc.BidiStreamingServer[pb.ChangeBatch,
 			window.Release(batch.windowBytes)
 		}
 	}()
+	sendWindow := streamWindow{largeStreamCount: &s.largeStreamCount}
+	defer sendWindow.recordBatch(0)
 	for batch := range pending {
 		committed, err := batch.future.Wait(ctx)
 		window.Release(batch.windowBytes)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		position := &pb.Position{Group: batch.group, Index: committed.Index}
-		if err := stream.Send(&pb.ChangeAcknowledgement{Sequence: batch.sequence, Position: position}); err != nil {
+		if err := stream.Send(&pb.ChangeAcknowledgement{
+			Sequence: batch.sequence, Position: &pb.Position{Group: batch.group, Index: committed.Index},
+			WindowBytes: sendWindow.recordBatch(batch.windowBytes),
+		}); err != nil {
 			return err
 		}
 	}

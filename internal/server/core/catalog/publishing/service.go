@@ -2,6 +2,8 @@
 package publishing
 
 import (
+	"sync/atomic"
+
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 )
 
@@ -9,6 +11,8 @@ import (
 type Service struct {
 	core    *view.Core
 	windows publisherWindows
+	// largeStreamCount is shared by all streamWindows.
+	largeStreamCount atomic.Int64
 }
 
 func NewService(core *view.Core) *Service { return &Service{core: core} }
