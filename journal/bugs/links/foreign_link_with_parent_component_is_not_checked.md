@@ -10,3 +10,5 @@ although the pinned `runs/table` had no copy.
 **Fix.** [The owner's agent resolves such a link](foreign_link_to_root_is_not_checked.md).
 
 **Test.** `test/reproductions/loss/foreign_link_with_parent_component_is_not_checked.py`.
+
+**Since version 4**, `testForeignProtectResolvesAbsoluteLinks` replaces the script.

@@ -11,3 +11,5 @@ other left the target shared.
 no link then needs.
 
 **Tests.** `TestRestoreForgetsTheLinksThatItHides`, and `test/reproductions/access/restore_keeps_target_of_dropped_link.py`.
+
+**Since version 4**, `TestTargetsOfLinksThatWereDroppedAfterTheBackupLeaveTheProject` replaces the script.

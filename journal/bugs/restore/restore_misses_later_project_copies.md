@@ -11,3 +11,5 @@
 **Cost.** One pass over the copies of each reset replica that is ahead of the backup.
 
 **Tests.** `TestLinkedCopyIsALaterSave`, `test/reproductions/loss/restore_misses_later_project_copies.py`.
+
+**Since version 4**, `TestCopyThatCommitsAfterTheBackupIsRestored` replaces the script.

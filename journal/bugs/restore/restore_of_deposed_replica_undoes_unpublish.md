@@ -13,3 +13,5 @@ whole history, and repeats those that the source lacks.
 
 **Tests.** `TestRestoreOfADeposedReplicaTakesTheFirstEntriesOfTheLaterTerm`, `TestRestoreOfAReplicaThatMissedOnlyAnElectionRepeatsNothing`,
 `test/reproductions/access/restore_of_deposed_replica_undoes_unpublish.py`.
+
+**Since version 4**, `TestUncommittedCommandsOfADeposedLeaderHideNoRestriction` replaces the script.

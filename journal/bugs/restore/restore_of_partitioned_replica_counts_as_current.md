@@ -15,3 +15,5 @@ now pass those flags.
 
 **Tests.** `TestReplicaIsCurrentOnlyIfEveryMajorityHasAWitness`, and
 `test/reproductions/access/restore_of_partitioned_replica_counts_as_current.py`.
+
+**Since version 4**, `TestSurvivorsThatWereCutOffShareNothingByDefault` replaces the script.

@@ -17,3 +17,5 @@ names the projects.
 
 **Tests.** `TestStaleShardTakesItsItemsFromAReplicaOrIsRefused`,
 `test/reproductions/loss/restore_of_stale_shard_truncates_project.py`.
+
+**Since version 4**, `TestStaleShardOfTheChosenBackupIsTakenFromASurvivor` replaces the script.

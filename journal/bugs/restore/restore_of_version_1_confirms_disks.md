@@ -11,3 +11,5 @@ has no unconfirmed disks. Every other step that depends on the version was skipp
 
 **Tests.** `TestRestoreAdaptsLaterGroupsUnderTheRestoredVersion`, and
 `test/reproductions/wrong/restore_of_version_1_confirms_disks.py`.
+
+**Since version 4**, `TestBackupOfEachReleaseIsRestoredWithUnconfirmedDisks` replaces the script.

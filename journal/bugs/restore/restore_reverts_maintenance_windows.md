@@ -11,3 +11,5 @@ was away again for 30 days, and the second was up.
 
 **Tests.** `TestRestoreKeepsLaterPlansOfSitesAndTheirEnd`,
 `test/reproductions/placement/restore_reverts_maintenance_windows.py`.
+
+**Since version 4**, `TestPlansAndLimitsOfSitesThatFollowTheBackupAreRestored` replaces the script.

@@ -17,3 +17,5 @@ forgotten, because the backup's manifests may name it.
 
 **Tests.** `TestRestoreKeepsLaterLimitsOfASite`, `TestRestoreKeepsLaterRemovalsOfDisksAndLossesOfStores`,
 `test/reproductions/placement/restore_reverts_pledge_and_disk_removal.py`.
+
+**Since version 4**, `TestPlansAndLimitsOfSitesThatFollowTheBackupAreRestored` replaces the script.

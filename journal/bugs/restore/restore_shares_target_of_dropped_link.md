@@ -10,3 +10,5 @@ update` mirrored it again.
 **Fix.** See [the target that outlives its last link](restore_keeps_target_of_dropped_link.md). Its rule ends with it.
 
 **Tests.** `TestRestoreForgetsTheLinksThatItHides`, and `test/reproductions/access/restore_shares_target_of_dropped_link.py`.
+
+**Since version 4**, `TestTargetsOfLinksThatWereDroppedAfterTheBackupLeaveTheProject` replaces the script.

@@ -10,3 +10,5 @@ After a restore with every replica, a site joined only `valley` and received a g
 **Fix.** As in `PlanNarrowing`, it skips a rule only if the collection has recorded its region.
 
 **Test.** `TestRestoreTakesTheRuleOfARegionWithEqualSites`.
+
+**Since version 4**, `TestRestoreKeepsANarrowingToARegionWithTheSameSites` replaces the script.

@@ -15,3 +15,5 @@ they forget those at a restart, the replica of a site that was not up also needs
 **Failed attempt.** Comparing applied indexes refused replicas that lacked only the empty entry of an election.
 
 **Tests.** `TestReplicaThatMayLackAnEntryIsNotCurrent`, `test/reproductions/loss/restore_takes_away_site_for_current.py`.
+
+**Since version 4**, `TestReplicaOfASiteThatWasAwayIsRefused` replaces the script.

@@ -14,3 +14,5 @@ Renumbering the committed removal was considered but not built: updates, tags an
 
 **Tests.** `TestRestoreRefusesAReplicaWithAnUncommittedRemoval`,
 `test/reproductions/access/restored_uncommitted_removal_hides_committed_one.py`.
+
+**Since version 4**, `TestUncommittedCommandsOfADeposedLeaderHideNoRestriction` replaces the script.

@@ -14,3 +14,5 @@ removal.
 
 **Tests.** `TestOnlyAHistoryThatHadARemovalOfADiskCancelsIt`, and
 `test/reproductions/placement/second_restore_cancels_disk_removal.py`.
+
+**Since version 4**, `TestSecondRestoreKeepsTheDiskRemovalOfItsBackup` replaces the script.

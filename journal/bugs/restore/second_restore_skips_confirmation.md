@@ -11,3 +11,5 @@ any flag. A plain `grant` shared the removed file.
 indexes needs `--allow-unknown-restrictions`, requires confirmations and drops permissions to sign in.
 
 **Tests.** `TestUnknownEntriesOutliveTheirRestore`, `test/reproductions/access/second_restore_skips_confirmation.py`.
+
+**Since version 4**, `TestNewerBackupAfterAnOlderOneSharesNothingByDefault` replaces the script.

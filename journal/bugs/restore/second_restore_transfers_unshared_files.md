@@ -11,3 +11,5 @@ which cover neither earlier versions nor files that were added by name.
 **Fix.** That attempt was undone.
 
 **Test.** `test/reproductions/access/second_restore_transfers_unshared_files.py`.
+
+**Since version 4**, `TestSecondRestoreKeepsTheTransferOfARepeatedProjectOnlyIfItHadEveryFile` replaces the script.

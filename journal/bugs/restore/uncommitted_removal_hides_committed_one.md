@@ -11,3 +11,5 @@ former leader's site had restored a backup, a new member read that file.
 removals, transfers or other records of `access` from the latter.
 
 **Tests.** `TestUncommittedRemovalDoesNotHideACommittedOne`, `test/reproductions/access/uncommitted_removal_hides_committed_one.py`.
+
+**Since version 4**, `TestUncommittedCommandsOfADeposedLeaderHideNoRestriction` replaces the script.
