@@ -2,6 +2,8 @@ package storage
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -106,5 +108,30 @@ func TestSiteStoresItsShareUnlessAThresholdAllowsMore(t *testing.T) {
 		f.runAsOwner("transfer", "lab", reader)
 		require.Equal(t, []output{{Name: reader, StoredBytes: storedBytes, QuotaBytes: new(uint64)}, {Name: owner}},
 			f.decodeLines(f.RunAsAdmin(t, "site03", "usage", "--json")))
+	})
+}
+
+func TestRenamesAreSavedOverTheQuota(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		require.NoError(t, os.Symlink("notes.txt", filepath.Join(f.root, "latest")))
+		f.runAsOwner("protect", "lab:")
+		f.setQuota(ownerSite, owner, 0)
+		// The first leaves an empty directory, and the second renames that.
+		for _, paths := range [][2]string{
+			{"runs/2026/c.raw", "c.raw"}, {"runs/2026", "unused"}, {"latest", "newest"}, {"runs", "trials"},
+		} {
+			require.NoError(t, os.Rename(filepath.Join(f.root, paths[0]), filepath.Join(f.root, paths[1])))
+			f.runAsOwner("protect", "lab:")
+		}
+		require.Equal(t, readFiles(t, f.root), f.fetchFiles(ownerSite, "lab:"))
+		f.runAsOwner("verify", "lab:")
+
+		// The entries without content admit the reservation, but not the file between them.
+		require.NoError(t, os.Mkdir(filepath.Join(f.root, "a"), 0o755))
+		require.NoError(t, os.Mkdir(filepath.Join(f.root, "z"), 0o755))
+		f.writeFile("new.raw", simtest.GenerateBytes(7, 1000))
+		require.Contains(t, string(f.requireOwnerExit(6, "protect", "lab:").Stderr), "has a quota of 0 B")
+		require.Equal(t, []string{"new.raw"}, f.listPaths("find", "lab:", "--unprotected", "--name", "*.raw"))
+		f.RunAsAdmin(t, ownerSite, "fsck")
 	})
 }

@@ -8,8 +8,12 @@ import (
 	"github.com/fedstore/fedstore/internal/state/durability/usagestate"
 )
 
-// IsContentKnown reports whether saving file only replaces a copy, or a blob, that its collection has.
+// IsContentKnown reports whether saving file only replaces a copy, or a blob, that its collection has, or if file has
+// no content, like a directory that a rename has emptied.
 func IsContentKnown(reader kv.Reader, file *pb.FileVersion) (bool, error) {
+	if file.Size == 0 {
+		return true, nil
+	}
 	if durableCopy, err := GetCopy(reader, file.CollectionId, file.Path, file.Hash); durableCopy != nil || err != nil {
 		return err == nil, err
 	}

@@ -71,7 +71,7 @@ func (s *Service) authorizeRead(ctx context.Context, r *view.Request, message *p
 		return nil, err
 	}
 	subject := principal.FromSubject(message.Subject)
-	if err := r.ConfirmGroups(ctx, predictGroups(r, subject, message.Name)...); err != nil {
+	if err := r.ConfirmGroups(ctx, predictGroups(r, subject, message.Name, message.Purpose)...); err != nil {
 		return nil, err
 	}
 	resolved, err := r.Resolutions.ResolveName(subject, message.Name)
@@ -208,9 +208,6 @@ func (e *evaluation) markUnconfirmed(group raftgroup.ID) {
 func (e *evaluation) openCursor(ctx context.Context, collection *pb.Collection) (hashCursor, error) {
 	project := e.resolved.Project
 	if project == nil {
-		if err := e.confirmGranteeShard(ctx); err != nil {
-			return nil, err
-		}
 		var archive kv.Reader
 		if e.purpose != pb.ReadPurpose_READ_PURPOSE_ORIGIN {
 			archive = e.Replica.GetReader(raftgroup.Durability)

@@ -67,3 +67,34 @@ func TestLaggingShardDoesNotProlongACollectionReadersAccess(t *testing.T) {
 	require.Equal(t, errcode.Corrupt, l.GetFileCode(catalogtest.Bob, "data", catalogtest.Keys, file, 0))
 	require.Empty(t, l.GetPackSeeds(catalogtest.Bob, "data", stripeID))
 }
+
+func TestLaggingDurabilityGroupDoesNotProlongACollectionReadersAccess(t *testing.T) {
+	for _, withSnapshots := range []bool{false, true} {
+		l := catalogtest.NewLearnerFixture(t)
+		file := catalogtest.NewFile(l.Voter.RegisterCollection("data"), "a", 1)
+		l.Voter.PublishFiles(file)
+		stripeID := l.Voter.SaveFiles(file)
+		archive := &pb.ArchiveVersionsCommand{Files: []*pb.FileVersion{file}, SnapshotId: 1}
+		_, err := l.Voter.Stripes.ChangeSnapshots(file.CollectionId, &pb.SnapshotCommand{Command: &pb.SnapshotCommand_ArchiveVersions{ArchiveVersions: archive}})
+		require.NoError(t, err)
+		l.Voter.DeleteFile(file.CollectionId, "a")
+		grantCollection(t, l.Voter, "data", &pb.Grant{User: catalogtest.Bob.GetAddress(), WithSnapshots: withSnapshots})
+		l.WaitUntilCurrent()
+		require.Equal(t, errcode.OK, l.GetFileCode(catalogtest.Bob, "data", catalogtest.Keys, file, 0))
+		require.Equal(t, []uint64{stripeID}, l.GetPackSeeds(catalogtest.Bob, "data", stripeID))
+		l.PauseGroups(t, raftgroup.Durability)
+		// The deletion of the copy ends the access with snapshots, and the end of the archive that without.
+		actions := []pb.CopyAction{pb.CopyAction_COPY_ACTION_RELEASE}
+		if withSnapshots {
+			actions = append(actions, pb.CopyAction_COPY_ACTION_DELETE)
+		}
+		for _, action := range actions {
+			update := &pb.UpdateCopiesCommand{Action: action, Files: []*pb.FileVersion{file}, RetentionPeriodNs: 1, EndsArchive: true}
+			_, err = l.Voter.Stripes.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: update}})
+			require.NoError(t, err)
+		}
+		require.Equal(t, errcode.Corrupt, l.GetFileCode(catalogtest.Bob, "data", catalogtest.Keys, file, 0))
+		require.Equal(t, errcode.Corrupt, l.GetFileCode(catalogtest.Bob, "data", catalogtest.Fragments, file, stripeID))
+		require.Empty(t, l.GetPackSeeds(catalogtest.Bob, "data", stripeID))
+	}
+}

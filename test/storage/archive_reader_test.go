@@ -1,0 +1,35 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+)
+
+// A collection's reader gets its current tree, in which a new file only hides an archived version.
+func TestReaderGetsAnArchivedVersionWheneverItIsNotHidden(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		archivedContent := f.files["notes.txt"]
+		f.runAsOwner("archive", "lab:notes.txt")
+		f.runAsOwner("grant", "lab", sim.GetUser(readerSite))
+		requireReaderContent := func(expected []byte, publishFlags ...string) {
+			t.Helper()
+			f.runAsOwner(append([]string{"publish", f.root, "--name", "lab"}, publishFlags...)...)
+			require.Equal(t, expected, f.fetchFiles(readerSite, "lab:")["notes.txt"])
+		}
+		f.writeFile("notes.txt", []byte("redacted"))
+		f.runAsOwner("protect", "lab:")
+		requireReaderContent([]byte("redacted"))
+		f.RequireExit(t, 3, f.GetUserProfile(readerSite), "cat", "lab:notes.txt", "--snapshot", "1")
+		f.removeOriginals("notes.txt")
+		requireReaderContent(archivedContent)
+
+		f.runAsOwner("unprotect", "lab:notes.txt", "--archived")
+		requireReaderContent(nil)
+		f.runAsOwner("unprotect", "lab:notes.txt", "--undo")
+		requireReaderContent(archivedContent)
+		requireReaderContent(nil, "--exclude", "notes.txt")
+	})
+}
