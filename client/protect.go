@@ -288,7 +288,8 @@ func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection, d
 		}
 	}
 	earlierFailures := &failureSummary{count: r.failures.count, first: r.failures.first, code: r.failures.code}
-	var earlier ProtectResult
+	// committing has the counts of an interrupted call if its commit has taken effect.
+	var earlier, committing ProtectResult
 	var warningCount uint64
 	var stallReason string
 	return agentCall[pb.ProtectProgress]{
@@ -311,6 +312,12 @@ func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection, d
 			// A call reuses what earlier calls saved, whether or not their counts arrived.
 			earlier.FileCount = max(earlier.FileCount, progress.GetReusedFileCount())
 			earlier.TotalBytes = max(earlier.TotalBytes, progress.GetReusedBytes())
+			if count := progress.GetCommittingFileCount(); count > 0 {
+				committing = ProtectResult{FileCount: earlier.FileCount + count, TotalBytes: earlier.TotalBytes + progress.GetCommittingBytes()}
+			}
+			if progress.GetSnapshotId() != 0 && progress.GetPlannedBytes()+progress.GetUnsavedBytes()+progress.GetFileCount()+r.failures.count == 0 {
+				earlier.FileCount, earlier.TotalBytes = max(earlier.FileCount, committing.FileCount), max(earlier.TotalBytes, committing.TotalBytes)
+			}
 			r.result = ProtectResult{
 				FileCount: earlier.FileCount + progress.GetFileCount(), TotalBytes: earlier.TotalBytes + progress.GetTotalBytes(),
 				StripeCount: earlier.StripeCount + progress.GetStripeCount(), StoredBytes: earlier.StoredBytes + progress.GetStoredBytes(),

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/dev/sim"
@@ -97,6 +98,17 @@ func TestCallsOfAnAgent(t *testing.T) {
 	}
 	require.Equal(t, errcode.Conflict, errcode.Get(err), err)
 	require.Equal(t, 1, f.countSnapshots(), "a commit behind stripes publishes only a stage that they have completed")
+
+	attempt, err := pb.NewJobsClient(agent.Core).BeginJobAttempt(ctx, &pb.JobKey{CollectionId: collectionID, JobId: runningID})
+	require.NoError(t, err)
+	narrowRegion := func() error {
+		_, err := pb.NewRegionsClient(agent.Core).NarrowRegion(commandorder.BeginJobAttempt(ctx, attempt, func(error) {}),
+			&pb.NarrowRegionRequest{Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, CollectionId: collectionID, Region: "valley"})
+		return err
+	}
+	require.NoError(t, narrowRegion())
+	f.runCommand(0, "job", "cancel", fmt.Sprint(runningID))
+	require.Equal(t, errcode.Conflict, errcode.Get(narrowRegion()), "a cancelled job narrows no region")
 }
 
 // serveIdleAgent starts the node of a stopped agent without its handlers and loops, until ctx ends.

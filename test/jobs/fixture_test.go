@@ -37,8 +37,12 @@ type fixture struct {
 }
 
 func runFixture(t *testing.T, files map[string][]byte, test func(*fixture)) {
+	runTopologyFixture(t, sim.NewTopology(5), files, test)
+}
+
+func runTopologyFixture(t *testing.T, topology sim.Topology, files map[string][]byte, test func(*fixture)) {
 	t.Parallel()
-	virtual.Run(t, sim.NewTopology(5), func(t *testing.T, federation *simtest.Federation) {
+	virtual.Run(t, topology, func(t *testing.T, federation *simtest.Federation) {
 		f := &fixture{Federation: federation, t: t, root: federation.WriteFiles(t, "data", files), files: files}
 		f.runCommand(0, "publish", f.root, "--name", "data")
 		test(f)

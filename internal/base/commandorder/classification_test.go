@@ -49,6 +49,7 @@ var unorderedMethods = map[string]string{
 // unorderedVariants is the same for the log commands that are not in orderedVariants.
 var unorderedVariants = map[string]string{
 	"it names a job, which never becomes active again":  `fence_job begin_job_attempt report_job`,
+	"it names the log index at which its protect began": `end_exclusions`,
 	"it names a history, and only a restore opposes it": `confirm_site confirm_names`,
 	"it names a protect session, a stage or an attempt": `reserve_stripes reassign_groups abort_stripe
 		renew_session end_session switch_stripes stage_entries stage_items abandon_stages change_holds`,

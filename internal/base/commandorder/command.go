@@ -41,9 +41,9 @@ type contextKey struct{}
 // NewID returns a random command ID.
 func NewID() []byte { return []byte(rand.Text()) }
 
-// BeginCommand returns a context whose calls all belong to one new command.
+// BeginCommand returns a context whose calls all belong to one new command, with the authority of ctx.
 func BeginCommand(ctx context.Context) context.Context {
-	header := &pb.CommandHeader{Id: NewID(), ReadIndexes: map[uint32]uint64{}}
+	header := &pb.CommandHeader{Id: NewID(), ReadIndexes: map[uint32]uint64{}, Authority: GetAuthority(ctx)}
 	return context.WithValue(ctx, contextKey{}, &Command{header: header})
 }
 

@@ -13,6 +13,8 @@ type Call struct {
 	CallerSite, CallerName string
 	// CommandID is equal in all attempts of a command, until it starts again.
 	CommandID []byte
+	// JobCollectionID is set if the call belongs to an attempt of a job of that collection.
+	JobCollectionID uint64
 	// AgentCollection is the collection that an agent's call changes, or nil.
 	AgentCollection *pb.Collection
 	// CollectionID is that of the collection which the request names in its field "collection".

@@ -1,7 +1,6 @@
 package commandorder
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -12,31 +11,41 @@ import (
 // Each attempt of a job is a command that begins with a log entry, which checks that the job is active. Every cancellation
 // in the collection makes the attempt's later calls stale. The agent then begins another attempt, if the job still is.
 
-const jobPrefix = "job/"
-
-// BeginJobAttempt returns a context whose calls belong to the attempt that began at logIndex of the durability group, in a
-// job of collectionID. A stale call passes its error to endAttempt, because each repetition would be stale too.
-func BeginJobAttempt(ctx context.Context, collectionID, logIndex uint64, endAttempt func(error)) context.Context {
+// BeginJobAttempt returns a context whose calls belong to attempt. A stale call passes its error to endAttempt, because each
+// repetition would be stale too.
+func BeginJobAttempt(ctx context.Context, attempt *pb.JobAttempt, endAttempt func(error)) context.Context {
+	collectionID := attempt.Job.Options.CollectionId
 	ctx = ReceiveCommand(ctx, &pb.CommandHeader{
-		Id: fmt.Appendf(nil, "%s%d/%d", jobPrefix, collectionID, logIndex), ReadIndexes: map[uint32]uint64{durability: logIndex},
+		Id: fmt.Appendf(nil, "job/%d/%d", collectionID, attempt.LogIndex), ReadIndexes: map[uint32]uint64{durability: attempt.LogIndex},
+		Authority: &pb.ProtectAuthority{JobCollectionId: collectionID, JobId: attempt.Job.Id, AttemptIndex: attempt.LogIndex},
 	})
 	GetCommand(ctx).observeRejection = endAttempt
 	return ctx
 }
 
-// GetJobAttemptIndex returns the logIndex of BeginJobAttempt, or 0 if the call of ctx belongs to no job.
-func GetJobAttemptIndex(ctx context.Context) (logIndex uint64) {
-	var collectionID uint64
-	if command := GetCommand(ctx); command != nil {
-		_, _ = fmt.Sscanf(string(command.GetHeader().GetId()), jobPrefix+"%d/%d", &collectionID, &logIndex) // Other IDs do not match.
+// SetManager returns a context whose calls a core refuses once manager has lost that role on their collection.
+func SetManager(ctx context.Context, manager *pb.Subject) context.Context {
+	if GetCommand(ctx) == nil {
+		ctx = BeginCommand(ctx)
 	}
-	return logIndex
+	command := GetCommand(ctx)
+	command.mutex.Lock()
+	defer command.mutex.Unlock()
+	command.header.Authority = &pb.ProtectAuthority{Manager: manager}
+	return ctx
+}
+
+// GetAuthority returns nil unless the call of ctx belongs to a job, or to a manager's protect.
+func GetAuthority(ctx context.Context) *pb.ProtectAuthority {
+	if command := GetCommand(ctx); command != nil {
+		return command.GetHeader().GetAuthority()
+	}
+	return nil
 }
 
 func addJobFence(keys Keys, call Call) Keys {
-	if rest, isJob := bytes.CutPrefix(call.CommandID, []byte(jobPrefix)); isJob && !keys.IsEmpty() {
-		collectionID, _, _ := bytes.Cut(rest, []byte("/"))
-		keys.Checked = slices.Concat(keys.Checked, hashObject("jobs", string(collectionID)))
+	if call.JobCollectionID != 0 && !keys.IsEmpty() {
+		keys.Checked = slices.Concat(keys.Checked, hashObject("jobs", call.JobCollectionID))
 	}
 	return keys
 }
@@ -46,7 +55,9 @@ func getJobCreationKeys(_ Call, request *pb.JobOptions) Keys {
 	keys := makeExclusiveKeys("jobs of path", request.CollectionId, request.Path)
 	if request.IsForProject {
 		// Its attempts mark the paths that they find.
-		keys.Opposed = subtrees{request.CollectionId, [][]byte{nil}}.listCheckedKeys("release")
+		for _, collectionID := range append([]uint64{request.CollectionId}, request.CollectionIds...) {
+			keys.Opposed = append(keys.Opposed, subtrees{collectionID, [][]byte{nil}}.listCheckedKeys("release")...)
+		}
 		return keys
 	}
 	protectKeys := getProtectKeys(subtrees{request.CollectionId, [][]byte{request.Path}})

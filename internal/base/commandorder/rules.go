@@ -114,7 +114,7 @@ var orderedVariants = map[protoreflect.Name]bool{
 
 	"change_disk": true, "update_store": true, "update_copies": true, "open_stage": true, "commit_stage": true,
 	"prune_snapshots": true, "narrow_region": true, "link_copies": true, "commit_stripe": true,
-	"create_job": true, "cancel_job": true, "exclude_from_jobs": true, "include_in_jobs": true,
+	"create_job": true, "create_job_parts": true, "cancel_job": true, "exclude_from_jobs": true, "include_in_jobs": true,
 	"archive_versions": true, "undo_prunes": true, "set_quota": true,
 }
 

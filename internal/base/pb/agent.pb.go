@@ -405,9 +405,12 @@ type ProtectProgress struct {
 	// The error of a call to a core that the agent is repeating.
 	StallReason string `protobuf:"bytes,63,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
 	// The size of the files that the plan has found unsaved so far. planned_bytes has only those that are next.
-	UnsavedBytes  uint64 `protobuf:"varint,64,opt,name=unsaved_bytes,json=unsavedBytes,proto3" json:"unsaved_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnsavedBytes uint64 `protobuf:"varint,64,opt,name=unsaved_bytes,json=unsavedBytes,proto3" json:"unsaved_bytes,omitempty"`
+	// What file_count and total_bytes will be if the commit that is about to be sent publishes a snapshot.
+	CommittingFileCount uint64 `protobuf:"varint,65,opt,name=committing_file_count,json=committingFileCount,proto3" json:"committing_file_count,omitempty"`
+	CommittingBytes     uint64 `protobuf:"varint,66,opt,name=committing_bytes,json=committingBytes,proto3" json:"committing_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ProtectProgress) Reset() {
@@ -548,6 +551,20 @@ func (x *ProtectProgress) GetStallReason() string {
 func (x *ProtectProgress) GetUnsavedBytes() uint64 {
 	if x != nil {
 		return x.UnsavedBytes
+	}
+	return 0
+}
+
+func (x *ProtectProgress) GetCommittingFileCount() uint64 {
+	if x != nil {
+		return x.CommittingFileCount
+	}
+	return 0
+}
+
+func (x *ProtectProgress) GetCommittingBytes() uint64 {
+	if x != nil {
+		return x.CommittingBytes
 	}
 	return 0
 }
@@ -819,7 +836,7 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\x12?\n" +
 	"\vcaller_root\x18) \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
 	"callerRoot\x12/\n" +
-	"\x13defers_verification\x18* \x01(\bR\x12defersVerification\"\x8b\x05\n" +
+	"\x13defers_verification\x18* \x01(\bR\x12defersVerification\"\xea\x05\n" +
 	"\x0fProtectProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -841,7 +858,9 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x11reused_file_count\x18= \x01(\x04R\x0freusedFileCount\x12!\n" +
 	"\freused_bytes\x18> \x01(\x04R\vreusedBytes\x12!\n" +
 	"\fstall_reason\x18? \x01(\tR\vstallReason\x12#\n" +
-	"\runsaved_bytes\x18@ \x01(\x04R\funsavedBytes\"z\n" +
+	"\runsaved_bytes\x18@ \x01(\x04R\funsavedBytes\x122\n" +
+	"\x15committing_file_count\x18A \x01(\x04R\x13committingFileCount\x12)\n" +
+	"\x10committing_bytes\x18B \x01(\x04R\x0fcommittingBytes\"z\n" +
 	"\bBlockRun\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +

@@ -30,7 +30,9 @@ type CommandHeader struct {
 	// By group: a committed log index that the client learned while it waited for the command.
 	ReadIndexes map[uint32]uint64 `protobuf:"bytes,2,rep,name=read_indexes,json=readIndexes,proto3" json:"read_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The number of times that the command has been rejected as stale.
-	StaleCount    uint32 `protobuf:"varint,3,opt,name=stale_count,json=staleCount,proto3" json:"stale_count,omitempty"`
+	StaleCount uint32 `protobuf:"varint,3,opt,name=stale_count,json=staleCount,proto3" json:"stale_count,omitempty"`
+	// Set by an agent. It can only make a core refuse the call.
+	Authority     *ProtectAuthority `protobuf:"bytes,4,opt,name=authority,proto3" json:"authority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +88,84 @@ func (x *CommandHeader) GetStaleCount() uint32 {
 	return 0
 }
 
+func (x *CommandHeader) GetAuthority() *ProtectAuthority {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
+// ProtectAuthority names what a protect depends on, besides the credentials of its agent and of that agent's owner.
+type ProtectAuthority struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The job, if job_id is not 0, and the log index at which its attempt began.
+	JobCollectionId uint64 `protobuf:"varint,1,opt,name=job_collection_id,json=jobCollectionId,proto3" json:"job_collection_id,omitempty"`
+	JobId           uint64 `protobuf:"varint,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	AttemptIndex    uint64 `protobuf:"varint,3,opt,name=attempt_index,json=attemptIndex,proto3" json:"attempt_index,omitempty"`
+	// The manager who waits for the protect.
+	Manager       *Subject `protobuf:"bytes,4,opt,name=manager,proto3" json:"manager,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProtectAuthority) Reset() {
+	*x = ProtectAuthority{}
+	mi := &file_fedstore_v1_command_order_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProtectAuthority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProtectAuthority) ProtoMessage() {}
+
+func (x *ProtectAuthority) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_command_order_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProtectAuthority.ProtoReflect.Descriptor instead.
+func (*ProtectAuthority) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_command_order_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ProtectAuthority) GetJobCollectionId() uint64 {
+	if x != nil {
+		return x.JobCollectionId
+	}
+	return 0
+}
+
+func (x *ProtectAuthority) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *ProtectAuthority) GetAttemptIndex() uint64 {
+	if x != nil {
+		return x.AttemptIndex
+	}
+	return 0
+}
+
+func (x *ProtectAuthority) GetManager() *Subject {
+	if x != nil {
+		return x.Manager
+	}
+	return nil
+}
+
 // CommandOrder orders a proposal with those of other commands. A key is the hash of an object, such as a user,
 // and its mark is the log index of the last command that marked it.
 type CommandOrder struct {
@@ -112,7 +192,7 @@ type CommandOrder struct {
 
 func (x *CommandOrder) Reset() {
 	*x = CommandOrder{}
-	mi := &file_fedstore_v1_command_order_proto_msgTypes[1]
+	mi := &file_fedstore_v1_command_order_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -124,7 +204,7 @@ func (x *CommandOrder) String() string {
 func (*CommandOrder) ProtoMessage() {}
 
 func (x *CommandOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_command_order_proto_msgTypes[1]
+	mi := &file_fedstore_v1_command_order_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -137,7 +217,7 @@ func (x *CommandOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandOrder.ProtoReflect.Descriptor instead.
 func (*CommandOrder) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_command_order_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_command_order_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CommandOrder) GetCallId() []byte {
@@ -200,15 +280,21 @@ var File_fedstore_v1_command_order_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_command_order_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffedstore/v1/command_order.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xd0\x01\n" +
+	"\x1ffedstore/v1/command_order.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x8d\x02\n" +
 	"\rCommandHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12N\n" +
 	"\fread_indexes\x18\x02 \x03(\v2+.fedstore.v1.CommandHeader.ReadIndexesEntryR\vreadIndexes\x12\x1f\n" +
 	"\vstale_count\x18\x03 \x01(\rR\n" +
-	"staleCount\x1a>\n" +
+	"staleCount\x12;\n" +
+	"\tauthority\x18\x04 \x01(\v2\x1d.fedstore.v1.ProtectAuthorityR\tauthority\x1a>\n" +
 	"\x10ReadIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x96\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaa\x01\n" +
+	"\x10ProtectAuthority\x12*\n" +
+	"\x11job_collection_id\x18\x01 \x01(\x04R\x0fjobCollectionId\x12\x15\n" +
+	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\x12#\n" +
+	"\rattempt_index\x18\x03 \x01(\x04R\fattemptIndex\x12.\n" +
+	"\amanager\x18\x04 \x01(\v2\x14.fedstore.v1.SubjectR\amanager\"\x96\x02\n" +
 	"\fCommandOrder\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\fR\x06callId\x12\x1d\n" +
 	"\n" +
@@ -236,22 +322,26 @@ func file_fedstore_v1_command_order_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_command_order_proto_rawDescData
 }
 
-var file_fedstore_v1_command_order_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_fedstore_v1_command_order_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_fedstore_v1_command_order_proto_goTypes = []any{
-	(*CommandHeader)(nil), // 0: fedstore.v1.CommandHeader
-	(*CommandOrder)(nil),  // 1: fedstore.v1.CommandOrder
-	nil,                   // 2: fedstore.v1.CommandHeader.ReadIndexesEntry
-	(*Empty)(nil),         // 3: fedstore.v1.Empty
+	(*CommandHeader)(nil),    // 0: fedstore.v1.CommandHeader
+	(*ProtectAuthority)(nil), // 1: fedstore.v1.ProtectAuthority
+	(*CommandOrder)(nil),     // 2: fedstore.v1.CommandOrder
+	nil,                      // 3: fedstore.v1.CommandHeader.ReadIndexesEntry
+	(*Subject)(nil),          // 4: fedstore.v1.Subject
+	(*Empty)(nil),            // 5: fedstore.v1.Empty
 }
 var file_fedstore_v1_command_order_proto_depIdxs = []int32{
-	2, // 0: fedstore.v1.CommandHeader.read_indexes:type_name -> fedstore.v1.CommandHeader.ReadIndexesEntry
-	3, // 1: fedstore.v1.Commands.GetReadIndexes:input_type -> fedstore.v1.Empty
-	0, // 2: fedstore.v1.Commands.GetReadIndexes:output_type -> fedstore.v1.CommandHeader
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: fedstore.v1.CommandHeader.read_indexes:type_name -> fedstore.v1.CommandHeader.ReadIndexesEntry
+	1, // 1: fedstore.v1.CommandHeader.authority:type_name -> fedstore.v1.ProtectAuthority
+	4, // 2: fedstore.v1.ProtectAuthority.manager:type_name -> fedstore.v1.Subject
+	5, // 3: fedstore.v1.Commands.GetReadIndexes:input_type -> fedstore.v1.Empty
+	0, // 4: fedstore.v1.Commands.GetReadIndexes:output_type -> fedstore.v1.CommandHeader
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_command_order_proto_init() }
@@ -266,7 +356,7 @@ func file_fedstore_v1_command_order_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_command_order_proto_rawDesc), len(file_fedstore_v1_command_order_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1188,9 +1188,11 @@ type MarkProtectedPathsRequest struct {
 	// Files and subtrees that a protect is about to compare with their copies.
 	Paths [][]byte `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
 	// The paths are a project's files, so no stage notices their release.
-	IsForProject  bool `protobuf:"varint,70,opt,name=is_for_project,json=isForProject,proto3" json:"is_for_project,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsForProject bool `protobuf:"varint,70,opt,name=is_for_project,json=isForProject,proto3" json:"is_for_project,omitempty"`
+	// Unless it is 0, the log index at which a user began the protect. Earlier exclusions of the paths from jobs end.
+	ManualStartIndex uint64 `protobuf:"varint,71,opt,name=manual_start_index,json=manualStartIndex,proto3" json:"manual_start_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MarkProtectedPathsRequest) Reset() {
@@ -1242,6 +1244,13 @@ func (x *MarkProtectedPathsRequest) GetIsForProject() bool {
 		return x.IsForProject
 	}
 	return false
+}
+
+func (x *MarkProtectedPathsRequest) GetManualStartIndex() uint64 {
+	if x != nil {
+		return x.ManualStartIndex
+	}
+	return 0
 }
 
 type GetStripeRequest struct {
@@ -2443,11 +2452,12 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x17ExtendRetentionResponse\x12)\n" +
 	"\x10degraded_indexes\x18\x01 \x03(\rR\x0fdegradedIndexes\x12%\n" +
 	"\x0eabsent_indexes\x18\x02 \x03(\rR\rabsentIndexes\x121\n" +
-	"\bposition\x18\x03 \x01(\v2\x15.fedstore.v1.PositionR\bposition\"|\n" +
+	"\bposition\x18\x03 \x01(\v2\x15.fedstore.v1.PositionR\bposition\"\xaa\x01\n" +
 	"\x19MarkProtectedPathsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12$\n" +
-	"\x0eis_for_project\x18F \x01(\bR\fisForProject\"\xa5\x01\n" +
+	"\x0eis_for_project\x18F \x01(\bR\fisForProject\x12,\n" +
+	"\x12manual_start_index\x18G \x01(\x04R\x10manualStartIndex\"\xa5\x01\n" +
 	"\x10GetStripeRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\"\n" +
 	"\rmin_log_index\x18\x02 \x01(\x04R\vminLogIndex\x12#\n" +

@@ -278,8 +278,10 @@ type JobOptions struct {
 	// Updated after each run of a schedule.
 	UpdatedProject string `protobuf:"bytes,8,opt,name=updated_project,json=updatedProject,proto3" json:"updated_project,omitempty"`
 	IsForProject   bool   `protobuf:"varint,9,opt,name=is_for_project,json=isForProject,proto3" json:"is_for_project,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a request for a whole project: its other collections that the job covers. Each gets a record with the job's ID.
+	CollectionIds []uint64 `protobuf:"varint,10,rep,packed,name=collection_ids,json=collectionIds,proto3" json:"collection_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobOptions) Reset() {
@@ -375,6 +377,13 @@ func (x *JobOptions) GetIsForProject() bool {
 	return false
 }
 
+func (x *JobOptions) GetCollectionIds() []uint64 {
+	if x != nil {
+		return x.CollectionIds
+	}
+	return nil
+}
+
 // Job is the stored record.
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -393,6 +402,10 @@ type Job struct {
 	LastRun    *JobRun `protobuf:"bytes,11,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
 	// The start of the last run without a failure.
 	LastSuccessNs int64 `protobuf:"varint,12,opt,name=last_success_ns,json=lastSuccessNs,proto3" json:"last_success_ns,omitempty"`
+	// The creator manages the collection, and does not own it.
+	IsByManager bool `protobuf:"varint,13,opt,name=is_by_manager,json=isByManager,proto3" json:"is_by_manager,omitempty"`
+	// The number of collections that have a record with this ID, if there are several.
+	PartCount     uint32 `protobuf:"varint,14,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +517,20 @@ func (x *Job) GetLastSuccessNs() int64 {
 	return 0
 }
 
+func (x *Job) GetIsByManager() bool {
+	if x != nil {
+		return x.IsByManager
+	}
+	return false
+}
+
+func (x *Job) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
 type JobRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1.
@@ -592,7 +619,9 @@ type JobResult struct {
 	FailureCode         uint32 `protobuf:"varint,3,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
 	UnresolvedLinkCount uint64 `protobuf:"varint,4,opt,name=unresolved_link_count,json=unresolvedLinkCount,proto3" json:"unresolved_link_count,omitempty"`
 	// What has ended the run, or its last attempt.
-	Error         *Failure `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Failure `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// For a part of a job: the version of the project's items that it has saved whole.
+	ItemVersion   uint64 `protobuf:"varint,6,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +689,13 @@ func (x *JobResult) GetError() *Failure {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *JobResult) GetItemVersion() uint64 {
+	if x != nil {
+		return x.ItemVersion
+	}
+	return 0
 }
 
 type JobReport struct {
@@ -805,10 +841,12 @@ type CancelJobRequest struct {
 	// The collection is named otherwise than in other requests, because a cancellation also works during a suspension.
 	JobCollectionId uint64 `protobuf:"varint,1,opt,name=job_collection_id,json=jobCollectionId,proto3" json:"job_collection_id,omitempty"`
 	// If 0, the schedule of schedule_path is cancelled.
-	JobId         uint64 `protobuf:"varint,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	SchedulePath  []byte `protobuf:"bytes,3,opt,name=schedule_path,json=schedulePath,proto3" json:"schedule_path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JobId        uint64 `protobuf:"varint,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	SchedulePath []byte `protobuf:"bytes,3,opt,name=schedule_path,json=schedulePath,proto3" json:"schedule_path,omitempty"`
+	// Set by the core: the user whose schedule that is.
+	ScheduleCreator string `protobuf:"bytes,4,opt,name=schedule_creator,json=scheduleCreator,proto3" json:"schedule_creator,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CancelJobRequest) Reset() {
@@ -860,6 +898,13 @@ func (x *CancelJobRequest) GetSchedulePath() []byte {
 		return x.SchedulePath
 	}
 	return nil
+}
+
+func (x *CancelJobRequest) GetScheduleCreator() string {
+	if x != nil {
+		return x.ScheduleCreator
+	}
+	return ""
 }
 
 type ListJobsRequest struct {
@@ -937,9 +982,10 @@ type JobStatus struct {
 	DueNs int64 `protobuf:"varint,5,opt,name=due_ns,json=dueNs,proto3" json:"due_ns,omitempty"`
 	NowNs int64 `protobuf:"varint,6,opt,name=now_ns,json=nowNs,proto3" json:"now_ns,omitempty"`
 	// An index of the durability group that includes job.
-	LogIndex      uint64 `protobuf:"varint,7,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogIndex       uint64 `protobuf:"varint,7,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	CollectionName string `protobuf:"bytes,8,opt,name=collection_name,json=collectionName,proto3" json:"collection_name,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobStatus) Reset() {
@@ -1021,6 +1067,13 @@ func (x *JobStatus) GetLogIndex() uint64 {
 	return 0
 }
 
+func (x *JobStatus) GetCollectionName() string {
+	if x != nil {
+		return x.CollectionName
+	}
+	return ""
+}
+
 type JobCommand struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -1033,6 +1086,8 @@ type JobCommand struct {
 	//	*JobCommand_ReportJob
 	//	*JobCommand_ExcludeFromJobs
 	//	*JobCommand_IncludeInJobs
+	//	*JobCommand_EndExclusions
+	//	*JobCommand_CreateJobParts
 	Command       isJobCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1145,6 +1200,24 @@ func (x *JobCommand) GetIncludeInJobs() []byte {
 	return nil
 }
 
+func (x *JobCommand) GetEndExclusions() *EndExclusionsCommand {
+	if x != nil {
+		if x, ok := x.Command.(*JobCommand_EndExclusions); ok {
+			return x.EndExclusions
+		}
+	}
+	return nil
+}
+
+func (x *JobCommand) GetCreateJobParts() *JobList {
+	if x != nil {
+		if x, ok := x.Command.(*JobCommand_CreateJobParts); ok {
+			return x.CreateJobParts
+		}
+	}
+	return nil
+}
+
 type isJobCommand_Command interface {
 	isJobCommand_Command()
 }
@@ -1179,6 +1252,15 @@ type JobCommand_IncludeInJobs struct {
 	IncludeInJobs []byte `protobuf:"bytes,8,opt,name=include_in_jobs,json=includeInJobs,proto3,oneof"`
 }
 
+type JobCommand_EndExclusions struct {
+	EndExclusions *EndExclusionsCommand `protobuf:"bytes,9,opt,name=end_exclusions,json=endExclusions,proto3,oneof"`
+}
+
+type JobCommand_CreateJobParts struct {
+	// The parts of one job, one for each collection.
+	CreateJobParts *JobList `protobuf:"bytes,10,opt,name=create_job_parts,json=createJobParts,proto3,oneof"`
+}
+
 func (*JobCommand_CreateJob) isJobCommand_Command() {}
 
 func (*JobCommand_CancelJob) isJobCommand_Command() {}
@@ -1193,6 +1275,108 @@ func (*JobCommand_ExcludeFromJobs) isJobCommand_Command() {}
 
 func (*JobCommand_IncludeInJobs) isJobCommand_Command() {}
 
+func (*JobCommand_EndExclusions) isJobCommand_Command() {}
+
+func (*JobCommand_CreateJobParts) isJobCommand_Command() {}
+
+// EndExclusionsCommand ends the exclusions from jobs that preceded a manual protect.
+type EndExclusionsCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Paths [][]byte               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	// The log index at which that protect began.
+	StartIndex    uint64 `protobuf:"varint,2,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndExclusionsCommand) Reset() {
+	*x = EndExclusionsCommand{}
+	mi := &file_fedstore_v1_job_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndExclusionsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndExclusionsCommand) ProtoMessage() {}
+
+func (x *EndExclusionsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_job_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndExclusionsCommand.ProtoReflect.Descriptor instead.
+func (*EndExclusionsCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_job_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *EndExclusionsCommand) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *EndExclusionsCommand) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+type JobList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobList) Reset() {
+	*x = JobList{}
+	mi := &file_fedstore_v1_job_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobList) ProtoMessage() {}
+
+func (x *JobList) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_job_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobList.ProtoReflect.Descriptor instead.
+func (*JobList) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_job_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *JobList) GetJobs() []*Job {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 var File_fedstore_v1_job_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_job_proto_rawDesc = "" +
@@ -1205,7 +1389,7 @@ const file_fedstore_v1_job_proto_rawDesc = "" +
 	"\rmin_log_index\x18\x03 \x01(\x04R\vminLogIndex\"D\n" +
 	"\x06JobKey\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x15\n" +
-	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\"\xbe\x02\n" +
+	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\"\xe5\x02\n" +
 	"\n" +
 	"JobOptions\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
@@ -1217,7 +1401,9 @@ const file_fedstore_v1_job_proto_rawDesc = "" +
 	"\vinterval_ns\x18\a \x01(\x03R\n" +
 	"intervalNs\x12'\n" +
 	"\x0fupdated_project\x18\b \x01(\tR\x0eupdatedProject\x12$\n" +
-	"\x0eis_for_project\x18\t \x01(\bR\fisForProject\"\xb4\x03\n" +
+	"\x0eis_for_project\x18\t \x01(\bR\fisForProject\x12%\n" +
+	"\x0ecollection_ids\x18\n" +
+	" \x03(\x04R\rcollectionIds\"\xf7\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.fedstore.v1.JobOptionsR\aoptions\x12.\n" +
@@ -1233,19 +1419,23 @@ const file_fedstore_v1_job_proto_rawDesc = "" +
 	" \x01(\v2\x13.fedstore.v1.JobRunR\n" +
 	"currentRun\x12.\n" +
 	"\blast_run\x18\v \x01(\v2\x13.fedstore.v1.JobRunR\alastRun\x12&\n" +
-	"\x0flast_success_ns\x18\f \x01(\x03R\rlastSuccessNs\"\xad\x01\n" +
+	"\x0flast_success_ns\x18\f \x01(\x03R\rlastSuccessNs\x12\"\n" +
+	"\ris_by_manager\x18\r \x01(\bR\visByManager\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x0e \x01(\rR\tpartCount\"\xad\x01\n" +
 	"\x06JobRun\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x1b\n" +
 	"\treport_ns\x18\x03 \x01(\x03R\breportNs\x12.\n" +
 	"\x06result\x18\x04 \x01(\v2\x16.fedstore.v1.JobResultR\x06result\x12#\n" +
-	"\rattempt_index\x18\x05 \x01(\x04R\fattemptIndex\"\xed\x01\n" +
+	"\rattempt_index\x18\x05 \x01(\x04R\fattemptIndex\"\x90\x02\n" +
 	"\tJobResult\x128\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1c.fedstore.v1.ProtectProgressR\bprogress\x12#\n" +
 	"\rfailure_count\x18\x02 \x01(\x04R\ffailureCount\x12!\n" +
 	"\ffailure_code\x18\x03 \x01(\rR\vfailureCode\x122\n" +
 	"\x15unresolved_link_count\x18\x04 \x01(\x04R\x13unresolvedLinkCount\x12*\n" +
-	"\x05error\x18\x05 \x01(\v2\x14.fedstore.v1.FailureR\x05error\"\xb7\x01\n" +
+	"\x05error\x18\x05 \x01(\v2\x14.fedstore.v1.FailureR\x05error\x12!\n" +
+	"\fitem_version\x18\x06 \x01(\x04R\vitemVersion\"\xb7\x01\n" +
 	"\tJobReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\x12#\n" +
@@ -1257,15 +1447,16 @@ const file_fedstore_v1_job_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\v2\x10.fedstore.v1.JobR\x03job\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1f\n" +
 	"\vis_released\x18\x03 \x01(\bR\n" +
-	"isReleased\"z\n" +
+	"isReleased\"\xa5\x01\n" +
 	"\x10CancelJobRequest\x12*\n" +
 	"\x11job_collection_id\x18\x01 \x01(\x04R\x0fjobCollectionId\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\x12#\n" +
-	"\rschedule_path\x18\x03 \x01(\fR\fschedulePath\"z\n" +
+	"\rschedule_path\x18\x03 \x01(\fR\fschedulePath\x12)\n" +
+	"\x10schedule_creator\x18\x04 \x01(\tR\x0fscheduleCreator\"z\n" +
 	"\x0fListJobsRequest\x12,\n" +
 	"\x12job_collection_ids\x18\x01 \x03(\x04R\x10jobCollectionIds\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\x12\"\n" +
-	"\rmin_log_index\x18\x03 \x01(\x04R\vminLogIndex\"\xd5\x01\n" +
+	"\rmin_log_index\x18\x03 \x01(\x04R\vminLogIndex\"\xfe\x01\n" +
 	"\tJobStatus\x12\"\n" +
 	"\x03job\x18\x01 \x01(\v2\x10.fedstore.v1.JobR\x03job\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.fedstore.v1.JobStateR\x05state\x12\x16\n" +
@@ -1273,7 +1464,8 @@ const file_fedstore_v1_job_proto_rawDesc = "" +
 	"\x05agent\x18\x04 \x01(\tR\x05agent\x12\x15\n" +
 	"\x06due_ns\x18\x05 \x01(\x03R\x05dueNs\x12\x15\n" +
 	"\x06now_ns\x18\x06 \x01(\x03R\x05nowNs\x12\x1b\n" +
-	"\tlog_index\x18\a \x01(\x04R\blogIndex\"\x8d\x03\n" +
+	"\tlog_index\x18\a \x01(\x04R\blogIndex\x12'\n" +
+	"\x0fcollection_name\x18\b \x01(\tR\x0ecollectionName\"\x9b\x04\n" +
 	"\n" +
 	"JobCommand\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x121\n" +
@@ -1286,8 +1478,17 @@ const file_fedstore_v1_job_proto_rawDesc = "" +
 	"\n" +
 	"report_job\x18\x06 \x01(\v2\x16.fedstore.v1.JobReportH\x00R\treportJob\x12,\n" +
 	"\x11exclude_from_jobs\x18\a \x01(\fH\x00R\x0fexcludeFromJobs\x12(\n" +
-	"\x0finclude_in_jobs\x18\b \x01(\fH\x00R\rincludeInJobsB\t\n" +
-	"\acommand*\x87\x01\n" +
+	"\x0finclude_in_jobs\x18\b \x01(\fH\x00R\rincludeInJobs\x12J\n" +
+	"\x0eend_exclusions\x18\t \x01(\v2!.fedstore.v1.EndExclusionsCommandH\x00R\rendExclusions\x12@\n" +
+	"\x10create_job_parts\x18\n" +
+	" \x01(\v2\x14.fedstore.v1.JobListH\x00R\x0ecreateJobPartsB\t\n" +
+	"\acommand\"M\n" +
+	"\x14EndExclusionsCommand\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x1f\n" +
+	"\vstart_index\x18\x02 \x01(\x04R\n" +
+	"startIndex\"/\n" +
+	"\aJobList\x12$\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x10.fedstore.v1.JobR\x04jobs*\x87\x01\n" +
 	"\x06JobEnd\x12\x10\n" +
 	"\fJOB_END_NONE\x10\x00\x12\x14\n" +
 	"\x10JOB_END_FINISHED\x10\x01\x12\x15\n" +
@@ -1326,38 +1527,40 @@ func file_fedstore_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fedstore_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fedstore_v1_job_proto_goTypes = []any{
-	(JobEnd)(0),               // 0: fedstore.v1.JobEnd
-	(JobState)(0),             // 1: fedstore.v1.JobState
-	(*WakeJobsRequest)(nil),   // 2: fedstore.v1.WakeJobsRequest
-	(*JobKey)(nil),            // 3: fedstore.v1.JobKey
-	(*JobOptions)(nil),        // 4: fedstore.v1.JobOptions
-	(*Job)(nil),               // 5: fedstore.v1.Job
-	(*JobRun)(nil),            // 6: fedstore.v1.JobRun
-	(*JobResult)(nil),         // 7: fedstore.v1.JobResult
-	(*JobReport)(nil),         // 8: fedstore.v1.JobReport
-	(*JobAttempt)(nil),        // 9: fedstore.v1.JobAttempt
-	(*CancelJobRequest)(nil),  // 10: fedstore.v1.CancelJobRequest
-	(*ListJobsRequest)(nil),   // 11: fedstore.v1.ListJobsRequest
-	(*JobStatus)(nil),         // 12: fedstore.v1.JobStatus
-	(*JobCommand)(nil),        // 13: fedstore.v1.JobCommand
-	(*DirectoryIdentity)(nil), // 14: fedstore.v1.DirectoryIdentity
-	(*Subject)(nil),           // 15: fedstore.v1.Subject
-	(*ProtectProgress)(nil),   // 16: fedstore.v1.ProtectProgress
-	(*Failure)(nil),           // 17: fedstore.v1.Failure
-	(*Empty)(nil),             // 18: fedstore.v1.Empty
+	(JobEnd)(0),                  // 0: fedstore.v1.JobEnd
+	(JobState)(0),                // 1: fedstore.v1.JobState
+	(*WakeJobsRequest)(nil),      // 2: fedstore.v1.WakeJobsRequest
+	(*JobKey)(nil),               // 3: fedstore.v1.JobKey
+	(*JobOptions)(nil),           // 4: fedstore.v1.JobOptions
+	(*Job)(nil),                  // 5: fedstore.v1.Job
+	(*JobRun)(nil),               // 6: fedstore.v1.JobRun
+	(*JobResult)(nil),            // 7: fedstore.v1.JobResult
+	(*JobReport)(nil),            // 8: fedstore.v1.JobReport
+	(*JobAttempt)(nil),           // 9: fedstore.v1.JobAttempt
+	(*CancelJobRequest)(nil),     // 10: fedstore.v1.CancelJobRequest
+	(*ListJobsRequest)(nil),      // 11: fedstore.v1.ListJobsRequest
+	(*JobStatus)(nil),            // 12: fedstore.v1.JobStatus
+	(*JobCommand)(nil),           // 13: fedstore.v1.JobCommand
+	(*EndExclusionsCommand)(nil), // 14: fedstore.v1.EndExclusionsCommand
+	(*JobList)(nil),              // 15: fedstore.v1.JobList
+	(*DirectoryIdentity)(nil),    // 16: fedstore.v1.DirectoryIdentity
+	(*Subject)(nil),              // 17: fedstore.v1.Subject
+	(*ProtectProgress)(nil),      // 18: fedstore.v1.ProtectProgress
+	(*Failure)(nil),              // 19: fedstore.v1.Failure
+	(*Empty)(nil),                // 20: fedstore.v1.Empty
 }
 var file_fedstore_v1_job_proto_depIdxs = []int32{
-	14, // 0: fedstore.v1.WakeJobsRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
+	16, // 0: fedstore.v1.WakeJobsRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
 	4,  // 1: fedstore.v1.Job.options:type_name -> fedstore.v1.JobOptions
-	15, // 2: fedstore.v1.Job.creator:type_name -> fedstore.v1.Subject
+	17, // 2: fedstore.v1.Job.creator:type_name -> fedstore.v1.Subject
 	0,  // 3: fedstore.v1.Job.end:type_name -> fedstore.v1.JobEnd
 	6,  // 4: fedstore.v1.Job.current_run:type_name -> fedstore.v1.JobRun
 	6,  // 5: fedstore.v1.Job.last_run:type_name -> fedstore.v1.JobRun
 	7,  // 6: fedstore.v1.JobRun.result:type_name -> fedstore.v1.JobResult
-	16, // 7: fedstore.v1.JobResult.progress:type_name -> fedstore.v1.ProtectProgress
-	17, // 8: fedstore.v1.JobResult.error:type_name -> fedstore.v1.Failure
+	18, // 7: fedstore.v1.JobResult.progress:type_name -> fedstore.v1.ProtectProgress
+	19, // 8: fedstore.v1.JobResult.error:type_name -> fedstore.v1.Failure
 	7,  // 9: fedstore.v1.JobReport.result:type_name -> fedstore.v1.JobResult
 	5,  // 10: fedstore.v1.JobAttempt.job:type_name -> fedstore.v1.Job
 	5,  // 11: fedstore.v1.JobStatus.job:type_name -> fedstore.v1.Job
@@ -1365,23 +1568,26 @@ var file_fedstore_v1_job_proto_depIdxs = []int32{
 	5,  // 13: fedstore.v1.JobCommand.create_job:type_name -> fedstore.v1.Job
 	10, // 14: fedstore.v1.JobCommand.cancel_job:type_name -> fedstore.v1.CancelJobRequest
 	8,  // 15: fedstore.v1.JobCommand.report_job:type_name -> fedstore.v1.JobReport
-	4,  // 16: fedstore.v1.Jobs.CreateJob:input_type -> fedstore.v1.JobOptions
-	10, // 17: fedstore.v1.Jobs.CancelJob:input_type -> fedstore.v1.CancelJobRequest
-	11, // 18: fedstore.v1.Jobs.ListJobs:input_type -> fedstore.v1.ListJobsRequest
-	3,  // 19: fedstore.v1.Jobs.BeginJobAttempt:input_type -> fedstore.v1.JobKey
-	8,  // 20: fedstore.v1.Jobs.ReportJob:input_type -> fedstore.v1.JobReport
-	2,  // 21: fedstore.v1.JobRunner.WakeJobs:input_type -> fedstore.v1.WakeJobsRequest
-	12, // 22: fedstore.v1.Jobs.CreateJob:output_type -> fedstore.v1.JobStatus
-	12, // 23: fedstore.v1.Jobs.CancelJob:output_type -> fedstore.v1.JobStatus
-	12, // 24: fedstore.v1.Jobs.ListJobs:output_type -> fedstore.v1.JobStatus
-	9,  // 25: fedstore.v1.Jobs.BeginJobAttempt:output_type -> fedstore.v1.JobAttempt
-	12, // 26: fedstore.v1.Jobs.ReportJob:output_type -> fedstore.v1.JobStatus
-	18, // 27: fedstore.v1.JobRunner.WakeJobs:output_type -> fedstore.v1.Empty
-	22, // [22:28] is the sub-list for method output_type
-	16, // [16:22] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 16: fedstore.v1.JobCommand.end_exclusions:type_name -> fedstore.v1.EndExclusionsCommand
+	15, // 17: fedstore.v1.JobCommand.create_job_parts:type_name -> fedstore.v1.JobList
+	5,  // 18: fedstore.v1.JobList.jobs:type_name -> fedstore.v1.Job
+	4,  // 19: fedstore.v1.Jobs.CreateJob:input_type -> fedstore.v1.JobOptions
+	10, // 20: fedstore.v1.Jobs.CancelJob:input_type -> fedstore.v1.CancelJobRequest
+	11, // 21: fedstore.v1.Jobs.ListJobs:input_type -> fedstore.v1.ListJobsRequest
+	3,  // 22: fedstore.v1.Jobs.BeginJobAttempt:input_type -> fedstore.v1.JobKey
+	8,  // 23: fedstore.v1.Jobs.ReportJob:input_type -> fedstore.v1.JobReport
+	2,  // 24: fedstore.v1.JobRunner.WakeJobs:input_type -> fedstore.v1.WakeJobsRequest
+	12, // 25: fedstore.v1.Jobs.CreateJob:output_type -> fedstore.v1.JobStatus
+	12, // 26: fedstore.v1.Jobs.CancelJob:output_type -> fedstore.v1.JobStatus
+	12, // 27: fedstore.v1.Jobs.ListJobs:output_type -> fedstore.v1.JobStatus
+	9,  // 28: fedstore.v1.Jobs.BeginJobAttempt:output_type -> fedstore.v1.JobAttempt
+	12, // 29: fedstore.v1.Jobs.ReportJob:output_type -> fedstore.v1.JobStatus
+	20, // 30: fedstore.v1.JobRunner.WakeJobs:output_type -> fedstore.v1.Empty
+	25, // [25:31] is the sub-list for method output_type
+	19, // [19:25] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_job_proto_init() }
@@ -1400,6 +1606,8 @@ func file_fedstore_v1_job_proto_init() {
 		(*JobCommand_ReportJob)(nil),
 		(*JobCommand_ExcludeFromJobs)(nil),
 		(*JobCommand_IncludeInJobs)(nil),
+		(*JobCommand_EndExclusions)(nil),
+		(*JobCommand_CreateJobParts)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1407,7 +1615,7 @@ func file_fedstore_v1_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_job_proto_rawDesc), len(file_fedstore_v1_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

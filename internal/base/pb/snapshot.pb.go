@@ -652,8 +652,10 @@ type OpenStageResponse struct {
 	ReleasedPaths [][]byte `protobuf:"bytes,2,rep,name=released_paths,json=releasedPaths,proto3" json:"released_paths,omitempty"`
 	// An index of the access group that includes all that preceded the call. Apply does not set it.
 	ConfirmedAccessIndex uint64 `protobuf:"varint,30,opt,name=confirmed_access_index,json=confirmedAccessIndex,proto3" json:"confirmed_access_index,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The collection's jobs leave some path out.
+	HasJobExclusions bool `protobuf:"varint,31,opt,name=has_job_exclusions,json=hasJobExclusions,proto3" json:"has_job_exclusions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OpenStageResponse) Reset() {
@@ -705,6 +707,13 @@ func (x *OpenStageResponse) GetConfirmedAccessIndex() uint64 {
 		return x.ConfirmedAccessIndex
 	}
 	return 0
+}
+
+func (x *OpenStageResponse) GetHasJobExclusions() bool {
+	if x != nil {
+		return x.HasJobExclusions
+	}
+	return false
 }
 
 type StageEntriesCommand struct {
@@ -2307,11 +2316,12 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12&\n" +
 	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\x12$\n" +
-	"\x0efirst_stage_id\x18\x05 \x01(\x04R\ffirstStageId\"\x8b\x01\n" +
+	"\x0efirst_stage_id\x18\x05 \x01(\x04R\ffirstStageId\"\xb9\x01\n" +
 	"\x11OpenStageResponse\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12%\n" +
 	"\x0ereleased_paths\x18\x02 \x03(\fR\rreleasedPaths\x124\n" +
-	"\x16confirmed_access_index\x18\x1e \x01(\x04R\x14confirmedAccessIndex\"\x85\x01\n" +
+	"\x16confirmed_access_index\x18\x1e \x01(\x04R\x14confirmedAccessIndex\x12,\n" +
+	"\x12has_job_exclusions\x18\x1f \x01(\bR\x10hasJobExclusions\"\x85\x01\n" +
 	"\x13StageEntriesCommand\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12%\n" +
 	"\x0epacked_entries\x18\x02 \x01(\fR\rpackedEntries\x12,\n" +

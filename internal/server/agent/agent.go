@@ -92,8 +92,8 @@ func (a *agent) requireUnconfirmedOwner(ctx context.Context) error {
 
 // Protect implements pb.AgentServer.
 func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServer) error {
-	ctx := stream.Context()
-	if err := a.requireProtector(ctx, request); err != nil {
+	ctx, err := a.requireProtector(stream.Context(), request)
+	if err != nil {
 		return err
 	}
 	return a.jobs.RunProtect(ctx, request, protectjob.Attempt{}, stream)

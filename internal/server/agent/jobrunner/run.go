@@ -111,8 +111,7 @@ func (r *Runner) runAttempt(ctx context.Context, attempt *pb.JobAttempt, result 
 	if job.Options.IntervalNs == 0 || job.Options.RetainUntilNs > job.CurrentRun.StartNs {
 		request.RetainUntilNs = job.Options.RetainUntilNs
 	}
-	commandContext := commandorder.BeginJobAttempt(ctx, job.Options.CollectionId, attempt.LogIndex,
-		func(err error) { cancel(errcode.FromRPC(err)) })
+	commandContext := commandorder.BeginJobAttempt(ctx, attempt, func(err error) { cancel(errcode.FromRPC(err)) })
 	err := r.protects.RunProtect(commandContext, request, r.newAttemptOptions(attempt), result)
 	// The project gets no version that the run has failed to save.
 	if err == nil && job.Options.UpdatedProject != "" && result.getResult(nil).FailureCount == 0 {
@@ -126,7 +125,7 @@ func (r *Runner) runAttempt(ctx context.Context, attempt *pb.JobAttempt, result 
 
 func (r *Runner) newAttemptOptions(attempt *pb.JobAttempt) protectjob.Attempt {
 	limit := attempt.Job.Options.LimitBytesPerSecond
-	options := protectjob.Attempt{LogIndex: attempt.LogIndex, IsRepetition: attempt.Job.CurrentRun.Number > 1}
+	options := protectjob.Attempt{JobID: attempt.Job.Id, LogIndex: attempt.LogIndex, IsRepetition: attempt.Job.CurrentRun.Number > 1}
 	bytesPerSecond := r.runtime.Trust.GetSite(r.runtime.Principal.Site).GetLinkBytesPerSecond()
 	if limit != 0 {
 		// A burst is what 10 ms allow, so that the groups of a stripe take turns.

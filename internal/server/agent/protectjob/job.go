@@ -90,8 +90,8 @@ type ProgressSink interface {
 
 // Attempt describes a protect that is an attempt of a detached or scheduled job. It is zero for a client's call.
 type Attempt struct {
-	// LogIndex is that of the entry with which it began.
-	LogIndex uint64
+	// JobID and LogIndex are the log indexes at which the job and the attempt began.
+	JobID, LogIndex uint64
 	// IsRepetition is set for the runs of a schedule after the first.
 	IsRepetition bool
 	// These are as in protect.Job.

@@ -25,10 +25,7 @@ const (
 
 // markProtectedPaths keeps an unprotect that timed out earlier from releasing paths later. It must precede the
 // comparison of paths with their copies, which then sees any release that came first.
-func (j *protectJob) markProtectedPaths(ctx context.Context, collectionID uint64, paths ...[]byte) error {
-	request := &pb.MarkProtectedPathsRequest{
-		CollectionId: collectionID, Paths: paths, IsForProject: j.service.registry.FindCollection(j.request.Name).GetId() != collectionID,
-	}
+func (j *protectJob) markProtectedPaths(ctx context.Context, request *pb.MarkProtectedPathsRequest) error {
 	_, err := protect.CallCore(ctx, pb.NewDurabilityClient(j.service.runtime.Core).MarkProtectedPaths, request)
 	return err
 }
@@ -98,7 +95,8 @@ func (j *protectJob) claimListedFiles(ctx context.Context, target *protectTarget
 	})
 	// The mark precedes the pins, because it refuses a repetition that would undo a later release.
 	claimPaths := func() error {
-		if err := j.markProtectedPaths(ctx, target.Collection.Id, paths...); err != nil {
+		request := &pb.MarkProtectedPathsRequest{CollectionId: target.Collection.Id, Paths: paths, IsForProject: true}
+		if err := j.markProtectedPaths(ctx, request); err != nil {
 			return err
 		}
 		for kind, files := range releasedByKind {

@@ -112,6 +112,22 @@ func (r *protectReporter) addUnsavedFiles(files []*pb.FileVersion) {
 	}
 }
 
+func (r *protectReporter) getSavedCounts() (fileCount, byteCount uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.totals.FileCount, r.totals.TotalBytes
+}
+
+// sendCommittingCounts precedes a commit that may publish a snapshot before the uploads have reported their last files.
+func (r *protectReporter) sendCommittingCounts(fileCount, byteCount uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.sendLocked(false)
+	message := proto.CloneOf(r.lastMessage)
+	message.CommittingFileCount, message.CommittingBytes = fileCount, byteCount
+	_ = r.stream.Send(message) // A broken stream cancels the job's context.
+}
+
 // addPosition passes position, which may be nil, to the client, so that its lookups show the write.
 func (r *protectReporter) addPosition(position *pb.Position) {
 	r.mutex.Lock()

@@ -141,7 +141,7 @@ func (w *snapshotWriter) writeStage(
 	var earlyResult *pb.CommitSnapshotProgress
 	if err == nil {
 		if err = confirmPlan(); err == nil && !mayRepeat() {
-			earlyResult = w.commitBehindStripes(planContext, stage.StageId, uploads.waitForLastCommits())
+			earlyResult = w.commitBehindStripes(planContext, stage.StageId, uploads)
 		}
 	}
 	if err := uploads.waitForUploads(err); err != nil {
@@ -234,11 +234,14 @@ func (w *snapshotWriter) reportLeftOutPath(path []byte) {
 
 // commitBehindStripes lets the commit of a stage share its round trips with those of its last stripes. It returns nil
 // unless that has ended the stage, and commitStage must then follow the uploads.
-func (w *snapshotWriter) commitBehindStripes(ctx context.Context, stageID uint64, stripeIDs []uint64) *pb.CommitSnapshotProgress {
+func (w *snapshotWriter) commitBehindStripes(ctx context.Context, stageID uint64, uploads *uploadStage) *pb.CommitSnapshotProgress {
+	stripeIDs := uploads.waitForLastCommits()
 	// An earlier core would record the files of those stripes as missing.
 	if len(stripeIDs) == 0 || !w.service.isVersionActive(version.V4) {
 		return nil
 	}
+	// After the commit, a repeated call would find nothing to count.
+	w.reporter.sendCommittingCounts(uploads.expectedFileCount, uploads.expectedBytes)
 	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
 	defer cancel()
 	stream, err := w.snapshots.CommitSnapshot(ctx, &pb.CommitSnapshotRequest{
@@ -284,7 +287,11 @@ func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanReq
 			w.service.originals.FindRecord(&pb.FileVersion{CollectionId: w.target.Collection.Id, Path: w.target.Path}) == nil
 	} else {
 		w.recordReleasedLinkTargets(request)
-		if err := w.markProtectedPaths(ctx, request.CollectionId, request.Paths...); err != nil {
+		marks := &pb.MarkProtectedPathsRequest{CollectionId: request.CollectionId, Paths: request.Paths}
+		if !w.attempt.IsRepetition {
+			marks.ManualStartIndex = cmp.Or(w.attempt.JobID, w.firstStageID)
+		}
+		if err := w.markProtectedPaths(ctx, marks); err != nil {
 			return err
 		}
 	}

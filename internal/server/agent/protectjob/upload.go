@@ -22,6 +22,8 @@ type uploadStage struct {
 	current  *fileQueue
 	uploads  *errgroup.Group
 	reporter *protectReporter
+	// expectedFileCount and expectedBytes are the reporter's totals once every added file is saved.
+	expectedFileCount, expectedBytes uint64
 
 	mutex sync.Mutex
 	// uncommittedCount is the number of added files for which no commit has begun.
@@ -45,6 +47,7 @@ func (j *protectJob) startUploads(
 		reporter: j.reporter, committingIDs: map[uint64]bool{}, changed: make(chan struct{}, 1), finished: make(chan struct{}),
 	}
 	u.current = u.queues[0]
+	u.expectedFileCount, u.expectedBytes = j.reporter.getSavedCounts()
 	template.Runtime, template.Collection = j.service.runtime, target.Collection
 	template.BeginCommit, template.Limiter, template.MaxPayloadSize = u.beginCommit, j.attempt.Limiter, j.attempt.MaxPayloadSize
 	var planContext context.Context
@@ -66,6 +69,11 @@ func (j *protectJob) startUploads(
 // addFiles takes files that ascend by path as far as possible. Calls must not overlap.
 func (u *uploadStage) addFiles(files []*pb.FileVersion) error {
 	u.reporter.addUnsavedFiles(files)
+	for _, file := range files {
+		if !file.Type.IsDirectory() {
+			u.expectedFileCount, u.expectedBytes = u.expectedFileCount+1, u.expectedBytes+file.Size
+		}
+	}
 	u.mutex.Lock()
 	u.uncommittedCount += len(files)
 	u.mutex.Unlock()

@@ -140,3 +140,11 @@ func (c *Cursor) FindHash(path []byte) ([]byte, error) {
 
 // WalkRun yields the paths within run.
 func (c *Cursor) WalkRun(run *pb.IndexRun) iter.Seq[[]byte] { return index.WalkRun(c, run) }
+
+// FindRecords is that of contentstate.ArchiveCursor.
+func (c *Cursor) FindRecords(path []byte) (leaf, parent contentstate.ArchiveRecord, _ error) {
+	if c.records == nil {
+		return nil, nil, nil
+	}
+	return c.records.FindRecords(path)
+}

@@ -32,7 +32,7 @@ func GetStatus(replica *consensus.Node, job *pb.Job) (*pb.JobStatus, *pb.Collect
 	}
 	status := &pb.JobStatus{
 		Job: job, Agent: collection.AgentName + "@" + collection.AgentSite, NowNs: replica.GetUnixNanos(),
-		LogIndex: replica.GetAppliedIndex(raftgroup.Durability),
+		LogIndex: replica.GetAppliedIndex(raftgroup.Durability), CollectionName: collection.Name,
 	}
 	switch job.End {
 	case pb.JobEnd_JOB_END_FINISHED:
@@ -55,7 +55,8 @@ func GetStatus(replica *consensus.Node, job *pb.Job) (*pb.JobStatus, *pb.Collect
 	return status, collection, err
 }
 
-// findFence returns what has ended the authority of job, or "". None of these events can be undone.
+// findFence returns what has ended the authority of job, or "". Only a manager's role can return, and it revives
+// no job whose end has been logged.
 func findFence(access kv.Reader, job *pb.Job, collection *pb.Collection, logIndex uint64) (reason string, _ error) {
 	directory, err := membership.GetDirectory(access)
 	if err != nil {
@@ -66,7 +67,7 @@ func findFence(access kv.Reader, job *pb.Job, collection *pb.Collection, logInde
 	switch {
 	case raftgroup.IsLaterHistory(logIndex, job.Id):
 		return "the metadata was restored from a backup, which may lack a cancellation or an unprotect", nil
-	case collection.TransferCount != job.TransferCount || collection.Owner != creator.GetAddress():
+	case collection.TransferCount != job.TransferCount || !job.IsByManager && collection.Owner != creator.GetAddress():
 		return "its collection was transferred", nil
 	case collection.Incarnation != job.Incarnation || collection.Unpublished:
 		return "its collection was unpublished", nil
@@ -76,8 +77,13 @@ func findFence(access kv.Reader, job *pb.Job, collection *pb.Collection, logInde
 		return "the credentials with which it was created were revoked", nil
 	case job.End == pb.JobEnd_JOB_END_FENCED:
 		return "its authority has ended", nil
+	case !job.IsByManager:
+		return "", nil
 	}
-	return "", nil
+	if err = requireManagerRole(access, creator, collection); errcode.Get(err) == errcode.Denied {
+		return "its creator no longer manages its collection", nil
+	}
+	return "", err
 }
 
 func getActiveState(job *pb.Job, nowNanos int64) pb.JobState {
@@ -95,25 +101,54 @@ func getActiveState(job *pb.Job, nowNanos int64) pb.JobState {
 // IsActive reports whether the job of status can still run.
 func IsActive(status *pb.JobStatus) bool { return status.DueNs != 0 }
 
-// RequireRunningAttempt returns errcode.Conflict if the call of ctx belongs to an attempt of a job of collectionID that has
-// ended or is fenced. The local replica must have the entry that began the attempt.
-func RequireRunningAttempt(ctx context.Context, replica *consensus.Node, collectionID uint64) error {
-	attemptIndex := commandorder.GetJobAttemptIndex(ctx)
-	if attemptIndex == 0 {
+// RequireManager returns errcode.Denied unless user is enabled, and manages or owns collection.
+func RequireManager(access kv.Reader, user principal.Principal, collection *pb.Collection) error {
+	return cmp.Or(membership.VerifyAccess(access, user, user.GetAddress()), requireManagerRole(access, user, collection))
+}
+
+func requireManagerRole(access kv.Reader, user principal.Principal, collection *pb.Collection) error {
+	granted, err := sharing.GetAccess(access, user.GetAddress(), collection.Name)
+	if errcode.IsRefusal(err) || err == nil && granted.RequireCollection(sharing.RoleManager) != nil {
+		return errcode.New(errcode.Denied, "%s is no manager of collection %q", user.GetAddress(), collection.Name)
+	}
+	return err
+}
+
+// RequireAuthority checks the pb.ProtectAuthority of an agent's call for collection against the local replica. It returns
+// errcode.Conflict if the call's job has ended or is fenced, and errcode.Denied if its manager may no longer protect.
+func RequireAuthority(ctx context.Context, replica *consensus.Node, collection *pb.Collection) error {
+	authority := commandorder.GetAuthority(ctx)
+	if authority.GetManager() != nil {
+		return RequireManager(replica.GetReader(raftgroup.Access), principal.FromSubject(authority.Manager), collection)
+	}
+	if authority.GetJobId() == 0 {
 		return nil
 	}
-	active, _, err := jobstate.ListJobs(replica.GetReader(raftgroup.Durability), collectionID)
-	if err != nil {
+	if err := replica.WaitApplied(ctx, raftgroup.Durability, authority.AttemptIndex); err != nil {
 		return err
 	}
-	for _, job := range active {
-		if job.CurrentRun.GetAttemptIndex() == attemptIndex {
-			if status, _, err := GetStatus(replica, job); err != nil || IsActive(status) {
-				return err
-			}
+	job, err := jobstate.GetJob(replica.GetReader(raftgroup.Durability), authority.JobCollectionId, authority.JobId)
+	if err != nil && errcode.Get(err) != errcode.NotFound {
+		return err
+	}
+	if job.GetCurrentRun().GetAttemptIndex() == authority.AttemptIndex && job != nil {
+		if status, _, err := GetStatus(replica, job); err != nil {
+			return err
+		} else if IsActive(status) {
+			return RequireEnabledCreator(replica, job)
 		}
 	}
-	return errcode.New(errcode.Conflict, "the job whose attempt began at log index %d has ended, or another process runs it", attemptIndex)
+	return errcode.New(errcode.Conflict, "job %d has ended, or another process runs it", authority.JobId)
+}
+
+// RequireEnabledCreator returns errcode.Denied while the manager who has created job is disabled. An agent's own
+// credentials cover its owner.
+func RequireEnabledCreator(replica *consensus.Node, job *pb.Job) error {
+	if !job.IsByManager {
+		return nil
+	}
+	creator := principal.FromSubject(job.Creator)
+	return membership.VerifyAccess(replica.GetReader(raftgroup.Access), creator, creator.GetAddress())
 }
 
 // AuthorizeUpdate returns the user in whose name agent may make request, which names a running schedule of agent.

@@ -260,7 +260,7 @@ func (a *attempt) getKeys(ctx context.Context) (commandorder.Keys, error) {
 	call, request := commandorder.Call{
 		CallerSite: caller.Site, CallerName: caller.Name, HasProposed: a.hasProposed.Load(),
 		LinkedCollections: a.command.ListLinkedCollections(), UpdatedPaths: a.command.GetUpdatedPaths(),
-		CommandID: a.command.GetHeader().GetId(),
+		CommandID: a.command.GetHeader().GetId(), JobCollectionID: a.command.GetHeader().GetAuthority().GetJobCollectionId(),
 	}, a.getRequest()
 	// The handler has authorized the call, so the local replica has the collection.
 	access := a.replica.GetReader(raftgroup.Access)

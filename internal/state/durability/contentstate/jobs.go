@@ -6,7 +6,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability/jobstate"
 )
 
@@ -24,7 +23,15 @@ func (t *Transaction) ExecuteJobCommand(command *pb.JobCommand) error {
 		if err := jobstate.CreateJob(t.GetKeyspace(), variant.CreateJob); err != nil || variant.CreateJob.Options.IsForProject {
 			return err
 		}
-		return u.beginManualProtect(variant.CreateJob.Options.Path)
+		path := variant.CreateJob.Options.Path
+		return errors.Join(u.overtakeOverlappingReleases(path), jobstate.EndExclusions(t.GetKeyspace(), command.CollectionId, path, t.Entry.Index))
+	case *pb.JobCommand_CreateJobParts:
+		return jobstate.CreateParts(t.GetKeyspace(), variant.CreateJobParts.Jobs)
+	case *pb.JobCommand_EndExclusions:
+		for _, path := range variant.EndExclusions.Paths {
+			err = errors.Join(err, jobstate.EndExclusions(t.GetKeyspace(), command.CollectionId, path, variant.EndExclusions.StartIndex))
+		}
+		return err
 	case *pb.JobCommand_CancelJob:
 		return jobstate.CancelJob(t.GetKeyspace(), variant.CancelJob)
 	case *pb.JobCommand_FenceJob:
@@ -34,7 +41,7 @@ func (t *Transaction) ExecuteJobCommand(command *pb.JobCommand) error {
 	case *pb.JobCommand_ReportJob:
 		return jobstate.ReportJob(t.GetKeyspace(), variant.ReportJob)
 	case *pb.JobCommand_IncludeInJobs:
-		return jobstate.SetExcluded(t.GetKeyspace(), command.CollectionId, variant.IncludeInJobs, false)
+		return jobstate.EndExclusions(t.GetKeyspace(), command.CollectionId, variant.IncludeInJobs, t.Entry.Index)
 	case *pb.JobCommand_ExcludeFromJobs:
 		if hasJobs, err := jobstate.ApplyRelease(t.GetKeyspace(), command.CollectionId, variant.ExcludeFromJobs); err != nil || !hasJobs {
 			return err
@@ -45,13 +52,9 @@ func (t *Transaction) ExecuteJobCommand(command *pb.JobCommand) error {
 	return errcode.New(errcode.Invalid, "job command is empty or names two collections")
 }
 
-// beginManualProtect makes the running unprotects that overlap path start again, and ends its exclusion from jobs.
-func (u *collectionUpdate) beginManualProtect(path []byte) error {
-	err := u.overtakeReleases(func(released []byte) bool {
+// overtakeOverlappingReleases makes the running unprotects that overlap path start again.
+func (u *collectionUpdate) overtakeOverlappingReleases(path []byte) error {
+	return u.overtakeReleases(func(released []byte) bool {
 		return names.IsWithin(released, path) || names.IsWithin(path, released)
 	})
-	if err != nil || u.Entry.Version < version.V4 {
-		return err
-	}
-	return jobstate.SetExcluded(u.GetKeyspace(), u.collectionID, path, false)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability/jobstate"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -33,6 +34,11 @@ func (u *collectionUpdate) openStage(request *pb.OpenStageRequest) error {
 			return err
 		}
 	}
+	if u.Entry.Version >= version.V4 {
+		if opened.HasJobExclusions, err = jobstate.HasExclusions(u.Tx, u.collectionID); err != nil {
+			return err
+		}
+	}
 	if stage := u.state.OpenStage; bytes.Equal(stage.GetRequestId(), request.RequestId) {
 		opened.StageId = stage.Id
 		return nil
@@ -52,7 +58,7 @@ func (u *collectionUpdate) openStage(request *pb.OpenStageRequest) error {
 	if request.FirstStageId != 0 {
 		return nil
 	}
-	return u.beginManualProtect(request.Path)
+	return u.overtakeOverlappingReleases(request.Path)
 }
 
 // closeStage reports whether the open stage had entries.

@@ -51,38 +51,41 @@ func (e *Exclusions) ExcludesSubtree(path []byte) bool {
 	return false
 }
 
-// SetExcluded excludes the subtree at path, or includes it.
-func SetExcluded(t *keyspace.Transaction, collectionID uint64, path []byte, isExcluded bool) error {
-	key := encodeExclusionKey(collectionID, path)
-	descendants := key
-	if len(path) > 0 {
-		descendants = append(encodeExclusionKey(collectionID, path), '/')
-	}
+// HasExclusions reports false if the jobs of a collection leave nothing out.
+func HasExclusions(reader kv.Reader, collectionID uint64) (bool, error) {
+	return keyspace.HasKeyWithPrefix(reader, encodeExclusionKey(collectionID, nil))
+}
+
+// deleteExclusions deletes the keys of the subtree at path that were set before startIndex.
+func deleteExclusions(t *keyspace.Transaction, collectionID uint64, path []byte, startIndex uint64) error {
 	var keys [][]byte
-	err := kv.ScanPrefix(t.Tx, descendants, func(key, _ []byte) error {
-		keys = append(keys, bytes.Clone(key))
+	rootLength := len(encodeExclusionKey(collectionID, nil))
+	err := kv.ScanPrefix(t.Tx, encodeExclusionKey(collectionID, path), func(key, value []byte) error {
+		if names.IsWithin(key[rootLength:], path) && keyspace.DecodeFinalNumber(value) < startIndex {
+			keys = append(keys, bytes.Clone(key))
+		}
 		return nil
 	})
-	isInherited := false
-	for ancestor := range names.WalkAncestors(path) {
-		value, found, readErr := t.Tx.Get(encodeExclusionKey(collectionID, ancestor))
-		if err = errors.Join(err, readErr); found && len(ancestor) == len(path) {
-			keys = append(keys, key)
-		} else if found {
-			isInherited = value[0] == 1
-			break
-		}
-	}
 	for _, key := range keys {
 		err = errors.Join(err, t.DeleteKey(key))
 	}
-	switch {
-	case err != nil || isInherited == isExcluded:
+	return err
+}
+
+// EndExclusions includes the subtree at path again, except for what has been excluded from startIndex on.
+func EndExclusions(t *keyspace.Transaction, collectionID uint64, path []byte, startIndex uint64) error {
+	if err := deleteExclusions(t, collectionID, path, startIndex); err != nil {
 		return err
-	case isExcluded:
-		return t.SetValue(key, []byte{1})
 	}
-	return t.SetValue(key, []byte{0})
+	for ancestor := range names.WalkAncestors(path) {
+		value, found, err := t.Tx.Get(encodeExclusionKey(collectionID, ancestor))
+		if found && value[0] == 1 && keyspace.DecodeFinalNumber(value) < startIndex {
+			return t.SetValue(encodeExclusionKey(collectionID, path), keyspace.AppendNumbers([]byte{0}, t.Entry.Index))
+		} else if found || err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ApplyRelease excludes path from the collection's active jobs, and reports whether it has any. It ends the jobs of
@@ -92,7 +95,8 @@ func ApplyRelease(t *keyspace.Transaction, collectionID uint64, path []byte) (ha
 	if err != nil || len(active) == 0 {
 		return false, err
 	}
-	err = SetExcluded(t, collectionID, path, true)
+	err = errors.Join(deleteExclusions(t, collectionID, path, t.Entry.Index),
+		t.SetValue(encodeExclusionKey(collectionID, path), keyspace.AppendNumbers([]byte{1}, t.Entry.Index)))
 	for _, job := range active {
 		if job.Options.IsForProject {
 			err = errors.Join(err, EndJob(t, collectionID, job.Id, pb.JobEnd_JOB_END_RELEASED))

@@ -17,7 +17,7 @@ import (
 // The keys are keyspace.PrefixJob, one of these numbers, and a collection ID.
 const (
 	kindJob       = iota // JOB → pb.Job
-	kindExclusion        // PATH → one byte, which is 1 if the path is excluded and 0 if it is included again
+	kindExclusion        // PATH → one byte, which is 1 if the path is excluded and 0 if it is included again, and the log index
 )
 
 const (
@@ -88,21 +88,52 @@ func saveJob(t *keyspace.Transaction, job *pb.Job) error {
 	return t.SetMessage(encodeJobKey(job.Options.CollectionId, job.Id), job)
 }
 
-func isScheduleOf(path []byte) func(*pb.Job) bool {
-	return func(job *pb.Job) bool { return job.Options.IntervalNs != 0 && bytes.Equal(job.Options.Path, path) }
+func isScheduleOf(creator string, path []byte) func(*pb.Job) bool {
+	return func(job *pb.Job) bool {
+		return job.Options.IntervalNs != 0 && bytes.Equal(job.Options.Path, path) && GetCreator(job) == creator
+	}
 }
 
-// CreateJob stores job with its first run. A schedule replaces an earlier one of its path.
+// GetCreator returns the address of the user who has created job.
+func GetCreator(job *pb.Job) string { return job.Creator.GetName() + "@" + job.Creator.GetSite() }
+
+var errTooManyJobs = errcode.New(errcode.Conflict, "the collection has %d active jobs, which is the maximum: cancel one", MaxActiveCount)
+
+// CreateParts stores all records of a project's job that covers several collections, or none.
+func CreateParts(t *keyspace.Transaction, parts []*pb.Job) error {
+	isListed := map[uint64]bool{}
+	for _, part := range parts {
+		options := part.GetOptions()
+		if !options.GetIsForProject() || options.IntervalNs != 0 || isListed[options.CollectionId] {
+			return errcode.New(errcode.Invalid, "the parts of a job must protect a project once, each in another collection")
+		}
+		isListed[options.CollectionId] = true
+		if active, _, err := ListJobs(t.Tx, options.CollectionId); err != nil {
+			return err
+		} else if len(active) >= MaxActiveCount {
+			return errTooManyJobs
+		}
+	}
+	for _, part := range parts {
+		part.PartCount = uint32(len(parts))
+		if err := CreateJob(t, part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CreateJob stores job with its first run. A schedule replaces an earlier one of its creator and path.
 func CreateJob(t *keyspace.Transaction, job *pb.Job) error {
 	active, ended, err := ListJobs(t.Tx, job.Options.CollectionId)
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(active, isScheduleOf(job.Options.Path)); index >= 0 && job.Options.IntervalNs != 0 {
+	if index := slices.IndexFunc(active, isScheduleOf(GetCreator(job), job.Options.Path)); index >= 0 && job.Options.IntervalNs != 0 {
 		active[index].End = pb.JobEnd_JOB_END_REPLACED
 		err = saveJob(t, active[index])
 	} else if len(active) >= MaxActiveCount {
-		return errcode.New(errcode.Conflict, "the collection has %d active jobs, which is the maximum: cancel one", len(active))
+		return errTooManyJobs
 	}
 	for _, old := range ended[:max(0, len(ended)-maxEndedCount)] {
 		err = errors.Join(err, t.DeleteKey(encodeJobKey(old.Options.CollectionId, old.Id)))
@@ -118,7 +149,7 @@ func CancelJob(t *keyspace.Transaction, request *pb.CancelJobRequest) error {
 		return EndJob(t, request.JobCollectionId, request.JobId, pb.JobEnd_JOB_END_CANCELLED)
 	}
 	active, _, err := ListJobs(t.Tx, request.JobCollectionId)
-	if index := slices.IndexFunc(active, isScheduleOf(request.SchedulePath)); index >= 0 && err == nil {
+	if index := slices.IndexFunc(active, isScheduleOf(request.ScheduleCreator, request.SchedulePath)); index >= 0 && err == nil {
 		return EndJob(t, request.JobCollectionId, active[index].Id, pb.JobEnd_JOB_END_CANCELLED)
 	}
 	return err // No rejection, so that the call's marks refuse a late creation.

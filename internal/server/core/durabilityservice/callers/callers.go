@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/region"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
+	"github.com/fedstore/fedstore/internal/server/core/jobstatus"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
@@ -97,12 +98,16 @@ func (a *Authorizer) RequireUnconfirmedPublisher(ctx context.Context) (*pb.Publi
 	}, raftgroup.Access)
 }
 
-// RequireCollection returns a collection that publisher publishes for its owner.
+// RequireCollection returns a collection that publisher publishes for its owner. It fails if the call belongs to a job or
+// to a manager's protect that has lost its authority.
 func (a *Authorizer) RequireCollection(ctx context.Context, publisher *pb.Publisher, collectionID uint64) (*pb.Collection, error) {
 	return local.RetryIfStale(ctx, a.replica, func() (*pb.Collection, error) {
 		collection, err := sharing.GetCollection(a.replica.GetReader(raftgroup.Access), collectionID)
 		if err == nil && (collection.PublisherId != publisher.Id || collection.Owner != publisher.Owner) {
 			err = errcode.New(errcode.Denied, "agent %q does not publish collection %d for its owner", publisher.Name, collectionID)
+		}
+		if err == nil {
+			err = jobstatus.RequireAuthority(ctx, a.replica.Node, collection)
 		}
 		return collection, err
 	}, raftgroup.Access)

@@ -127,7 +127,8 @@ func (s *service) getStatus(job *pb.Job) (*pb.JobStatus, error) {
 
 // CancelJob returns a status without a job if request names a path that has no schedule.
 func (s *service) CancelJob(ctx context.Context, request *pb.CancelJobRequest) (*pb.JobStatus, error) {
-	_, collection, err := s.requireOwner(ctx, request.JobCollectionId)
+	user, collection, err := s.requireOwner(ctx, request.JobCollectionId)
+	request.ScheduleCreator = user.GetAddress()
 	if err := cmp.Or(err, names.ValidateTargetPath(request.SchedulePath)); err != nil {
 		return nil, err
 	}

@@ -12,13 +12,13 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/server/core/jobstatus"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // OpenStage implements pb.SnapshotsServer. A stage without a retention saves and releases nothing, so its proposal need
-// not wait for the confirmation of its caller. The reply does.
+// not wait for the confirmation of its caller. The reply does, and so does the end of its path's exclusion from jobs.
 func (s *Service) OpenStage(ctx context.Context, request *pb.OpenStageRequest) (*pb.OpenStageResponse, error) {
 	startTime := time.Now()
 	check, err := s.callers.StartAgentCheck(ctx, request.CollectionId)
@@ -34,6 +34,11 @@ func (s *Service) OpenStage(ctx context.Context, request *pb.OpenStageRequest) (
 	})
 	if err := cmp.Or(check.Confirm(), err); err != nil {
 		return nil, err
+	}
+	if result.Opened.HasJobExclusions && request.FirstStageId == 0 {
+		if err := s.replica.EndJobExclusions(ctx, request.CollectionId, [][]byte{request.Path}, result.Opened.StageId); err != nil {
+			return nil, err
+		}
 	}
 	s.callers.RecordJobStart(check.Publisher, startTime)
 	result.Opened.ConfirmedAccessIndex = s.replica.GetAppliedIndex(raftgroup.Access)
@@ -53,7 +58,7 @@ func (s *Service) CommitSnapshot(
 		if s.prepareEarlyCommit(ctx, check, request) != nil {
 			return errCommitDeferred
 		}
-		if isFinished, err := s.proposeCommit(ctx, request, stream.Send); err != nil || isFinished {
+		if isFinished, err := s.proposeCommit(ctx, check, request, stream.Send); err != nil || isFinished {
 			return err
 		}
 		return errCommitDeferred
@@ -67,7 +72,7 @@ func (s *Service) CommitSnapshot(
 		return stream.Send(&pb.CommitSnapshotProgress{IsAborted: true, Degraded: degraded})
 	}
 	for range local.MaxPlanAttempts {
-		if isFinished, err := s.proposeCommit(ctx, request, stream.Send); err != nil || isFinished {
+		if isFinished, err := s.proposeCommit(ctx, check, request, stream.Send); err != nil || isFinished {
 			return err
 		}
 		if err := s.stageMissingEntries(ctx, request, stream.Send); err != nil {
@@ -79,10 +84,10 @@ func (s *Service) CommitSnapshot(
 
 // proposeCommit sends the result unless the stage still has pending entries.
 func (s *Service) proposeCommit(
-	ctx context.Context, request *pb.CommitSnapshotRequest, send func(*pb.CommitSnapshotProgress) error,
+	ctx context.Context, check callers.AgentCheck, request *pb.CommitSnapshotRequest, send func(*pb.CommitSnapshotProgress) error,
 ) (isFinished bool, _ error) {
 	// The checks have confirmed both groups. The log orders a cancellation, but not the fences in access.
-	if err := jobstatus.RequireRunningAttempt(ctx, s.replica.Node, request.CollectionId); err != nil {
+	if _, err := s.callers.RequireCollection(ctx, check.Publisher, request.CollectionId); err != nil {
 		return false, err
 	}
 	result, logIndex, err := s.replica.ProposeSnapshotCommand(ctx, &pb.SnapshotCommand{

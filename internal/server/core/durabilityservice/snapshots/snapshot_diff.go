@@ -87,7 +87,7 @@ func (s *Service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStre
 			return err
 		}
 		// This follows their read, because the end of the last job deletes them.
-		if err := jobstatus.RequireRunningAttempt(ctx, s.replica.Node, collection.Id); err != nil {
+		if err := jobstatus.RequireAuthority(ctx, s.replica.Node, collection); err != nil {
 			return err
 		}
 	}
@@ -442,6 +442,11 @@ func (p *diffPage) comparePath(path []byte) error {
 		if !p.exclusions.ExcludesSubtree(parent) || p.isRequestedPath[string(path)] {
 			p.progress.ExcludedPaths, p.pathBytes = append(p.progress.ExcludedPaths, bytes.Clone(path)), p.pathBytes+len(path)
 		}
+		// The unprotect has refused an archived version. No claim is needed, which could undo a later release.
+		if isArchived, err := p.isArchivedEntry(path, packed, previous); isArchived || err != nil {
+			p.progress.PathCount++
+			return err
+		}
 		packed = nil
 	}
 	if packed == nil && !isInTree {
@@ -465,6 +470,24 @@ func (p *diffPage) comparePath(path []byte) error {
 		p.addEntry(path, p.entry)
 	}
 	return err
+}
+
+// isArchivedEntry reports whether previous is the archived version of path, or an ancestor of one, and packed, its
+// current version, does not hide it.
+func (p *diffPage) isArchivedEntry(path, packed []byte, previous contentstate.TreeEntry) (bool, error) {
+	leaf, parent, err := p.entries.FindRecords(path)
+	if err != nil || previous.IsDeletion() || leaf == nil && parent == nil {
+		return false, err
+	}
+	var current, saved, held pb.FileVersion
+	if err := errors.Join(index.DecodeVersion(packed, &current), index.DecodeVersion(previous.GetPackedVersion(), &saved)); err != nil {
+		return false, err
+	}
+	if isDirectory := current.Type.IsDirectory() && saved.Type.IsDirectory(); leaf == nil || isDirectory && parent != nil {
+		return isDirectory, nil
+	}
+	err = index.DecodeVersion(leaf.GetPackedVersion(), &held)
+	return bytes.Equal(current.Hash, held.Hash) && bytes.Equal(saved.Hash, held.Hash), err
 }
 
 // omitContent records p.entry as missing if it has content and differs from previous.
