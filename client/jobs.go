@@ -45,7 +45,9 @@ type Job struct {
 	ID     uint64
 	Target Target
 	JobOptions
-	// Agent is NAME@SITE.
+	// Creator is the owner or a manager of the collection.
+	Creator string
+	// Agent is NAME@SITE, or several of those with commas.
 	Agent string
 	// State is running, scheduled, failing, overdue, succeeded, failed, cancelled or fenced.
 	State string
@@ -80,6 +82,10 @@ func toJob(status *pb.JobStatus) Job {
 		Message: cmp.Or(status.GetReason(), result.GetError().GetMessage(), result.GetProgress().GetStallReason()),
 		Result:  toProtectResult(result), Created: fromNanos(record.GetCreatedNs()), LastSuccess: fromNanos(record.GetLastSuccessNs()),
 	}
+	job.Creator = record.GetCreator().GetName() + "@" + record.GetCreator().GetSite()
+	if options != nil && options.ProjectItemVersion != nil {
+		job.Target.Path = ""
+	}
 	if failures := result.GetProgress().GetFailures(); job.Message == "" && len(failures) > 0 {
 		job.Message = fmt.Sprintf("failure 1 of %d: %q: %s", result.FailureCount, failures[0].Path, failures[0].Failure.GetMessage())
 	}
@@ -91,8 +97,8 @@ func toJob(status *pb.JobStatus) Job {
 
 func (c *Client) getJobsClient() pb.JobsClient { return pb.NewJobsClient(c.profile.Core) }
 
-// findJobCollection returns the one collection in which target lies, and the path of a job for it.
-func (c *Client) findJobCollection(ctx context.Context, target Target) (*pb.Collection, []byte, error) {
+// findJobCollections returns the collections that a job for target covers, at least one, and its options.
+func (c *Client) findJobCollections(ctx context.Context, target Target) ([]*pb.Collection, *pb.JobOptions, error) {
 	if err := target.validateFields(); err != nil {
 		return nil, nil, err
 	}
@@ -105,23 +111,29 @@ func (c *Client) findJobCollection(ctx context.Context, target Target) (*pb.Coll
 	if err := c.requireJobs(ctx); err != nil {
 		return nil, nil, err
 	}
-	path, collections := []byte(target.Path), info.GetCollections()
-	if selectedName, _ := names.SplitProjectPath(path); info.GetProject() != nil && selectedName != "" {
+	options, collections := &pb.JobOptions{Name: target.Name, Path: []byte(target.Path), IsForProject: info.GetProject() != nil}, info.GetCollections()
+	if selectedName, _ := names.SplitProjectPath(options.Path); options.IsForProject && selectedName != "" {
 		collections = slices.DeleteFunc(collections, func(other *pb.Collection) bool { return other.GetName() != selectedName })
-	} else if info.GetProject() != nil && len(collections) > 0 {
-		path = []byte(collections[0].GetName())
 	}
-	switch {
-	case len(collections) == 0:
+	if len(collections) == 0 {
 		return nil, nil, errcode.New(errcode.NotFound, "project %q has nothing at %q", target.Name, target.Path)
-	case len(collections) > 1:
-		return nil, nil, errcode.New(errcode.Invalid, "a job covers one collection, and project %q has %d: start one for each, "+
-			"such as %[1]s:%[3]s", target.Name, len(collections), collections[0].GetName())
-	case collections[0].GetOwner() != c.GetUser():
-		return nil, nil, errcode.New(errcode.Denied, "only the owner of collection %q, %s, may start or cancel its jobs",
-			collections[0].GetName(), collections[0].GetOwner())
 	}
-	return collections[0], path, nil
+	if options.IsForProject {
+		if len(collections) > 1 {
+			options.ProjectItemVersion = new(info.GetProject().GetItemVersion())
+		}
+		refusal := newForeignRefusal(collections[0])
+		collections = slices.DeleteFunc(collections, func(other *pb.Collection) bool { return other.GetOwner() != c.GetUser() })
+		if len(collections) == 0 {
+			return nil, nil, refusal
+		}
+		options.Path = []byte(cmp.Or(target.Path, collections[0].GetName()))
+	}
+	options.CollectionId = collections[0].GetId()
+	for _, collection := range collections[1:] {
+		options.CollectionIds = append(options.CollectionIds, collection.GetId())
+	}
+	return collections, options, nil
 }
 
 // requireJobs fails until the federation has the version that added jobs.
@@ -136,38 +148,44 @@ func (c *Client) requireJobs(ctx context.Context) error {
 	return errcode.New(errcode.Unavailable, "jobs need federation version %d, but version %d is active", version.V4, getVersion())
 }
 
-// StartJob records a protect of target, which the agent of its collection runs and resumes by itself. It returns once the
-// job is in the log. In a project, target must lie in one collection.
+// StartJob records a protect of target, which the agents of its collections run and resume by themselves. It returns once
+// the job is in the log. In a project, the job covers the user's own collections.
 func (c *Client) StartJob(ctx context.Context, target Target, options JobOptions) (Job, error) {
 	if err := errors.Join(validateText("region", options.Region), validateText("project", options.UpdatedProject)); err != nil {
 		return Job{}, err
 	}
-	collection, path, err := c.findJobCollection(ctx, target)
+	collections, request, err := c.findJobCollections(ctx, target)
 	if err == nil && options.UpdatedProject != "" {
 		_, err = c.GetProject(ctx, options.UpdatedProject)
 	}
-	wakeUp := &pb.WakeJobsRequest{CollectionId: collection.GetId()}
-	if err == nil && collection.GetName() == target.Name {
-		wakeUp.CallerRoot, err = c.getCallerRoot(collection)
+	wakeUp := &pb.WakeJobsRequest{}
+	if err == nil && !request.IsForProject {
+		wakeUp.CallerRoot, err = c.getCallerRoot(collections[0])
 	}
-	if err == nil {
-		err = c.wakeAgent(ctx, collection, wakeUp)
+	collectionsByAgent := map[string]*pb.Collection{}
+	for _, collection := range collections {
+		if agent := collection.GetAgentName() + "@" + collection.GetAgentSite(); err == nil && collectionsByAgent[agent] == nil {
+			collectionsByAgent[agent], wakeUp.CollectionId = collection, collection.GetId()
+			err = c.wakeAgent(ctx, collection, wakeUp)
+		}
 	}
 	if err != nil {
 		return Job{}, err
 	}
+	request.Region, request.RetainUntilNs, request.LimitBytesPerSecond = options.Region, toNanos(options.RetainUntil), options.LimitBytesPerSecond
+	request.IntervalNs, request.UpdatedProject = int64(options.Interval), options.UpdatedProject
 	callContext, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
-	status, err := c.getJobsClient().CreateJob(callContext, &pb.JobOptions{
-		CollectionId: collection.GetId(), Name: target.Name, Path: path, IsForProject: collection.GetName() != target.Name,
-		Region: options.Region, RetainUntilNs: toNanos(options.RetainUntil), LimitBytesPerSecond: options.LimitBytesPerSecond,
-		IntervalNs: int64(options.Interval), UpdatedProject: options.UpdatedProject,
-	})
+	status, err := c.getJobsClient().CreateJob(callContext, request)
 	if err != nil {
 		return Job{}, errcode.FromRPC(err)
 	}
-	c.notifyAgent(ctx, collection, status)
-	return toJob(status), nil
+	for _, collection := range collectionsByAgent {
+		c.notifyAgent(ctx, collection, status)
+	}
+	job := toJob(status)
+	job.LimitBytesPerSecond = options.LimitBytesPerSecond
+	return job, nil
 }
 
 // wakeAgent waits for an agent that is stopped, as Protect does.
@@ -227,45 +245,50 @@ func (c *Client) listJobStatuses(ctx context.Context, request *pb.ListJobsReques
 	return statuses, nil
 }
 
-// ListJobs returns the user's active jobs and the latest that have ended, oldest first.
+// ListJobs returns the active jobs and the latest that have ended, oldest first. An owner also gets those of managers.
 func (c *Client) ListJobs(ctx context.Context) (jobs []Job, _ error) {
 	statuses, err := c.listJobStatuses(ctx, &pb.ListJobsRequest{})
+	partsByID := map[uint64][]*pb.JobStatus{}
 	for _, status := range statuses {
-		jobs = append(jobs, toJob(status))
+		partsByID[status.Job.GetId()] = append(partsByID[status.Job.GetId()], status)
+	}
+	for _, parts := range partsByID {
+		jobs = append(jobs, toJob(mergeJobParts(parts)))
 	}
 	slices.SortFunc(jobs, func(a, b Job) int { return cmp.Compare(a.ID, b.ID) })
 	return jobs, err
 }
 
-func (c *Client) getJobStatus(ctx context.Context, jobID uint64) (*pb.JobStatus, error) {
+func (c *Client) listJobParts(ctx context.Context, jobID uint64) ([]*pb.JobStatus, error) {
 	if jobID == 0 {
 		return nil, errcode.New(errcode.NotFound, "no job has ID 0")
 	}
-	statuses, err := c.listJobStatuses(ctx, &pb.ListJobsRequest{JobId: jobID})
-	if err != nil {
-		return nil, err
-	}
-	return statuses[0], nil
+	return c.listJobStatuses(ctx, &pb.ListJobsRequest{JobId: jobID})
 }
 
 // CancelJob ends a job, after which it commits nothing. What it has saved stays. A job that has ended is returned as it is.
 func (c *Client) CancelJob(ctx context.Context, jobID uint64) (Job, error) {
-	status, err := c.getJobStatus(ctx, jobID)
-	if err == nil && status.GetDueNs() != 0 {
-		status, err = c.cancelJob(ctx, &pb.CancelJobRequest{JobCollectionId: status.Job.Options.GetCollectionId(), JobId: jobID})
+	parts, err := c.listJobParts(ctx, jobID)
+	for i, part := range parts {
+		if err == nil && part.GetDueNs() != 0 {
+			parts[i], err = c.cancelJob(ctx, &pb.CancelJobRequest{JobCollectionId: part.Job.Options.GetCollectionId(), JobId: jobID})
+		}
 	}
-	return toJob(status), err
+	if err != nil {
+		return Job{}, err
+	}
+	return toJob(mergeJobParts(parts)), nil
 }
 
-// CancelSchedule is CancelJob for the schedule of exactly target. It returns errcode.NotFound if there is none.
+// CancelSchedule is CancelJob for the user's schedule of exactly target. It returns errcode.NotFound if there is none.
 func (c *Client) CancelSchedule(ctx context.Context, target Target) (Job, error) {
-	collection, path, err := c.findJobCollection(ctx, target)
+	_, options, err := c.findJobCollections(ctx, target)
 	if err != nil {
 		return Job{}, err
 	}
 	var status *pb.JobStatus
-	if collection.GetName() == target.Name {
-		status, err = c.cancelJob(ctx, &pb.CancelJobRequest{JobCollectionId: collection.GetId(), SchedulePath: path})
+	if !options.IsForProject {
+		status, err = c.cancelJob(ctx, &pb.CancelJobRequest{JobCollectionId: options.CollectionId, SchedulePath: options.Path})
 	}
 	if err == nil && status.GetJob() == nil {
 		err = errcode.New(errcode.NotFound, "%q has no schedule; 'fedstore job list' names the others", target.Name+":"+target.Path)
@@ -287,11 +310,14 @@ func (c *Client) cancelJob(ctx context.Context, request *pb.CancelJobRequest) (*
 // WaitForJob ends as Protect would have, and uses only the report functions of options. For a schedule it takes the run in
 // progress, or else the last one. The job goes on if the wait times out or is cancelled.
 func (c *Client) WaitForJob(ctx context.Context, jobID uint64, options ProtectOptions) (ProtectResult, error) {
-	status, err := c.getJobStatus(ctx, jobID)
+	parts, err := c.listJobParts(ctx, jobID)
 	if err != nil {
 		return ProtectResult{}, err
 	}
-	request := &pb.ListJobsRequest{JobCollectionIds: []uint64{status.Job.Options.GetCollectionId()}, JobId: jobID}
+	status, request := mergeJobParts(parts), &pb.ListJobsRequest{JobId: jobID}
+	for _, part := range parts {
+		request.JobCollectionIds = append(request.JobCollectionIds, part.Job.Options.GetCollectionId())
+	}
 	runNumber, lastChange := cmp.Or(status.Job.CurrentRun, status.Job.LastRun).GetNumber(), time.Now()
 	var lastWork [3]uint64
 	for {
@@ -299,7 +325,7 @@ func (c *Client) WaitForJob(ctx context.Context, jobID uint64, options ProtectOp
 		work := [3]uint64{progress.GetWorkCount(), progress.GetSentBytes(), progress.GetFileCount()}
 		switch {
 		case status.Job.LastRun.GetNumber() >= runNumber && (status.Reason == "" || request.MinLogIndex != 0):
-			return c.reportJobResult(status.Job.LastRun.GetResult(), options)
+			return c.reportJobResult(ctx, job, status.Job, options)
 		case status.Reason != "":
 			return job.Result, errcode.New(errcode.Conflict, "job %d is %s: %s", jobID, job.State, status.Reason)
 		case work != lastWork:
@@ -319,12 +345,17 @@ func (c *Client) WaitForJob(ctx context.Context, jobID uint64, options ProtectOp
 		if err != nil {
 			return job.Result, err
 		}
-		status = statuses[0]
+		status = mergeJobParts(statuses)
 	}
 }
 
-func (c *Client) reportJobResult(result *pb.JobResult, options ProtectOptions) (ProtectResult, error) {
-	failures := failureSummary{report: options.ReportFailure}
+// reportJobResult takes a job whose run has ended. It checks now what no agent saves: the withheld items of a project, and
+// the files of other owners.
+func (c *Client) reportJobResult(ctx context.Context, job Job, record *pb.Job, options ProtectOptions) (ProtectResult, error) {
+	options.Region, options.RetainUntil = job.Region, job.RetainUntil
+	run, result := &protectRun{client: c, target: job.Target, options: options}, record.GetLastRun().GetResult()
+	failures := &run.failures
+	failures.report = options.ReportFailure
 	for _, failure := range result.GetProgress().GetFailures() {
 		failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
 	}
@@ -338,5 +369,11 @@ func (c *Client) reportJobResult(result *pb.JobResult, options ProtectOptions) (
 		err = errcode.New(errcode.Code(result.FailureCode), "%d files failed, of which the job has kept the names of %d; "+
 			"'fedstore find --unprotected' lists the others", result.FailureCount, namedCount)
 	}
-	return toProtectResult(result), cmp.Or(failures.getError(err), c.positions.recordPositions(result.GetProgress().GetPositions()))
+	err = cmp.Or(err, c.positions.recordPositions(result.GetProgress().GetPositions()))
+	totals, ownCount := toProtectResult(result), failures.count
+	if err == nil && record.GetOptions().GetIsForProject() {
+		err = run.checkOtherItems(ctx, record.Options.ProjectItemVersion != nil)
+	}
+	totals.FailedCount += failures.count - ownCount
+	return totals, failures.getError(err)
 }

@@ -202,10 +202,28 @@ func (r *protectRun) verifyCopies(ctx context.Context, collection *pb.Collection
 	return err
 }
 
+// checkOtherItems fails the items of a project that the user's agents do not save.
+func (r *protectRun) checkOtherItems(ctx context.Context, checksForeignFiles bool) error {
+	info, err := r.getCurrentName(ctx)
+	for _, collection := range info.GetCollections() {
+		if err == nil && checksForeignFiles && collection.GetOwner() != r.client.GetUser() {
+			err = r.checkForeignCollection(ctx, collection)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return r.failWithheldItems(ctx, info)
+}
+
+func newForeignRefusal(collection *pb.Collection) error {
+	return errcode.New(errcode.Denied, "only the owner of collection %q, %s, may protect it", collection.GetName(), collection.GetOwner())
+}
+
 // checkForeignCollection fails the selected files of another owner that have no durable copy with
 // the requested region and retention, so that success holds for the whole target.
 func (r *protectRun) checkForeignCollection(ctx context.Context, collection *pb.Collection) error {
-	refusal := errcode.New(errcode.Denied, "only the owner of collection %q, %s, may protect it", collection.GetName(), collection.GetOwner())
+	refusal := newForeignRefusal(collection)
 	path, hasLinks := cmp.Or(r.target.Path, collection.GetName()), false
 	err := r.scanForeignFiles(ctx, path, refusal, func(entry Entry, failure error) {
 		hasLinks = hasLinks || entry.Type == TypeSymlink && failure == nil

@@ -1,7 +1,10 @@
 package format
 
 import (
+	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
@@ -12,7 +15,17 @@ func runJobCommands(t *testing.T, federation *simtest.Federation) {
 	federation.RunAsUser(t, ownerSite, publish...)
 	federation.RunAsUser(t, ownerSite, "protect", "scheduled:", "--every", "1h")
 	federation.RunAsUser(t, ownerSite, "unprotect", "scheduled:file")
+	federation.RunAsUser(t, ownerSite, "protect", "scheduled:file")
+	federation.RunAsUser(t, ownerSite, "unprotect", "scheduled:file")
 	federation.RunAsUser(t, ownerSite, "unprotect", "scheduled:", "--undo")
+	federation.RunAsUser(t, ownerSite, "publish", federation.WriteFiles(t, "detached", map[string][]byte{"file": fileVersions[0]}), "--name", "detached")
+	federation.RunAsUser(t, ownerSite, "project", "create", "parts")
+	federation.RunAsUser(t, ownerSite, "project", "add", "parts", "scheduled:", "detached:")
+	var started struct {
+		JobID uint64 `json:"job_id"`
+	}
+	require.NoError(t, federation.RunAsUser(t, ownerSite, "protect", "parts:", "--detach", "--json").DecodeJSON(&started))
+	federation.RunAsUser(t, ownerSite, "job", "wait", fmt.Sprint(started.JobID))
 	federation.RunAsUser(t, ownerSite, "protect", "scheduled:", "--every", "off")
 	federation.RunAsUser(t, ownerSite, "protect", "scheduled:file", "--every", "1h")
 	federation.RunAsUser(t, ownerSite, "unpublish", "scheduled")

@@ -87,7 +87,8 @@ func TestCollectionGrantFollowsItsRole(t *testing.T) {
 		require.Regexp(l.t, `researcher@site02 +request-protect`, l.runCommand(owner, 0, "audit data"))
 		l.runCommand(deputy, 0, "verify data:")
 		for _, line := range []string{
-			"protect data: --detach", "protect data: --every 1h", "archive data:",
+			"protect data: --detach --region valley", "protect data: --every 1h --retain-until +1d", "archive data:",
+			"protect data: --every 1h --update-project own",
 			"protect data: --region valley", "protect data: --retain-until +1d", "unprotect data:", "snapshot prune data --keep-last 1",
 			"unpublish data", "project add own data:a", "grant data @site04", "audit data", "compact data", "project list data:",
 			"transfer data @site02", "publish " + l.root + " --name data --move",

@@ -281,7 +281,9 @@ type AuthorizeManagerRequest struct {
 	Subject    *Subject               `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	Collection string                 `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
 	// The protected file or subtree, for the audit log.
-	Path          []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Path []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	// The subject only asks the agent to list its jobs, whose creation has its own record.
+	OmitsRecord   bool `protobuf:"varint,4,opt,name=omits_record,json=omitsRecord,proto3" json:"omits_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +339,13 @@ func (x *AuthorizeManagerRequest) GetPath() []byte {
 	return nil
 }
 
+func (x *AuthorizeManagerRequest) GetOmitsRecord() bool {
+	if x != nil {
+		return x.OmitsRecord
+	}
+	return false
+}
+
 var File_fedstore_v1_groups_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_groups_proto_rawDesc = "" +
@@ -361,13 +370,14 @@ const file_fedstore_v1_groups_proto_rawDesc = "" +
 	"\aproject\x18\x02 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12,\n" +
 	"\x05group\x18\x03 \x01(\v2\x16.fedstore.v1.UserGroupR\x05group\x12-\n" +
 	"\x12transfer_requester\x18\x04 \x01(\tR\x11transferRequester\x12'\n" +
-	"\x0frequested_owner\x18\x05 \x01(\tR\x0erequestedOwner\"}\n" +
+	"\x0frequested_owner\x18\x05 \x01(\tR\x0erequestedOwner\"\xa0\x01\n" +
 	"\x17AuthorizeManagerRequest\x12.\n" +
 	"\asubject\x18\x01 \x01(\v2\x14.fedstore.v1.SubjectR\asubject\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x02 \x01(\tR\n" +
 	"collection\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\fR\x04path2\xc6\x03\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\x12!\n" +
+	"\fomits_record\x18\x04 \x01(\bR\vomitsRecord2\xc6\x03\n" +
 	"\x06Groups\x12N\n" +
 	"\vCreateGroup\x12\x1e.fedstore.v1.ChangeNameRequest\x1a\x1f.fedstore.v1.ChangeNameResponse\x12N\n" +
 	"\vDeleteGroup\x12\x1e.fedstore.v1.ChangeNameRequest\x1a\x1f.fedstore.v1.ChangeNameResponse\x12:\n" +

@@ -280,8 +280,11 @@ type JobOptions struct {
 	IsForProject   bool   `protobuf:"varint,9,opt,name=is_for_project,json=isForProject,proto3" json:"is_for_project,omitempty"`
 	// In a request for a whole project: its other collections that the job covers. Each gets a record with the job's ID.
 	CollectionIds []uint64 `protobuf:"varint,10,rep,packed,name=collection_ids,json=collectionIds,proto3" json:"collection_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set if the job covers a whole project with several collections. A run fails unless the project still has this version
+	// of its items at the end, since the collections are listed separately.
+	ProjectItemVersion *uint64 `protobuf:"varint,11,opt,name=project_item_version,json=projectItemVersion,proto3,oneof" json:"project_item_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JobOptions) Reset() {
@@ -384,6 +387,13 @@ func (x *JobOptions) GetCollectionIds() []uint64 {
 	return nil
 }
 
+func (x *JobOptions) GetProjectItemVersion() uint64 {
+	if x != nil && x.ProjectItemVersion != nil {
+		return *x.ProjectItemVersion
+	}
+	return 0
+}
+
 // Job is the stored record.
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -405,7 +415,9 @@ type Job struct {
 	// The creator manages the collection, and does not own it.
 	IsByManager bool `protobuf:"varint,13,opt,name=is_by_manager,json=isByManager,proto3" json:"is_by_manager,omitempty"`
 	// The number of collections that have a record with this ID, if there are several.
-	PartCount     uint32 `protobuf:"varint,14,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	PartCount uint32 `protobuf:"varint,14,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// An index of the access group at which a manager had that role. A later grant does not revive the job.
+	AccessIndex   uint64 `protobuf:"varint,15,opt,name=access_index,json=accessIndex,proto3" json:"access_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +543,13 @@ func (x *Job) GetPartCount() uint32 {
 	return 0
 }
 
+func (x *Job) GetAccessIndex() uint64 {
+	if x != nil {
+		return x.AccessIndex
+	}
+	return 0
+}
+
 type JobRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1.
@@ -619,9 +638,7 @@ type JobResult struct {
 	FailureCode         uint32 `protobuf:"varint,3,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
 	UnresolvedLinkCount uint64 `protobuf:"varint,4,opt,name=unresolved_link_count,json=unresolvedLinkCount,proto3" json:"unresolved_link_count,omitempty"`
 	// What has ended the run, or its last attempt.
-	Error *Failure `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	// For a part of a job: the version of the project's items that it has saved whole.
-	ItemVersion   uint64 `protobuf:"varint,6,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
+	Error         *Failure `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,13 +706,6 @@ func (x *JobResult) GetError() *Failure {
 		return x.Error
 	}
 	return nil
-}
-
-func (x *JobResult) GetItemVersion() uint64 {
-	if x != nil {
-		return x.ItemVersion
-	}
-	return 0
 }
 
 type JobReport struct {
@@ -982,10 +992,9 @@ type JobStatus struct {
 	DueNs int64 `protobuf:"varint,5,opt,name=due_ns,json=dueNs,proto3" json:"due_ns,omitempty"`
 	NowNs int64 `protobuf:"varint,6,opt,name=now_ns,json=nowNs,proto3" json:"now_ns,omitempty"`
 	// An index of the durability group that includes job.
-	LogIndex       uint64 `protobuf:"varint,7,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	CollectionName string `protobuf:"bytes,8,opt,name=collection_name,json=collectionName,proto3" json:"collection_name,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LogIndex      uint64 `protobuf:"varint,7,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobStatus) Reset() {
@@ -1065,13 +1074,6 @@ func (x *JobStatus) GetLogIndex() uint64 {
 		return x.LogIndex
 	}
 	return 0
-}
-
-func (x *JobStatus) GetCollectionName() string {
-	if x != nil {
-		return x.CollectionName
-	}
-	return ""
 }
 
 type JobCommand struct {
@@ -1389,7 +1391,7 @@ const file_fedstore_v1_job_proto_rawDesc = "" +
 	"\rmin_log_index\x18\x03 \x01(\x04R\vminLogIndex\"D\n" +
 	"\x06JobKey\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x15\n" +
-	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\"\xe5\x02\n" +
+	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\"\xb5\x03\n" +
 	"\n" +
 	"JobOptions\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
@@ -1403,7 +1405,9 @@ const file_fedstore_v1_job_proto_rawDesc = "" +
 	"\x0fupdated_project\x18\b \x01(\tR\x0eupdatedProject\x12$\n" +
 	"\x0eis_for_project\x18\t \x01(\bR\fisForProject\x12%\n" +
 	"\x0ecollection_ids\x18\n" +
-	" \x03(\x04R\rcollectionIds\"\xf7\x03\n" +
+	" \x03(\x04R\rcollectionIds\x125\n" +
+	"\x14project_item_version\x18\v \x01(\x04H\x00R\x12projectItemVersion\x88\x01\x01B\x17\n" +
+	"\x15_project_item_version\"\x9a\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.fedstore.v1.JobOptionsR\aoptions\x12.\n" +
@@ -1422,20 +1426,20 @@ const file_fedstore_v1_job_proto_rawDesc = "" +
 	"\x0flast_success_ns\x18\f \x01(\x03R\rlastSuccessNs\x12\"\n" +
 	"\ris_by_manager\x18\r \x01(\bR\visByManager\x12\x1d\n" +
 	"\n" +
-	"part_count\x18\x0e \x01(\rR\tpartCount\"\xad\x01\n" +
+	"part_count\x18\x0e \x01(\rR\tpartCount\x12!\n" +
+	"\faccess_index\x18\x0f \x01(\x04R\vaccessIndex\"\xad\x01\n" +
 	"\x06JobRun\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x1b\n" +
 	"\treport_ns\x18\x03 \x01(\x03R\breportNs\x12.\n" +
 	"\x06result\x18\x04 \x01(\v2\x16.fedstore.v1.JobResultR\x06result\x12#\n" +
-	"\rattempt_index\x18\x05 \x01(\x04R\fattemptIndex\"\x90\x02\n" +
+	"\rattempt_index\x18\x05 \x01(\x04R\fattemptIndex\"\xed\x01\n" +
 	"\tJobResult\x128\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1c.fedstore.v1.ProtectProgressR\bprogress\x12#\n" +
 	"\rfailure_count\x18\x02 \x01(\x04R\ffailureCount\x12!\n" +
 	"\ffailure_code\x18\x03 \x01(\rR\vfailureCode\x122\n" +
 	"\x15unresolved_link_count\x18\x04 \x01(\x04R\x13unresolvedLinkCount\x12*\n" +
-	"\x05error\x18\x05 \x01(\v2\x14.fedstore.v1.FailureR\x05error\x12!\n" +
-	"\fitem_version\x18\x06 \x01(\x04R\vitemVersion\"\xb7\x01\n" +
+	"\x05error\x18\x05 \x01(\v2\x14.fedstore.v1.FailureR\x05error\"\xb7\x01\n" +
 	"\tJobReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\x12#\n" +
@@ -1456,7 +1460,7 @@ const file_fedstore_v1_job_proto_rawDesc = "" +
 	"\x0fListJobsRequest\x12,\n" +
 	"\x12job_collection_ids\x18\x01 \x03(\x04R\x10jobCollectionIds\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\x12\"\n" +
-	"\rmin_log_index\x18\x03 \x01(\x04R\vminLogIndex\"\xfe\x01\n" +
+	"\rmin_log_index\x18\x03 \x01(\x04R\vminLogIndex\"\xd5\x01\n" +
 	"\tJobStatus\x12\"\n" +
 	"\x03job\x18\x01 \x01(\v2\x10.fedstore.v1.JobR\x03job\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.fedstore.v1.JobStateR\x05state\x12\x16\n" +
@@ -1464,8 +1468,7 @@ const file_fedstore_v1_job_proto_rawDesc = "" +
 	"\x05agent\x18\x04 \x01(\tR\x05agent\x12\x15\n" +
 	"\x06due_ns\x18\x05 \x01(\x03R\x05dueNs\x12\x15\n" +
 	"\x06now_ns\x18\x06 \x01(\x03R\x05nowNs\x12\x1b\n" +
-	"\tlog_index\x18\a \x01(\x04R\blogIndex\x12'\n" +
-	"\x0fcollection_name\x18\b \x01(\tR\x0ecollectionName\"\x9b\x04\n" +
+	"\tlog_index\x18\a \x01(\x04R\blogIndex\"\x9b\x04\n" +
 	"\n" +
 	"JobCommand\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x121\n" +
@@ -1598,6 +1601,7 @@ func file_fedstore_v1_job_proto_init() {
 	file_fedstore_v1_agent_proto_init()
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_scanning_proto_init()
+	file_fedstore_v1_job_proto_msgTypes[2].OneofWrappers = []any{}
 	file_fedstore_v1_job_proto_msgTypes[11].OneofWrappers = []any{
 		(*JobCommand_CreateJob)(nil),
 		(*JobCommand_CancelJob)(nil),

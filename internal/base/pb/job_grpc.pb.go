@@ -32,7 +32,7 @@ const (
 //
 // Jobs keeps detached and scheduled protects in the durability group, from federation version 4 on. Cores serve it.
 type JobsClient interface {
-	// For a collection's owner.
+	// For a collection's owner or manager.
 	CreateJob(ctx context.Context, in *JobOptions, opts ...grpc.CallOption) (*JobStatus, error)
 	CancelJob(ctx context.Context, in *CancelJobRequest, opts ...grpc.CallOption) (*JobStatus, error)
 	// For an owner or an agent, in ascending order of collections and IDs.
@@ -115,7 +115,7 @@ func (c *jobsClient) ReportJob(ctx context.Context, in *JobReport, opts ...grpc.
 //
 // Jobs keeps detached and scheduled protects in the durability group, from federation version 4 on. Cores serve it.
 type JobsServer interface {
-	// For a collection's owner.
+	// For a collection's owner or manager.
 	CreateJob(context.Context, *JobOptions) (*JobStatus, error)
 	CancelJob(context.Context, *CancelJobRequest) (*JobStatus, error)
 	// For an owner or an agent, in ascending order of collections and IDs.

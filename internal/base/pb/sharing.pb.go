@@ -1695,6 +1695,8 @@ type Grant struct {
 	// A reader of a collection also reads its snapshots and other durable copies.
 	WithSnapshots bool   `protobuf:"varint,5,opt,name=with_snapshots,json=withSnapshots,proto3" json:"with_snapshots,omitempty"`
 	Guest         *Guest `protobuf:"bytes,6,opt,name=guest,proto3" json:"guest,omitempty"`
+	// Set when a grant on a collection or a group is stored: the log index since which it has had its role.
+	StartIndex    uint64 `protobuf:"varint,20,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1769,6 +1771,13 @@ func (x *Grant) GetGuest() *Guest {
 		return x.Guest
 	}
 	return nil
+}
+
+func (x *Grant) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
 }
 
 // UserGroup is a flat set of users. Its members are its owner and its grants.
@@ -2449,7 +2458,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\vincarnation\x18\f \x01(\x04R\vincarnation\x12#\n" +
 	"\n" +
 	"move_count\x18( \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\x12,\n" +
-	"\x0etransfer_count\x18\xca\x02 \x01(\x04B\x04\x88\xb5\x18\x04R\rtransferCount\"\xe4\x01\n" +
+	"\x0etransfer_count\x18\xca\x02 \x01(\x04B\x04\x88\xb5\x18\x04R\rtransferCount\"\x8b\x02\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.fedstore.v1.GrantRoleR\x04role\x12\x1d\n" +
@@ -2457,7 +2466,9 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\x12\x1f\n" +
 	"\bgroup_id\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\agroupId\x12+\n" +
 	"\x0ewith_snapshots\x18\x05 \x01(\bB\x04\x88\xb5\x18\x04R\rwithSnapshots\x12.\n" +
-	"\x05guest\x18\x06 \x01(\v2\x12.fedstore.v1.GuestB\x04\x88\xb5\x18\x04R\x05guest\"h\n" +
+	"\x05guest\x18\x06 \x01(\v2\x12.fedstore.v1.GuestB\x04\x88\xb5\x18\x04R\x05guest\x12%\n" +
+	"\vstart_index\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x04R\n" +
+	"startIndex\"h\n" +
 	"\tUserGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

@@ -111,7 +111,7 @@ func (c commands) addJobCommands(root *cobra.Command) {
 			func(ctx context.Context, user *client.Client, _ []string) error {
 				jobs, err := user.ListJobs(ctx)
 				for i := 0; i < len(jobs) && err == nil; i++ {
-					err = c.printJob(jobs[i])
+					err = c.printJob(user, jobs[i])
 				}
 				return err
 			}),
@@ -122,7 +122,7 @@ func (c commands) addJobCommands(root *cobra.Command) {
 				if err != nil {
 					return err
 				}
-				return c.printJob(job)
+				return c.printJob(user, job)
 			}),
 	)
 }
@@ -133,6 +133,7 @@ type jobJSON struct {
 	Name            string  `json:"name"`
 	Path            string  `json:"path"`
 	PathHex         string  `json:"path_hex,omitempty"`
+	Creator         string  `json:"creator"`
 	Agent           string  `json:"agent"`
 	DoneBytes       uint64  `json:"done_bytes"`
 	TotalBytes      uint64  `json:"total_bytes"`
@@ -146,16 +147,19 @@ type jobJSON struct {
 	NextRun         string  `json:"next_run,omitempty"`
 }
 
-func (c commands) printJob(job client.Job) error {
+func (c commands) printJob(user *client.Client, job client.Job) error {
 	value := jobJSON{
 		ID: job.ID, State: job.State, Name: job.Target.Name, Path: job.Target.Path, PathHex: command.GetPathHex(job.Target.Path),
-		Agent: job.Agent, DoneBytes: job.Result.SentBytes, TotalBytes: job.Result.PlannedBytes, FailedCount: job.Result.FailedCount,
+		Creator: job.Creator, Agent: job.Agent, DoneBytes: job.Result.SentBytes, TotalBytes: job.Result.PlannedBytes, FailedCount: job.Result.FailedCount,
 		Message: job.Message, IntervalSeconds: job.Interval.Seconds(), LimitMbit: float64(job.LimitBytesPerSecond) / bytesPerMegabit,
 		UpdateProject: job.UpdatedProject, Created: command.FormatTime(job.Created), LastSuccess: command.FormatTime(job.LastSuccess),
 		NextRun: command.FormatTime(job.NextRun),
 	}
 	text := fmt.Sprintf("%8d  %-9s  %9s of %9s  %s", job.ID, job.State, humanize.IBytes(value.DoneBytes), humanize.IBytes(value.TotalBytes),
 		names.EscapeText(value.Name+":"+value.Path))
+	if job.Creator != user.GetUser() {
+		text += "  by " + job.Creator
+	}
 	if job.Interval != 0 && job.LastSuccess.IsZero() {
 		text += fmt.Sprintf("  (every %s; no complete run yet)", job.Interval)
 	} else if job.Interval != 0 {

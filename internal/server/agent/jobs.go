@@ -14,10 +14,15 @@ type jobRunnerServer struct {
 
 // WakeJobs implements pb.JobRunnerServer.
 func (s jobRunnerServer) WakeJobs(ctx context.Context, request *pb.WakeJobsRequest) (*pb.Empty, error) {
-	if err := s.requireOwner(ctx); err != nil {
+	collection := s.registry.GetCollection(request.CollectionId)
+	manager, err := s.authorizeProtector(ctx, &pb.AuthorizeManagerRequest{Collection: collection.GetName(), OmitsRecord: true})
+	if err == nil && manager == nil {
+		err = s.registry.ConfirmOwner(ctx)
+		collection = s.registry.GetCollection(request.CollectionId)
+	}
+	if err != nil {
 		return nil, err
 	}
-	collection := s.registry.GetCollection(request.CollectionId)
 	if collection == nil {
 		return nil, errcode.New(errcode.NotFound, "agent %q does not publish collection %d", s.runtime.Principal.GetAddress(), request.CollectionId)
 	}

@@ -11,24 +11,31 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
-// requireProtector accepts the agent's owner, and a manager of the collection that request names. A manager sets no
-// region and no retention, because the owner could not undo those. The calls of the returned context
-// end with the manager's role.
-func (a *agent) requireProtector(ctx context.Context, request *pb.ProtectRequest) (context.Context, error) {
+// authorizeProtector accepts the agent's owner, who may be disabled, and returns nil. It returns the caller if that is
+// a manager of the collection that request names.
+func (a *agent) authorizeProtector(ctx context.Context, request *pb.AuthorizeManagerRequest) (manager *pb.Subject, _ error) {
 	refusal := a.requireUnconfirmedOwner(ctx)
 	peer, err := transport.RequirePeer(ctx, principal.RoleUser)
 	if err != nil || errcode.Get(refusal) != errcode.Denied {
-		return ctx, refusal
+		return nil, refusal
 	}
-	_, err = pb.NewGroupsClient(a.runtime.Core).AuthorizeManager(ctx,
-		&pb.AuthorizeManagerRequest{Subject: transport.ToSubject(peer), Collection: request.Name, Path: request.Path})
+	request.Subject = transport.ToSubject(peer)
+	_, err = pb.NewGroupsClient(a.runtime.Core).AuthorizeManager(ctx, request)
+	if err != nil && errcode.Get(err) != errcode.Unavailable { // The core's text could reveal the owner's names.
+		return nil, fmt.Errorf("%w; only the owner or a manager protects a collection", refusal)
+	}
+	return request.Subject, err
+}
+
+// requireProtector returns a context whose calls end with the caller's role as a manager. A manager sets no region and no
+// retention, because the owner could not undo those.
+func (a *agent) requireProtector(ctx context.Context, request *pb.ProtectRequest) (context.Context, error) {
+	manager, err := a.authorizeProtector(ctx, &pb.AuthorizeManagerRequest{Collection: request.Name, Path: request.Path})
 	switch {
-	case errcode.Get(err) == errcode.Unavailable:
+	case err != nil || manager == nil:
 		return ctx, err
-	case err != nil: // The core's text could reveal the owner's names.
-		return ctx, fmt.Errorf("%w; only the owner or a manager protects collection %.80q", refusal, request.Name)
 	case request.Region != "" || request.RetainUntilNs != 0:
 		return ctx, errcode.New(errcode.Denied, "only the owner of collection %q sets a region or a retention", request.Name)
 	}
-	return commandorder.SetManager(ctx, transport.ToSubject(peer)), nil
+	return commandorder.SetManager(ctx, manager), nil
 }

@@ -24,6 +24,8 @@ import (
 const (
 	// reportInterval separates the log entries with the progress of a run.
 	reportInterval = 5 * time.Second
+	// heartbeatInterval separates the reports of a part that waits for another, so that it does not become overdue.
+	heartbeatInterval = 45 * time.Second
 	// maxScheduleOutage is how long a run of a schedule is repeated while it is unavailable, before it counts as failed.
 	maxScheduleOutage = 10 * time.Minute
 	// stripeDuration bounds the upload of one stripe. A restart repeats the two that are being sent.
@@ -39,13 +41,13 @@ const (
 var attemptBackoff = retry.Backoff{MinDelay: 200 * time.Millisecond, MaxDelay: 30 * time.Second}
 
 // runJob makes attempts until the current run of job has ended. It returns a log index that includes that end.
-func (r *Runner) runJob(ctx context.Context, job *pb.Job) (logIndex uint64, _ error) {
+func (r *Runner) runJob(ctx context.Context, job *pb.Job, lock *jobLock) (logIndex uint64, _ error) {
 	key, lastProgress, failureCount := &pb.JobKey{CollectionId: job.Options.CollectionId, JobId: job.Id}, time.Now(), 0
 	for {
 		attempt, err := protect.CallCore(ctx, r.core.BeginJobAttempt, key)
 		if err == nil {
 			result := newRunResult(attempt.Job.CurrentRun.GetResult())
-			err = r.runAttempt(ctx, attempt, result)
+			err = r.runAttempt(ctx, attempt, lock, result)
 			if result.hasSavedData() {
 				lastProgress, failureCount = time.Now(), 0
 			}
@@ -89,20 +91,27 @@ func (r *Runner) sendReport(ctx context.Context, attempt *pb.JobAttempt, result 
 }
 
 // runAttempt reports its progress, and stops when the job ends or another process of the agent takes it over.
-func (r *Runner) runAttempt(ctx context.Context, attempt *pb.JobAttempt, result *runResult) error {
+func (r *Runner) runAttempt(ctx context.Context, attempt *pb.JobAttempt, lock *jobLock, result *runResult) error {
 	job := attempt.Job
 	if attempt.IsReleased {
 		return errcode.New(errcode.Conflict, "unprotect has released %q; protect it, or undo that, to save it again", formatTarget(job))
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	stopReports := timing.RepeatInBackground(reportInterval, func() {
+	sendProgress := func() {
 		status, err := r.sendReport(ctx, attempt, result.getResult(nil), false)
 		if err == nil && status.Job.CurrentRun.GetAttemptIndex() != attempt.LogIndex || errcode.Get(err) == errcode.Conflict {
 			cancel(errcode.New(errcode.Conflict, "job %d has ended, or another process runs it", job.Id))
 		}
-	})
-	defer stopReports()
+	}
+	stopHeartbeats := timing.RepeatInBackground(heartbeatInterval, sendProgress)
+	lockErr := lock.Acquire(ctx, 1)
+	stopHeartbeats()
+	defer timing.RepeatInBackground(reportInterval, sendProgress)()
 	defer cancel(nil)
+	if lockErr != nil {
+		return context.Cause(ctx)
+	}
+	defer lock.Release(1)
 	request := &pb.ProtectRequest{Name: job.Options.Name, Path: job.Options.Path}
 	// Once a schedule has set its region, the rule stays until the owner changes it.
 	if job.LastSuccessNs == 0 {
@@ -113,6 +122,9 @@ func (r *Runner) runAttempt(ctx context.Context, attempt *pb.JobAttempt, result 
 	}
 	commandContext := commandorder.BeginJobAttempt(ctx, attempt, func(err error) { cancel(errcode.FromRPC(err)) })
 	err := r.protects.RunProtect(commandContext, request, r.newAttemptOptions(attempt), result)
+	if err == nil && job.Options.ProjectItemVersion != nil {
+		err = r.checkProjectVersion(ctx, job.Options)
+	}
 	// The project gets no version that the run has failed to save.
 	if err == nil && job.Options.UpdatedProject != "" && result.getResult(nil).FailureCount == 0 {
 		err = r.updateProject(ctx, job, result)
@@ -126,6 +138,7 @@ func (r *Runner) runAttempt(ctx context.Context, attempt *pb.JobAttempt, result 
 func (r *Runner) newAttemptOptions(attempt *pb.JobAttempt) protectjob.Attempt {
 	limit := attempt.Job.Options.LimitBytesPerSecond
 	options := protectjob.Attempt{JobID: attempt.Job.Id, LogIndex: attempt.LogIndex, IsRepetition: attempt.Job.CurrentRun.Number > 1}
+	options.IsForWholeProject = attempt.Job.Options.ProjectItemVersion != nil
 	bytesPerSecond := r.runtime.Trust.GetSite(r.runtime.Principal.Site).GetLinkBytesPerSecond()
 	if limit != 0 {
 		// A burst is what 10 ms allow, so that the groups of a stripe take turns.
@@ -134,6 +147,17 @@ func (r *Runner) newAttemptOptions(attempt *pb.JobAttempt) protectjob.Attempt {
 	}
 	options.MaxPayloadSize = uint64(float64(bytesPerSecond) * stripeDuration.Seconds() / maxExpansion)
 	return options
+}
+
+// checkProjectVersion follows the protect of a part. Each collection is listed separately, so the parts have saved one version
+// only if the project's items have not changed.
+func (r *Runner) checkProjectVersion(ctx context.Context, options *pb.JobOptions) error {
+	info, err := protect.CallCore(ctx, r.registry.Catalog.GetName, &pb.GetNameRequest{Name: options.Name, Consistency: &pb.Consistency{Linearizable: true}})
+	if current := info.GetProject().GetItemVersion(); err == nil && current != options.GetProjectItemVersion() {
+		return errcode.New(errcode.Corrupt, "project %q changed from version %d to %d during the job, so no version is known to be "+
+			"saved whole: run protect again", options.Name, options.GetProjectItemVersion(), current)
+	}
+	return err
 }
 
 // updateProject is `project update` for the collections of the job's creator.

@@ -3,11 +3,14 @@
 package jobrunner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -38,15 +41,28 @@ type Runner struct {
 	mutex sync.Mutex
 	// minLogIndex is the index of the durability group that the next listing must include.
 	minLogIndex uint64
-	// stops has the jobs that have a goroutine, by ID.
-	stops map[uint64]context.CancelFunc
+	// stops has the parts of jobs that have a goroutine.
+	stops map[partKey]context.CancelFunc
+	// jobLocks has, by job ID, the lock that lets one of its parts run at a time.
+	jobLocks map[uint64]*jobLock
+}
+
+// partKey names the part of a job that lies in one collection.
+type partKey struct{ jobID, collectionID uint64 }
+
+func getPartKey(job *pb.Job) partKey { return partKey{job.Id, job.Options.CollectionId} }
+
+type jobLock struct {
+	*semaphore.Weighted
+	// partCount is the number of parts that have a goroutine.
+	partCount int
 }
 
 // NewRunner returns a Runner whose RunJobs the caller must start.
 func NewRunner(registry *collections.Registry, protects *protectjob.Service) *Runner {
 	return &Runner{
 		runtime: registry.Runtime, registry: registry, protects: protects, core: pb.NewJobsClient(registry.Runtime.Core),
-		wakeUps: make(chan struct{}, 1), stops: map[uint64]context.CancelFunc{},
+		wakeUps: make(chan struct{}, 1), stops: map[partKey]context.CancelFunc{}, jobLocks: map[uint64]*jobLock{},
 	}
 }
 
@@ -88,7 +104,7 @@ func (r *Runner) startDueJobs(ctx context.Context) (time.Duration, error) {
 	delay := listInterval
 	for _, status := range statuses {
 		job, dueDelay := status.Job, time.Duration(status.DueNs-status.NowNs)
-		switch stop := r.stops[job.Id]; {
+		switch stop := r.stops[getPartKey(job)]; {
 		case stop != nil && status.DueNs == 0 && job.End != pb.JobEnd_JOB_END_FINISHED:
 			stop()
 		case stop != nil || job.End != pb.JobEnd_JOB_END_NONE:
@@ -104,16 +120,21 @@ func (r *Runner) startDueJobs(ctx context.Context) (time.Duration, error) {
 // startJob requires r.mutex.
 func (r *Runner) startJob(ctx context.Context, job *pb.Job) {
 	ctx, stop := context.WithCancel(ctx)
-	r.stops[job.Id] = stop
+	lock := cmp.Or(r.jobLocks[job.Id], &jobLock{Weighted: semaphore.NewWeighted(1)})
+	r.stops[getPartKey(job)], r.jobLocks[job.Id] = stop, lock
+	lock.partCount++
 	r.registry.StartBackground(func(context.Context) {
 		defer stop()
-		logIndex, err := r.runJob(ctx, job)
+		logIndex, err := r.runJob(ctx, job, lock)
 		if err != nil && ctx.Err() == nil {
 			r.runtime.Logger.Warn("a job cannot run", "job_id", job.Id, "error", err)
 			_ = timing.Sleep(ctx, getRefusalDelay(err)) // The job keeps its entry meanwhile.
 		}
 		r.mutex.Lock()
-		delete(r.stops, job.Id)
+		delete(r.stops, getPartKey(job))
+		if lock.partCount--; lock.partCount == 0 {
+			delete(r.jobLocks, job.Id)
+		}
 		r.mutex.Unlock()
 		r.WakeUp(logIndex)
 	})

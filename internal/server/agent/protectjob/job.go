@@ -94,6 +94,8 @@ type Attempt struct {
 	JobID, LogIndex uint64
 	// IsRepetition is set for the runs of a schedule after the first.
 	IsRepetition bool
+	// IsForWholeProject is set if the request's path is a collection's name that the user has not given.
+	IsForWholeProject bool
 	// These are as in protect.Job.
 	Limiter        *rate.Limiter
 	MaxPayloadSize uint64

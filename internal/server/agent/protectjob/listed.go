@@ -208,7 +208,7 @@ func (j *protectJob) planListedFiles(
 	var err error
 	for entry, listErr := range linktree.ListItems(ctx, j.service.registry, j.newListRequest(target), target.Linked) {
 		// A project still names a collection after all its items have been removed.
-		if errcode.Get(listErr) == errcode.NotFound && len(j.request.Path) == 0 && len(target.Path) > 0 {
+		if errcode.Get(listErr) == errcode.NotFound && (len(j.request.Path) == 0 || j.attempt.IsForWholeProject) && len(target.Path) > 0 {
 			break
 		}
 		if err = listErr; err == nil {

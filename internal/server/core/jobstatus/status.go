@@ -5,6 +5,7 @@ package jobstatus
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/commandorder"
@@ -32,7 +33,7 @@ func GetStatus(replica *consensus.Node, job *pb.Job) (*pb.JobStatus, *pb.Collect
 	}
 	status := &pb.JobStatus{
 		Job: job, Agent: collection.AgentName + "@" + collection.AgentSite, NowNs: replica.GetUnixNanos(),
-		LogIndex: replica.GetAppliedIndex(raftgroup.Durability), CollectionName: collection.Name,
+		LogIndex: replica.GetAppliedIndex(raftgroup.Durability),
 	}
 	switch job.End {
 	case pb.JobEnd_JOB_END_FINISHED:
@@ -55,8 +56,7 @@ func GetStatus(replica *consensus.Node, job *pb.Job) (*pb.JobStatus, *pb.Collect
 	return status, collection, err
 }
 
-// findFence returns what has ended the authority of job, or "". Only a manager's role can return, and it revives
-// no job whose end has been logged.
+// findFence returns what has ended the authority of job, or "". None of these events can be undone.
 func findFence(access kv.Reader, job *pb.Job, collection *pb.Collection, logIndex uint64) (reason string, _ error) {
 	directory, err := membership.GetDirectory(access)
 	if err != nil {
@@ -80,7 +80,7 @@ func findFence(access kv.Reader, job *pb.Job, collection *pb.Collection, logInde
 	case !job.IsByManager:
 		return "", nil
 	}
-	if err = requireManagerRole(access, creator, collection); errcode.Get(err) == errcode.Denied {
+	if err = requireManagerRole(access, creator, collection, job.AccessIndex); errcode.Get(err) == errcode.Denied {
 		return "its creator no longer manages its collection", nil
 	}
 	return "", err
@@ -103,12 +103,13 @@ func IsActive(status *pb.JobStatus) bool { return status.DueNs != 0 }
 
 // RequireManager returns errcode.Denied unless user is enabled, and manages or owns collection.
 func RequireManager(access kv.Reader, user principal.Principal, collection *pb.Collection) error {
-	return cmp.Or(membership.VerifyAccess(access, user, user.GetAddress()), requireManagerRole(access, user, collection))
+	return cmp.Or(membership.VerifyAccess(access, user, user.GetAddress()), requireManagerRole(access, user, collection, math.MaxUint64))
 }
 
-func requireManagerRole(access kv.Reader, user principal.Principal, collection *pb.Collection) error {
+// requireManagerRole accepts no grant from after maxStartIndex.
+func requireManagerRole(access kv.Reader, user principal.Principal, collection *pb.Collection, maxStartIndex uint64) error {
 	granted, err := sharing.GetAccess(access, user.GetAddress(), collection.Name)
-	if errcode.IsRefusal(err) || err == nil && granted.RequireCollection(sharing.RoleManager) != nil {
+	if errcode.IsRefusal(err) || err == nil && (granted.RequireCollection(sharing.RoleManager) != nil || granted.ManagerStartIndex > maxStartIndex) {
 		return errcode.New(errcode.Denied, "%s is no manager of collection %q", user.GetAddress(), collection.Name)
 	}
 	return err

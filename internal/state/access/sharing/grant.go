@@ -79,6 +79,12 @@ func (m *mutation) addGrant(grant *pb.Grant) (*pb.SharingResult, error) {
 	if err := m.checkGrant(access, grant, previous); err != nil {
 		return nil, err
 	}
+	if grant.StartIndex = 0; access.Project == nil {
+		grant.StartIndex = m.entry.Index
+		if previous != nil && (access.Group != nil || isManagerGrant(previous) == isManagerGrant(grant)) {
+			grant.StartIndex = previous.StartIndex
+		}
+	}
 	if err := cmp.Or(m.deleteGrant(access, grant.User), m.deleteVoidGrants(access), m.storeGrant(access, grant)); err != nil {
 		return nil, err
 	}

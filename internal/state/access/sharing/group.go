@@ -98,12 +98,13 @@ func (a *Access) addGroupRoles(reader kv.Reader) error {
 		if group == nil {
 			return err
 		}
-		expiresNanos := grant.ExpiresNs
+		startIndex, expiresNanos := grant.StartIndex, grant.ExpiresNs
 		if group.Owner != a.User {
 			member, err := getGrant(reader, group.Id, a.User)
 			if member == nil {
 				return err
 			}
+			startIndex = max(startIndex, member.StartIndex)
 			if isSooner(member.ExpiresNs, expiresNanos) {
 				expiresNanos = member.ExpiresNs
 			}
@@ -114,7 +115,7 @@ func (a *Access) addGroupRoles(reader kv.Reader) error {
 		if a.groupGrants[group.Name] = grant; group.IsSuspended {
 			a.suspendedGroup = group
 		} else {
-			a.addRole(grant, expiresNanos)
+			a.addRole(grant, startIndex, expiresNanos)
 		}
 		return nil
 	})

@@ -44,6 +44,8 @@ type Access struct {
 	withSnapshots bool
 	// managerExpiresNanos is when the last grant ends that makes the user a manager, or 0 for never.
 	managerExpiresNanos int64
+	// ManagerStartIndex is the log index since which the oldest of those grants has applied to the user.
+	ManagerStartIndex uint64
 	// groupGrants has the grant that each group of the user has on the name, and suspendedGroup one that gives no role now.
 	groupGrants    map[string]*pb.Grant
 	suspendedGroup *pb.UserGroup
@@ -164,7 +166,7 @@ func (a *Access) loadRole(reader kv.Reader, user string) error {
 	}
 	grant, err := getGrant(reader, a.GetID(), user)
 	if grant != nil && grant.Guest == nil {
-		a.addRole(grant, grant.ExpiresNs)
+		a.addRole(grant, grant.StartIndex, grant.ExpiresNs)
 	}
 	if err != nil || a.Group != nil {
 		return err
@@ -172,9 +174,12 @@ func (a *Access) loadRole(reader kv.Reader, user string) error {
 	return a.addGroupRoles(reader)
 }
 
-// addRole adds what grant permits until expiresNanos, which is 0 for never.
-func (a *Access) addRole(grant *pb.Grant, expiresNanos int64) {
+// addRole adds what grant permits from startIndex until expiresNanos, which is 0 for never.
+func (a *Access) addRole(grant *pb.Grant, startIndex uint64, expiresNanos int64) {
 	role := getGrantedRole(grant)
+	if role == RoleManager && (a.Role < RoleManager || startIndex < a.ManagerStartIndex) {
+		a.ManagerStartIndex = startIndex
+	}
 	if role == RoleManager && (a.Role < RoleManager || isSooner(a.managerExpiresNanos, expiresNanos)) {
 		a.managerExpiresNanos = expiresNanos
 	}

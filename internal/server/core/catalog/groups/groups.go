@@ -137,8 +137,8 @@ func (s *Service) AuthorizeManager(ctx context.Context, message *pb.AuthorizeMan
 	if err != nil {
 		return nil, err
 	}
-	if err := resolved.RequireCollection(sharing.RoleManager); err != nil {
-		return nil, err
+	if err := resolved.RequireCollection(sharing.RoleManager); err != nil || message.OmitsRecord {
+		return &pb.Empty{}, err
 	}
 	return &pb.Empty{}, r.RecordRead(resolved, &pb.AuditRecord{Action: "request-protect", Paths: [][]byte{message.Path}})
 }

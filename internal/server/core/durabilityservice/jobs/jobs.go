@@ -32,6 +32,8 @@ const (
 	maxInterval = 366 * 24 * time.Hour
 	// minLimitBytesPerSecond lets each of a stripe's uploads make progress within the stores' timeouts.
 	minLimitBytesPerSecond = 125_000
+	// maxPartCount bounds the collections of one job.
+	maxPartCount = 1024
 )
 
 type service struct {
@@ -57,21 +59,26 @@ func (s *service) proposeCommand(ctx context.Context, command *pb.JobCommand) (*
 	return result.Job, s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
 }
 
-// requireOwner confirms the state, and returns the calling user, who must own the collection.
-func (s *service) requireOwner(ctx context.Context, collectionID uint64) (principal.Principal, *pb.Collection, error) {
+// confirmUser confirms the state, and returns the calling user.
+func (s *service) confirmUser(ctx context.Context) (principal.Principal, error) {
 	user, err := transport.RequirePeer(ctx, principal.RoleUser)
 	if err == nil {
 		err = s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability)
 	}
+	return user, cmp.Or(err, membership.VerifyAccess(s.replica.GetReader(raftgroup.Access), user, user.GetAddress()))
+}
+
+// getManagedCollection returns a collection that user owns or manages.
+func (s *service) getManagedCollection(user principal.Principal, collectionID uint64) (*pb.Collection, error) {
 	access := s.replica.GetReader(raftgroup.Access)
-	if err := cmp.Or(err, membership.VerifyAccess(access, user, user.GetAddress())); err != nil {
-		return user, nil, err
-	}
 	collection, err := sharing.GetCollection(access, collectionID)
-	if errcode.IsRefusal(err) || err == nil && collection.Owner != user.GetAddress() {
-		err = errcode.New(errcode.Denied, "only the owner of a collection may start or cancel its jobs")
+	if err == nil && collection.Owner != user.GetAddress() {
+		err = jobstatus.RequireManager(access, user, collection)
 	}
-	return user, collection, err
+	if errcode.IsRefusal(err) {
+		err = errcode.New(errcode.Denied, "only the owner or a manager of a collection may start or cancel its jobs")
+	}
+	return collection, err
 }
 
 func validateOptions(options *pb.JobOptions, collection *pb.Collection) error {
@@ -102,18 +109,77 @@ func validateOptions(options *pb.JobOptions, collection *pb.Collection) error {
 	return nil
 }
 
+// newJob returns the record that user may create with options.
+func (s *service) newJob(user principal.Principal, options *pb.JobOptions, collection *pb.Collection) (*pb.Job, error) {
+	job := &pb.Job{
+		Options: options, Creator: transport.ToSubject(user), IsByManager: collection.Owner != user.GetAddress(),
+		Incarnation: collection.Incarnation, MoveCount: collection.MoveCount, TransferCount: collection.TransferCount,
+	}
+	if job.IsByManager && (options.IsForProject || options.Region != "" || options.RetainUntilNs != 0 || options.UpdatedProject != "") {
+		return nil, errcode.New(errcode.Denied, "only the owner of collection %q sets a region or a retention, "+
+			"or protects or updates its files in a project", collection.Name)
+	}
+	if err := validateOptions(options, collection); err != nil || !job.IsByManager {
+		return job, err
+	}
+	job.AccessIndex = s.replica.GetAppliedIndex(raftgroup.Access)
+	return job, s.callers.RecordChange(user.GetAddress(), "request-protect", collection, [][]byte{options.Path})
+}
+
+// newParts returns a record for each collection of a job for a whole project. Their agents share its limit equally.
+func (s *service) newParts(user principal.Principal, options *pb.JobOptions) (parts []*pb.Job, _ error) {
+	if count := len(options.CollectionIds) + 1; count > maxPartCount {
+		return nil, errcode.New(errcode.Invalid, "the job would cover %d collections; the maximum is %d", count, maxPartCount)
+	}
+	var collections []*pb.Collection
+	isPublisher := map[uint64]bool{}
+	for _, collectionID := range append([]uint64{options.CollectionId}, options.CollectionIds...) {
+		collection, err := s.getManagedCollection(user, collectionID)
+		if err != nil {
+			return nil, err
+		}
+		collections, isPublisher[collection.PublisherId] = append(collections, collection), true
+	}
+	if limit, agentCount := options.LimitBytesPerSecond, uint64(len(isPublisher)); limit != 0 && limit < agentCount*minLimitBytesPerSecond {
+		return nil, errcode.New(errcode.Invalid, "--limit-mbit is %g; expected at least 1 for each of %d agents", float64(limit)*8/1e6, agentCount)
+	}
+	for _, collection := range collections {
+		part := proto.CloneOf(options)
+		part.CollectionId, part.CollectionIds, part.Path = collection.Id, nil, []byte(collection.Name)
+		part.LimitBytesPerSecond /= uint64(len(isPublisher))
+		job, err := s.newJob(user, part, collection)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, job)
+	}
+	return parts, nil
+}
+
+// CreateJob returns the status of one part of a job that has several.
 func (s *service) CreateJob(ctx context.Context, options *pb.JobOptions) (*pb.JobStatus, error) {
-	user, collection, err := s.requireOwner(ctx, options.CollectionId)
-	if err == nil {
-		err = validateOptions(options, collection)
+	user, err := s.confirmUser(ctx)
+	if err != nil {
+		return nil, err
+	}
+	collection, err := s.getManagedCollection(user, options.CollectionId)
+	if err != nil {
+		return nil, err
+	}
+	command := &pb.JobCommand{CollectionId: collection.Id}
+	if len(options.CollectionIds) == 0 {
+		variant := &pb.JobCommand_CreateJob{}
+		variant.CreateJob, err = s.newJob(user, options, collection)
+		command.Command = variant
+	} else {
+		parts := &pb.JobList{}
+		parts.Jobs, err = s.newParts(user, options)
+		command.Command = &pb.JobCommand_CreateJobParts{CreateJobParts: parts}
 	}
 	if err != nil {
 		return nil, err
 	}
-	created, err := s.proposeCommand(ctx, &pb.JobCommand{CollectionId: collection.Id, Command: &pb.JobCommand_CreateJob{CreateJob: &pb.Job{
-		Options: options, Creator: transport.ToSubject(user),
-		Incarnation: collection.Incarnation, MoveCount: collection.MoveCount, TransferCount: collection.TransferCount,
-	}}})
+	created, err := s.proposeCommand(ctx, command)
 	if err != nil {
 		return nil, err
 	}
@@ -127,10 +193,22 @@ func (s *service) getStatus(job *pb.Job) (*pb.JobStatus, error) {
 
 // CancelJob returns a status without a job if request names a path that has no schedule.
 func (s *service) CancelJob(ctx context.Context, request *pb.CancelJobRequest) (*pb.JobStatus, error) {
-	user, collection, err := s.requireOwner(ctx, request.JobCollectionId)
-	request.ScheduleCreator = user.GetAddress()
+	user, err := s.confirmUser(ctx)
+	if err != nil {
+		return nil, err
+	}
+	collection, err := s.getManagedCollection(user, request.JobCollectionId)
 	if err := cmp.Or(err, names.ValidateTargetPath(request.SchedulePath)); err != nil {
 		return nil, err
+	}
+	if request.ScheduleCreator = user.GetAddress(); request.JobId != 0 && collection.Owner != user.GetAddress() {
+		job, err := jobstate.GetJob(s.replica.GetReader(raftgroup.Durability), collection.Id, request.JobId)
+		if err != nil {
+			return nil, err
+		}
+		if jobstate.GetCreator(job) != user.GetAddress() {
+			return nil, errcode.New(errcode.NotFound, "job %d does not exist", request.JobId)
+		}
 	}
 	cancelled, err := s.proposeCommand(ctx, &pb.JobCommand{CollectionId: collection.Id, Command: &pb.JobCommand_CancelJob{CancelJob: request}})
 	if err != nil || cancelled == nil {
@@ -139,8 +217,8 @@ func (s *service) CancelJob(ctx context.Context, request *pb.CancelJobRequest) (
 	return s.getStatus(cancelled.Job)
 }
 
-// newVisibilityCheck returns which jobs the caller may list: a user those that they created, and an agent those of its
-// collections.
+// newVisibilityCheck returns which jobs the caller may list: a user those that they or their managers created, and an
+// agent those of its collections.
 func (s *service) newVisibilityCheck(ctx context.Context) (func(*pb.JobStatus, *pb.Collection) bool, error) {
 	caller, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAgent)
 	if err != nil {
@@ -152,8 +230,10 @@ func (s *service) newVisibilityCheck(ctx context.Context) (func(*pb.JobStatus, *
 			return collection.PublisherId == publisher.Id && collection.Owner == publisher.Owner
 		}, err
 	}
-	return func(status *pb.JobStatus, _ *pb.Collection) bool {
-			return principal.FromSubject(status.Job.Creator).GetAddress() == caller.GetAddress()
+	return func(status *pb.JobStatus, collection *pb.Collection) bool {
+			job := status.Job
+			return jobstate.GetCreator(job) == caller.GetAddress() ||
+				collection.Owner == caller.GetAddress() && collection.TransferCount == job.TransferCount
 		},
 		membership.VerifyAccess(s.replica.GetReader(raftgroup.Access), caller, caller.GetAddress())
 }
@@ -222,7 +302,7 @@ func (s *service) requireAgentJob(ctx context.Context, collectionID, jobID uint6
 	}
 	status, err := s.getStatus(job)
 	if err != nil || status.Reason == "" {
-		return err
+		return cmp.Or(err, jobstatus.RequireEnabledCreator(s.replica.Node, job))
 	}
 	if job.End == pb.JobEnd_JOB_END_NONE {
 		_, err = s.proposeCommand(ctx, &pb.JobCommand{CollectionId: collectionID, Command: &pb.JobCommand_FenceJob{FenceJob: jobID}})
