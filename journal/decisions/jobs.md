@@ -20,6 +20,13 @@ Three ways to leave a path out were considered:
 | The old entries carry over | A deleted parent leaves entries without a directory |
 | The path is absent (chosen) | After `--undo` it returns only with the next run |
 
+**Several collections.** One log entry creates a record for each, with one ID, and the client merges their states. So fences,
+exclusions and attempts stay per collection. The files of other owners are checked by `job wait`, with the user's credentials:
+an agent's check would have needed their regions and links, and could never repair them.
+
+**Managers.** A check of the current role would let a later grant revive a schedule whose end no agent had logged yet. So a grant
+stores the log index since which it has had its role, and a job accepts no later one.
+
 **A wrong guess.** Bounding the stripe by the rate was expected to bound the repeated upload. The test repeated everything: a
 large file's unit is 64 MiB, and two lanes shared the limit, so neither stripe had committed. A limited job now has one lane.
 

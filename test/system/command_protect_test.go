@@ -103,7 +103,7 @@ func (w *world) newProtect(user, collection, subtree string, flags ...string) *o
 		}
 		isAbsent := slices.Contains(leafPaths, subtree) && (files[subtree] == "" || files[subtree] == unknown)
 		mayProtect := s.requireOwner(user, collection)
-		if len(flags) == 0 {
+		if len(flags) == 0 || flags[0] == "--every" {
 			// A manager's protect runs at the owner's agent.
 			mayProtect = min(mayProtect, max(s.requireRole(user, collection, "manager"), min(mayFail, s.requireOwner(w.getOwner(collection), collection))))
 		}
