@@ -163,7 +163,16 @@ func testPowerLoss(t *testing.T, s *session) {
 	disk.cutPower()
 	s.requireFetched(output)
 
-	// Skipped files, and a batch that is too small for syncfs.
+	// Only a fetch of so many files uses syncfs.
+	s.WriteFiles(t, s.collection, generateFiles(3000, 3<<20))
+	s.runAsOwner("publish", s.directory, "--name", s.collection)
+	s.runAsOwner("project", "update", s.project)
+	output = filepath.Join(disk.mountPoint, "many")
+	s.fetchProject(0, output)
+	disk.cutPower()
+	s.requireFetched(output)
+
+	// Skipped files.
 	output = filepath.Join(disk.mountPoint, "skipped")
 	skippedPath := filepath.Join(output, s.collection, "large")
 	require.NoError(t, os.MkdirAll(filepath.Dir(skippedPath), 0o755))
@@ -201,11 +210,11 @@ func testFailedSync(t *testing.T, s *session) {
 	}
 
 	// A syncfs of FUSE does not reach its server, so it proves nothing about a large batch.
-	s.WriteFiles(t, s.collection, generateFiles(300, 1<<20))
+	s.WriteFiles(t, s.collection, generateFiles(1500, 1<<20))
 	s.runAsOwner("publish", s.directory, "--name", s.collection)
 	mountPoint := mountModel(t, t.TempDir(), &modelFileSystem{failingOperation: "fsync"})
 	require.Contains(t, string(s.RequireExit(t, 1, s.owner, "fetch", s.collection+":", mountPoint).Stderr),
-		"301 files failed")
+		"1501 files failed")
 }
 
 func testFullDestination(t *testing.T, s *session) {

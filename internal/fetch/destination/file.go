@@ -194,16 +194,16 @@ func (f *File) createSymlink(parent *openDirectory, target string) error {
 	if err := parent.root.Symlink(target, name); err != nil {
 		return err
 	}
-	// A link cannot be opened for an fsync.
-	f.tree.syncer.needsFinalSync.Store(true)
 	err := f.tree.acceptRefusal(parent.setSymlinkTime(name, f.getModificationTime()), f.path, parent.handle, 0)
 	if err == nil && f.replace {
 		err = f.renameToFinalName(parent, name)
 	}
 	if err != nil {
 		_ = parent.root.Remove(name)
+		return err
 	}
-	return err
+	f.tree.syncer.addSymlink(parent)
+	return nil
 }
 
 // Commit verifies a resumed file, after every block has been written or reported present. The file

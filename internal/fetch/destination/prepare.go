@@ -128,7 +128,7 @@ func (f *File) inspectSymlink(parent *openDirectory, info fs.FileInfo) error {
 			return err
 		}
 	}
-	f.tree.syncer.needsFinalSync.Store(true)
+	f.tree.syncer.addSymlink(parent)
 	f.IsPresent = true
 	f.finishFile(nil)
 	return nil

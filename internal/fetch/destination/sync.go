@@ -20,9 +20,13 @@ import (
 )
 
 const (
-	// maxFsyncCount is the largest batch that is synced without syncfs, which also
-	// waits for the writes of other programs. It bounds the concurrent fsync calls too.
+	// maxFsyncCount bounds the concurrent fsync calls. A batch of that size never uses syncfs.
 	maxFsyncCount = 64
+	// maxSmallFetchCount is the number of files and directories up to which a fetch never uses syncfs for them, because
+	// syncfs also waits for the writes of other programs.
+	maxSmallFetchCount = 1000
+	// fsyncEquivalentSize is the number of bytes that a disk writes in the time that one more fsync takes.
+	fsyncEquivalentSize = 256 << 10
 	// maxBatchDelay is how long a batch grows while nobody waits for it.
 	maxBatchDelay = 100 * time.Millisecond
 	// publishWorkerCount goroutines name the files of a large batch.
@@ -65,12 +69,25 @@ type syncItem struct {
 	finish func(error)
 }
 
+// fileSystemTraits say which calls make a change durable.
+type fileSystemTraits struct {
+	// trustsSyncfs is set if syncfs is as strong as an fsync of each file.
+	trustsSyncfs bool
+	// hasJournal is set if the fsync of a directory covers the link counts of its entries.
+	hasJournal bool
+	// linksNeedSyncfs is set if the fsync of a directory may not cover its symbolic links, which cannot be opened.
+	linksNeedSyncfs bool
+}
+
 // syncer syncs files in batches while the transfer continues. See journal/decisions/output-directory.md.
 type syncer struct {
 	top      *openDirectory
 	progress *watchdog.Clock
-	// trustsSyncfs is set if syncfs is as strong as an fsync of each file.
-	trustsSyncfs bool
+	fileSystemTraits
+	// getDirtySize returns the bytes that all programs have written and no disk has yet.
+	getDirtySize func() int64
+	// itemCount counts the items of all batches that have started.
+	itemCount int64
 	// needsFinalSync is set if an inode has changed that no later fsync covers.
 	needsFinalSync atomic.Bool
 	// fileSystemErr is the first error of syncfs. It may concern files of any later batch.
@@ -85,7 +102,7 @@ type syncer struct {
 
 func startSyncer(top *openDirectory, progress *watchdog.Clock) *syncer {
 	s := &syncer{
-		top: top, progress: progress, trustsSyncfs: trustsSyncfs(top.handle),
+		top: top, progress: progress, fileSystemTraits: getFileSystemTraits(top), getDirtySize: getDirtySize,
 		added: make(chan struct{}, 1), flush: make(chan struct{}, 1),
 	}
 	s.running.Go(func() {
@@ -157,10 +174,24 @@ func (s *syncer) syncFileSystem() error {
 	return s.fileSystemErr
 }
 
+// addSymlink makes a link that has been created or changed in parent durable with parent's fsync, or else at the end.
+func (s *syncer) addSymlink(parent *openDirectory) {
+	// This changes only the ctime. A journal commits that after the link's own change.
+	if parent.handle.Chown(-1, -1) != nil && s.hasJournal || s.linksNeedSyncfs {
+		s.needsFinalSync.Store(true)
+	}
+}
+
+// prefersSyncfs reports whether syncfs writes less for other programs than it would have saved the fetch so far.
+func (s *syncer) prefersSyncfs(batchSize int) bool {
+	return batchSize > maxFsyncCount && s.itemCount > maxSmallFetchCount && s.getDirtySize() <= s.itemCount*fsyncEquivalentSize
+}
+
 // syncBatch writes a large batch with one syncfs. Where that proves too little, the fsync of each file
 // that follows finds it clean.
 func (s *syncer) syncBatch(batch []*syncItem) {
-	isLarge := len(batch) > maxFsyncCount
+	s.itemCount += int64(len(batch))
+	isLarge := s.prefersSyncfs(len(batch))
 	var batchErr error
 	if isLarge {
 		s.needsFinalSync.Store(true)
@@ -177,7 +208,7 @@ func (s *syncer) syncBatch(batch []*syncItem) {
 		fsyncs.Go(func() error {
 			err := item.publishFile(syncDescriptor(item.file, item.isDirectory))
 			// Not every file system syncs a file's link count with its directory. The final syncfs does.
-			if err == nil && item.isUnnamed && (!isLarge || item.device != getDevice(s.top.info)) {
+			if err == nil && item.isUnnamed && (!isLarge && !s.hasJournal || item.device != getDevice(s.top.info)) {
 				err = syncDescriptor(item.file, false)
 			}
 			s.finishItem(item, err)

@@ -1,13 +1,16 @@
 package destination
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -181,22 +184,55 @@ func startWriteback(file *os.File) {
 	}
 }
 
-// trustsSyncfs reports whether syncfs makes every file durable and reports failed writebacks,
-// which it does from Linux 5.8 on. Overlay, FUSE and network file systems do not promise that.
-func trustsSyncfs(directory *os.File) bool {
+// getFileSystemTraits trusts syncfs where it makes every file durable and reports failed writebacks, which it does
+// from Linux 5.8 on. Overlay, FUSE and network file systems do not promise that.
+func getFileSystemTraits(directory *openDirectory) fileSystemTraits {
 	var system unix.Utsname
 	var status unix.Statfs_t
-	if unix.Uname(&system) != nil || unix.Fstatfs(int(directory.Fd()), &status) != nil {
-		return false
+	if unix.Uname(&system) != nil || unix.Fstatfs(int(directory.handle.Fd()), &status) != nil {
+		return fileSystemTraits{linksNeedSyncfs: true}
 	}
 	var major, minor int
 	_, _ = fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor)
+	reportsErrors := major > 5 || major == 5 && minor >= 8
 	switch uint32(status.Type) {
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC:
-		return major > 5 || major == 5 && minor >= 8
+	case unix.EXT4_SUPER_MAGIC:
+		hasJournal := hasExt4Journal(getDevice(directory.info))
+		return fileSystemTraits{trustsSyncfs: reportsErrors, hasJournal: hasJournal, linksNeedSyncfs: !hasJournal}
+	case unix.XFS_SUPER_MAGIC:
+		return fileSystemTraits{trustsSyncfs: reportsErrors, hasJournal: true}
+	case unix.BTRFS_SUPER_MAGIC:
+		// Before Linux 5.18, the fsync of a directory logged a new link without its target.
+		return fileSystemTraits{trustsSyncfs: reportsErrors, linksNeedSyncfs: major < 5 || major == 5 && minor < 18}
+	case unix.TMPFS_MAGIC:
+		return fileSystemTraits{trustsSyncfs: reportsErrors}
+	case unix.OVERLAYFS_SUPER_MAGIC: // Its upper file system is unknown.
+		return fileSystemTraits{linksNeedSyncfs: true}
 	default:
+		return fileSystemTraits{}
+	}
+}
+
+// hasExt4Journal returns false if sysfs does not tell.
+func hasExt4Journal(device uint64) bool {
+	devicePath, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device)))
+	if err != nil {
 		return false
 	}
+	task, err := os.ReadFile(filepath.Join("/sys/fs/ext4", filepath.Base(devicePath), "journal_task"))
+	return err == nil && !bytes.HasPrefix(task, []byte("<none>"))
+}
+
+// getDirtySize covers all file systems, since only root can read the figure of one. It returns 0 if /proc does not tell.
+func getDirtySize() (size int64) {
+	text, _ := os.ReadFile("/proc/meminfo")
+	for _, label := range []string{"\nDirty:", "\nWriteback:"} {
+		_, field, _ := strings.Cut(string(text), label)
+		var kibibytes int64
+		_, _ = fmt.Sscan(field, &kibibytes)
+		size += kibibytes << 10
+	}
+	return size
 }
 
 func syncFileSystem(directory *os.File) error {

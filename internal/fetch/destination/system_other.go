@@ -48,5 +48,7 @@ func (d *openDirectory) renameExclusive(oldName, newName string) error {
 func preallocateSpace(*os.File, int64, int64) {}
 func punchHole(*os.File, int64, int64)        {}
 func startWriteback(*os.File)                 {}
-func trustsSyncfs(*os.File) bool              { return false }
+func getDirtySize() int64                     { return 0 }
 func syncFileSystem(*os.File) error           { return errors.ErrUnsupported }
+
+func getFileSystemTraits(*openDirectory) fileSystemTraits { return fileSystemTraits{} }
