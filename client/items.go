@@ -6,8 +6,6 @@ import (
 	"math"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -50,7 +48,8 @@ type ItemOptions struct {
 	// ConfirmWithheld makes AddItems pin nothing, and share the withheld items of all versions as they were pinned.
 	ConfirmWithheld bool
 	Links           LinkPolicy
-	// ReadVersion, if set, is the Project.Version that the user has seen. AddItems fails if a removal of its paths followed it.
+	// ReadVersion, if set, is the Project.Version that the user has seen. An addition or update fails if a removal of its
+	// paths followed it.
 	ReadVersion uint64
 	// ReportFailure, if set, is called for each path that selects no file, or that cannot be changed.
 	ReportFailure func(FileFailure)
@@ -105,12 +104,7 @@ func (c *Client) AddItems(
 	}
 	change := c.newItemChange(project, options)
 	change.mayScan = true
-	call := change.newCall(c.catalog.StreamAddItems)
-	guarded := c.guardCall(ctx, project, func(ctx context.Context, request *pb.ProjectRequest, _ ...grpc.CallOption) (*pb.ProjectResponse, error) {
-		request.ReadVersion = cmp.Or(options.ReadVersion, request.ReadVersion)
-		return call(ctx, request)
-	})
-	return change.sendPaths(ctx, guarded, paths)
+	return change.sendPaths(ctx, c.guardCall(ctx, project, options.ReadVersion, change.newCall(c.catalog.StreamAddItems)), paths)
 }
 
 // AddFiles is AddItems, and returns the number of files.
@@ -148,7 +142,7 @@ func (c *Client) UpdateItems(ctx context.Context, project string, options Update
 	change := c.newItemChange(project, options.ItemOptions)
 	change.isDryRun, change.mayScan, change.requiresAllCollections = options.DryRun, true, !options.OwnedOnly
 	call := change.newCall(c.catalog.StreamUpdateItems)
-	err := change.sendRequest(ctx, c.guardCall(ctx, project, call), nil)
+	err := change.sendRequest(ctx, c.guardCall(ctx, project, options.ReadVersion, call), nil)
 	return change.result, change.failures.getError(err)
 }
 

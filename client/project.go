@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"unicode/utf8"
@@ -103,17 +104,17 @@ func (c *Client) readCurrentProject(ctx context.Context, name string) (*pb.Proje
 	return info.GetProject(), err
 }
 
-// guardCall makes call carry the version that project has now. An addition then fails if a
-// revocation of its users or paths commits in between, so that a delayed request cannot restore access.
+// guardCall makes call carry readVersion or, if that is 0, the version that project has now. An addition then fails
+// if a revocation of its users or paths commits in between, so that a delayed request cannot restore access.
 // The read precedes the first request, since a later one could see a revocation of that request.
-func (c *Client) guardCall(ctx context.Context, project string, call projectCall) projectCall {
+func (c *Client) guardCall(ctx context.Context, project string, readVersion uint64, call projectCall) projectCall {
 	readProject := once.NewValues(func() (*pb.Project, error) { return c.readCurrentProject(ctx, project) })
 	return func(ctx context.Context, request *pb.ProjectRequest, options ...grpc.CallOption) (*pb.ProjectResponse, error) {
 		current, err := readProject()
 		if err != nil {
 			return nil, err
 		}
-		request.ReadVersion = current.GetVersion()
+		request.ReadVersion = cmp.Or(readVersion, current.GetVersion())
 		return call(ctx, request, options...)
 	}
 }

@@ -129,6 +129,20 @@ func TestConsoleByKeyboardOnAPhone(t *testing.T) {
 			federation.RequireExit(t, 3, readerProfile, "cat", project+":data/run 1/résumé.bin")
 			user.typeInto("#tab-activity", "\r")
 			user.checkPage("activity", "#activity", "résumé.bin")
+			user.typeInto("#tab-browse", "\r")
+			user.typeInto("a#update", "\r")
+			user.checkPage("update", "form#update", "current files")
+			user.typeInto("#update .primary", "\r")
+			user.checkPage("update-result", "#result", "up to date")
+			user.typeInto("#tab-browse", "\r")
+			user.typeInto("input[value=data]", " \r")
+			user.checkPage("removal", "form#remove", "Remove files")
+			user.typeInto("#remove .primary", "\r")
+			user.waitForText("form.card", "Empty")
+			user.typeInto("#tab-sharing", "\r")
+			user.typeInto("#delete input[name=confirmation]", project+"\r")
+			user.waitForText("#projects", "study")
+			federation.RequireExit(t, 3, federation.GetUserProfile(ownerSite), "project", "show", project)
 
 			for _, page := range []struct{ name, target, selector string }{
 				{"home", "/", "#projects"}, {"snapshots", "/versions/data", "#snapshots"}, {"usage", "/usage", "#users"},

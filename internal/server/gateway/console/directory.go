@@ -13,6 +13,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 )
 
 const (
@@ -39,12 +40,22 @@ type directoryView struct {
 	HasOutage bool
 
 	// version is that of a project, which the other pages must have too.
-	version client.ProjectVersion
+	version   client.ProjectVersion
+	isManager bool
 }
 
-// CanSelect reports whether the viewer may add the rows to a project.
+// CanSelect reports whether the viewer may add the rows to a project, or remove them from this one.
 func (v *directoryView) CanSelect() bool {
-	return v.Header.IsOwner && !v.Header.IsProject && !v.IncludesDeleted
+	if !v.Header.IsProject {
+		return v.Header.IsOwner && !v.IncludesDeleted
+	}
+	// The owner of a collection can always withdraw its files.
+	return len(v.Header.ownedCollections) > 0 || !v.Header.IsFrozen && (v.Header.IsOwner || v.isManager && v.Tag == "")
+}
+
+// CanUpdate reports whether the viewer owns a collection of the project, and may pin its current files.
+func (v *directoryView) CanUpdate() bool {
+	return len(v.Header.ownedCollections) > 0 && !v.Header.IsFrozen && v.Tag == "" && (v.Header.IsOwner || v.isManager)
 }
 
 // FormatVersion returns "" for a collection.
@@ -109,6 +120,15 @@ func showDirectory(ctx context.Context, e *exchange) (err error) {
 	}
 	if view.IncludesDeleted && view.Header.IsProject {
 		return errcode.New(errcode.Invalid, "project %q has no deleted files; its tags have earlier versions", view.Name)
+	}
+	if !view.Header.IsOwner && len(view.Header.managers) > 0 {
+		var groups []client.Group
+		if slices.ContainsFunc(view.Header.managers, names.IsGroup) {
+			if groups, err = e.viewer.ListGroups(ctx); err != nil {
+				return err
+			}
+		}
+		view.isManager = slices.ContainsFunc(view.Header.managers, func(grantee string) bool { return e.includesViewer(grantee, groups) })
 	}
 	if view.Order = query.Get("sort"); view.Order == "" {
 		err = view.readNamePage(ctx, e, query)

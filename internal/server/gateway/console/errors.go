@@ -68,7 +68,7 @@ func (e *exchange) explainError(err error) errorView {
 // getReturnLink leads to the page that has the link or form of request.
 func getReturnLink(request *http.Request, name string) link {
 	switch pageName, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, PathPrefix+"/"), "/"); pageName {
-	case "grant", "revoke", "guest":
+	case "grant", "revoke", "guest", "delete":
 		return link{"Show the current access", getPageURL("sharing", name)}
 	case "tag":
 		return link{"Show the current tags", getPageURL("versions", name)}
@@ -81,7 +81,7 @@ func getReturnLink(request *http.Request, name string) link {
 			directory, _ := path.Split(location.Path)
 			return link{"Back to the directory", location.WithPath(strings.TrimSuffix(directory, "/")).GetURL("browse")}
 		}
-	case "archive", "select", "create", "add":
+	case "archive", "select", "create", "add", "remove":
 		if location, err := parseLocation(request); err == nil {
 			return link{"Back to the directory", location.GetURL("browse")}
 		}

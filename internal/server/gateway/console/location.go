@@ -121,8 +121,11 @@ type nameHeader struct {
 	IsProject, IsGroup, IsFrozen, IsOwner bool
 	// IsHidden is set for a listed project on which the viewer has no grant.
 	IsHidden bool
-	// ItemVersion is that of a project.
-	ItemVersion uint64
+	// The rest describes a project.
+	Version, ItemVersion uint64
+	HasSeveralOwners     bool
+	// managers are users and groups. ownedCollections are those of the viewer.
+	managers, ownedCollections []string
 }
 
 // loadHeader reads the nearest replica, so the page's other reads must authorize it.
@@ -134,6 +137,18 @@ func (e *exchange) loadHeader(ctx context.Context, tab string) (nameHeader, erro
 	info, err := pb.NewCatalogClient(e.viewer.Profile.Core).GetName(ctx, &pb.GetNameRequest{Name: header.Name})
 	if project := info.GetProject(); project != nil {
 		header.Owner, header.IsProject, header.IsFrozen, header.ItemVersion = project.Owner, true, project.Frozen, project.ItemVersion
+		header.Version = project.Version
+		for _, grant := range project.Grants {
+			if grant.Role == pb.GrantRole_GRANT_ROLE_MANAGER {
+				header.managers = append(header.managers, grant.User)
+			}
+		}
+		for _, collection := range info.Collections {
+			if collection.Owner == e.viewer.GetUser() {
+				header.ownedCollections = append(header.ownedCollections, collection.Name)
+			}
+		}
+		header.HasSeveralOwners = len(header.ownedCollections) < len(info.Collections)
 	} else if collections := info.GetCollections(); len(collections) > 0 {
 		header.Owner = collections[0].Owner
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 )
 
-// selection is the files and directories of a collection that a form has checked.
+// selection is the files and directories of a collection or project that a form has checked.
 type selection struct {
 	location
 	Targets []client.Target
@@ -53,6 +53,9 @@ func showSelection(ctx context.Context, e *exchange) (err error) {
 	}
 	if view.Header, err = e.loadHeader(ctx, "browse"); err != nil {
 		return err
+	}
+	if view.Header.IsProject {
+		return e.renderPage("removal", "Remove files from "+view.Name, view)
 	}
 	if _, view.Projects, err = e.viewer.ListNames(ctx); err != nil {
 		return err

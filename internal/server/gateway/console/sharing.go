@@ -22,6 +22,11 @@ type grantsView struct {
 	CanGrant, CanRevoke bool
 }
 
+// includesViewer reports whether grantee is the viewer, or one of groups, which are the viewer's.
+func (e *exchange) includesViewer(grantee string, groups []client.Group) bool {
+	return grantee == e.viewer.GetUser() || slices.ContainsFunc(groups, func(group client.Group) bool { return group.Name == grantee })
+}
+
 // showGrants shows who can read a project or collection, or the members of a group.
 func showGrants(ctx context.Context, e *exchange) (err error) {
 	name, user := e.request.PathValue("name"), e.viewer.GetUser()
@@ -40,8 +45,7 @@ func showGrants(ctx context.Context, e *exchange) (err error) {
 		return err
 	}
 	view.CanRevoke = view.Header.IsOwner || slices.ContainsFunc(view.Grants, func(grant client.Grant) bool {
-		return grant.Role == client.RoleManager &&
-			(grant.User == user || slices.ContainsFunc(view.Groups, func(group client.Group) bool { return group.Name == grant.User }))
+		return grant.Role == client.RoleManager && e.includesViewer(grant.User, view.Groups)
 	})
 	view.CanGrant = view.Header.IsOwner || view.CanRevoke && (view.Header.IsProject || view.Header.IsGroup)
 	if view.CanGrant && view.Header.IsProject {
@@ -126,4 +130,16 @@ func showGroups(ctx context.Context, e *exchange) (err error) {
 func createGroup(ctx context.Context, e *exchange) (string, error) {
 	name := names.JoinGroupName(e.getField("group"))
 	return getPageURL("sharing", name), e.viewer.CreateGroup(ctx, name)
+}
+
+// deleteName deletes a project or a group.
+func deleteName(ctx context.Context, e *exchange) (string, error) {
+	name, confirmation := e.request.PathValue("name"), e.getField("confirmation")
+	switch {
+	case names.IsGroup(name) && names.JoinGroupName(confirmation) == name:
+		return PathPrefix + "/groups", e.viewer.DeleteGroup(ctx, name)
+	case confirmation == name:
+		return PathPrefix + "/", e.viewer.DeleteProject(ctx, name)
+	}
+	return "", errcode.New(errcode.Invalid, "nothing was deleted, because the confirmation is %.80q, expected %q", confirmation, name)
 }
