@@ -70,21 +70,6 @@ func (r *rangeReader) getCopyPath() []byte {
 	return path
 }
 
-// Seek implements names.PathCursor for ascending targets, over the paths that a count reads.
-func (r *rangeReader) Seek(target []byte) ([]byte, bool) {
-	path, found := r.versions.Seek(target)
-	if !r.source.IsCurrentTree {
-		return path, found
-	}
-	for r.hasCopy && bytes.Compare(r.getCopyPath(), target) < 0 {
-		r.hasCopy = r.copies.Next()
-	}
-	if r.hasCopy && (!found || bytes.Compare(r.getCopyPath(), path) < 0) {
-		return r.getCopyPath(), true
-	}
-	return path, found
-}
-
 // countRange counts the paths in [start, end).
 func (p *pass) countRange(start, end []byte) (_ *rangeCount, err error) {
 	r, err := p.openRangeReader(start)

@@ -19,14 +19,14 @@ import (
 )
 
 const (
-	// chunkPathCount paths are counted in about 2 ms.
+	// A chunk has at most chunkPathCount copies, and twice as many entries. It is counted in about 3 ms.
 	chunkPathCount = 2048
 	// A range within a chunk becomes a chunk itself if it takes minSplitReadCount reads. Otherwise every directory would.
 	minSplitReadCount = 256
 	// maxPassChunkCount bounds the chunks that one pass counts, and so the time for which it holds its views.
 	maxPassChunkCount = 512
-	// maxWorkerCount bounds the cores that one query uses.
-	maxWorkerCount = 8
+	// One query uses half of the CPU cores, but at least minWorkerCount goroutines.
+	minWorkerCount = 4
 )
 
 // VersionCursor reads the entries of a Source.
@@ -184,15 +184,15 @@ func (p *pass) addChunk(total *Counts, start, end []byte) (next []byte, _ error)
 // countParts divides [start, end) into chunks, and counts them concurrently. It returns the end of the last one, which
 // is before end if the pass has counted enough.
 func (p *pass) countParts(start, end []byte) (parts []*chunk, next []byte, _ error) {
-	paths, err := p.openRangeReader(start)
+	divider, err := p.openDivider(start, end)
 	if err != nil {
 		return nil, nil, err
 	}
 	var workers errgroup.Group
-	workers.SetLimit(min(maxWorkerCount, runtime.GOMAXPROCS(0)))
+	workers.SetLimit(max(minWorkerCount, runtime.GOMAXPROCS(0)/2))
 	next = bytes.Clone(start)
 	for isLast := false; !isLast; {
-		part, partEnd := &chunk{start: next}, findPartEnd(paths, next, end)
+		part, partEnd := &chunk{start: next}, divider.findPartEnd(next)
 		parts, next = append(parts, part), partEnd
 		workers.Go(func() (err error) {
 			part.count, err = p.countRange(part.start, partEnd)
@@ -201,20 +201,5 @@ func (p *pass) countParts(start, end []byte) (parts []*chunk, next []byte, _ err
 		p.countedChunkCount++
 		isLast = bytes.Equal(next, end) || len(parts) > 1 && p.countedChunkCount >= maxPassChunkCount
 	}
-	return parts, next, errors.Join(paths.Close(), workers.Wait())
-}
-
-// findPartEnd returns the path that follows chunkPathCount paths from start on, or end if that is first.
-func findPartEnd(paths names.PathCursor, start, end []byte) []byte {
-	target := bytes.Clone(start)
-	for pathCount := 0; ; pathCount++ {
-		path, found := paths.Seek(target)
-		if !found || !isBefore(path, end) {
-			return end
-		}
-		if pathCount == chunkPathCount {
-			return bytes.Clone(path)
-		}
-		target = names.AppendSuccessor(target[:0], path)
-	}
+	return parts, next, errors.Join(divider.Close(), workers.Wait())
 }

@@ -132,7 +132,7 @@ func TestCacheCountsOnlyWhatHasChanged(t *testing.T) {
 	require.Equal(t, Counts{
 		FileCount: fileCount, TotalBytes: fileCount + 6, DurableFileCount: fileCount - 1, DurableBytes: fileCount - 1, HistoryBytes: 1,
 	}, f.countPath(f.cache, ""))
-	require.EqualValues(t, 2, f.openCount.Load(), "one cursor divides the changed chunk, and one counts it")
+	require.EqualValues(t, 1, f.openCount.Load(), "one cursor counts the changed chunk")
 }
 
 func TestCachedTotalsEqualAFullCountUnderConcurrentQueries(t *testing.T) {
