@@ -169,6 +169,10 @@ func (p *Page) appendRun(resolved *view.Resolution, collection *pb.Collection, j
 			if len(path) > 0 && p.omitPath(func() []byte { return bytes.Clone(resolved.ToNamePath(collection, path)) }) {
 				break
 			}
+			if join.snapshot != nil && query.Recursive && p.omittedCount == 1 {
+				// The first omitted path has shown that the snapshot has the query's path.
+				join.snapshot.omitsPath = func(path []byte) bool { return query.prefilter.omitsPath(rootPath, path) }
+			}
 			continue
 		}
 		if len(added) > 0 {

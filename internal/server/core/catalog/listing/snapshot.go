@@ -89,6 +89,8 @@ type SnapshotCursor struct {
 	// scopeEnd, if not nil, follows the subtree of the query.
 	scopeEnd            []byte
 	keepsEmptiedParents bool
+	// omitsPath, if set, selects the paths that Seek returns without reading them, even if only other snapshots have them.
+	omitsPath func(path []byte) bool
 	// isEmptied is set if file was recorded as a parent directory, and so needs no copy.
 	isEmptied bool
 	// file is the version that Seek found. isFromBase is set if the snapshot has no entry for it.
@@ -139,6 +141,7 @@ func (c *SnapshotCursor) Seek(target []byte) ([]byte, bool) {
 // hasEntryBeneath keeps the result of the last seekEntry.
 func (c *SnapshotCursor) hasEntryBeneath(directory []byte) bool {
 	probe := *c
+	probe.omitsPath = nil
 	_, found := probe.seekEntry(append(bytes.Clone(directory), '/'), names.AppendSubtreeEnd(nil, directory))
 	c.err = probe.err
 	return found
@@ -153,6 +156,10 @@ func (c *SnapshotCursor) seekEntry(target, end []byte) ([]byte, bool) {
 		}
 		if !found || end != nil && bytes.Compare(path, end) >= 0 {
 			break
+		}
+		if c.omitsPath != nil && c.omitsPath(path) {
+			c.file = nil
+			return path, true
 		}
 		path = append([]byte{}, path...)
 		if c.file, c.err = c.readPath(path); c.file != nil && c.err == nil {
