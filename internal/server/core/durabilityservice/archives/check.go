@@ -3,7 +3,6 @@ package archives
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,13 +33,16 @@ const notRedundantMessage = "its copy is not fully redundant now; run archive ag
 
 // fragmentCheck is the state of one call of CheckArchive.
 type fragmentCheck struct {
-	*Service
-	collection *pb.Collection
-	// isIntact has the stripes of which every fragment has been read and had the hash of its manifest.
-	isIntact map[uint64]bool
-	// mutex guards stream, and the groups that the stores report.
-	mutex  sync.Mutex
-	stream progressStream
+	*pagePipeline
+	// storeLock has an element while one page has the stores check its stripes, which the next pages may share.
+	storeLock chan struct{}
+	// intactIDs has the stripes of which every fragment has been read and had the hash of its manifest.
+	intactIDs sync.Map
+}
+
+func (c *fragmentCheck) isIntact(stripeID uint64) bool {
+	_, isIntact := c.intactIDs.Load(stripeID)
+	return isIntact
 }
 
 // CheckArchive implements pb.ArchivesServer.
@@ -49,17 +51,10 @@ func (s *Service) CheckArchive(request *pb.ArchiveRequest, stream progressStream
 	if err != nil {
 		return err
 	}
-	c := &fragmentCheck{Service: s, collection: collection, isIntact: map[uint64]bool{}, stream: stream}
-	return s.readPages(collection, request, func(r *pageReader, start []byte) ([]byte, error) {
-		progress := &pb.ArchiveProgress{}
+	c := &fragmentCheck{pagePipeline: s.newPagePipeline(collection, request, stream), storeLock: make(chan struct{}, 1)}
+	return c.runPages(func(r *pageReader, start []byte, progress *pb.ArchiveProgress) (pageFinisher, error) {
 		files, err := r.listSelectedFiles(start, progress)
-		if err = errors.Join(err, r.Close()); err == nil {
-			err = c.checkFiles(stream.Context(), files, progress)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return sendPage(stream, progress)
+		return func(ctx context.Context) error { return c.checkFiles(ctx, files, progress) }, err
 	})
 }
 
@@ -104,7 +99,7 @@ func (c *fragmentCheck) listUncheckedStripes(
 	unchecked = map[uint64]*pb.Stripe{}
 	for _, file := range files {
 		stripeIDs, isUsable, err := listRedundantStripes(state, judge, file, progress)
-		stripeIDs = slices.DeleteFunc(stripeIDs, func(id uint64) bool { return c.isIntact[id] })
+		stripeIDs = slices.DeleteFunc(stripeIDs, c.isIntact)
 		for _, id := range stripeIDs {
 			if unchecked[id] == nil && err == nil {
 				if unchecked[id], err = stripestate.GetStripe(state, id); err == nil {
@@ -145,8 +140,15 @@ func listRedundantStripes(
 	return stripeIDs, true, nil
 }
 
-// checkStripes adds each of stripes, which are by ID, to c.isIntact or to problems.
+// checkStripes adds each of stripes, which are by ID, to c.intactIDs or to problems.
 func (c *fragmentCheck) checkStripes(ctx context.Context, stripes map[uint64]*pb.Stripe, problems map[uint64]string) error {
+	select {
+	case c.storeLock <- struct{}{}:
+		defer func() { <-c.storeLock }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	maps.DeleteFunc(stripes, func(id uint64, _ *pb.Stripe) bool { return c.isIntact(id) })
 	idsByStore := map[transport.Target][]uint64{}
 	for _, id := range slices.Sorted(maps.Keys(stripes)) {
 		delete(problems, id)
@@ -156,11 +158,12 @@ func (c *fragmentCheck) checkStripes(ctx context.Context, stripes map[uint64]*pb
 		}
 	}
 	var calls sync.WaitGroup
+	var problemMutex sync.Mutex
 	for target, stripeIDs := range idsByStore {
 		calls.Go(func() {
 			isIntact, err := c.checkStore(ctx, target, stripeIDs, stripes)
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
+			problemMutex.Lock()
+			defer problemMutex.Unlock()
 			for _, id := range stripeIDs {
 				if !isIntact[id] && err != nil {
 					problems[id] = fmt.Sprintf("%s could not check stripe %d: %v", target, id, err)
@@ -172,7 +175,9 @@ func (c *fragmentCheck) checkStripes(ctx context.Context, stripes map[uint64]*pb
 	}
 	calls.Wait()
 	for id := range stripes {
-		c.isIntact[id] = problems[id] == ""
+		if problems[id] == "" {
+			c.intactIDs.Store(id, nil)
+		}
 	}
 	return ctx.Err()
 }
@@ -206,9 +211,7 @@ func (c *fragmentCheck) checkStore(
 						slices.EqualFunc(groups[i].Fragments, checked.Group.Fragments, func(a, b *pb.Fragment) bool { return proto.Equal(a, b) })
 				}
 			}
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			return c.stream.Send(&pb.ArchiveProgress{})
+			return c.sendProgress(&pb.ArchiveProgress{})
 		})
 		if err != nil {
 			return isIntact, err

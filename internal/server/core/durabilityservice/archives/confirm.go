@@ -31,8 +31,7 @@ func (s *Service) ConfirmArchive(request *pb.ArchiveRequest, stream progressStre
 		return err
 	}
 	isKeyChecked := map[uint64]bool{}
-	return s.readPages(collection, request, func(r *pageReader, start []byte) ([]byte, error) {
-		progress := &pb.ArchiveProgress{}
+	return s.newPagePipeline(collection, request, stream).runPages(func(r *pageReader, start []byte, progress *pb.ArchiveProgress) (pageFinisher, error) {
 		keyIDs, err := r.confirmPage(start, progress)
 		if err = errors.Join(err, r.Close()); err != nil {
 			return nil, err
@@ -45,10 +44,9 @@ func (s *Service) ConfirmArchive(request *pb.ArchiveRequest, stream progressStre
 				isKeyChecked[keyID] = true
 			}
 		}
-		if err := s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, r.AppliedIndex); err != nil {
-			return nil, err
-		}
-		return sendPage(stream, progress)
+		return func(ctx context.Context) error {
+			return s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, r.AppliedIndex)
+		}, nil
 	})
 }
 

@@ -2,7 +2,6 @@ package archives
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -27,8 +26,7 @@ type progressStream = grpc.ServerStreamingServer[pb.ArchiveProgress]
 
 // HoldArchive implements pb.ArchivesServer.
 func (s *Service) HoldArchive(request *pb.ArchiveRequest, stream progressStream) error {
-	ctx := stream.Context()
-	collection, err := s.requireCollection(ctx, request.Collection, request.Path)
+	collection, err := s.requireCollection(stream.Context(), request.Collection, request.Path)
 	if err != nil {
 		return err
 	}
@@ -36,28 +34,26 @@ func (s *Service) HoldArchive(request *pb.ArchiveRequest, stream progressStream)
 	if err := s.callers.RecordChange(collection.Owner, "archive", collection, [][]byte{request.Path}); err != nil {
 		return err
 	}
-	return s.readPages(collection, request, func(r *pageReader, start []byte) ([]byte, error) {
-		progress := &pb.ArchiveProgress{}
+	return s.newPagePipeline(collection, request, stream).runPages(func(r *pageReader, start []byte, progress *pb.ArchiveProgress) (pageFinisher, error) {
 		files, err := r.listSelectedFiles(start, progress)
 		if err != nil {
 			return nil, err
 		}
 		parents, err := r.listAncestors(files)
-		if err = errors.Join(err, r.Close()); err != nil {
-			return nil, err
-		}
-		// An entry is never shown before its ancestors.
-		for entries := append(parents, files...); len(entries) > 0; {
-			count := 0
-			for pathBytes := 0; count < min(len(entries), contentstate.MaxCopyBatchSize) && pathBytes < maxPagePathBytes; count++ {
-				pathBytes += len(entries[count].Path)
+		return func(ctx context.Context) error {
+			// An entry is never shown before its ancestors.
+			for entries := append(parents, files...); len(entries) > 0; {
+				count := 0
+				for pathBytes := 0; count < min(len(entries), contentstate.MaxCopyBatchSize) && pathBytes < maxPagePathBytes; count++ {
+					pathBytes += len(entries[count].Path)
+				}
+				if err := s.holdEntries(ctx, collection, request.SnapshotId, entries[:count], progress); err != nil {
+					return err
+				}
+				entries = entries[count:]
 			}
-			if err := s.holdEntries(ctx, collection, request.SnapshotId, entries[:count], progress); err != nil {
-				return nil, err
-			}
-			entries = entries[count:]
-		}
-		return sendPage(stream, progress)
+			return nil
+		}, err
 	})
 }
 

@@ -30,23 +30,6 @@ type pageReader struct {
 	stageID        uint64
 }
 
-// readPages calls readPage with a new pageReader and the start of each page, until it returns nil as the next start.
-func (s *Service) readPages(
-	collection *pb.Collection, request *pb.ArchiveRequest, readPage func(r *pageReader, start []byte) (next []byte, _ error),
-) error {
-	for start, isFirst := request.Start, true; isFirst || start != nil; isFirst = false {
-		r, err := s.openPageReader(collection, request)
-		if err != nil {
-			return err
-		}
-		start, err = readPage(r, start)
-		if err = errors.Join(err, r.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (s *Service) openPageReader(collection *pb.Collection, request *pb.ArchiveRequest) (_ *pageReader, err error) {
 	r := &pageReader{request: request, collection: collection}
 	if r.Snapshot, err = s.replica.OpenSnapshot(); err != nil {

@@ -64,9 +64,3 @@ func countFile(progress *pb.ArchiveProgress, file *pb.FileVersion) {
 		progress.FileCount, progress.TotalBytes = progress.FileCount+1, progress.TotalBytes+file.Size
 	}
 }
-
-// sendPage returns the start of the next page, or nil.
-func sendPage(stream progressStream, progress *pb.ArchiveProgress) ([]byte, error) {
-	progress.IsLast = progress.ResumeAt == nil
-	return progress.ResumeAt, stream.Send(progress)
-}
