@@ -38,6 +38,8 @@ const (
 	MaxRequestIDSize = 1024
 
 	defaultCacheBytes       = 512 << 20
+	maxCacheGrowthBytes     = 8 << 30
+	cacheResizeInterval     = 30 * time.Second
 	defaultRetainedLogBytes = 32 << 20
 )
 
@@ -63,7 +65,7 @@ type Config struct {
 
 	// The remaining fields have defaults for zero.
 
-	// CacheBytes bounds the block cache and the memtables together, unless the states are over 32 times as large.
+	// CacheBytes bounds the block cache and the memtables together. The cache grows by a 32nd of the states' size.
 	CacheBytes int64
 	// RetainedLogBytes is how much of each group's applied log stays for replicas that lag, at least.
 	RetainedLogBytes uint64
@@ -88,7 +90,8 @@ func (c *Config) getStoreOptions() raftstore.Options {
 	return raftstore.Options{
 		FS: vfs.Default, Directories: c.Directories, SpareDirectories: c.SpareDirectories, CheckDirectory: c.CheckDirectory,
 		ListSpareDirectories: c.ListSpareDirectories, CanWriteSpare: c.CanWriteSpare, StartsProvisional: c.startsProvisional,
-		SiteID: c.SiteID, CacheBytes: c.CacheBytes, Logger: cmp.Or(c.Logger, slog.Default()), Abort: exitProcess,
+		SiteID: c.SiteID, CacheBytes: c.CacheBytes, MaxCacheGrowthBytes: maxCacheGrowthBytes,
+		Logger: cmp.Or(c.Logger, slog.Default()), Abort: exitProcess,
 	}
 }
 

@@ -189,6 +189,12 @@ func (n *Node) Run(ctx context.Context) error {
 		return nil
 	})
 	workers.Go(func() error {
+		for range timing.Repeat(ctx, cacheResizeInterval, timing.Immediately) {
+			n.store.ResizeCache()
+		}
+		return nil
+	})
+	workers.Go(func() error {
 		for range timing.Repeat(ctx, scrubInterval, timing.Immediately) {
 			n.store.Mirror.Scrub(ctx)
 		}

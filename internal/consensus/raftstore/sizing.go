@@ -1,6 +1,10 @@
 package raftstore
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+)
 
 const (
 	// maxTableBytes keeps the filter of a table, which is one block, well below a shard of the cache. A larger one is
@@ -8,9 +12,10 @@ const (
 	maxTableBytes = 32 << 20
 	// maxOpenTableCount tables of one database hold 256 GiB.
 	maxOpenTableCount = 8192
-	// The cache has at least 1/stateCacheDivisor of the states' size, up to maxCacheBytes. That holds their filters and indexes.
+	// The cache grows by 1/stateCacheDivisor of the states' size, which holds their filters and indexes.
 	stateCacheDivisor = 32
-	maxCacheBytes     = 8 << 30
+	// Pebble makes four shards of the cache for each processor, and each needs 4 MiB.
+	cacheBytesPerProcessor = 16 << 20
 	// A group retains log of 1/stateLogDivisor of its state, and at most 1/freeLogDivisor of the free space. A log is compacted
 	// at twice that size, beyond which a snapshot is cheaper.
 	stateLogDivisor = 2
@@ -24,18 +29,28 @@ func setTableLimits(options *pebble.Options) {
 	}
 }
 
-// getCacheBytes returns Options.CacheBytes, or more for large states. It skips the files that it cannot examine.
-func (s *Store) getCacheBytes() int64 {
-	var stateBytes int64
-	for _, database := range stateDatabases {
-		names, _ := s.Mirror.List(database.name)
-		for _, name := range names {
-			if info, err := s.Mirror.Stat(s.Mirror.PathJoin(database.name, name)); err == nil {
-				stateBytes += info.Size()
-			}
-		}
+// createCache returns a cache of the greatest size, of which the part for growth is reserved.
+func (s *Store) createCache() *pebble.Cache {
+	baseBytes := s.options.CacheBytes
+	if s.options.MaxCacheGrowthBytes > 0 {
+		baseBytes = max(baseBytes, int64(runtime.GOMAXPROCS(0))*cacheBytesPerProcessor)
 	}
-	return max(s.options.CacheBytes, min(stateBytes/stateCacheDivisor, maxCacheBytes))
+	s.cache = pebble.NewCache(baseBytes + s.options.MaxCacheGrowthBytes)
+	s.releaseCache = s.cache.Reserve(int(s.options.MaxCacheGrowthBytes))
+	return s.cache
+}
+
+// ResizeCache fits the block cache to the size of the states, and returns its growth in bytes. It is not safe for
+// concurrent use.
+func (s *Store) ResizeCache() int64 {
+	var stateBytes int64
+	for _, database := range s.states {
+		stateBytes += int64(database.Metrics().Table.Local.LiveSize)
+	}
+	growthBytes := min(stateBytes/stateCacheDivisor, s.options.MaxCacheGrowthBytes)
+	s.releaseCache() // Reserving first would evict every block.
+	s.releaseCache = s.cache.Reserve(int(s.options.MaxCacheGrowthBytes - growthBytes))
+	return growthBytes
 }
 
 // GetRetainedLogBytes returns how much of the log of group is worth keeping, given its flushed state. It is 0 if that is

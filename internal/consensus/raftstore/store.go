@@ -75,8 +75,9 @@ type Options struct {
 	ListSpareDirectories func() []string
 	CanWriteSpare        func(spare string) bool
 	SiteID               uint32
-	CacheBytes           int64
-	Logger               *slog.Logger
+	// CacheBytes is the size of the block cache, to which ResizeCache adds up to MaxCacheGrowthBytes.
+	CacheBytes, MaxCacheGrowthBytes int64
+	Logger                          *slog.Logger
 	// Abort ends the process, because a write may or may not be durable. It must not return.
 	Abort func(cause error)
 	// StartsProvisional makes a new or stale store yield to one on a disk that is mounted later, until it receives a
@@ -97,6 +98,8 @@ type Store struct {
 	identityMutex sync.Mutex
 
 	options       Options
+	cache         *pebble.Cache
+	releaseCache  func()
 	log           *pebble.DB
 	states        [len(stateDatabases)]*pebble.DB
 	stateOptions  *pebble.Options
@@ -176,7 +179,7 @@ func (s *Store) openDatabases() (err error) {
 	if err := s.removeOptionsFiles(); err != nil {
 		return err
 	}
-	cache := pebble.NewCache(s.getCacheBytes())
+	cache := s.createCache()
 	defer cache.Unref()
 	logOptions := s.makeDatabaseOptions(cache, logMemtableBytes, 1)
 	logOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })

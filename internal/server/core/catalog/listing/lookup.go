@@ -7,10 +7,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/linktargets"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -18,9 +16,6 @@ import (
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
-
-// maxReplyBatchBytes bounds the replies that a lookup connection holds back for one write.
-const maxReplyBatchBytes = 16 << 10
 
 func (s *Service) GetName(ctx context.Context, message *pb.GetNameRequest) (*pb.NameInfo, error) {
 	return view.ServeUnary(ctx, s.core, message, getName, pb.CatalogClient.GetName, view.ReaderRoles...)
@@ -97,31 +92,6 @@ func listNames(ctx context.Context, r *view.Request, consistency *pb.Consistency
 
 func (s *Service) Stat(ctx context.Context, message *pb.StatRequest) (*pb.StatResponse, error) {
 	return view.ServeUnary(ctx, s.core, message, StatPath, pb.CatalogClient.Stat, view.ReaderRoles...)
-}
-
-// ServeLookups answers the StatRequests of a lookup connection in order. The replies to requests that
-// arrived together leave in one write.
-func (s *Service) ServeLookups(ctx context.Context, connection *transport.LookupConnection) {
-	r, err := s.core.BeginRequest(ctx, view.ReaderRoles...)
-	if err != nil {
-		return // The client's gRPC call reports the cause.
-	}
-	r.MustNotWait = true
-	endedContext, cancel := context.WithCancel(ctx)
-	cancel() // The check must not wait either.
-	checkRequest := s.core.Runtime.Server.BindRequestCheck(endedContext, pb.Catalog_Stat_FullMethodName)
-	var replies []byte
-	for message, reply := new(pb.StatRequest), new(pb.StatReply); err == nil && connection.ReadMessage(message) == nil; reply.Reset() {
-		if checkRequest(message) != nil {
-			reply.Failure = errcode.ToFailure(view.ErrWouldWait)
-		} else if reply.Response, err = StatPath(ctx, r, message); err != nil {
-			reply.Failure = errcode.ToFailure(err)
-		}
-		if replies, err = transport.AppendMessage(replies, reply); err == nil && (!connection.HasBufferedInput() || len(replies) > maxReplyBatchBytes) {
-			_, err = connection.Write(replies)
-			replies = replies[:0]
-		}
-	}
 }
 
 func StatPath(ctx context.Context, r *view.Request, message *pb.StatRequest) (*pb.StatResponse, error) {
