@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -48,12 +49,17 @@ type lane struct {
 	queuedBytes atomic.Int64
 	// hasLost states that envelopes were dropped and the replica has not been told.
 	hasLost atomic.Bool
+	// needed has a value once the lane should connect. Two sites that do not vote seldom exchange entries.
+	needed chan struct{}
 }
 
 // applyDirectory passes the current directory to the replica, and opens and closes links to match.
 func (n *Node) applyDirectory(ctx context.Context) {
 	directory := n.directory.Load()
 	n.replica.SetDirectory(directory)
+	isVoter := slices.ContainsFunc(directory.GetSites(), func(site *pb.Site) bool {
+		return site.GetId() == n.config.SiteID && slices.Contains(directory.GetVoters(), site.GetName())
+	})
 	for _, site := range directory.GetSites() {
 		if site.GetId() == n.config.SiteID {
 			n.snapshotLimiter.SetLimit(snapshotLinkShare * rate.Limit(cmp.Or(site.GetLinkBytesPerSecond(), defaultLinkBytesPerSecond)))
@@ -69,6 +75,14 @@ func (n *Node) applyDirectory(ctx context.Context) {
 				n.config.Logger.Warn("cannot connect to a core", "site", site.GetName(), "error", err)
 			}
 		}
+		if opened := n.links[site.GetId()]; opened != nil {
+			hasVoter := isVoter || slices.Contains(directory.GetVoters(), site.GetName())
+			for _, lane := range opened.lanes {
+				if hasVoter || lane.number == protocol.ControlLane {
+					raiseSignal(lane.needed)
+				}
+			}
+		}
 	}
 }
 
@@ -79,7 +93,10 @@ func (n *Node) openLink(ctx context.Context, siteID uint32, target transport.Tar
 		if err != nil {
 			return err
 		}
-		l.lanes[number] = &lane{node: n, siteID: siteID, number: protocol.Lane(number), connection: connection, sends: newQueue[protocol.Send]()}
+		l.lanes[number] = &lane{
+			node: n, siteID: siteID, number: protocol.Lane(number), connection: connection,
+			sends: newQueue[protocol.Send](), needed: make(chan struct{}, 1),
+		}
 	}
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	for _, opened := range l.lanes {
@@ -97,6 +114,7 @@ func (l *lane) queueEnvelope(send protocol.Send) {
 		l.dropEnvelopes()
 	}
 	l.sends.pushItems(send)
+	raiseSignal(l.needed)
 }
 
 func (l *lane) dropEnvelopes() {
@@ -107,6 +125,10 @@ func (l *lane) dropEnvelopes() {
 }
 
 func (l *lane) runStreams(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-l.needed:
+	}
 	for retryIndex := 0; ctx.Err() == nil; retryIndex++ {
 		startedAt := time.Now()
 		err := l.runStream(ctx)

@@ -1533,8 +1533,12 @@ type ProveSharesRequest struct {
 	KnownChangeCount uint64 `protobuf:"varint,2,opt,name=known_change_count,json=knownChangeCount,proto3" json:"known_change_count,omitempty"`
 	// The first gateway address of the holder's site in the caller's directory, which the caller has dialled.
 	DialledAddress string `protobuf:"bytes,3,opt,name=dialled_address,json=dialledAddress,proto3" json:"dialled_address,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Epochs whose proofs the caller has just verified. A response that a change of the shares causes may list them without a proof.
+	ProvedEpochs []uint64 `protobuf:"varint,4,rep,packed,name=proved_epochs,json=provedEpochs,proto3" json:"proved_epochs,omitempty"`
+	// If not 0, the caller needs the share of this epoch only.
+	OnlyEpoch     uint64 `protobuf:"varint,5,opt,name=only_epoch,json=onlyEpoch,proto3" json:"only_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProveSharesRequest) Reset() {
@@ -1586,6 +1590,20 @@ func (x *ProveSharesRequest) GetDialledAddress() string {
 		return x.DialledAddress
 	}
 	return ""
+}
+
+func (x *ProveSharesRequest) GetProvedEpochs() []uint64 {
+	if x != nil {
+		return x.ProvedEpochs
+	}
+	return nil
+}
+
+func (x *ProveSharesRequest) GetOnlyEpoch() uint64 {
+	if x != nil {
+		return x.OnlyEpoch
+	}
+	return 0
 }
 
 // ShareProof is a holder's partial for the test capsule, with its proof of correctness.
@@ -1924,11 +1942,14 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\x10PartialsResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.fedstore.v1.PartialResultR\aresults\x126\n" +
 	"\vnewer_epoch\x18\x02 \x01(\v2\x15.fedstore.v1.KeyEpochR\n" +
-	"newerEpoch\"\x89\x01\n" +
+	"newerEpoch\"\xcd\x01\n" +
 	"\x12ProveSharesRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12,\n" +
 	"\x12known_change_count\x18\x02 \x01(\x04R\x10knownChangeCount\x12'\n" +
-	"\x0fdialled_address\x18\x03 \x01(\tR\x0edialledAddress\"i\n" +
+	"\x0fdialled_address\x18\x03 \x01(\tR\x0edialledAddress\x12#\n" +
+	"\rproved_epochs\x18\x04 \x03(\x04R\fprovedEpochs\x12\x1d\n" +
+	"\n" +
+	"only_epoch\x18\x05 \x01(\x04R\tonlyEpoch\"i\n" +
 	"\n" +
 	"ShareProof\x12+\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x15.fedstore.v1.KeyEpochR\x05epoch\x12\x18\n" +

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"strconv"
 	"strings"
@@ -42,3 +43,10 @@ func getProcessInfo(pid int) (info processInfo, running bool) {
 }
 
 func lockDirectory(path string) (*os.File, error) { return statedir.LockDirectory(path) }
+
+// getDescriptorLimit returns the hard limit, to which every Go process raises its own.
+func getDescriptorLimit() uint64 {
+	limit := syscall.Rlimit{Max: math.MaxUint64}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for another resource.
+	return limit.Max
+}

@@ -4,6 +4,7 @@ package sim
 
 import (
 	"errors"
+	"math"
 	"os"
 	"syscall"
 )
@@ -17,3 +18,5 @@ func getProcessInfo(int) (info processInfo, running bool) { return info, false }
 func lockDirectory(string) (*os.File, error) {
 	return nil, errors.New("the simulator runs only on Linux")
 }
+
+func getDescriptorLimit() uint64 { return math.MaxUint64 }

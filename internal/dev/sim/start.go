@@ -91,6 +91,11 @@ func (f *Federation) createState(topology Topology, publishRoot string) (*state,
 	if topology.Packets != nil && os.Geteuid() != 0 {
 		return nil, errcode.New(errcode.Invalid, "topology: packet-level links need root")
 	}
+	if f.Backend == nil {
+		if err := topology.checkDescriptorLimit(getDescriptorLimit()); err != nil {
+			return nil, err
+		}
+	}
 	publishRoot, err := filepath.Abs(publishRoot)
 	if err != nil {
 		return nil, err

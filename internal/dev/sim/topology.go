@@ -21,6 +21,8 @@ const (
 	// maxSiteCount is the number of host addresses in the simulation's /24 subnet.
 	maxSiteCount = 250
 	maxDiskCount = 99
+	// descriptorsPerSitePair covers both sockets of the six connections that a site keeps to each other one.
+	descriptorsPerSitePair = 12
 )
 
 // Topology is the content of a topology file. Unset values have defaults.
@@ -81,6 +83,16 @@ func LoadTopology(path string) (Topology, error) {
 		return topology, errcode.New(errcode.Invalid, "topology %q: %w", path, err)
 	}
 	return topology, nil
+}
+
+// checkDescriptorLimit refuses more sites than one process can proxy. Without descriptors it accepts no
+// connection, and the nodes report only timeouts.
+func (t *Topology) checkDescriptorLimit(limit uint64) error {
+	if required := uint64(descriptorsPerSitePair * len(t.Sites) * (len(t.Sites) - 1)); t.Packets == nil && required > limit {
+		return errcode.New(errcode.Invalid, "topology: the proxies of %d sites need %d file descriptors, but 'ulimit -Hn' is %d; "+
+			"raise it, or add the table [packets]", len(t.Sites), required, limit)
+	}
+	return nil
 }
 
 func (t *Topology) validateSettings() error {

@@ -9,15 +9,12 @@ import (
 	"slices"
 
 	"github.com/drand/kyber"
-	"github.com/drand/kyber/group/edwards25519"
 	"github.com/drand/kyber/share"
 	"github.com/drand/kyber/share/dkg"
 	"github.com/drand/kyber/sign/schnorr"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
-
-var suite = edwards25519.NewBlakeSHA256Ed25519()
 
 // Session is one site's part in one attempt at key generation or resharing, by Pedersen's protocol.
 // Its key pair and polynomial exist in memory only, so the logged deals are useless once it ends.
@@ -185,7 +182,7 @@ func NewEpoch(attempt *pb.KeyAttempt, commitments [][]byte) *pb.KeyEpoch {
 func encodeValue(value encoding.BinaryMarshaler) []byte {
 	encoded, err := value.MarshalBinary()
 	if err != nil {
-		panic(err) // kyber's edwards25519 points and scalars always encode
+		panic(err) // points and scalars always encode
 	}
 	return encoded
 }

@@ -285,3 +285,12 @@ func BenchmarkCapsule(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkResharing times one holder's part in the resharing of one key among 50 sites.
+func BenchmarkResharing(b *testing.B) {
+	federation := thresholdtest.Generate(b, 17, getSites(1, 49)...)
+	for b.Loop() {
+		federation.Reshare(b, 17, getSites(1, 50)...)
+	}
+	b.ReportMetric(b.Elapsed().Seconds()*1000/float64(50*b.N), "ms/holder")
+}

@@ -82,7 +82,7 @@ func (m *Monitor) probeHolder(ctx context.Context, site string) {
 		if m.trust.GetSite(site).GetState() == pb.SiteState_SITE_STATE_LOST {
 			state.proved, state.err = keyclient.ProvedShares{}, errSiteLost
 		} else {
-			state.proved, state.err = m.client.VerifyShares(ctx, site, state.proved.ChangeCount)
+			state.proved, state.err = m.client.WatchShares(ctx, site, state.proved)
 		}
 		if state.err == nil {
 			state.lastAnswer = time.Now()
@@ -118,7 +118,7 @@ func (m *Monitor) GetKeys() (keyepoch.Keys, keyepoch.Evidence, error) {
 func (m *Monitor) getEvidence() keyepoch.Evidence {
 	evidence := keyepoch.Evidence{}
 	for site, holder := range m.listHolders() {
-		if holder.err != nil || time.Since(holder.lastAnswer) > proofLifetime ||
+		if holder.err != nil || time.Since(holder.proved.ProofTime) > proofLifetime ||
 			m.trust.GetSite(site).GetState() == pb.SiteState_SITE_STATE_LOST {
 			continue
 		}

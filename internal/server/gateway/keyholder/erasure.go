@@ -22,16 +22,16 @@ func (h *heldShare) isSupersededBy(current *pb.KeyEpoch) bool {
 }
 
 // eraseSupersededShares erases the earlier shares of each key for which the evidence permits that, and
-// reports whether none remains. collectEvidence asks the holders of sites for new proofs.
+// reports whether none remains. collectEvidence asks the holders of sites for new proofs of epoch.
 func (s *shareStore) eraseSupersededShares(
-	directory *pb.Directory, collectEvidence func(sites []string) keyepoch.Evidence,
+	directory *pb.Directory, collectEvidence func(sites []string, epoch uint64) keyepoch.Evidence,
 ) (isComplete bool, _ error) {
 	isComplete = true
 	for _, current := range keyepoch.ListKeys(s.keyState.Load()) {
 		if !slices.ContainsFunc(s.listShares(), func(held *heldShare) bool { return held.isSupersededBy(current) }) {
 			continue
 		}
-		if !collectEvidence(keyepoch.ListRemainingHolders(current, directory)).PermitsErasure(current, directory) {
+		if !collectEvidence(keyepoch.ListRemainingHolders(current, directory), current.GetEpoch()).PermitsErasure(current, directory) {
 			isComplete = false
 			continue
 		}
@@ -51,13 +51,13 @@ func (s *shareStore) eraseSupersededShares(
 // runErasure tries to erase superseded shares after each value from stateChanged, until ctx ends.
 func runErasure(ctx context.Context, runtime *node.Runtime, shares *shareStore, stateChanged <-chan struct{}) {
 	client := keyclient.New(runtime.Dialer, runtime.Trust)
-	collectEvidence := func(sites []string) keyepoch.Evidence {
+	collectEvidence := func(sites []string, epoch uint64) keyepoch.Evidence {
 		evidence := keyepoch.Evidence{}
 		var mutex sync.Mutex
 		var calls sync.WaitGroup
 		for _, site := range sites {
 			calls.Go(func() {
-				proved, _ := client.VerifyShares(ctx, site, 0) // The cores report a holder that fails.
+				proved, _ := client.VerifyShare(ctx, site, epoch) // The cores report a holder that fails.
 				mutex.Lock()
 				defer mutex.Unlock()
 				evidence[site] = proved.Epochs

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/keyclient"
 )
 
 func TestGatewayListedUnderAnAliasTakesPartInResharing(t *testing.T) {
@@ -32,7 +33,7 @@ func TestGatewayThatReachesNoCoreStopsProvingItsShares(t *testing.T) {
 	client := f.newClient(principal.Principal{Site: "site01", Role: principal.RoleCore, Name: "core"})
 	waitForAnswer := func(expected string) {
 		require.Eventually(t, func() bool {
-			_, err := client.VerifyShares(t.Context(), "site02", 0)
+			_, err := client.WatchShares(t.Context(), "site02", keyclient.ProvedShares{})
 			return strings.Contains(fmt.Sprint(err), expected)
 		}, time.Minute, 100*time.Millisecond)
 	}

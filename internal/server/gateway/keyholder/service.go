@@ -72,7 +72,7 @@ func (s *service) ProveShares(ctx context.Context, request *pb.ProveSharesReques
 		return nil, errcode.New(errcode.Unavailable, "the gateway has reached no core for over %s", authorizeTimeout)
 	}
 	s.addresses.recordDialledAddress(request.GetDialledAddress())
-	readAfter := time.Now()
+	readAfter, provedEpochs := time.Now(), request.GetProvedEpochs()
 	if held := s.shares.held.Load(); held.changeCount == request.GetKnownChangeCount() {
 		// The delayed calls of all cores end together, so that one read of the disks serves them.
 		delay := keyclient.ProofInterval - readAfter.Sub(s.shares.loadTime)%keyclient.ProofInterval
@@ -82,7 +82,7 @@ func (s *service) ProveShares(ctx context.Context, request *pb.ProveSharesReques
 		case <-held.replaced:
 			readAfter = time.Now()
 		case <-time.After(delay):
-			readAfter = readAfter.Add(delay)
+			readAfter, provedEpochs = readAfter.Add(delay), nil
 		}
 	}
 	held, err := s.shares.verifyFile(readAfter)
@@ -91,6 +91,13 @@ func (s *service) ProveShares(ctx context.Context, request *pb.ProveSharesReques
 	}
 	response := &pb.ProveSharesResponse{ChangeCount: held.changeCount}
 	for _, share := range held.shares {
+		if onlyEpoch := request.GetOnlyEpoch(); onlyEpoch != 0 && onlyEpoch != share.getEpoch() {
+			continue
+		}
+		if slices.Contains(provedEpochs, share.getEpoch()) {
+			response.Proofs = append(response.Proofs, &pb.ShareProof{Epoch: share.stored.GetEpoch()})
+			continue
+		}
 		proof, err := share.share.ProveShare(share.stored.GetEpoch(), (*threshold.Secret)(request.GetChallenge()))
 		if err != nil {
 			return nil, err

@@ -137,7 +137,7 @@ func (s *simulation) runStep() {
 }
 
 func (s *simulation) eraseSupersededShares(holder *participant) {
-	_, err := holder.shares.eraseSupersededShares(s.getDirectory(), func(sites []string) keyepoch.Evidence {
+	_, err := holder.shares.eraseSupersededShares(s.getDirectory(), func(sites []string, _ uint64) keyepoch.Evidence {
 		evidence := keyepoch.Evidence{}
 		for _, other := range s.participants {
 			if slices.Contains(sites, other.site) && !s.drawFault(20) {

@@ -121,8 +121,21 @@ func startDealing(state *pb.KeyState, directory *pb.Directory, excludedSites []s
 			plan.LowestThreshold, plan.ExpulsionIndex = GetLowestThreshold(current), current.GetExpulsionIndex()
 		}
 	}
+	if source := GetSource(state); entry.Version >= version.V4 && source != nil {
+		limitDealers(plan, source.GetThreshold())
+	}
 	state.Attempt = plan
 	return nil
+}
+
+// limitDealers keeps the first dealerCount dealers of plan. A resharing interpolates the deals of the lowest share indexes,
+// which follow the order of the participants, so the deals of the others would be logged and verified, but never used.
+func limitDealers(plan *pb.KeyAttempt, dealerCount uint32) {
+	for _, participant := range plan.GetParticipants() {
+		if participant.Dealer = participant.Dealer && dealerCount > 0; participant.Dealer {
+			dealerCount--
+		}
+	}
 }
 
 func checkPhase(attempt *pb.KeyAttempt, expected pb.KeyPhase) error {

@@ -268,3 +268,20 @@ func TestErasureNeedsEveryRemainingHolderAndAMarginOfTwo(t *testing.T) {
 	delete(evidence, "site02")
 	require.False(t, evidence.PermitsErasure(current, directory))
 }
+
+func TestOnlyAThresholdOfHoldersDealsFromVersion4(t *testing.T) {
+	m := newMachine(t, 7)
+	m.version = version.V4
+	m.generateKey() // All five deal a new key.
+	m.applyCommand(errcode.OK, "", newOpen(2))
+	m.joinSites([]string{"site01", "site06", "site07"}, 0)
+	m.joinSites(getSites(2, 5), 1)
+	m.applyCommand(errcode.OK, "", startDealing)
+	m.applyCommand(errcode.Conflict, "site01", newDeal(3, 7))
+	m.applyCommand(errcode.Conflict, "site04", newDeal(3, 7))
+	m.applyCommand(errcode.OK, "site02", newDeal(3, 7))
+	m.applyCommand(errcode.Conflict, "site02", newConfirm("key", "a", "b"))
+	m.applyCommand(errcode.OK, "site03", newDeal(3, 7))
+	m.applyToAll(getSites(1, 7), newConfirm("key", "a", "b"))
+	require.Len(t, m.getState().GetCurrent().GetHolders(), 7)
+}
