@@ -17,7 +17,7 @@ PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
 export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
 export PATH := $(PATH):$(PYTHON_ENVIRONMENT)/bin
 
-.PHONY: build chaos chaos-extended chaos-scenarios dist generate help model planted power-loss python race reproductions skew test test-short verify
+.PHONY: build chaos chaos-extended chaos-rebalancing chaos-scenarios dist generate help model planted power-loss python race reproductions skew test test-short verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -84,6 +84,10 @@ chaos-extended: ## Run the fault campaign with the extended faults and without a
 	CGO_ENABLED=0 bin/chaos -build-fedstore bin/clock
 	bin/chaos -fedstore bin/clock/fedstore -extended-faults -no-operator -fault-duration 90s \
 		-seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results
+
+chaos-rebalancing: ## Run the fault campaign's scenario of rebalancing; needs user namespaces
+	CGO_ENABLED=0 go build -o bin/ ./cmd/fedstore ./test/chaos
+	unshare -Urm bin/chaos -mount-tmpfs -scenario rebalancing -seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results/rebalancing
 
 chaos-scenarios: ## Run the fault campaign's scenarios: opposite commands on stalled links, and departures
 	CGO_ENABLED=0 go build -o bin/ ./cmd/fedstore ./test/chaos

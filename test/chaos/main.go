@@ -181,7 +181,7 @@ func main() {
 		options.ExcludedFaults = append(options.ExcludedFaults, kind)
 		return nil
 	})
-	flag.Func("scenario", "replace the random load and faults with the scenario `name`: opposite-commands or departures", func(name string) error {
+	flag.Func("scenario", "replace the random load and faults with the scenario `name`: opposite-commands, departures or rebalancing", func(name string) error {
 		options.Scenario = name
 		return chaos.ValidateScenario(name)
 	})

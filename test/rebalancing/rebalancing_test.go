@@ -115,19 +115,23 @@ func TestSiteWithNewRoomIsFilledAlthoughNodesAreKilled(t *testing.T) {
 		require.Contains(t, text, "at site07, rebalancing is paused until")
 		require.Contains(t, text, "Rebalancing:")
 
-		// At this rate the moves take over a second, from a minute after the change.
+		// At this link rate the moves take over a second, from a minute after the change.
+		require.NoError(t, federation.SetLinkRate("site07", 1))
 		federation.RunAsAdmin(t, "site07", "site", "set", "site07", "--resume", "rebalancing", "--rebalancing-rate", "1MiB")
 		time.Sleep(59 * time.Second)
 		var interrupted status
-		for deadline := time.Now().Add(time.Minute); interrupted.Repair.PendingGroupCount+interrupted.Repair.RepairedBytes == 0; {
+		for deadline := time.Now().Add(time.Minute); interrupted.Repair.PendingGroupCount == 0; {
 			require.True(t, time.Now().Before(deadline), "no move has started")
 			time.Sleep(50 * time.Millisecond)
 			interrupted = getStatus(t, federation)
 		}
+		require.NoError(t, federation.KillTarget(t.Context(), "site07-store"))
+		require.Positive(t, getStatus(t, federation).Repair.PendingGroupCount, "the kill followed the last pending move")
 		killedSites := []string{"site07", "site03"}
 		for _, site := range killedSites {
 			require.NoError(t, federation.KillTarget(t.Context(), site))
 		}
+		require.NoError(t, federation.SetLinkRate("site07", 1000))
 		time.Sleep(15 * time.Second)
 		for _, site := range killedSites {
 			require.NoError(t, federation.StartTarget(t.Context(), site))

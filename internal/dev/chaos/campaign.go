@@ -173,6 +173,12 @@ func (c *campaign) startFederation(ctx context.Context) error {
 			pledgedBytes = smallPledgeBytes
 		}
 		site.Pledge = fmt.Sprint(pledgedBytes)
+		if c.options.Scenario == history.RebalancingScenario {
+			pledgedBytes = getRebalancingPledge(roleIndex)
+			if site.Pledge = fmt.Sprint(pledgedBytes); roleIndex >= siteCount-rebalancingRoundCount {
+				site.Pledge = "1KiB"
+			}
+		}
 		c.siteLocks[site.Name] = &sync.Mutex{}
 		c.recorder.Record(history.Event{Kind: history.Setup, Site: site.Name, Regions: site.Regions, PledgedBytes: pledgedBytes})
 	}

@@ -12,11 +12,14 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
 )
 
+// siteTmpfsBytes leaves room for a site's share of the large file, and for the snapshots of its disks.
+const siteTmpfsBytes = 1 << 30
+
 var fullDisksPattern = regexp.MustCompile(`(?m)^fedstore: .*metadata.*no space left on device`)
 
 // getTmpfsSites returns the sites whose disks share one tmpfs: an owner's and another.
 func (c *campaign) getTmpfsSites() []string {
-	if !c.options.MountsTmpfs {
+	if !c.options.MountsTmpfs || c.options.Scenario != "" {
 		return nil
 	}
 	return []string{c.sites[1], c.sites[northSiteCount]}
@@ -28,16 +31,20 @@ func (c *campaign) getSiteDirectory(site string) string {
 
 // moveSiteToTmpfs restarts site with all its files on a new tmpfs.
 func (c *campaign) moveSiteToTmpfs(ctx context.Context, site string) error {
-	directory := c.getSiteDirectory(site)
+	return errors.Join(c.federation.KillTarget(ctx, site), c.moveToTmpfs(c.getSiteDirectory(site), siteTmpfsBytes), c.federation.StartTarget(ctx, site))
+}
+
+// moveToTmpfs mounts a new tmpfs of sizeBytes at directory, with its files.
+func (c *campaign) moveToTmpfs(directory string, sizeBytes int) error {
 	movedDirectory := directory + ".moved"
-	if err := errors.Join(c.federation.KillTarget(ctx, site), os.Rename(directory, movedDirectory), os.Mkdir(directory, 0o700)); err != nil {
+	if err := errors.Join(os.Rename(directory, movedDirectory), os.Mkdir(directory, 0o700)); err != nil {
 		return err
 	}
-	if err := mountTmpfs(directory); err != nil {
+	if err := mountTmpfs(directory, sizeBytes); err != nil {
 		return err
 	}
 	c.mountPoints = append(c.mountPoints, directory)
-	return errors.Join(copyDirectory(movedDirectory, directory), c.federation.StartTarget(ctx, site))
+	return copyDirectory(movedDirectory, directory)
 }
 
 // fillSite uses up the file system of all disks of a site, so that its writes fail with ENOSPC. Only

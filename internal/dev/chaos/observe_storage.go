@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/diskspace"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
 	"github.com/fedstore/fedstore/internal/dev/sim"
@@ -61,7 +62,7 @@ func (c *campaign) observeStorage(ctx context.Context) {
 }
 
 func (o *storageObserver) recordOnce(event history.Event) {
-	encoded, _ := json.Marshal([]any{event.Kind, event.Site, event.Stripe, event.UsedBytes})
+	encoded, _ := json.Marshal([]any{event.Kind, event.Site, event.Disk, event.Stripe, event.UsedBytes, event.CapacityBytes})
 	if form := computeHash(encoded); !o.recordedForms[form] {
 		o.recordedForms[form] = true
 		event.Outcome = history.OK
@@ -109,6 +110,9 @@ func (o *storageObserver) scanDisks() map[string][]fragmentFile {
 		for _, disk := range site.Disks {
 			if disk.Holds != sim.HoldsFragments {
 				continue
+			}
+			if space, err := diskspace.GetSpace(disk.Path); err == nil {
+				o.recordOnce(history.Event{Kind: history.DiskSize, Start: start, Site: site.Name, Disk: readDiskID(disk.Path), CapacityBytes: space.CapacityBytes})
 			}
 			for _, file := range readFragmentFiles(disk.Path) {
 				location := fmt.Sprint(file.Disk, " ", file.stripeID)

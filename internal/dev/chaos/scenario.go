@@ -15,12 +15,13 @@ import (
 var scenarios = map[string]func(*campaign, context.Context) error{
 	history.OppositeCommandsScenario: (*campaign).runOppositeCommands,
 	history.DeparturesScenario:       (*campaign).runDepartures,
+	history.RebalancingScenario:      (*campaign).runRebalancing,
 }
 
 // ValidateScenario returns an error unless name is a value for Options.Scenario.
 func ValidateScenario(name string) error {
 	if scenarios[name] == nil {
-		return fmt.Errorf("expected %s or %s", history.OppositeCommandsScenario, history.DeparturesScenario)
+		return fmt.Errorf("expected %s, %s or %s", history.OppositeCommandsScenario, history.DeparturesScenario, history.RebalancingScenario)
 	}
 	return nil
 }

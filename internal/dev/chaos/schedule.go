@@ -135,11 +135,20 @@ func (c *campaign) runFaultSchedule(ctx context.Context) error {
 		c.waitForCoverage(scheduleContext)
 		cancel()
 	}()
-	var group errgroup.Group
-	sequences, skippedKinds := faultSequences, c.getSkippedKinds()
+	sequences := faultSequences
 	if c.options.ExtendsFaults {
 		sequences = slices.Concat(sequences, extendedSequences)
 	}
+	if err := c.runSequences(ctx, scheduleContext, sequences); err != nil || c.options.HasNoOperator {
+		return err
+	}
+	return c.endLastingFaults(ctx)
+}
+
+// runSequences starts faults until scheduleContext ends, and returns when all have ended.
+func (c *campaign) runSequences(ctx, scheduleContext context.Context, sequences []faultSequence) error {
+	var group errgroup.Group
+	skippedKinds := c.getSkippedKinds()
 	for _, sequence := range sequences {
 		group.Go(func() error {
 			random := c.newRandom("faults " + sequence.name)
@@ -162,10 +171,7 @@ func (c *campaign) runFaultSchedule(ctx context.Context) error {
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil || c.options.HasNoOperator {
-		return err
-	}
-	return c.endLastingFaults(ctx)
+	return group.Wait()
 }
 
 // waitDuringFault lets a fault last from below an election timeout to above requestTimeout.

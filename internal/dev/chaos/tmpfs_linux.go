@@ -8,11 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// tmpfsOptions leave room for a site's share of the large file, and for the snapshots of its disks.
-const tmpfsOptions = "size=1g"
-
-func mountTmpfs(directory string) error {
-	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, tmpfsOptions); err != nil {
+func mountTmpfs(directory string, sizeBytes int) error {
+	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprint("size=", sizeBytes)); err != nil {
 		return fmt.Errorf("mount a tmpfs at %q: %w", directory, err)
 	}
 	return nil

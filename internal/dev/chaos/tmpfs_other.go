@@ -4,6 +4,6 @@ package chaos
 
 import "errors"
 
-func mountTmpfs(string) error        { return errors.ErrUnsupported }
+func mountTmpfs(string, int) error   { return errors.ErrUnsupported }
 func unmountTmpfs(string) error      { return errors.ErrUnsupported }
 func allocateFreeSpace(string) error { return errors.ErrUnsupported }

@@ -169,6 +169,10 @@ type Health struct {
 		Reserved    int `json:"reserved"`
 		Unconfirmed int `json:"unconfirmed"`
 	} `json:"stripes"`
+	Repair struct {
+		PendingGroupCount int    `json:"pending_group_count"`
+		RemainingBytes    uint64 `json:"remaining_bytes"`
+	} `json:"repair"`
 }
 
 // GetHealth runs 'fedstore status' as site's administrator.

@@ -69,6 +69,15 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 	manifest := newStripeEvent(history.Manifest, first, second)
 	movedManifest := newStripeEvent(history.Manifest, history.Fragment{Site: "a", Disk: "2"}, second)
 	repairedManifest := newStripeEvent(history.Manifest, history.Fragment{Site: "c", Generation: 2}, second)
+	sized := history.Fragment{Site: "a", Disk: "1", Size: 10}
+	sizedManifest, balancedManifest := newStripeEvent(history.Manifest, sized), newStripeEvent(history.Manifest, history.Fragment{Site: "a", Disk: "2", Size: 10})
+	fullerDisk := newStripeEvent(history.Manifest, history.Fragment{Site: "a", Disk: "2", Size: 10})
+	fullerDisk.Stripe.ID++
+	newDiskSizes := func(capacityBytes uint64, later ...history.Event) []history.Event {
+		return append([]history.Event{
+			{Kind: history.DiskSize, Site: "a", Disk: "1", CapacityBytes: capacityBytes}, {Kind: history.DiskSize, Site: "a", Disk: "2", CapacityBytes: capacityBytes},
+		}, later...)
+	}
 	deletion := history.Event{Kind: history.Manifest, Stripe: &history.Stripe{ID: 1, State: history.DeletedState}}
 	diskFault := history.Event{Kind: history.Fault, Sites: []string{"a"}, Disk: "1"}
 	missing := newStripeEvent(history.MissingFragment, first)
@@ -190,6 +199,8 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 		"two fragments on a disk":      {checkPlacement, events{newStripeEvent(history.DiskSample, first, history.Fragment{Site: "a", Disk: "2", Index: 1})}, events{newStripeEvent(history.DiskSample, first, history.Fragment{Site: "a", Disk: "1", Index: 1})}},
 		"pledge":                       {checkPlacement, events{siteA, {Kind: history.SiteUsage, Site: "a", UsedBytes: 10}}, events{siteA, {Kind: history.SiteUsage, Site: "a", UsedBytes: 11}}},
 		"two disks in one generation":  {checkManifestForks, events{manifest, diskFault, movedManifest}, events{manifest, movedManifest}},
+		"move between large disks":     {checkManifestForks, newDiskSizes(100, sizedManifest, balancedManifest), newDiskSizes(10_000, sizedManifest, balancedManifest)},
+		"move to no emptier disk":      {checkManifestForks, newDiskSizes(100, fullerDisk, sizedManifest), newDiskSizes(100, fullerDisk, sizedManifest, balancedManifest)},
 		"two sites in one generation":  {checkManifestForks, events{manifest, repairedManifest}, events{manifest, diskFault, newStripeEvent(history.Manifest, history.Fragment{Site: "c", Disk: "1"}, second)}},
 		"two hashes":                   {checkManifestForks, events{manifest, manifest}, events{manifest, newStripeEvent(history.Manifest, history.Fragment{Site: "c", Generation: 2, Hash: "other"}, second)}},
 		"generation goes back":         {checkManifestForks, events{manifest, repairedManifest}, events{repairedManifest, manifest}},

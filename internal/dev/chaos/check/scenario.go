@@ -9,7 +9,11 @@ import (
 var scenarioMinimums = map[string]map[history.Kind]int{
 	history.OppositeCommandsScenario: {history.Fault: 6, history.Observe: 72},
 	history.DeparturesScenario:       {history.Leave: 5, history.Observe: 5},
+	history.RebalancingScenario:      {history.Fault: 10, history.Observe: 200},
 }
+
+// minMoveCount is the number of fragments that the rebalancing scenario must move between sites, and also between disks.
+const minMoveCount = 20
 
 // observation is an Observe event with the last Command on its object, which was acknowledged.
 type observation struct{ command, event history.Event }
@@ -41,5 +45,10 @@ func checkLastCommand(events []history.Event) []Violation {
 func checkScenarioCoverage(events []history.Event, scenario string) []Violation {
 	counts := CountOutcomes(events)
 	counts[history.Observe] = map[history.Outcome]int{history.OK: len(listObservations(events))}
-	return compareMinimums(counts, scenarioMinimums[scenario])
+	violations := compareMinimums(counts, scenarioMinimums[scenario])
+	if siteMoveCount, diskMoveCount := countMoves(events); scenario == history.RebalancingScenario && min(siteMoveCount, diskMoveCount) < minMoveCount {
+		violations = append(violations, newViolation(nil, "%d fragments moved between sites and %d between disks, expected at least %d each",
+			siteMoveCount, diskMoveCount, minMoveCount))
+	}
+	return violations
 }

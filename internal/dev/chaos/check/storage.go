@@ -73,10 +73,12 @@ func validateLayout(stripe history.Stripe) error {
 // different sites, to show one line of descent for each stripe.
 func checkManifestForks(events []history.Event) []Violation {
 	lastEvents, faults := map[uint64]history.Event{}, slices.Collect(selectEvents(events, history.Fault))
+	fills := newDiskFills(events)
 	var violations []Violation
 	for event := range selectEvents(events, history.Manifest) {
+		fills.recordManifest(lastEvents[event.Stripe.ID].Stripe, event)
 		if previous, exists := lastEvents[event.Stripe.ID]; exists {
-			if err := validateSuccessor(*previous.Stripe, event, faults); err != nil {
+			if err := validateSuccessor(*previous.Stripe, event, faults, fills); err != nil {
 				violations = append(violations, newViolation([]history.Event{previous, event}, "stripe %d: %v", event.Stripe.ID, err))
 			}
 		}
@@ -86,8 +88,8 @@ func checkManifestForks(events []history.Event) []Violation {
 }
 
 // validateSuccessor requires that states and generations only advance, that committed hashes never
-// change, and that a fragment moves within a generation only off a faulty disk and inside its site.
-func validateSuccessor(previous history.Stripe, event history.Event, faults []history.Event) error {
+// change, and that a fragment moves within a generation only inside its site, and off a faulty disk or to an emptier one.
+func validateSuccessor(previous history.Stripe, event history.Event, faults []history.Event, fills *diskFills) error {
 	next, states := *event.Stripe, []string{history.ReservedState, history.CommittedState, history.DeletedState}
 	if slices.Index(states, next.State) < max(0, slices.Index(states, previous.State)) {
 		return fmt.Errorf("state %q follows %q", next.State, previous.State)
@@ -102,7 +104,7 @@ func validateSuccessor(previous history.Stripe, event history.Event, faults []hi
 	for index, fragment := range next.Fragments {
 		old := previous.Fragments[index]
 		isSameContent := fragment.Group == old.Group && fragment.Index == old.Index && (fragment.Hash == old.Hash || previous.State == history.ReservedState)
-		isLegalDisk := fragment.Disk == old.Disk || slices.ContainsFunc(faults, func(fault history.Event) bool {
+		isLegalDisk := fragment.Disk == old.Disk || fills.isEmptier(fragment, old) || slices.ContainsFunc(faults, func(fault history.Event) bool {
 			return fault.Start <= event.End && slices.Contains(fault.Sites, old.Site) && fault.Disk == old.Disk
 		})
 		isLegalLocation := fragment.Generation > old.Generation || (fragment.Generation == old.Generation && fragment.Site == old.Site && isLegalDisk)

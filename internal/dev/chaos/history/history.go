@@ -80,6 +80,7 @@ const (
 const (
 	OppositeCommandsScenario = "opposite-commands"
 	DeparturesScenario       = "departures"
+	RebalancingScenario      = "rebalancing"
 )
 
 // Faults and observations.
@@ -89,6 +90,7 @@ const (
 	Crash           Kind = "crash"            // the process Name ended or panicked without a fault that explains it
 	Manifest        Kind = "manifest"         // Site listed Stripe, which differs from its last listing
 	SiteUsage       Kind = "site-usage"       // one listing of the manifests put UsedBytes on Site
+	DiskSize        Kind = "disk-size"        // the file system of Disk at Site has CapacityBytes
 	DiskSample      Kind = "disk-sample"      // the disks of Site held the fragments of Stripe at one instant
 	MissingFragment Kind = "missing-fragment" // Disk lacked a fragment that manifests listed before and after
 	ForeignWrite    Kind = "foreign-write"    // Site changed a disk of another federation
@@ -130,13 +132,14 @@ type Event struct {
 	ActualDigest   string `json:"actual_digest,omitempty"`
 	ExpectedDigest string `json:"expected_digest,omitempty"`
 
-	Sites        []string `json:"sites,omitempty"`
-	Disk         string   `json:"disk,omitempty"`
-	Regions      []string `json:"regions,omitempty"`
-	PledgedBytes uint64   `json:"pledged_bytes,omitempty"`
-	UsedBytes    uint64   `json:"used_bytes,omitempty"`
-	LogIndex     uint64   `json:"log_index,omitempty"`
-	Stripe       *Stripe  `json:"stripe,omitempty"`
+	Sites         []string `json:"sites,omitempty"`
+	Disk          string   `json:"disk,omitempty"`
+	Regions       []string `json:"regions,omitempty"`
+	PledgedBytes  uint64   `json:"pledged_bytes,omitempty"`
+	UsedBytes     uint64   `json:"used_bytes,omitempty"`
+	CapacityBytes uint64   `json:"capacity_bytes,omitempty"`
+	LogIndex      uint64   `json:"log_index,omitempty"`
+	Stripe        *Stripe  `json:"stripe,omitempty"`
 }
 
 // The states of a stripe. DeletedState marks one that is no longer listed.
