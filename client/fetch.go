@@ -271,6 +271,9 @@ func (c *Client) OpenFile(ctx context.Context, target Target, options OpenOption
 	if err != nil {
 		return nil, err
 	}
+	if err := fetch.CheckStable(version.Entry, source); err != nil {
+		return nil, err
+	}
 	return &File{Entry: toEntry(version.Entry), engine: c.engine, version: version, source: source}, nil
 }
 

@@ -50,6 +50,8 @@ type Entry struct {
 	CopyOffline bool
 	// Missing is set in a snapshot that could not save the entry.
 	Missing bool
+	// Unstable is set if the file kept changing while this version was saved, so that it may mix several.
+	Unstable bool
 	// Superseded is set if the origin no longer has this version.
 	Superseded bool
 	// Withdrawn is set for an item that stays in the list of a frozen project or a tag, but cannot be read.
@@ -71,7 +73,8 @@ func toEntry(entry *pb.Entry) Entry {
 	converted := Entry{
 		Path: string(entry.GetPath()), Type: TypeFile, Size: file.GetSize(), Hash: hex.EncodeToString(file.GetHash()),
 		Mode: fs.FileMode(file.GetMode()) & fs.ModePerm, Durable: entry.GetDurable(), Superseded: entry.GetSuperseded(),
-		CopyLost: entry.GetIsCopyLost(), Missing: errcode.Code(entry.GetFailure().GetCode()) == errcode.Corrupt,
+		CopyLost: entry.GetIsCopyLost(), Missing: errcode.Code(entry.GetFailure().GetCode()) == errcode.Corrupt && !entry.GetIsUnstable(),
+		Unstable:  entry.GetIsUnstable(),
 		Withdrawn: entry.GetIsWithdrawn(), isCopyDeleted: errcode.Code(entry.GetFailure().GetCode()) == errcode.NotFound,
 		Archived: entry.GetIsArchived(), ArchiveOnly: entry.GetIsArchiveOnly(),
 		CopyOffline: entry.GetIsCopyOffline(), Region: entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),

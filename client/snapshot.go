@@ -43,6 +43,8 @@ type Snapshot struct {
 	// The counts cover the whole tree, without its directories.
 	// MissingCount entries could not be saved.
 	FileCount, TotalBytes, MissingCount uint64
+	// UnstableCount of the files kept changing while they were saved. See Entry.Unstable.
+	UnstableCount uint64
 	// RetainUntil, if set, is the time before which it is not pruned.
 	RetainUntil time.Time
 	// DeleteAfter is set once it has been pruned. Until then it can still be read.
@@ -82,7 +84,8 @@ func (c *Client) readSnapshots(
 				ID: snapshot.GetId(), Time: fromNanos(snapshot.GetTimeNs()), Path: string(snapshot.GetPath()),
 				FileCount: uint64(counts.GetFileCount()), TotalBytes: uint64(counts.GetTotalBytes()),
 				MissingCount: uint64(counts.GetMissingCount()), PruneEffect: effectsByID[snapshot.GetId()],
-				RetainUntil: fromNanos(snapshot.GetRetainUntilNs()), DeleteAfter: fromNanos(snapshot.GetDeleteAfterNs()),
+				UnstableCount: countUnstableFiles(counts),
+				RetainUntil:   fromNanos(snapshot.GetRetainUntilNs()), DeleteAfter: fromNanos(snapshot.GetDeleteAfterNs()),
 			})
 		}
 		return c.positions.recordPositions([]*pb.Position{page.GetPosition()})
@@ -177,4 +180,11 @@ func (c *Client) readChanges(ctx context.Context, collection string, oldID, newI
 		request.StartAfter = page.ResumeAfter
 		return nil
 	})
+}
+
+func countUnstableFiles(counts *pb.TreeCounts) (total uint64) {
+	for _, count := range counts.GetUnstableCounts() {
+		total += uint64(count)
+	}
+	return total
 }

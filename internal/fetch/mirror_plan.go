@@ -52,7 +52,7 @@ func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit
 		if !destination.IsDirectory(version) { // A file at the path of a directory is deleted.
 			err = plan.MarkListed(entry.Path)
 		}
-		if entry.Failure != nil {
+		if entry.Failure != nil && !entry.IsUnstable {
 			err, hasFailedEntry = errcode.FromFailure(entry.Failure), true
 		} else if err == nil && !destination.IsDirectory(version) {
 			presence, err = plan.InspectEntry(ctx, string(entry.Path), version, request.Overwrite)

@@ -12,9 +12,27 @@ import (
 var errBaseEntry = errors.New("this file, and perhaps later ones, were saved without a snapshot, " +
 	"so files that had been deleted may be among them")
 
+var errUnstableEntry = errcode.New(errcode.Corrupt, "it is fetched, but unstable: it kept changing while it was saved, "+
+	"so its content may mix several versions")
+
+// CheckStable returns errcode.Corrupt if entry is unstable, and no origin can show that its file has had that content.
+func CheckStable(entry *pb.Entry, source Source) error {
+	if entry.GetIsUnstable() && (entry.Failure != nil || entry.Superseded || source == SourceDurable) {
+		return errcode.New(errcode.Corrupt, "%q is unstable: it kept changing while it was saved, so its content may mix "+
+			"several versions; only fetch writes it", entry.Path)
+	}
+	return nil
+}
+
 // checkSnapshotEntry reports what the selected snapshot says about entry, and whether it can be fetched.
 func (d *directoryFetch) checkSnapshotEntry(entry *pb.Entry) bool {
-	if entry.Failure != nil {
+	switch {
+	case CheckStable(entry, d.source) != nil:
+		d.counters.FailedCount.Add(1)
+		d.request.ReportFailure(entry.Path, errUnstableEntry)
+	case entry.IsUnstable && d.request.ReportWarning != nil:
+		d.request.ReportWarning(entry.Path, errUnstableEntry) // The origin may have had this content since.
+	case entry.Failure != nil:
 		d.reportPathFailure(entry.Path, errcode.FromFailure(entry.Failure))
 		d.tree.AddFailedEntry(entry.Path, entry.File)
 		return false

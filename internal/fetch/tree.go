@@ -123,6 +123,9 @@ func (r *treeRead) addPage(ctx context.Context, page *pb.FetchPage) error {
 		if !r.selectsEntry(entry) {
 			continue
 		}
+		if err := CheckStable(entry, r.source); err != nil {
+			return err
+		}
 		if entry.Failure != nil {
 			return fmt.Errorf("%q: %w", entry.Path, errcode.FromFailure(entry.Failure))
 		}

@@ -79,7 +79,7 @@ func (v *verification) reportFailure(entry *pb.Entry, err error) {
 func (v *verification) checkEntry(entry *pb.Entry) bool {
 	switch {
 	case v.request.IgnoresEntry != nil && v.request.IgnoresEntry(entry):
-	case entry.Failure != nil:
+	case entry.Failure != nil && !entry.IsUnstable:
 		v.reportFailure(entry, errcode.FromFailure(entry.Failure))
 	case destination.IsDirectory(entry.GetFile()):
 	case len(entry.Extents) == 0:

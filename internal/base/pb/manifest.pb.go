@@ -1346,8 +1346,10 @@ type DurableCopy struct {
 	IsArchived bool `protobuf:"varint,300,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
 	// While such an unprotect has released it: its archive record, which an undo stores again.
 	ReleasedArchiveRecord []byte `protobuf:"bytes,301,opt,name=released_archive_record,json=releasedArchiveRecord,proto3" json:"released_archive_record,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Only unstable entries have had this version, so the file may never have had this content.
+	IsUnstable    bool `protobuf:"varint,320,opt,name=is_unstable,json=isUnstable,proto3" json:"is_unstable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DurableCopy) Reset() {
@@ -1553,6 +1555,13 @@ func (x *DurableCopy) GetReleasedArchiveRecord() []byte {
 		return x.ReleasedArchiveRecord
 	}
 	return nil
+}
+
+func (x *DurableCopy) GetIsUnstable() bool {
+	if x != nil {
+		return x.IsUnstable
+	}
+	return false
 }
 
 // GroupAcknowledgement is a store's statement that a group's fragments are synced.
@@ -1811,7 +1820,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x06ranges\x18\x05 \x03(\v2\x16.fedstore.v1.BlobRangeR\x06ranges\x12&\n" +
 	"\x0fhas_more_ranges\x18\x06 \x01(\bR\rhasMoreRanges\x12\x1d\n" +
 	"\n" +
-	"label_salt\x18\a \x01(\fR\tlabelSalt\"\xe9\a\n" +
+	"label_salt\x18\a \x01(\fR\tlabelSalt\"\x8b\b\n" +
 	"\vDurableCopy\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12-\n" +
 	"\aextents\x18\x02 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +
@@ -1840,7 +1849,9 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x0fwas_unprotected\x18\xf3\x01 \x01(\bR\x0ewasUnprotected\x12 \n" +
 	"\vis_archived\x18\xac\x02 \x01(\bR\n" +
 	"isArchived\x127\n" +
-	"\x17released_archive_record\x18\xad\x02 \x01(\fR\x15releasedArchiveRecord\"\xc7\x01\n" +
+	"\x17released_archive_record\x18\xad\x02 \x01(\fR\x15releasedArchiveRecord\x12 \n" +
+	"\vis_unstable\x18\xc0\x02 \x01(\bR\n" +
+	"isUnstable\"\xc7\x01\n" +
 	"\x14GroupAcknowledgement\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +

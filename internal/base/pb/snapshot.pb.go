@@ -82,9 +82,11 @@ type TreeCounts struct {
 	FileCount  int64                  `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	TotalBytes int64                  `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	// Entries, also directories, that could not be saved.
-	MissingCount  int64 `protobuf:"varint,3,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MissingCount int64 `protobuf:"varint,3,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	// The unstable entries, by the ID of the last snapshot with a stable version of their path, or by 0 if none had one.
+	UnstableCounts map[uint64]int64 `protobuf:"bytes,4,rep,name=unstable_counts,json=unstableCounts,proto3" json:"unstable_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TreeCounts) Reset() {
@@ -136,6 +138,13 @@ func (x *TreeCounts) GetMissingCount() int64 {
 		return x.MissingCount
 	}
 	return 0
+}
+
+func (x *TreeCounts) GetUnstableCounts() map[uint64]int64 {
+	if x != nil {
+		return x.UnstableCounts
+	}
+	return nil
 }
 
 type Snapshot struct {
@@ -1550,7 +1559,9 @@ type StageScanRequest struct {
 	StartPath []byte `protobuf:"bytes,30,opt,name=start_path,json=startPath,proto3" json:"start_path,omitempty"`
 	EndPath   []byte `protobuf:"bytes,31,opt,name=end_path,json=endPath,proto3" json:"end_path,omitempty"`
 	// For a job: the tree gets no entry in the paths that an unprotect has excluded from jobs.
-	IsForJob      bool `protobuf:"varint,32,opt,name=is_for_job,json=isForJob,proto3" json:"is_for_job,omitempty"`
+	IsForJob bool `protobuf:"varint,32,opt,name=is_for_job,json=isForJob,proto3" json:"is_for_job,omitempty"`
+	// Files that kept changing, and were read once without a lease. Their entries are unstable.
+	UnstablePaths [][]byte `protobuf:"bytes,33,rep,name=unstable_paths,json=unstablePaths,proto3" json:"unstable_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1681,6 +1692,13 @@ func (x *StageScanRequest) GetIsForJob() bool {
 		return x.IsForJob
 	}
 	return false
+}
+
+func (x *StageScanRequest) GetUnstablePaths() [][]byte {
+	if x != nil {
+		return x.UnstablePaths
+	}
+	return nil
 }
 
 type PathList struct {
@@ -2262,14 +2280,18 @@ var File_fedstore_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1afedstore/v1/snapshot.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\"q\n" +
+	"\x1afedstore/v1/snapshot.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\"\x90\x02\n" +
 	"\n" +
 	"TreeCounts\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x03R\n" +
 	"totalBytes\x12#\n" +
-	"\rmissing_count\x18\x03 \x01(\x03R\fmissingCount\"\x88\x02\n" +
+	"\rmissing_count\x18\x03 \x01(\x03R\fmissingCount\x12Z\n" +
+	"\x0funstable_counts\x18\x04 \x03(\v2+.fedstore.v1.TreeCounts.UnstableCountsEntryB\x04\x88\xb5\x18\x04R\x0eunstableCounts\x1aA\n" +
+	"\x13UnstableCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x88\x02\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\x12\x17\n" +
@@ -2382,7 +2404,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"is_aborted\x18\x02 \x01(\bR\tisAborted\x12'\n" +
 	"\x0fpending_indexes\x18\x03 \x03(\rR\x0ependingIndexes\x123\n" +
 	"\tsnapshots\x18\x04 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots\x12\x17\n" +
-	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\x94\x04\n" +
+	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\xbb\x04\n" +
 	"\x10StageScanRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\x12\x14\n" +
@@ -2403,7 +2425,8 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"start_path\x18\x1e \x01(\fR\tstartPath\x12\x19\n" +
 	"\bend_path\x18\x1f \x01(\fR\aendPath\x12\x1c\n" +
 	"\n" +
-	"is_for_job\x18  \x01(\bR\bisForJob\" \n" +
+	"is_for_job\x18  \x01(\bR\bisForJob\x12%\n" +
+	"\x0eunstable_paths\x18! \x03(\fR\runstablePaths\" \n" +
 	"\bPathList\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\"\xd7\x02\n" +
 	"\x11StageScanProgress\x12=\n" +
@@ -2483,7 +2506,7 @@ func file_fedstore_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_fedstore_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_fedstore_v1_snapshot_proto_goTypes = []any{
 	(SessionPurpose)(0),             // 0: fedstore.v1.SessionPurpose
 	(*TreeCounts)(nil),              // 1: fedstore.v1.TreeCounts
@@ -2513,58 +2536,60 @@ var file_fedstore_v1_snapshot_proto_goTypes = []any{
 	(*UndoPrunesRequest)(nil),       // 25: fedstore.v1.UndoPrunesRequest
 	(*PruneEffect)(nil),             // 26: fedstore.v1.PruneEffect
 	(*SnapshotPage)(nil),            // 27: fedstore.v1.SnapshotPage
-	nil,                             // 28: fedstore.v1.PruneEffect.PinnedFileCountsEntry
-	(*FileVersion)(nil),             // 29: fedstore.v1.FileVersion
-	(*Empty)(nil),                   // 30: fedstore.v1.Empty
-	(*Position)(nil),                // 31: fedstore.v1.Position
+	nil,                             // 28: fedstore.v1.TreeCounts.UnstableCountsEntry
+	nil,                             // 29: fedstore.v1.PruneEffect.PinnedFileCountsEntry
+	(*FileVersion)(nil),             // 30: fedstore.v1.FileVersion
+	(*Empty)(nil),                   // 31: fedstore.v1.Empty
+	(*Position)(nil),                // 32: fedstore.v1.Position
 }
 var file_fedstore_v1_snapshot_proto_depIdxs = []int32{
-	1,  // 0: fedstore.v1.Snapshot.counts:type_name -> fedstore.v1.TreeCounts
-	1,  // 1: fedstore.v1.SnapshotStage.counts:type_name -> fedstore.v1.TreeCounts
-	3,  // 2: fedstore.v1.SnapshotState.open_stage:type_name -> fedstore.v1.SnapshotStage
-	9,  // 3: fedstore.v1.PruneSnapshotsCommand.rules:type_name -> fedstore.v1.PruneRules
-	29, // 4: fedstore.v1.MarkProjectItemsCommand.files:type_name -> fedstore.v1.FileVersion
-	29, // 5: fedstore.v1.ArchiveVersionsCommand.files:type_name -> fedstore.v1.FileVersion
-	6,  // 6: fedstore.v1.SnapshotCommand.open_stage:type_name -> fedstore.v1.OpenStageRequest
-	8,  // 7: fedstore.v1.SnapshotCommand.stage_entries:type_name -> fedstore.v1.StageEntriesCommand
-	10, // 8: fedstore.v1.SnapshotCommand.prune_snapshots:type_name -> fedstore.v1.PruneSnapshotsCommand
-	30, // 9: fedstore.v1.SnapshotCommand.begin_sweep:type_name -> fedstore.v1.Empty
-	11, // 10: fedstore.v1.SnapshotCommand.sweep_paths:type_name -> fedstore.v1.SweepPathsCommand
-	15, // 11: fedstore.v1.SnapshotCommand.finish_sweep:type_name -> fedstore.v1.FinishSweepCommand
-	12, // 12: fedstore.v1.SnapshotCommand.sweep_blobs:type_name -> fedstore.v1.SweepBlobsCommand
-	13, // 13: fedstore.v1.SnapshotCommand.mark_project_items:type_name -> fedstore.v1.MarkProjectItemsCommand
-	14, // 14: fedstore.v1.SnapshotCommand.archive_versions:type_name -> fedstore.v1.ArchiveVersionsCommand
-	30, // 15: fedstore.v1.SnapshotCommand.undo_prunes:type_name -> fedstore.v1.Empty
-	7,  // 16: fedstore.v1.SnapshotResult.opened:type_name -> fedstore.v1.OpenStageResponse
-	2,  // 17: fedstore.v1.SnapshotResult.snapshots:type_name -> fedstore.v1.Snapshot
-	31, // 18: fedstore.v1.StageScanRequest.index_position:type_name -> fedstore.v1.Position
-	19, // 19: fedstore.v1.StageScanRequest.candidates:type_name -> fedstore.v1.PathList
-	29, // 20: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
-	2,  // 21: fedstore.v1.CommitSnapshotProgress.snapshot:type_name -> fedstore.v1.Snapshot
-	31, // 22: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
-	1,  // 23: fedstore.v1.CommitSnapshotProgress.degraded:type_name -> fedstore.v1.TreeCounts
-	9,  // 24: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
-	28, // 25: fedstore.v1.PruneEffect.pinned_file_counts:type_name -> fedstore.v1.PruneEffect.PinnedFileCountsEntry
-	2,  // 26: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
-	31, // 27: fedstore.v1.SnapshotPage.position:type_name -> fedstore.v1.Position
-	26, // 28: fedstore.v1.SnapshotPage.prune_effects:type_name -> fedstore.v1.PruneEffect
-	6,  // 29: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
-	18, // 30: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
-	21, // 31: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
-	23, // 32: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
-	24, // 33: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
-	25, // 34: fedstore.v1.Snapshots.UndoPrunes:input_type -> fedstore.v1.UndoPrunesRequest
-	7,  // 35: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
-	20, // 36: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
-	22, // 37: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
-	27, // 38: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
-	27, // 39: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
-	27, // 40: fedstore.v1.Snapshots.UndoPrunes:output_type -> fedstore.v1.SnapshotPage
-	35, // [35:41] is the sub-list for method output_type
-	29, // [29:35] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	28, // 0: fedstore.v1.TreeCounts.unstable_counts:type_name -> fedstore.v1.TreeCounts.UnstableCountsEntry
+	1,  // 1: fedstore.v1.Snapshot.counts:type_name -> fedstore.v1.TreeCounts
+	1,  // 2: fedstore.v1.SnapshotStage.counts:type_name -> fedstore.v1.TreeCounts
+	3,  // 3: fedstore.v1.SnapshotState.open_stage:type_name -> fedstore.v1.SnapshotStage
+	9,  // 4: fedstore.v1.PruneSnapshotsCommand.rules:type_name -> fedstore.v1.PruneRules
+	30, // 5: fedstore.v1.MarkProjectItemsCommand.files:type_name -> fedstore.v1.FileVersion
+	30, // 6: fedstore.v1.ArchiveVersionsCommand.files:type_name -> fedstore.v1.FileVersion
+	6,  // 7: fedstore.v1.SnapshotCommand.open_stage:type_name -> fedstore.v1.OpenStageRequest
+	8,  // 8: fedstore.v1.SnapshotCommand.stage_entries:type_name -> fedstore.v1.StageEntriesCommand
+	10, // 9: fedstore.v1.SnapshotCommand.prune_snapshots:type_name -> fedstore.v1.PruneSnapshotsCommand
+	31, // 10: fedstore.v1.SnapshotCommand.begin_sweep:type_name -> fedstore.v1.Empty
+	11, // 11: fedstore.v1.SnapshotCommand.sweep_paths:type_name -> fedstore.v1.SweepPathsCommand
+	15, // 12: fedstore.v1.SnapshotCommand.finish_sweep:type_name -> fedstore.v1.FinishSweepCommand
+	12, // 13: fedstore.v1.SnapshotCommand.sweep_blobs:type_name -> fedstore.v1.SweepBlobsCommand
+	13, // 14: fedstore.v1.SnapshotCommand.mark_project_items:type_name -> fedstore.v1.MarkProjectItemsCommand
+	14, // 15: fedstore.v1.SnapshotCommand.archive_versions:type_name -> fedstore.v1.ArchiveVersionsCommand
+	31, // 16: fedstore.v1.SnapshotCommand.undo_prunes:type_name -> fedstore.v1.Empty
+	7,  // 17: fedstore.v1.SnapshotResult.opened:type_name -> fedstore.v1.OpenStageResponse
+	2,  // 18: fedstore.v1.SnapshotResult.snapshots:type_name -> fedstore.v1.Snapshot
+	32, // 19: fedstore.v1.StageScanRequest.index_position:type_name -> fedstore.v1.Position
+	19, // 20: fedstore.v1.StageScanRequest.candidates:type_name -> fedstore.v1.PathList
+	30, // 21: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
+	2,  // 22: fedstore.v1.CommitSnapshotProgress.snapshot:type_name -> fedstore.v1.Snapshot
+	32, // 23: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
+	1,  // 24: fedstore.v1.CommitSnapshotProgress.degraded:type_name -> fedstore.v1.TreeCounts
+	9,  // 25: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
+	29, // 26: fedstore.v1.PruneEffect.pinned_file_counts:type_name -> fedstore.v1.PruneEffect.PinnedFileCountsEntry
+	2,  // 27: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
+	32, // 28: fedstore.v1.SnapshotPage.position:type_name -> fedstore.v1.Position
+	26, // 29: fedstore.v1.SnapshotPage.prune_effects:type_name -> fedstore.v1.PruneEffect
+	6,  // 30: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
+	18, // 31: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
+	21, // 32: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
+	23, // 33: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
+	24, // 34: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
+	25, // 35: fedstore.v1.Snapshots.UndoPrunes:input_type -> fedstore.v1.UndoPrunesRequest
+	7,  // 36: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
+	20, // 37: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
+	22, // 38: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
+	27, // 39: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
+	27, // 40: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
+	27, // 41: fedstore.v1.Snapshots.UndoPrunes:output_type -> fedstore.v1.SnapshotPage
+	36, // [36:42] is the sub-list for method output_type
+	30, // [30:36] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_snapshot_proto_init() }
@@ -2593,7 +2618,7 @@ func file_fedstore_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_snapshot_proto_rawDesc), len(file_fedstore_v1_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

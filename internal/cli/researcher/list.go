@@ -31,6 +31,7 @@ type entryJSON struct {
 	CopyLost    bool             `json:"copy_lost,omitempty"`
 	CopyOffline bool             `json:"copy_offline,omitempty"`
 	Missing     bool             `json:"missing,omitempty"`
+	Unstable    bool             `json:"unstable,omitempty"`
 	Withdrawn   bool             `json:"withdrawn,omitempty"`
 	State       string           `json:"state"`
 	Mode        string           `json:"mode,omitempty"`
@@ -50,7 +51,7 @@ func toEntryJSON(entry client.Entry) entryJSON {
 	converted := entryJSON{
 		Path: entry.Path, PathHex: command.GetPathHex(entry.Path), Type: entry.Type, Size: entry.Size, Hash: entry.Hash,
 		Durable: entry.Durable, State: "current", Mtime: command.FormatTime(entry.ModificationTime), Region: entry.Region,
-		CopyLost: entry.CopyLost, CopyOffline: entry.CopyOffline, Missing: entry.Missing, Withdrawn: entry.Withdrawn,
+		CopyLost: entry.CopyLost, CopyOffline: entry.CopyOffline, Missing: entry.Missing, Unstable: entry.Unstable, Withdrawn: entry.Withdrawn,
 		Archived: entry.Archived, OriginalDeleted: entry.ArchiveOnly, totalsJSON: toTotalsJSON(entry.Totals),
 		ProtectedAt: command.FormatTime(entry.ProtectTime), RetainUntil: command.FormatTime(entry.RetainUntil), DeleteAfter: command.FormatTime(entry.DeleteAfter),
 	}
@@ -79,6 +80,8 @@ func formatLongEntry(entry client.Entry) string {
 	}
 	if entry.Durable && entry.CopyOffline {
 		flags[0] = 'U'
+	} else if entry.Durable && entry.Unstable {
+		flags[0] = 'T'
 	} else if entry.Durable {
 		flags[0] = 'D'
 	} else if entry.Totals != nil && entry.Totals.DurableFileCount > 0 {

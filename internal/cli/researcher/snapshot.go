@@ -51,16 +51,17 @@ func addSnapshotFlags(subcommand *cobra.Command, at *time.Time, id *uint64) {
 func trimCollection(argument string) string { return strings.TrimSuffix(argument, ":") }
 
 type snapshotJSON struct {
-	ID           uint64 `json:"id"`
-	Time         string `json:"time"`
-	Path         string `json:"path"`
-	PathHex      string `json:"path_hex,omitempty"`
-	FileCount    uint64 `json:"file_count"`
-	TotalBytes   uint64 `json:"total_bytes"`
-	Complete     bool   `json:"complete"`
-	MissingCount uint64 `json:"missing_count"`
-	RetainUntil  string `json:"retain_until,omitempty"`
-	DeleteAfter  string `json:"delete_after,omitempty"`
+	ID            uint64 `json:"id"`
+	Time          string `json:"time"`
+	Path          string `json:"path"`
+	PathHex       string `json:"path_hex,omitempty"`
+	FileCount     uint64 `json:"file_count"`
+	TotalBytes    uint64 `json:"total_bytes"`
+	Complete      bool   `json:"complete"`
+	MissingCount  uint64 `json:"missing_count"`
+	UnstableCount uint64 `json:"unstable_count,omitempty"`
+	RetainUntil   string `json:"retain_until,omitempty"`
+	DeleteAfter   string `json:"delete_after,omitempty"`
 
 	LastCopyCount    uint64            `json:"last_copy_count,omitempty"`
 	PinnedFileCounts map[string]uint64 `json:"pinned_file_counts,omitempty"`
@@ -72,7 +73,7 @@ func (c commands) printSnapshots(collection string, snapshots []client.Snapshot)
 			// With its fraction of a second, the time selects this snapshot in --at.
 			ID: snapshot.ID, Time: snapshot.Time.UTC().Format(time.RFC3339Nano), Path: snapshot.Path, PathHex: command.GetPathHex(snapshot.Path),
 			FileCount: snapshot.FileCount, TotalBytes: snapshot.TotalBytes,
-			Complete: snapshot.MissingCount == 0, MissingCount: snapshot.MissingCount,
+			Complete: snapshot.MissingCount+snapshot.UnstableCount == 0, MissingCount: snapshot.MissingCount, UnstableCount: snapshot.UnstableCount,
 			RetainUntil: command.FormatTime(snapshot.RetainUntil), DeleteAfter: command.FormatTime(snapshot.DeleteAfter),
 		}
 		if effect := snapshot.PruneEffect; effect != nil {
@@ -80,8 +81,11 @@ func (c commands) printSnapshots(collection string, snapshots []client.Snapshot)
 		}
 		text := fmt.Sprintf("%6d  %-30s  %16s  %9s  %s", value.ID, value.Time, formatCount(value.FileCount, "file"),
 			humanize.IBytes(value.TotalBytes), names.EscapeText(collection+":"+value.Path))
-		if !value.Complete {
+		if value.MissingCount > 0 {
 			text += fmt.Sprintf("  (incomplete: %d missing)", value.MissingCount)
+		}
+		if value.UnstableCount > 0 {
+			text += fmt.Sprintf("  (%d unstable)", value.UnstableCount)
 		}
 		if snapshot.RetainUntil.After(time.Now()) {
 			text += "  (retained until " + value.RetainUntil + ")"

@@ -17,10 +17,22 @@ const (
 	// maxChangingPathCount bounds the files of a collection that its protects capture.
 	maxChangingPathCount = 1024
 	// maxCaptureAttemptCount bounds the scans that a protect repeats for files that have changed.
-	maxCaptureAttemptCount = 2
+	maxCaptureAttemptCount = 3
+	// maxUnleasedPathBytes bounds the unstable paths of one protect, which each pb.StageScanRequest has.
+	maxUnleasedPathBytes = 256 << 10
 )
 
 var errFilesChanged = errcode.New(errcode.Unavailable, "files kept changing between their scan and their upload")
+
+var errSavedUnstable = errcode.New(errcode.Corrupt, "it is saved, but unstable: it kept changing, and the agent got no "+
+	"lease on it, so its copy may mix several versions")
+
+// unleasedPaths has the files that have failed in one protect although it tried a lease. Its later stages save them
+// without one. changingPaths.mutex guards it.
+type unleasedPaths struct {
+	paths     map[string]bool
+	byteCount int
+}
 
 // changingPaths has the files of a collection that have changed during its protects. It is safe for concurrent use.
 type changingPaths struct {
@@ -30,18 +42,24 @@ type changingPaths struct {
 
 // changingFiles is the state of one stage. It implements content.Source with the captured files before the originals.
 type changingFiles struct {
-	known    *changingPaths
+	known *changingPaths
+	// unleased is nil before federation version 4.
+	unleased *unleasedPaths
 	captures *scan.Captures
 	source   content.Source
-	// hasNewPath is set once a file has changed that captures lacks. known.mutex guards it.
+	// hasNewPath is set once a file has changed that the next stage would read otherwise. known.mutex guards it.
 	hasNewPath bool
 }
 
 // beginStage returns the state of a stage that captures the known files.
-func (c *changingPaths) beginStage(source content.Source) *changingFiles {
+func (c *changingPaths) beginStage(source content.Source, unleased *unleasedPaths) *changingFiles {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &changingFiles{known: c, captures: scan.NewCaptures(maps.Clone(c.paths)), source: source}
+	var unleasedSet map[string]bool
+	if unleased != nil {
+		unleasedSet = maps.Clone(unleased.paths)
+	}
+	return &changingFiles{known: c, unleased: unleased, captures: scan.NewCaptures(maps.Clone(c.paths), unleasedSet), source: source}
 }
 
 // addPath makes the following stages capture the file at path.
@@ -50,6 +68,9 @@ func (f *changingFiles) addPath(path string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if f.captures.HasPath(path) {
+		if u := f.unleased; u != nil && !u.paths[path] && u.byteCount+len(path) <= maxUnleasedPathBytes {
+			u.paths[path], u.byteCount, f.hasNewPath = true, u.byteCount+len(path)+4, true
+		}
 		return
 	}
 	// Most of a full set has probably stopped changing.

@@ -150,10 +150,16 @@ func (j *protectJob) scanInEpoch(
 		if failed.byteCount > maxTotalFailedPathBytes || failed.byteCount > maxFailedPathBytes && !j.service.isVersionActive(version.V4) {
 			return errcode.New(errcode.Other, "the scan could not read at least %d paths, so no snapshot is recorded", len(failed.paths))
 		}
+		var unstablePaths [][]byte
+		for _, path := range update.Job.Captures.ListUnstablePaths() {
+			if unstablePaths, candidates = append(unstablePaths, []byte(path)), nil; !j.reporter.hasFailed([]byte(path)) {
+				j.reporter.addFailure(path, errSavedUnstable)
+			}
+		}
 		position, err := update.Epoch.Session.Flush(ctx)
 		j.reporter.addPosition(position)
 		for len(paths)+len(traversedDirectories) > 0 && err == nil {
-			request := &pb.StageScanRequest{CollectionId: update.Collection.Id, IndexPosition: position}
+			request := &pb.StageScanRequest{CollectionId: update.Collection.Id, IndexPosition: position, UnstablePaths: unstablePaths}
 			request.Candidates, candidates = candidates, nil
 			byteCount := 0
 			takePaths := func(source *[]string) (taken [][]byte) {

@@ -57,6 +57,8 @@ type snapshotWriter struct {
 	isTargetAbsent bool
 	// captureAttemptCount is the number of stages that were given up for files that had changed.
 	captureAttemptCount int
+	// unleased is nil before federation version 4.
+	unleased *unleasedPaths
 }
 
 // saveSnapshot scans target, saves the content that has no copy, and commits a snapshot. If another command
@@ -65,6 +67,9 @@ func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, po
 	w := &snapshotWriter{
 		protectJob: j, target: target, policy: policy, firstStageID: j.attempt.LogIndex,
 		snapshots: pb.NewSnapshotsClient(j.service.runtime.Core), releasedLinkTargets: map[string]bool{},
+	}
+	if j.service.isVersionActive(version.V4) {
+		w.unleased = &unleasedPaths{paths: map[string]bool{}}
 	}
 	target.links = policy.NewLinkRegions()
 	err = w.runStage(ctx, 1)
@@ -129,7 +134,7 @@ func (w *snapshotWriter) openStage(ctx context.Context) (*pb.OpenStageResponse, 
 func (w *snapshotWriter) writeStage(
 	ctx context.Context, stage *pb.OpenStageResponse, observeUnsaved func(*pb.FileVersion),
 ) error {
-	changing := w.service.getLocks(w.target.Collection.Name).changingPaths.beginStage(w.source)
+	changing := w.service.getLocks(w.target.Collection.Name).changingPaths.beginStage(w.source, w.unleased)
 	w.target.changing = changing
 	w.source.ReportRewrite = func(file *pb.FileVersion) { changing.addPath(string(file.Path)) }
 	mayRepeat := func() bool { return w.captureAttemptCount < maxCaptureAttemptCount && changing.needsAnotherStage() }

@@ -3,6 +3,10 @@ package scan
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,26 +26,42 @@ const (
 	// A capture waits for up to leaseTimeout until the file's writer has closed it.
 	leaseTimeout      = 2 * time.Second
 	leasePollInterval = time.Millisecond
+	// maxUnleasedReadCount bounds the reads without a lease that look for one with equal attributes before and after it.
+	maxUnleasedReadCount = 8
 )
 
-// Captures keeps the content of files that keep changing, so that a protect saves the bytes that its scan has hashed. Each
-// is read under a lease, which proves that no writer had it open. It is safe for concurrent use.
+// Captures keeps the content of files that keep changing, so that a protect saves the bytes that its scan has hashed. A read
+// under a lease proves that no writer had the file open. Any other is unstable. It is safe for concurrent use.
 type Captures struct {
-	// paths is immutable.
-	paths map[string]bool
+	// paths and unleasedPaths are immutable.
+	paths, unleasedPaths map[string]bool
 
 	mutex         sync.Mutex
 	contentByHash map[content.Hash][]byte
 	byteCount     uint64
+	// unstablePaths has the files that have been read without a lease.
+	unstablePaths map[string]bool
 }
 
-// NewCaptures returns Captures for the files at paths, which the caller must not change afterwards.
-func NewCaptures(paths map[string]bool) *Captures {
-	return &Captures{paths: paths, contentByHash: map[content.Hash][]byte{}}
+// NewCaptures returns Captures for the files at paths. Those of unleasedPaths are also captured if they get no lease. The
+// caller must not change either afterwards.
+func NewCaptures(paths, unleasedPaths map[string]bool) *Captures {
+	return &Captures{
+		paths: paths, unleasedPaths: unleasedPaths, contentByHash: map[content.Hash][]byte{}, unstablePaths: map[string]bool{},
+	}
+}
+
+// ListUnstablePaths returns the files that have been captured without a lease, in ascending order.
+func (c *Captures) ListUnstablePaths() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Sorted(maps.Keys(c.unstablePaths))
 }
 
 // HasPath reports whether the file at path is captured if possible. c may be nil.
-func (c *Captures) HasPath(path string) bool { return c != nil && c.paths[path] }
+func (c *Captures) HasPath(path string) bool {
+	return c != nil && (c.paths[path] || c.unleasedPaths[path])
+}
 
 // FindContent returns the captured bytes with hash.
 func (c *Captures) FindContent(hash content.Hash) (data []byte, isFound bool) {
@@ -61,8 +81,15 @@ func (c *Captures) reserveBytes(size uint64) bool {
 	return true
 }
 
+func (c *Captures) discardData(data []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.byteCount -= uint64(len(data))
+}
+
 func (s *scanner) shouldCapture(path string, stat dataset.Stat) bool {
-	return s.Captures.HasPath(path) && s.Mode == ModeIndex && CanCapture(stat) && time.Since(time.Unix(0, stat.CtimeNanos)) < maxCaptureAge
+	return s.Captures.HasPath(path) && s.Mode == ModeIndex && CanCapture(stat) &&
+		(s.Captures.unleasedPaths[path] || time.Since(time.Unix(0, stat.CtimeNanos)) < maxCaptureAge)
 }
 
 // CanCapture reports whether stat is that of a file that is small enough.
@@ -71,8 +98,14 @@ func CanCapture(stat dataset.Stat) bool {
 }
 
 // captureFile returns nil and no error if the file cannot be captured. descriptor is a file of the entered directory.
-func (e *examiner) captureFile(ctx context.Context, descriptor dataset.File, options content.HashOptions) (*statcache.Record, error) {
+func (e *examiner) captureFile(
+	ctx context.Context, path string, descriptor dataset.File, options content.HashOptions,
+) (*statcache.Record, error) {
 	stat, data, err := e.readUnderLease(ctx, descriptor)
+	isUnstable := data == nil && err == nil && e.Captures.unleasedPaths[path]
+	if isUnstable {
+		stat, data, err = e.readWithoutLease(ctx, descriptor)
+	}
 	if data == nil || err != nil {
 		return nil, err
 	}
@@ -88,7 +121,9 @@ func (e *examiner) captureFile(ctx context.Context, descriptor dataset.File, opt
 	}
 	e.Captures.mutex.Lock()
 	defer e.Captures.mutex.Unlock()
-	e.Captures.contentByHash[record.Hash] = data
+	if e.Captures.contentByHash[record.Hash] = data; isUnstable {
+		e.Captures.unstablePaths[path] = true
+	}
 	return record, nil
 }
 
@@ -102,18 +137,46 @@ func (e *examiner) readUnderLease(ctx context.Context, descriptor dataset.File) 
 		} else if release == nil {
 			return stat, nil, nil
 		}
-		stat, err = descriptor.GetFreshStat()
-		if err == nil && CanCapture(stat) && e.Captures.reserveBytes(stat.Size) {
-			data = make([]byte, stat.Size)
-			reader := dataset.InspectingReader{File: descriptor, Size: stat.Size, ReportProgress: func(int) error { return ctx.Err() }}
-			for offset := 0; offset < len(data) && err == nil; offset += content.BlockSize {
-				_, err = reader.ReadAt(data[offset:min(len(data), offset+content.BlockSize)], int64(offset))
-			}
-		}
+		stat, data, err = e.readWholeFile(ctx, descriptor)
 		if wasHeld := release(); !wasHeld {
+			e.Captures.discardData(data)
 			return stat, nil, nil
 		}
 		return stat, data, err
 	}
 	return stat, nil, ctx.Err()
+}
+
+// readWithoutLease prefers a read during which the attributes did not change, although that proves nothing. It returns nil
+// data if the file is too large, or has shrunk during every read.
+func (e *examiner) readWithoutLease(ctx context.Context, descriptor dataset.File) (stat dataset.Stat, data []byte, _ error) {
+	for range maxUnleasedReadCount {
+		e.Captures.discardData(data)
+		var err error
+		if stat, data, err = e.readWholeFile(ctx, descriptor); errors.Is(err, io.EOF) {
+			e.Captures.discardData(data)
+			data = nil
+			continue
+		} else if data == nil || err != nil {
+			return stat, nil, err
+		}
+		if current, err := descriptor.GetFreshStat(); err != nil || current == stat {
+			return stat, data, err
+		}
+	}
+	return stat, data, nil
+}
+
+// readWholeFile returns nil data if the file is too large. data counts against maxCapturedBytes.
+func (e *examiner) readWholeFile(ctx context.Context, descriptor dataset.File) (stat dataset.Stat, data []byte, err error) {
+	stat, err = descriptor.GetFreshStat()
+	if err != nil || !CanCapture(stat) || !e.Captures.reserveBytes(stat.Size) {
+		return stat, nil, err
+	}
+	data = make([]byte, stat.Size)
+	reader := dataset.InspectingReader{File: descriptor, Size: stat.Size, ReportProgress: func(int) error { return ctx.Err() }}
+	for offset := 0; offset < len(data) && err == nil; offset += content.BlockSize {
+		_, err = reader.ReadAt(data[offset:min(len(data), offset+content.BlockSize)], int64(offset))
+	}
+	return stat, data, err
 }

@@ -148,7 +148,7 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 	}
 	defer descriptor.Close()
 	if e.shouldCapture(pending.path, pending.stat) && !descriptor.MayBeOffline() {
-		if captured, err := e.captureFile(ctx, descriptor, e.getHashOptions(ctx, pending.path, call)); captured != nil || err != nil {
+		if captured, err := e.captureFile(ctx, pending.path, descriptor, e.getHashOptions(ctx, pending.path, call)); captured != nil || err != nil {
 			return captured, err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 // SelectPrunedSnapshots returns those of snapshots, which ascend by ID, that rules release at nowNanos.
 // The rules select among the complete snapshots, and from version.V3 on also among all: one file that
 // stays unreadable makes every snapshot incomplete. The last snapshot and the retained ones are always kept.
+// An unstable entry makes its snapshot incomplete, and keeps the last snapshot with a stable version of its path.
 func SelectPrunedSnapshots(snapshots []*pb.Snapshot, rules *pb.PruneRules, nowNanos int64, activeVersion uint32) ([]*pb.Snapshot, error) {
 	// Each rule keeps the last snapshot of its remainingCount latest periods.
 	type rule struct {
@@ -34,6 +35,7 @@ func SelectPrunedSnapshots(snapshots []*pb.Snapshot, rules *pb.PruneRules, nowNa
 		}
 	}
 	var pruned []*pb.Snapshot
+	hasStableVersion := map[uint64]bool{}
 	for i, snapshot := range slices.Backward(snapshots) {
 		if snapshot.DeleteAfterNs != 0 {
 			continue
@@ -42,13 +44,17 @@ func SelectPrunedSnapshots(snapshots []*pb.Snapshot, rules *pb.PruneRules, nowNa
 		for _, keeper := range keepers {
 			period := time.Unix(0, snapshot.TimeNs).UTC().Format(keeper.layout)
 			isNewPeriod := keeper.layout == "" || period != keeper.lastPeriod
-			isCounted := keeper.countsIncomplete || snapshot.Counts.GetMissingCount() == 0
+			isCounted := keeper.countsIncomplete || snapshot.Counts.GetMissingCount() == 0 && len(snapshot.Counts.GetUnstableCounts()) == 0
 			if isCounted && keeper.remainingCount > 0 && isNewPeriod {
 				keeper.remainingCount--
 				keeper.lastPeriod, isKept = period, true
 			}
 		}
-		if !isKept {
+		if isKept {
+			for id := range snapshot.Counts.GetUnstableCounts() {
+				hasStableVersion[id] = true
+			}
+		} else if !hasStableVersion[snapshot.Id] {
 			pruned = append(pruned, snapshot)
 		}
 	}

@@ -92,7 +92,7 @@ func (u *collectionUpdate) getOpenStage(stageID uint64) *pb.SnapshotStage {
 
 // stageEntries is idempotent, and commands with different paths commute.
 func (u *collectionUpdate) stageEntries(command *pb.StageEntriesCommand) error {
-	if err := checkEntries(command.PackedEntries); err != nil {
+	if err := checkEntries(command.PackedEntries, u.Entry.Version); err != nil {
 		return err
 	}
 	stage := u.getOpenStage(command.StageId)
@@ -192,7 +192,7 @@ func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, collectionRegion s
 	if isPending = needsCopy && durableCopy == nil; isPending {
 		stage.PendingCount++
 	} else if needsCopy {
-		if err := errors.Join(u.claimCopy(durableCopy), u.SaveCopy(durableCopy)); err != nil {
+		if err := errors.Join(u.claimCopy(durableCopy, entry), u.SaveCopy(durableCopy)); err != nil {
 			return false, err
 		}
 	}
@@ -248,9 +248,10 @@ func (u *collectionUpdate) scheduleStageExpiry() error {
 	return u.scheduleSweep(u.collectionID, stage.SweepDueNs)
 }
 
-// claimCopy makes the open stage refer to durableCopy, which the caller then saves.
-func (u *collectionUpdate) claimCopy(durableCopy *pb.DurableCopy) error {
+// claimCopy makes entry, of the open stage, refer to durableCopy, which the caller then saves.
+func (u *collectionUpdate) claimCopy(durableCopy *pb.DurableCopy, entry TreeEntry) error {
 	stage := u.state.OpenStage
+	durableCopy.IsUnstable = entry.IsUnstable() && (durableCopy.IsUnstable || !IsReferenced(u.state, durableCopy))
 	// A copy without a reference is not kept before the commit anyway.
 	isUnverified := IsReferenced(u.state, durableCopy) && !IsSaved(u.state, durableCopy)
 	durableCopy.UnverifiedIndex = 0
@@ -287,7 +288,7 @@ func (u *collectionUpdate) claimIfPending(tree *TreeReader, durableCopy *pb.Dura
 		return err
 	}
 	stage.PendingCount--
-	return u.claimCopy(durableCopy)
+	return u.claimCopy(durableCopy, entry)
 }
 
 // commitStage publishes the stage unless it has pending entries. A stage without entries extends the

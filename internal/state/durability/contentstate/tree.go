@@ -223,3 +223,20 @@ func GetProtectTime(durableCopy *pb.DurableCopy, atNanos int64) int64 {
 	}
 	return latestNanos
 }
+
+// FindStableSnapshotID returns the ID of the last unpruned snapshot with a stable version of path, or 0. previous is the
+// last entry of path. listSnapshots is only called if that does not tell.
+func (r *TreeReader) FindStableSnapshotID(path []byte, previous TreeEntry, listSnapshots func() ([]*pb.Snapshot, error)) (uint64, error) {
+	if previous.IsUnstable() {
+		return previous.getStableSnapshotID(), nil
+	}
+	snapshots, err := listSnapshots()
+	if err != nil {
+		return 0, err
+	}
+	unpruned := slices.DeleteFunc(slices.Clone(snapshots), func(snapshot *pb.Snapshot) bool { return snapshot.DeleteAfterNs != 0 })
+	stable, err := r.findLastSnapshot(path, unpruned, func(entry TreeEntry) (bool, error) {
+		return !entry.IsDeletion() && !entry.IsMissing() && !entry.IsUnstable(), nil
+	})
+	return stable.GetId(), err
+}

@@ -272,6 +272,7 @@ func newEntry(file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableC
 		return entry
 	}
 	entry.Durable = includeExtents || durableCopy.DeleteAfterNs == 0
+	entry.IsUnstable = durableCopy.IsUnstable
 	entry.ProtectedNs, entry.DeleteAfterNs = durableCopy.ProtectedNs, durableCopy.DeleteAfterNs
 	entry.Region, entry.RetainUntilNs, entry.IsArchived = durableCopy.Region, durableCopy.RetainUntilNs, durableCopy.IsArchived
 	if includeExtents {

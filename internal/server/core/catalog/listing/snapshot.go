@@ -94,9 +94,9 @@ type SnapshotCursor struct {
 	// isEmptied is set if file was recorded as a parent directory, and so needs no copy.
 	isEmptied bool
 	// file is the version that Seek found. isFromBase is set if the snapshot has no entry for it.
-	file                  *pb.FileVersion
-	isFromBase, isMissing bool
-	err                   error
+	file                              *pb.FileVersion
+	isFromBase, isMissing, isUnstable bool
+	err                               error
 }
 
 func NewSnapshotCursor(reader kv.Reader, collection *pb.Collection, q *Query) (*SnapshotCursor, error) {
@@ -173,7 +173,7 @@ func (c *SnapshotCursor) seekEntry(target, end []byte) ([]byte, bool) {
 // readPath returns nil if the tree lacks path.
 func (c *SnapshotCursor) readPath(path []byte) (*pb.FileVersion, error) {
 	entry, stageID, err := c.tree.FindEntry(path, c.snapshot.GetStageId())
-	c.isFromBase, c.isMissing = stageID == 0, entry.IsMissing()
+	c.isFromBase, c.isMissing, c.isUnstable = stageID == 0, entry.IsMissing(), entry.IsUnstable()
 	if err == nil && c.isFromBase && c.base != nil {
 		return c.base.FindFile(path, c.snapshot.GetStageId())
 	}
@@ -208,11 +208,14 @@ func (j *joinCursor) appendSnapshotEntry(entries []*pb.Entry, currentHash []byte
 		return nil, err
 	}
 	entry := entries[len(entries)-1]
-	entry.IsFromBase = c.isFromBase
+	entry.IsFromBase, entry.IsUnstable = c.isFromBase, c.isUnstable && durableCopy != nil
 	if c.isMissing {
 		entry.Failure = view.NewRefusal(errcode.Corrupt, "snapshot %d is incomplete: this entry could not be saved", c.snapshot.Id)
 	} else if durableCopy == nil && !c.isEmptied {
 		entry.Failure = view.NewRefusal(errcode.NotFound, "its copy in snapshot %d was released with unprotect, and has been deleted", c.snapshot.Id)
+	} else if c.isUnstable {
+		entry.Failure = view.NewRefusal(errcode.Corrupt, "it is unstable in snapshot %d: it kept changing while it was saved, "+
+			"so its content may mix several versions; only fetch writes it", c.snapshot.Id)
 	} else if c.isFromBase && c.snapshot != nil {
 		var isUncertain bool
 		if isUncertain, err = c.base.IsUncertain(file); isUncertain {

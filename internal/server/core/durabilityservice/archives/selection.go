@@ -94,7 +94,7 @@ func (r *pageReader) walkPage(cursor names.PathCursor, start []byte, visit func(
 	return nil, nil
 }
 
-// findEntry returns the snapshot's entry of path, or nil.
+// findEntry returns the snapshot's entry of path, or nil. An unstable one counts as missing, since it replaces no original.
 func (r *pageReader) findEntry(path []byte) (_ *pb.FileVersion, isMissing bool, _ error) {
 	entry, _, err := r.entries.FindEntry(path, r.stageID)
 	if err != nil || entry.IsDeletion() {
@@ -102,7 +102,7 @@ func (r *pageReader) findEntry(path []byte) (_ *pb.FileVersion, isMissing bool, 
 	}
 	file := &pb.FileVersion{CollectionId: r.collection.Id, Path: path}
 	_, err = slices.Clone(entry).Decode(file)
-	return file, entry.IsMissing(), err
+	return file, entry.IsMissing() || entry.IsUnstable(), err
 }
 
 func (r *pageReader) isOldEnough(file *pb.FileVersion) bool {

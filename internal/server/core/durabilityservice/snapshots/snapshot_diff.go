@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
@@ -39,6 +40,9 @@ type scanDiff struct {
 	// failedPaths is sorted.
 	failedPaths                                  [][]byte
 	isFailedPath, isOmittedPath, isRequestedPath map[string]bool
+	isUnstablePath                               map[string]bool
+	// listSnapshots reads the collection's snapshots once.
+	listSnapshots func() ([]*pb.Snapshot, error)
 	// exclusions is nil unless the stage is that of a job.
 	exclusions *jobstate.Exclusions
 
@@ -58,7 +62,7 @@ func (s *Service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStre
 	ctx := stream.Context()
 	collection, err := s.callers.RequireJobCollection(ctx, request.CollectionId)
 	for _, path := range slices.Concat(request.Paths, request.FailedPaths, request.OmittedPaths,
-		request.Candidates.GetPaths(), request.TraversedDirectories) {
+		request.Candidates.GetPaths(), request.TraversedDirectories, request.UnstablePaths) {
 		err = cmp.Or(err, names.ValidatePrefix(path))
 	}
 	if err != nil {
@@ -75,11 +79,17 @@ func (s *Service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStre
 	if err != nil {
 		return err
 	}
+	if s.replica.GetVersion(raftgroup.Durability) < version.V4 {
+		request.FailedPaths, request.UnstablePaths = append(request.FailedPaths, request.UnstablePaths...), nil
+	}
 	d := &scanDiff{
 		Service: s, request: request, collection: collection, stream: stream,
 		failedPaths:  slices.SortedFunc(slices.Values(request.FailedPaths), bytes.Compare),
 		isFailedPath: newPathSet(request.FailedPaths), isOmittedPath: newPathSet(request.OmittedPaths),
-		isRequestedPath: newPathSet(request.Paths),
+		isRequestedPath: newPathSet(request.Paths), isUnstablePath: newPathSet(request.UnstablePaths),
+		listSnapshots: once.NewValues(func() ([]*pb.Snapshot, error) {
+			return contentstate.ListSnapshots(s.replica.GetReader(raftgroup.Durability), collection.Id)
+		}),
 	}
 	if request.IsForJob {
 		// A later exclusion aborts the stage.
@@ -458,6 +468,14 @@ func (p *diffPage) comparePath(path []byte) error {
 		return nil
 	}
 	p.entry = contentstate.AppendTreeEntry(p.entry[:0], packed, isFailed)
+	if !isFailed && p.isUnstablePath[string(path)] {
+		previous = slices.Clone(previous) // The search moves the tree's cursor.
+		stableID, err := p.tree.FindStableSnapshotID(path, previous, p.listSnapshots)
+		if err != nil {
+			return err
+		}
+		p.entry = contentstate.NewUnstableEntry(packed, stableID)
+	}
 	isChanged := !bytes.Equal(previous, p.entry)
 	if !isChanged && !p.checksCopies {
 		return nil
