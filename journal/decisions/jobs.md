@@ -36,8 +36,15 @@ Keeping every recent small file in memory would cost all protects. So a protect 
 instead of committing, and then reads that file once under a read lease. The agent remembers such paths. A file with its indexed
 size and mtime is never captured, since that would save damage silently.
 
-Without a lease (network file systems, another user's file, a writer that keeps it open) the file still fails. Saving it would need
-an unstable mark in entries, restores, keep rules and archives, which is not built.
+Without a lease (network file systems, another user's file, a writer that keeps it open) the next stage reads the file once, and
+marks it unstable. That is the last resort of each protect, since a file that has become quiet should be saved as stable.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| The exit code | A warning with 0 would call torn bytes saved, and weaken a promise | 5, from `protect` and from a restore, which writes the file |
+| Earlier clients | They would ignore a new flag | The entry also has a failure, so every reader that does not know the flag refuses it |
+| Keep rules | Counting the snapshot as incomplete is not enough: one file that is always unstable makes all equal | The entry names the last snapshot with a stable version, and a kept snapshot keeps those |
+| Reads without a snapshot | The index has the captured hash, so `--source durable` would return it unmarked | The copy has the mark too |
 
 ## Large files
 
