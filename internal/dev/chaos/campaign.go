@@ -71,6 +71,8 @@ type campaign struct {
 	largePublisher   *largePublisher
 	treeOwners       []*treeOwner
 	holdOwners       []*holdOwner
+	archiver         *holdOwner
+	quotaOwner       *quotaOwner
 	blobOwners       []*blobOwner
 	regionFileCount  atomic.Uint64
 	mountPoints      []string

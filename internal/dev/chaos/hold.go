@@ -36,12 +36,13 @@ func runRace(ctx context.Context, random *rand.Rand, operations ...func() error)
 	return err
 }
 
-// holdOwner saves one file in each round, and lets its release race with a retention or a freeze.
+// holdOwner saves one file in each round, and lets its release race with a retention, a freeze or an archive.
 type holdOwner struct {
 	*campaign
 	site string
-	// roundCount names the files, and its parity selects the kind of hold.
+	// roundCount names the files, and its parity selects the kind of hold unless isArchiver is set.
 	roundCount int
+	isArchiver bool
 	// restores has a task for each acknowledged hold.
 	restores []restoreTask
 }
@@ -49,6 +50,9 @@ type holdOwner struct {
 func (o *holdOwner) runRound(ctx context.Context, random *rand.Rand) error {
 	o.roundCount++
 	file := client.Target{Name: "held-" + o.site, Path: fmt.Sprint(o.roundCount, dataSuffix)}
+	if o.isArchiver {
+		file.Name = "archived-" + o.site
+	}
 	directory, data := filepath.Join(o.getDataRoot(), file.Name), fmt.Append(nil, file, random.Uint64())
 	runStep := func(arguments ...string) func() error {
 		return func() error { return o.runUserCommand(ctx, o.site, arguments...) }
@@ -62,7 +66,13 @@ func (o *holdOwner) runRound(ctx context.Context, random *rand.Rand) error {
 	event, readTarget := newClientEvent(history.Retain, o.site, file), file
 	event.Hash = o.contents.addVersion(data)
 	hold := runStep("protect", file.String(), "--retain-until", time.Now().Add(holdDuration).Format(time.RFC3339))
-	if o.roundCount%2 == 0 {
+	if o.isArchiver {
+		event.Kind, hold = history.Archive, func() error {
+			ctx, cancel := context.WithTimeout(ctx, writeTimeout) // The wait for the backups counts as progress.
+			defer cancel()
+			return o.runUserCommand(ctx, o.site, "archive", file.String())
+		}
+	} else if o.roundCount%2 == 0 {
 		project := fmt.Sprintf("frozen-%s-%d", o.site, o.roundCount)
 		steps = append(steps, runStep("project", "create", project), runStep("project", "add", project, file.String()))
 		event.Kind, hold = history.Freeze, runStep("project", "freeze", project)
@@ -94,5 +104,10 @@ func (o *holdOwner) runRound(ctx context.Context, random *rand.Rand) error {
 	o.restores = append(o.restores, restoreTask{event, func(ctx context.Context, event *history.Event) error {
 		return o.readDurableFile(ctx, readTarget, client.OpenOptions{}, event)
 	}})
+	if o.isArchiver {
+		// Only the archive then keeps the file, and the campaign reads it from the collection's current tree.
+		return errors.Join(os.Remove(filepath.Join(directory, file.Path)), runStep("protect", file.Name+":")(),
+			runStep("snapshot", "prune", file.Name, "--keep-last", "1")(), release())
+	}
 	return release()
 }

@@ -56,6 +56,21 @@ func (c *campaign) createProjects(ctx context.Context) error {
 		c.blobOwners = append(c.blobOwners, owner)
 		group.Go(func() error { return owner.createCollection(ctx) })
 	}
+	// One round of each precedes the faults, so that an archive suffers all of them.
+	c.archiver = &holdOwner{campaign: c, site: c.sites[treeRoleIndex], isArchiver: true}
+	c.holdOwners, c.quotaOwner = append(c.holdOwners, c.archiver), &quotaOwner{campaign: c, site: c.sites[bulkRoleIndex]}
+	group.Go(func() error {
+		for random := c.newRandom("first archive"); len(c.archiver.restores) == 0; {
+			if err := c.archiver.runRound(ctx, random); ctx.Err() != nil {
+				return errors.Join(err, ctx.Err())
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		random := c.newRandom("first quota")
+		return sim.RetryUntilSuccess(ctx, func() error { return c.quotaOwner.runRound(ctx, random) })
+	})
 	return group.Wait()
 }
 

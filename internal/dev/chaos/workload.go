@@ -65,6 +65,8 @@ func (c *campaign) getClientTasks(ctx context.Context) []func(context.Context) {
 			return narrowed.runRound(ctx, random)
 		})
 	}
+	addLoop("archiver", 4*time.Second, func(random *rand.Rand) error { return c.archiver.runRound(ctx, random) })
+	addLoop("quota owner", 2*time.Second, func(random *rand.Rand) error { return c.quotaOwner.runRound(ctx, random) })
 	for _, owner := range c.blobOwners {
 		tasks = append(tasks, owner.getTasks(ctx, "faults")...)
 	}

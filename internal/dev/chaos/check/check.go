@@ -39,6 +39,7 @@ var checkers = []struct {
 	{"project-trees", checkProjectTrees},
 	{"regions", checkRegions},
 	{"holds", checkHolds},
+	{"quotas", checkQuotas},
 	{"last-command", checkLastCommand},
 	{"placement", checkPlacement},
 	{"manifest-forks", checkManifestForks},

@@ -25,11 +25,11 @@ func checkRegions(events []history.Event) []Violation {
 	return violations
 }
 
-// checkHolds requires that no release succeeds after an acknowledged retention or freeze, and that the
+// checkHolds requires that no release succeeds after an acknowledged retention, freeze or archive, and that the
 // file is restored after the promised failure, whatever release was concurrent.
 func checkHolds(events []history.Event) []Violation {
 	var violations []Violation
-	for hold := range selectEvents(events, history.Retain, history.Freeze) {
+	for hold := range selectEvents(events, history.Retain, history.Freeze, history.Archive) {
 		if hold.Outcome != history.OK {
 			continue
 		}
@@ -47,6 +47,17 @@ func checkHolds(events []history.Event) []Violation {
 		if restore.Outcome != history.OK || restore.ActualDigest != hold.Hash {
 			violations = append(violations, newViolation([]history.Event{hold, restore},
 				"%s was not restored after its %s", key, hold.Kind))
+		}
+	}
+	return violations
+}
+
+// checkQuotas requires that no new content is saved after an acknowledged quota of 0, whatever earlier command is late.
+func checkQuotas(events []history.Event) []Violation {
+	var violations []Violation
+	for event := range selectEvents(events, history.ExceedQuota) {
+		if event.Outcome == history.OK && event.Detail == "" {
+			violations = append(violations, newEventViolation(event, "%s was saved with a quota of 0", getPathKey(event)))
 		}
 	}
 	return violations

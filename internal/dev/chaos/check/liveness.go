@@ -31,7 +31,7 @@ var minSuccessCounts = map[history.Kind]int{
 	history.Fault: 13, history.Manifest: 19, history.DiskSample: 125, history.ReplicaDigest: 250,
 	history.AwaitRecovery: 5, history.Lookup: 1000,
 	history.Snapshot: 6, history.Mirror: 5, history.FetchTree: 6, history.Narrow: 1, history.ListRegions: 3,
-	history.Retain: 1, history.Freeze: 1,
+	history.Retain: 1, history.Freeze: 1, history.Archive: 1, history.ExceedQuota: 1,
 	blobSnapshot: 10, history.Prune: 8, history.ReadSnapshot: 20, stripeReplacement: 1,
 }
 

@@ -64,8 +64,10 @@ const (
 	ListRegions Kind = "list-regions" // Files maps each such collection to the regions of its stripes
 	Retain      Kind = "retain"       // Name:Path, with Hash, was protected until long after the run
 	Freeze      Kind = "freeze"       // a project that pins it was frozen
+	Archive     Kind = "archive"      // it was archived, and its original then deleted
 	ReleaseHeld Kind = "release-held" // it was released
 	RestoreHeld Kind = "restore-held" // it was read after the promised failure
+	ExceedQuota Kind = "exceed-quota" // a new file was protected with a quota of 0; Detail has the refusal, if any
 )
 
 // Events of the scenarios. The commands on one object do not overlap.
