@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -30,23 +31,24 @@ func (s *Service) ConfirmArchive(request *pb.ArchiveRequest, stream progressStre
 	if err != nil {
 		return err
 	}
-	isKeyChecked := map[uint64]bool{}
+	var checkedKeyIDs sync.Map
 	return s.newPagePipeline(collection, request, stream).runPages(func(r *pageReader, start []byte, progress *pb.ArchiveProgress) (pageFinisher, error) {
-		keyIDs, err := r.confirmPage(start, progress)
-		if err = errors.Join(err, r.Close()); err != nil {
-			return nil, err
-		}
-		for keyID := range keyIDs {
-			if !isKeyChecked[keyID] {
-				if err := s.waitForKey(ctx, keyID); err != nil {
-					return nil, err
-				}
-				isKeyChecked[keyID] = true
-			}
-		}
+		files, err := r.listUnchangedFiles(start, progress)
 		return func(ctx context.Context) error {
-			return s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, r.AppliedIndex)
-		}, nil
+			keyIDs, logIndex, err := s.confirmCopies(collection, files, progress)
+			if err != nil {
+				return err
+			}
+			for keyID := range keyIDs {
+				if _, isChecked := checkedKeyIDs.Load(keyID); !isChecked {
+					if err := s.waitForKey(ctx, keyID); err != nil {
+						return err
+					}
+					checkedKeyIDs.Store(keyID, nil)
+				}
+			}
+			return s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
+		}, err
 	})
 }
 
@@ -57,13 +59,8 @@ func (s *Service) waitForKey(ctx context.Context, keyID uint64) error {
 	})
 }
 
-// confirmPage fills progress, and returns the federation keys that its files need.
-func (r *pageReader) confirmPage(start []byte, progress *pb.ArchiveProgress) (keyIDs map[uint64]bool, _ error) {
-	judge, err := contentstate.NewReuseJudge(r.View, r.Table, r.collection.Id)
-	if err != nil {
-		return nil, err
-	}
-	isUsed := map[uint64]bool{}
+// listUnchangedFiles returns one page of the selected originals that the snapshot has, and adds the others to progress.
+func (r *pageReader) listUnchangedFiles(start []byte, progress *pb.ArchiveProgress) (files []*pb.FileVersion, err error) {
 	progress.ResumeAt, err = r.walkPage(r.current, start, func(path []byte) (bool, error) {
 		if r.current.IsParent() || r.current.IsArchiveOnly() {
 			return false, nil
@@ -80,21 +77,45 @@ func (r *pageReader) confirmPage(start []byte, progress *pb.ArchiveProgress) (ke
 			addFailure(progress, path, errcode.Corrupt, "it has appeared or changed during the archive, or could not be saved")
 			return true, nil
 		}
-		stripeIDs, isUsable, err := listRedundantStripes(r.View, judge, saved, progress)
+		files = append(files, saved)
+		return true, nil
+	})
+	return files, err
+}
+
+// confirmCopies adds each of files to progress. It returns the federation keys that they need, and the log index of
+// the state that it has read.
+func (s *Service) confirmCopies(
+	collection *pb.Collection, files []*pb.FileVersion, progress *pb.ArchiveProgress,
+) (keyIDs map[uint64]bool, logIndex uint64, _ error) {
+	state, err := s.replica.OpenSnapshot()
+	if err != nil {
+		return nil, 0, err
+	}
+	defer state.Close()
+	judge, err := contentstate.NewReuseJudge(state, state.Table, collection.Id)
+	if err != nil {
+		return nil, 0, err
+	}
+	isUsed := map[uint64]bool{}
+	for _, file := range files {
+		stripeIDs, isUsable, err := listRedundantStripes(state, judge, file, progress)
+		if err != nil {
+			return nil, 0, err
+		}
 		for _, id := range stripeIDs {
 			isUsed[id] = true
 		}
-		if isUsable && !saved.Type.IsDirectory() {
-			progress.Paths, progress.Sizes = append(progress.Paths, path), append(progress.Sizes, saved.Size)
+		if isUsable && !file.Type.IsDirectory() {
+			progress.Paths, progress.Sizes = append(progress.Paths, file.Path), append(progress.Sizes, file.Size)
 		}
-		return true, err
-	})
+	}
 	keyIDs = map[uint64]bool{}
 	for id := range isUsed {
-		stripe, readErr := stripestate.GetStripeWithoutHashes(r.View, id)
+		stripe, readErr := stripestate.GetStripeWithoutHashes(state, id)
 		keyIDs[stripe.GetKeyId()], err = true, errors.Join(err, readErr)
 	}
-	return keyIDs, err
+	return keyIDs, state.AppliedIndex, err
 }
 
 // CheckArchivedPaths implements pb.ArchivesServer.

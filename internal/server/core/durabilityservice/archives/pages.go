@@ -12,7 +12,7 @@ import (
 // maxPendingPageCount pages cover a round trip of 150 ms with the time to read or apply them.
 const maxPendingPageCount = 8
 
-// pageFinisher does the part of a page that waits for other nodes. Those of several pages run concurrently.
+// pageFinisher does the part of a page that waits for other nodes, or looks up copies. Those of several pages run concurrently.
 type pageFinisher func(ctx context.Context) error
 
 // pagePipeline runs one step of an archive over the pages of its request.
