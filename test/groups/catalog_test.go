@@ -52,7 +52,8 @@ func TestDeletedProjectLeavesOnlyItsHistory(t *testing.T) {
 		l.runCommand(deputy, exitDenied, "project delete study")
 		l.runCommand(owner, 0, "project delete study")
 		l.runCommand(deputy, exitDenied, "cat study:data/a")
-		require.Empty(l.t, l.runCommand(deputy, 0, "ls")+l.runCommand(deputy, 0, "search study")+l.runCommand(owner, 0, "project list data:"))
+		require.Equal(l.t, "You have access to no collection or project; fedstore search '' shows the federation's listed projects\n", l.runCommand(deputy, 0, "ls"))
+		require.Empty(l.t, l.runCommand(deputy, 0, "search study")+l.runCommand(owner, 0, "project list data:"))
 		require.Regexp(l.t, `(?s)researcher@site02 +fetch.* delete `, l.runCommand(owner, 0, "audit data"))
 
 		l.runCommand(member, 0, "project create study")

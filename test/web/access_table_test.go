@@ -28,6 +28,7 @@ const accessTable = `
 	group-remove       denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
 	group-delete       denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
 	revoke-group       denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
+	demote             kept   kept   kept   kept   kept    kept    kept   kept      denied kept    kept     denied
 	revoke-collection  denied denied denied denied denied  denied  denied denied    kept   kept    kept     kept
 	project-delete     denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
 	project-remove     denied denied denied denied denied  denied  denied denied    kept   kept    kept     denied
@@ -88,6 +89,7 @@ var accessChanges = map[string]accessChange{
 	"group-delete":      newGroupChange("group", "delete", "lab"),
 	"revoke-group":      newGroupChange("revoke", "study", "group:lab"),
 	"revoke-collection": newOwnerChange("revoke", "data", sim.GetUser(readerSite)),
+	"demote":            newOwnerChange("grant", "study", sim.GetUser(readerSite), "--role", "reader"),
 	"guest-forbid":      newOwnerChange("guest", "forbid", "data"),
 	"tag-delete":        newOwnerChange("project", "tag", "study", "v1", "--delete"),
 	"site-forbid": {false, func(t *testing.T, f *simtest.Federation) func() {
@@ -232,7 +234,7 @@ func TestEveryEndOfAccessHoldsAtEveryInterface(t *testing.T) {
 			checkCells(t, "restarted", probes, after)
 
 			restoreBackup(t, f, backupPath)
-			if !slices.Contains([]string{"revoke", "transfer", "group-remove", "group-delete", "revoke-group"}, row[0]) {
+			if !slices.Contains([]string{"revoke", "demote", "transfer", "group-remove", "group-delete", "revoke-group"}, row[0]) {
 				repeatGrant(t, f)
 			}
 			after["approval"] = "denied" // A restore ends every pending approval.

@@ -196,6 +196,9 @@ func (c commands) printNames(ctx context.Context, user *client.Client) error {
 	for _, project := range projects {
 		printName("project", project.Name, project.Owner, map[string]any{"frozen": project.Frozen})
 	}
+	if err == nil && len(collections)+len(projects) == 0 {
+		c.PrintMessage("You have access to no collection or project; fedstore search '' shows the federation's listed projects")
+	}
 	return err
 }
 
