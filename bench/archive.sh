@@ -1,5 +1,5 @@
 #!/bin/bash
-# Times the commands that count, verify and archive a collection of small files, and then checks every byte that a
+# Times the commands that count, verify, archive and limit a collection of small files, and checks every byte that a
 # fetch returns without the originals. Needs python3.
 #
 # usage: bench/archive.sh BINARY
@@ -21,7 +21,7 @@ END
 
 time_command() {
   local TIMEFORMAT="%R s: ${*//$work_directory\//}"
-  time run_as site01-user "$@" >/dev/null 2>messages.log || { cat messages.log >&2; return 1; }
+  time run_as "${profile:-site01-user}" "$@" >/dev/null 2>messages.log || { cat messages.log >&2; return 1; }
 }
 time_command publish data/lab --name lab
 time_command du lab:
@@ -33,7 +33,13 @@ echo notes >data/lab/notes.txt
 time_command protect lab:notes.txt
 time_command du lab:
 time_command ls -l lab:runs
+run_simulator fault kill site01-core >/dev/null
+run_simulator fault start site01-core >/dev/null
+run_as site01-user snapshot list lab >/dev/null # It waits for a core.
+time_command du lab:
 time_command usage
+profile=site01-admin time_command quota set researcher@site01 1TiB
+time_command agent list
 time_command verify lab: --sample 1
 time_command verify lab:
 time_command archive lab:runs
@@ -42,5 +48,13 @@ time_command protect lab:
 time_command du lab:
 time_command ls -r lab:
 time_command protect lab:
+time_command protect lab: --detach
+time_command job list
+time_command snapshot prune lab --keep-last 1
+time_command snapshot prune lab --undo
+time_command project create study
+time_command project add study lab:runs
+time_command project delete study
 time_command fetch lab:runs copy
 diff -r originals copy/runs
+time_command unprotect lab:runs --archived

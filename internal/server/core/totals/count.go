@@ -6,7 +6,9 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // Counts are the fields of pb.Totals that add up over paths.
@@ -46,6 +48,8 @@ type rangeReader struct {
 	copies   *contentstate.CopyCursor
 	hasCopy  bool
 	losses   *contentstate.LossDetector
+	// peekedFile holds the result of peekFile.
+	peekedFile pb.FileVersion
 }
 
 func (p *pass) openRangeReader(start []byte) (r *rangeReader, err error) {
@@ -70,6 +74,15 @@ func (r *rangeReader) getCopyPath() []byte {
 	return path
 }
 
+// peekFile returns the version that Seek has found at path. It is valid until that cursor moves.
+func (r *rangeReader) peekFile(path []byte) (*pb.FileVersion, error) {
+	if current, isCurrent := r.versions.(*archived.Cursor); isCurrent && current.IsIndexed() {
+		r.peekedFile.Path = path
+		return &r.peekedFile, index.DecodeVersion(current.GetValue(), &r.peekedFile)
+	}
+	return r.versions.GetFile()
+}
+
 // countRange counts the paths in [start, end).
 func (p *pass) countRange(start, end []byte) (_ *rangeCount, err error) {
 	r, err := p.openRangeReader(start)
@@ -84,7 +97,7 @@ func (p *pass) countRange(start, end []byte) (_ *rangeCount, err error) {
 		if next = names.AppendSuccessor(next[:0], path); r.versions.IsParent() {
 			continue
 		}
-		file, err := r.versions.GetFile()
+		file, err := r.peekFile(path)
 		if err != nil {
 			return nil, err
 		}
@@ -108,7 +121,7 @@ func (p *pass) countRange(start, end []byte) (_ *rangeCount, err error) {
 // countCopies consumes the copies before end. One of them may be that of file, which may be nil.
 func (r *rangeReader) countCopies(count *rangeCount, file *pb.FileVersion, end []byte) error {
 	for ; r.hasCopy && isBefore(r.getCopyPath(), end); r.hasCopy = r.copies.Next() {
-		durableCopy, err := r.copies.GetCopy()
+		durableCopy, err := r.copies.PeekCopy()
 		if err != nil {
 			return err
 		}

@@ -32,21 +32,32 @@ func splitCopyKey(key []byte) (path, hash []byte) {
 // DecodeCopy returns a copy that refers to key.
 func DecodeCopy(key, value []byte) (*pb.DurableCopy, error) {
 	durableCopy := &pb.DurableCopy{}
-	if err := proto.Unmarshal(value, durableCopy); err != nil {
-		return nil, fmt.Errorf("decode durable copy with key %q: %w", key, err)
+	if err := mergeCopy(durableCopy, key, value); err != nil {
+		return nil, err
+	}
+	return durableCopy, nil
+}
+
+// mergeCopy decodes a copy into durableCopy, which has at most an empty File.
+func mergeCopy(durableCopy *pb.DurableCopy, key, value []byte) error {
+	if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(value, durableCopy); err != nil {
+		return fmt.Errorf("decode durable copy with key %q: %w", key, err)
 	}
 	if durableCopy.File == nil {
 		durableCopy.File = &pb.FileVersion{}
 	}
 	durableCopy.File.CollectionId = keyspace.DecodeNumber(key, 0)
 	durableCopy.File.Path, durableCopy.File.Hash = splitCopyKey(key)
-	return durableCopy, nil
+	return nil
 }
 
 // CopyCursor visits the durable copies of one collection in the order of (path, hash).
 type CopyCursor struct {
 	iterator     kv.Iterator
 	collectionID uint64
+	// peekedCopy and peekedFile hold the result of PeekCopy.
+	peekedCopy pb.DurableCopy
+	peekedFile pb.FileVersion
 }
 
 // NewCopyCursor returns an unpositioned cursor, which the caller must close.
@@ -77,6 +88,12 @@ func (c *CopyCursor) GetVersion() (path, hash []byte) { return splitCopyKey(c.it
 // GetCopy decodes the current copy. The caller may keep it.
 func (c *CopyCursor) GetCopy() (*pb.DurableCopy, error) {
 	return DecodeCopy(bytes.Clone(c.iterator.Key()), c.iterator.Value())
+}
+
+// PeekCopy is GetCopy with fewer allocations. Its result is valid until the cursor moves.
+func (c *CopyCursor) PeekCopy() (*pb.DurableCopy, error) {
+	c.peekedFile, c.peekedCopy = pb.FileVersion{}, pb.DurableCopy{File: &c.peekedFile}
+	return &c.peekedCopy, mergeCopy(&c.peekedCopy, c.iterator.Key(), c.iterator.Value())
 }
 
 // GetError returns the error, if any, that ended the iteration.
