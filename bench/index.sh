@@ -68,7 +68,7 @@ large)
 		sleep 1
 		[[ -n $(<"$CORE_CGROUP/cgroup.procs") ]] || { echo "the core cannot join CORE_CGROUP=$CORE_CGROUP" >&2 && exit 1; }
 	fi
-	run_case "$1 entries" --case large --file-count "$1" --agent-count 2000 --warm-up "${WARM_UP:-30s}" --duration "${DURATION:-60s}"
+	run_case "$1 entries" --case large --file-count "$1" --agent-count 2000 --warm-up "${WARM_UP:-60s}" --duration "${DURATION:-60s}"
 	;;
 *)
 	echo "the dimension is $dimension, expected entries, sites or large" >&2

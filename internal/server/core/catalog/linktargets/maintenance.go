@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -49,8 +51,11 @@ type linkPassState struct {
 // RunMaintenance keeps, in the shards that this core leads, a target for each referenced link and for no other.
 func RunMaintenance(ctx context.Context, core *view.Core) {
 	states := map[uint64]*linkPassState{}
-	var passes errgroup.Group
-	passes.SetLimit(maxLinkPassCount)
+	var passes sync.WaitGroup
+	defer passes.Wait()
+	// A new leader sweeps every collection, which can take hours. The passes for missing targets do not queue behind that.
+	sweepSlots, backfillSlots := semaphore.NewWeighted(maxLinkPassCount), semaphore.NewWeighted(maxLinkPassCount)
+	limiter := newScanLimiter()
 	core.RepeatPass(ctx, linkPollInterval, "maintain link targets", func(ctx context.Context) error {
 		collections, err := sharing.ListCollections(core.Replica.GetReader(raftgroup.Access))
 		for _, collection := range collections {
@@ -63,25 +68,41 @@ func RunMaintenance(ctx context.Context, core *view.Core) {
 			state := states[collection.Id]
 			select {
 			case state.token <- struct{}{}:
-				passes.Go(func() error {
-					defer func() { <-state.token }()
-					runLinkPassIfDue(ctx, core, collection, state)
-					return nil
-				})
 			default:
+				continue
 			}
+			_, backfillIndex, err := index.GetLinkMark(core.GetShardReader(collection), collection.Id)
+			if now := time.Now(); err != nil || now.Before(state.earliestTime) || now.Before(state.dueTime) && backfillIndex == state.backfillIndex {
+				<-state.token
+				continue
+			}
+			slots := sweepSlots
+			if state.retryDelay > 0 || backfillIndex != state.backfillIndex {
+				slots = backfillSlots
+			}
+			passes.Go(func() {
+				defer func() { <-state.token }()
+				if slots.Acquire(ctx, 1) == nil {
+					defer slots.Release(1)
+					runLinkPass(ctx, core, collection.Id, state, limiter)
+				}
+			})
 		}
 		return err
 	})
-	_ = passes.Wait() // No pass returns an error.
 }
 
-func runLinkPassIfDue(ctx context.Context, core *view.Core, collection *pb.Collection, state *linkPassState) {
-	_, backfillIndex, err := index.GetLinkMark(core.GetShardReader(collection), collection.Id)
-	if now := time.Now(); err != nil || now.Before(state.earliestTime) || now.Before(state.dueTime) && backfillIndex == state.backfillIndex {
+// runLinkPass runs one pass if this core still leads the collection's shard, and schedules the next.
+func runLinkPass(ctx context.Context, core *view.Core, collectionID uint64, state *linkPassState, limiter *rate.Limiter) {
+	collection, err := sharing.GetCollection(core.Replica.GetReader(raftgroup.Access), collectionID)
+	if err != nil || !core.Replica.IsLeader(raftgroup.GetIndexID(collection.Shard)) {
 		return
 	}
-	pass := linkPass{LinkSource: NewLinkSource(&view.Request{Core: core}, collection), state: state}
+	_, backfillIndex, err := index.GetLinkMark(core.GetShardReader(collection), collection.Id)
+	if err != nil {
+		return
+	}
+	pass := linkPass{LinkSource: NewLinkSource(&view.Request{Core: core}, collection), state: state, limiter: limiter}
 	startTime := time.Now()
 	err = pass.runPass(ctx, startTime)
 	state.retryDelay = min(max(2*state.retryDelay, linkPollInterval), linkSweepInterval)
@@ -99,12 +120,13 @@ func runLinkPassIfDue(ctx context.Context, core *view.Core, collection *pb.Colle
 // linkPass compares the stored targets of one collection with the links among its entries, items and durable copies.
 type linkPass struct {
 	*LinkSource
-	state *linkPassState
+	state   *linkPassState
+	limiter *rate.Limiter
 	// isReferenced has a key for each stored target, and isInferred for those that an exact one should replace.
 	isReferenced, isInferred map[content.Hash]bool
 	batch                    []*pb.FileVersion
 	hasUnknownTargets        bool
-	// waitDuration is the time that the pass has waited for the agent and for other cores.
+	// waitDuration is the time that the pass has waited for the agent, for other cores and for limiter.
 	waitDuration time.Duration
 }
 
@@ -124,7 +146,9 @@ func (p *linkPass) runPass(ctx context.Context, now time.Time) error {
 		}
 	})
 	if err == nil {
-		err = scanReferencedLinks(r.Core, stateView, collection, func(link *pb.FileVersion) error { return p.addLink(ctx, link) })
+		shard := pacedReader{stateView, ctx, p.limiter, &p.waitDuration}
+		durability := pacedReader{r.Replica.GetReader(raftgroup.Durability), ctx, p.limiter, &p.waitDuration}
+		err = scanReferencedLinks(r.Core, shard, durability, collection, func(link *pb.FileVersion) error { return p.addLink(ctx, link) })
 	}
 	if err == nil {
 		err = p.loadBatch(ctx)
@@ -193,7 +217,7 @@ func (p *linkPass) deleteUnreferenced(ctx context.Context, now time.Time, logInd
 }
 
 // scanReferencedLinks visits the links among the entries and items in shard, and among the durable copies.
-func scanReferencedLinks(core *view.Core, shard kv.Reader, collection *pb.Collection, visit func(*pb.FileVersion) error) (err error) {
+func scanReferencedLinks(core *view.Core, shard, durability kv.Reader, collection *pb.Collection, visit func(*pb.FileVersion) error) (err error) {
 	projects, err := sharing.ListProjects(core.Replica.GetReader(raftgroup.Access), func(project *pb.Project) bool {
 		return slices.Contains(project.CollectionIds, collection.Id)
 	})
@@ -206,7 +230,7 @@ func scanReferencedLinks(core *view.Core, shard kv.Reader, collection *pb.Collec
 	if err != nil {
 		return err
 	}
-	copies, err := contentstate.NewCopyCursor(core.Replica.GetReader(raftgroup.Durability), collection.Id)
+	copies, err := contentstate.NewCopyCursor(durability, collection.Id)
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func TestLinkTargetStaysWhileAnEntryItemOrCopyHasIt(t *testing.T) {
 	require.NoError(t, err)
 	state, startTime := &linkPassState{}, time.Now()
 	listTextsAfterPass := func(delay time.Duration) (texts []string) {
-		pass := linkPass{LinkSource: NewLinkSource(&view.Request{Core: f.Core}, collection), state: state}
+		pass := linkPass{LinkSource: NewLinkSource(&view.Request{Core: f.Core}, collection), state: state, limiter: newScanLimiter()}
 		require.NoError(t, pass.runPass(f.Ctx, startTime.Add(delay)))
 		require.NoError(t, index.ScanLinkRecords(f.Core.GetShardReader(collection), id, func(_ []byte, record *pb.IndexLinkRecord) {
 			texts = append(texts, string(record.Target.Text))
