@@ -69,6 +69,10 @@ func (j *Job) Run(ctx context.Context) (Result, error) {
 	return result, err
 }
 
+// maxKeptOutputSize is the largest output of the fetch, in bytes, that stays until the end. After a deletion, ext4
+// without a journal searches past each freed inode whenever the restore creates a file, which doubles its CPU time.
+const maxKeptOutputSize = 16 << 30
+
 func (j *Job) runPhases(ctx context.Context) (Result, error) {
 	topology, err := j.Federation.GetTopology()
 	if err != nil {
@@ -112,7 +116,7 @@ func (j *Job) runPhases(ctx context.Context) (Result, error) {
 	firstVersionDirectory := j.DataDirectory
 	if j.HasSecondRound {
 		firstVersionDirectory, err = j.getFetchedDirectory("fetch"), j.protectSecondRound(ctx, owner)
-	} else {
+	} else if j.result.TotalBytes > maxKeptOutputSize {
 		err = os.RemoveAll(j.getFetchedDirectory("fetch"))
 	}
 	if err != nil {
