@@ -30,7 +30,7 @@ const (
 	// maxActiveWeight bounds the entries of all running jobs.
 	maxActiveWeight = 3 * maxJobWeight
 	// maxActiveJobCount bounds the running jobs, and so the open files and connections.
-	maxActiveJobCount = 16
+	maxActiveJobCount = maxActiveWeight / minJobWeight
 	// maxRecheckCount bounds the further project versions against which one fetch checks its files.
 	maxRecheckCount = 3
 )
@@ -313,14 +313,14 @@ func limitJobWeight(weight int64) int64 {
 	return min(max(weight, maxActiveWeight/jobCount), maxActiveWeight)
 }
 
-// sharesStripe reports whether next may start in the stripe where the job's last file ends.
+// sharesStripe reports whether next may start in a stripe that the job reads. After a change, files of several
+// stripes alternate.
 func (j *job) sharesStripe(next *pb.Entry) bool {
 	if len(j.files) == 0 || !j.files[len(j.files)-1].hasFallback() {
 		return false
 	}
-	previous, following := j.files[len(j.files)-1].entry.GetExtents(), next.GetExtents()
-	return destination.IsDirectory(next.GetFile()) ||
-		len(following) > 0 && previous[len(previous)-1].GetStripeId() == following[0].GetStripeId()
+	following := next.GetExtents()
+	return destination.IsDirectory(next.GetFile()) || len(following) > 0 && j.manifests[following[0].GetStripeId()] != nil
 }
 
 // startJob runs d.next as soon as there is room for it.
