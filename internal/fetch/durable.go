@@ -78,6 +78,7 @@ type stripeTask struct {
 	// bypassesWindow and reportAdmission are those of the stripereader.Request.
 	bypassesWindow  bool
 	reportAdmission func()
+	isForPages      bool
 }
 
 // stripePlan groups reads by stripe, in the order in which they are added.
@@ -333,6 +334,9 @@ func (t *stripeTask) newRequest(
 	entitled := segments[max(0, slices.IndexFunc(segments, func(s segment) bool { return !s.file.isUnlisted }))].file
 	request := t.newStripeRequest(t.query.GetName(), entitled.entry.GetFile(), t.stripe)
 	request.ReportProgress, request.BypassesWindow = t.progress.ReportProgress, t.bypassesWindow
+	if t.reportBlockBytes != nil && !t.isForPages {
+		request.ReportProgress = t.reportBlockBytes
+	}
 	if t.copyRead != nil {
 		request.Open, request.BalancesLoad = t.copyRead.meterResponses(request.Open), true
 	}
@@ -359,7 +363,7 @@ func (t *stripeTask) newRequest(
 // newStripeRequest returns a request, without ranges and visitor, that stores authorize through name and entitled.
 func (e *Engine) newStripeRequest(name string, entitled *pb.FileVersion, stripe *pb.Stripe) stripereader.Request {
 	return stripereader.Request{
-		Stripe: stripe, IdleTimeout: e.getIdleTimeout(),
+		Stripe: stripe, IdleTimeout: e.getIdleTimeout(), GetArrivals: e.federation.GetStoreArrivals,
 		Open: func(ctx context.Context, groupIndex int, ranges []*pb.ByteRange) (io.ReadCloser, error) {
 			return e.federation.OpenGroup(ctx, stripe.GetGroups()[groupIndex], &pb.ReadGroupRequest{
 				StripeId: stripe.GetId(), GroupIndex: uint32(groupIndex), Ranges: ranges, Name: name, File: entitled,

@@ -26,6 +26,7 @@ import (
 	"github.com/fedstore/fedstore/internal/fetch/stripereader"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/network/keyclient"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 )
 
 // maxSilence is the time without a byte after which a request is abandoned and retried.
@@ -53,6 +54,9 @@ type Federation interface {
 	// GetLinkRates returns the declared bytes per second of the reader's site and of another. Unknown ones are 0, as
 	// is the second for the reader's own site.
 	GetLinkRates(site string) (readerRate, siteRate uint64)
+	// GetAgentArrivals and GetStoreArrivals describe the bytes of all responses from one peer, beneath TLS.
+	GetAgentArrivals(site, name string) peerhealth.Arrivals
+	GetStoreArrivals(group *pb.Group) peerhealth.Arrivals
 	OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error)
 	GetPackSeeds(ctx context.Context, epoch *pb.KeyEpoch, name string, stripeIDs []uint64) (map[uint64]pack.Seed, error)
 	GetFileKeys(ctx context.Context, epoch *pb.KeyEpoch, name string, capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error)

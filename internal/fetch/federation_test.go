@@ -22,6 +22,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/network/keyclient"
 	"github.com/fedstore/fedstore/internal/network/origin"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 )
 
 var (
@@ -212,6 +213,12 @@ func (f *fakeFederation) GetName(context.Context, string) (*pb.NameInfo, error) 
 }
 
 func (*fakeFederation) IsSiteDown(string) bool { return false }
+
+func (*fakeFederation) GetAgentArrivals(string, string) peerhealth.Arrivals {
+	return peerhealth.Arrivals{}
+}
+
+func (*fakeFederation) GetStoreArrivals(*pb.Group) peerhealth.Arrivals { return peerhealth.Arrivals{} }
 
 func (*fakeFederation) GetLinkRates(string) (readerRate, siteRate uint64) { return 0, 0 }
 

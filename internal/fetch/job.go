@@ -38,6 +38,8 @@ type job struct {
 	reportFailure func(f *file, err error)
 	// reportAdmission, if set, is called whenever a window has admitted all requests to an agent or a stripe.
 	reportAdmission func()
+	// reportBlockBytes, if set, is called whenever bytes of a block arrive from a store.
+	reportBlockBytes func()
 	// hasAdvanced is set when a block is delivered, and cleared before each pass.
 	hasAdvanced      atomic.Bool
 	denialRetryCount int

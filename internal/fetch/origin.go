@@ -68,7 +68,7 @@ func (e *Engine) getAgent(id agentID) *agentState {
 		// In a steady state requests are half received on average, so the capacity is the limit.
 		e.agents[id] = &agentState{
 			window:    flowwindow.New(flowwindow.Options{MinShareCount: originStreamCount, LatencyFactor: 2, HeldFactor: 2.5}),
-			scheduler: &scheduler{engine: e, site: id.site}, creationTime: time.Now(),
+			scheduler: &scheduler{engine: e, agentID: id}, creationTime: time.Now(),
 		}
 	}
 	return e.agents[id]
@@ -157,6 +157,8 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 		// Another job may have found the agent dead while this one waited for the window.
 		if penalty := agent.health.GetPenalty(); penalty != nil && penalty != earlierPenalty {
 			cancel(penalty.Cause)
+		} else if cause := j.getAbandonmentCause(files); cause != nil {
+			cancel(cause)
 		}
 		if err != nil || ctx.Err() != nil {
 			share.Release()
@@ -187,6 +189,16 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 		}
 		recordOriginError(files, context.Cause(ctx))
 	}
+}
+
+// getAbandonmentCause returns nil unless files are of one collection, whose blocked read has caused a timeout.
+func (t *transfer) getAbandonmentCause(files []*file) error {
+	id := files[0].collection.GetId()
+	cause, isAbandoned := t.abandonedCollections.Load(id)
+	if !isAbandoned || slices.ContainsFunc(files, func(f *file) bool { return f.collection.GetId() != id }) {
+		return nil
+	}
+	return cause.(error)
 }
 
 // acquireShare waits for the agent's window, or returns nil if the transfer bypasses it.

@@ -11,9 +11,11 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/keyclient"
 	"github.com/fedstore/fedstore/internal/network/origin"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
@@ -71,6 +73,14 @@ func (r *remote) OpenOrigin(
 		return nil, err
 	}
 	return r.dialer.DoBulk(transport.WithTransferSize(ctx, origin.GetContentSize(request)), target, http.MethodPost, origin.Path, bytes.NewReader(body), int64(len(body)))
+}
+
+func (r *remote) GetAgentArrivals(site, name string) peerhealth.Arrivals {
+	return r.dialer.GetArrivals(principal.Principal{Site: site, Role: principal.RoleAgent, Name: name})
+}
+
+func (r *remote) GetStoreArrivals(group *pb.Group) peerhealth.Arrivals {
+	return r.dialer.GetArrivals(transport.GetStoreTarget(group).Peer)
 }
 
 func (r *remote) OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error) {

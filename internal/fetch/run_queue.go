@@ -26,7 +26,10 @@ type runQueue struct {
 	job *job
 	// originCtx ends when the origin has failed.
 	originCtx context.Context
-	hasCopies bool
+	// probeCtx ends when no run is left.
+	probeCtx    context.Context
+	cancelProbe context.CancelFunc
+	hasCopies   bool
 	// changed wakes takeRequest.
 	changed chan struct{}
 	running sync.WaitGroup
@@ -101,6 +104,7 @@ func (j *job) newRunQueue(originCtx context.Context, owner *scheduler, files []*
 		scheduler: owner, job: j, originCtx: originCtx, changed: make(chan struct{}, 1),
 		hasCopies: slices.ContainsFunc(files, (*file).hasFallback),
 	}
+	q.probeCtx, q.cancelProbe = context.WithCancel(originCtx)
 	var runs []blockRun
 	for _, f := range files {
 		runs = f.getRun().appendMissingRuns(runs)
@@ -114,6 +118,7 @@ func (q *runQueue) closeQueue() {
 	q.mutex.Lock()
 	q.hasCopies = false
 	q.mutex.Unlock()
+	q.cancelProbe()
 	q.running.Wait()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -38,14 +38,15 @@ const (
 // adds fragments while that is slower than the reader's link. See journal/decisions/all-sources.md.
 type scheduler struct {
 	engine *Engine
-	// site is that of the agent.
-	site string
+	agentID
 
 	// mutex guards the fields below, and those of the queues with their requests and reads.
 	mutex sync.Mutex
 	// queues are in the order of their start.
 	queues         []*runQueue
 	origin, copies rateMeter
+	// link counts the agent's bytes as they reach the sockets.
+	link rateMeter
 	// timer is nil while there is no queue.
 	timer      *time.Timer
 	sampleTime time.Time
@@ -64,6 +65,7 @@ type measurements struct {
 	saturatedRate float64
 	pause         time.Duration
 	pauseEnd      time.Time
+	linkEvidence
 }
 
 func (s *scheduler) addQueue(queue *runQueue) {
@@ -71,7 +73,7 @@ func (s *scheduler) addQueue(queue *runQueue) {
 	defer s.mutex.Unlock()
 	if s.timer == nil {
 		if time.Since(s.sampleTime) > measurementLifetime {
-			s.measurements, s.origin.totals, s.copies.totals = measurements{}, nil, nil
+			s.measurements, s.origin.totals, s.copies.totals, s.link.totals = measurements{}, nil, nil, nil
 		}
 		s.sampleTime, s.timer = time.Now(), time.AfterFunc(sampleInterval, s.runInterval)
 	}
@@ -114,6 +116,7 @@ func (s *scheduler) takeSamples() {
 				time.Since(read.startTime) > max(time.Second, 2*s.getCopyLatency())
 		}
 	}
+	s.sampleLink(elapsed)
 	if origin.responseCount > 0 {
 		s.origin.addSample(origin)
 	}
@@ -196,6 +199,10 @@ func (s *scheduler) divideWork() {
 	case copies.weight > 0:
 		s.origin.totals = nil // The origin does not have the link to itself yet.
 	case origin.getSeconds() > (minSplitTime+s.getCopyLatency()).Seconds() && s.isOriginSlow():
+		if !s.isLinkTrusted() {
+			s.startProbe()
+			return
+		}
 		s.isSplit, s.soloRate, s.copies.totals = true, 0, nil
 		if s.origin.hasSamples(minSampleCount) {
 			s.soloRate = origin.rate

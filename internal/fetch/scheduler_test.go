@@ -65,7 +65,7 @@ type linkedBody struct {
 }
 
 func (b linkedBody) Read(buffer []byte) (int, error) {
-	size, err := b.ReadCloser.Read(buffer[:min(len(buffer), 32<<10, int(b.source.getRate()/100)+1)])
+	size, err := b.ReadCloser.Read(buffer[:min(len(buffer), 32<<10, int(min(b.source.getRate(), b.reader.getRate())/100)+1)])
 	if sleepErr := timing.Sleep(b.ctx, max(b.source.reserveTime(size), b.reader.reserveTime(size))); sleepErr != nil {
 		return 0, sleepErr
 	}

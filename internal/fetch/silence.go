@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 )
 
 // timedReader cancels a request to an agent that is silent for timeout. While the agent's other
@@ -23,6 +24,7 @@ type timedReader struct {
 	timer *time.Timer
 	// waitStart is zero unless the reader waits.
 	waitStart time.Time
+	meter     peerhealth.SilenceMeter
 }
 
 func (r *timedReader) startTimer() {
@@ -46,13 +48,21 @@ func (r *timedReader) stopTimer() {
 }
 
 func (r *timedReader) checkSilence() {
+	timeout := max(r.timeout, min(r.agent.scheduler.getBlockTime(), r.transfer.getIdleTimeout()))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	silence, agentSilence := time.Since(r.waitStart), time.Since(r.agent.creationTime)-time.Duration(r.agent.receiveTime.Load())
+	if r.waitStart.IsZero() || time.Since(r.waitStart) < r.timeout {
+		return // The timer fired for an earlier wait.
+	}
+	silence := r.meter.GetSilence(r.waitStart, r.transfer.federation.GetAgentArrivals(r.agent.scheduler.site, r.agent.scheduler.name))
+	agentSilence := time.Since(r.agent.creationTime) - time.Duration(r.agent.receiveTime.Load())
 	switch remaining := r.transfer.getIdleTimeout() - silence; {
-	case r.waitStart.IsZero() || silence < r.timeout: // The timer fired for an earlier wait.
-	case agentSilence < r.timeout && remaining > 0:
-		r.timer.Reset(min(r.timeout-agentSilence, remaining))
+	case silence < timeout:
+		r.agent.window.ReportActivity()
+		r.transfer.progress.ReportProgress()
+		r.timer.Reset(min(timeout-silence, r.timeout))
+	case agentSilence < timeout && remaining > 0:
+		r.timer.Reset(min(timeout-agentSilence, remaining, r.timeout))
 	default:
 		r.request.cancel(errcode.New(errcode.Unavailable, "no response for %s", silence.Round(100*time.Millisecond)))
 	}

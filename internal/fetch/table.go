@@ -172,7 +172,7 @@ func (j *job) loadPages(pages []*nodeRead) {
 	var running errgroup.Group
 	running.SetLimit(maxConcurrentPageStripeCount)
 	for _, task := range plan.tasks {
-		task.bypassesWindow = true
+		task.bypassesWindow, task.isForPages = true, true
 		running.Go(func() error {
 			if err := j.pageSockets.Acquire(j.ctx, 1); err != nil {
 				return err

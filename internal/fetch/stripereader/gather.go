@@ -39,6 +39,7 @@ type groupRead struct {
 	progressTime atomic.Int64
 	// isHedged is set once the chunk has reacted to stream.isLate.
 	isHedged bool
+	meter    peerhealth.SilenceMeter
 	err      error
 }
 
@@ -212,10 +213,7 @@ func (g *gather) receiveData(read *groupRead) error {
 			offset += size
 			read.progressTime.Store(int64(delay))
 			read.receivedSize.Add(int64(size))
-			g.reader.window.ReportActivity()
-			if g.ReportProgress != nil {
-				g.ReportProgress()
-			}
+			g.reportActivity()
 		}
 		if offset-reportedOffset >= reportSize || offset == len(read.data) {
 			g.share.ReportReceived(int64(offset - reportedOffset))
@@ -226,6 +224,13 @@ func (g *gather) receiveData(read *groupRead) error {
 		}
 	}
 	return nil
+}
+
+func (g *gather) reportActivity() {
+	g.reader.window.ReportActivity()
+	if g.ReportProgress != nil {
+		g.ReportProgress()
+	}
 }
 
 // waitForRead returns when a pending read has ended or has become late.
@@ -290,6 +295,12 @@ func (g *gather) checkPendingReads() bool {
 		progressTime, elapsed := time.Duration(read.progressTime.Load()), time.Since(*start)
 		if progressTime > 0 {
 			silence = elapsed - progressTime
+		}
+		if limit := min(hedgeDelay, g.IdleTimeout); silence > limit && g.GetArrivals != nil {
+			silence = read.meter.GetSilence(start.Add(progressTime), g.GetArrivals(g.Stripe.GetGroups()[read.groupIndex]))
+			if silence <= limit {
+				g.reportActivity()
+			}
 		}
 		if silence > g.IdleTimeout {
 			read.abort(errcode.New(errcode.Unavailable, "store at %s sent nothing for %s", g.Stripe.GetGroups()[read.groupIndex].GetSite(), g.IdleTimeout))

@@ -61,6 +61,8 @@ type Request struct {
 	ReportAdmission func()
 	// IdleTimeout is the time without a byte after which a group counts as failed.
 	IdleTimeout time.Duration
+	// GetArrivals, if set, tells a silent store from one whose bytes arrive out of order.
+	GetArrivals func(*pb.Group) peerhealth.Arrivals
 	// IsPaced is set if the stores wait for their repair budgets. A hedge would draw on k of those budgets, so
 	// only a silence of pacedHedgeDelay causes one.
 	IsPaced bool

@@ -53,7 +53,9 @@ var errDialerClosed = errcode.New(errcode.Unavailable, "the dialer is closed")
 
 // Dialer opens and pools the outbound connections of one principal. It is safe for concurrent use.
 type Dialer struct {
-	Traffic Traffic
+	// arrivals maps the principal of each peer of bulk requests to its *arrivalCounter.
+	arrivals sync.Map
+	Traffic  Traffic
 
 	credentials *identity.Credentials
 	trust       *identity.Trust
@@ -254,7 +256,7 @@ func (d *Dialer) dialSecurely(ctx context.Context, target Target, protocol strin
 	if target.Peer.Role == principal.RoleAgent {
 		config.ServerName = target.Peer.Name + agentServerNameSuffix
 	}
-	socket := &socket{Conn: raw, original: raw, traffic: traffic}
+	socket := &socket{Conn: raw, original: raw, traffic: traffic, arrivals: d.getArrivalCounter(target.Peer, protocol)}
 	secure := tls.Client(socket, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()

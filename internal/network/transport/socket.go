@@ -37,6 +37,7 @@ type socket struct {
 	// original is Conn without the wrappers of this package.
 	original net.Conn
 	traffic  *Traffic
+	arrivals *arrivalCounter
 
 	// The read fields are guarded by the input mutex of the tls.Conn above.
 	readBuffer *buffer
@@ -76,6 +77,7 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) readSystem(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
 	s.traffic.ReceivedBytes.Add(uint64(n))
+	s.arrivals.addBytes(n)
 	return n, err
 }
 
