@@ -7,10 +7,12 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/fedstore/fedstore/internal/base/gcpacing"
 	"github.com/fedstore/fedstore/internal/cli"
 )
 
 func main() {
+	gcpacing.Start()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	os.Exit(cli.Run(ctx, os.Args[1:], os.Stdout, os.Stderr))
