@@ -1604,8 +1604,11 @@ type RaftSnapshotHeader struct {
 	TransferId uint64 `protobuf:"fixed64,7,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	// The number of chunks with pairs that earlier streams have delivered.
 	FirstChunkIndex uint64 `protobuf:"varint,8,opt,name=first_chunk_index,json=firstChunkIndex,proto3" json:"first_chunk_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only in the restore of an incremental backup: the position of the pairs. Chunks with the entries up to state follow
+	// their end, and have an end of their own.
+	BaseState     *RaftAppliedState `protobuf:"bytes,9,opt,name=base_state,json=baseState,proto3" json:"base_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftSnapshotHeader) Reset() {
@@ -1694,6 +1697,13 @@ func (x *RaftSnapshotHeader) GetFirstChunkIndex() uint64 {
 	return 0
 }
 
+func (x *RaftSnapshotHeader) GetBaseState() *RaftAppliedState {
+	if x != nil {
+		return x.BaseState
+	}
+	return nil
+}
+
 // RaftSnapshotProgress is what a receiver holds of an interrupted transfer.
 type RaftSnapshotProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1744,8 +1754,10 @@ type RaftSnapshotChunk struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *RaftSnapshotHeader    `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	// One zstd frame of ascending keys and their values, each preceded by its length as a varint.
-	Pairs         []byte `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`
-	IsLast        bool   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	Pairs  []byte `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`
+	IsLast bool   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// Consecutive entries of an incremental backup.
+	Entries       []*RaftEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1799,6 +1811,13 @@ func (x *RaftSnapshotChunk) GetIsLast() bool {
 		return x.IsLast
 	}
 	return false
+}
+
+func (x *RaftSnapshotChunk) GetEntries() []*RaftEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
 }
 
 // RaftVoterSetReport is for a core that accepts connections and sends nothing, as one does whose
@@ -2321,7 +2340,7 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\frunning_hash\x18\n" +
 	" \x01(\x06R\vrunningHash\x12#\n" +
 	"\rdigest_cursor\x18\v \x01(\fR\fdigestCursor\x12(\n" +
-	"\x10digest_end_index\x18\f \x01(\x04R\x0edigestEndIndex\"\xb7\x02\n" +
+	"\x10digest_end_index\x18\f \x01(\x04R\x0edigestEndIndex\"\xf5\x02\n" +
 	"\x12RaftSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -2332,14 +2351,17 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\v2\x1d.fedstore.v1.RaftAppliedStateR\x05state\x12\x1f\n" +
 	"\vtransfer_id\x18\a \x01(\x06R\n" +
 	"transferId\x12*\n" +
-	"\x11first_chunk_index\x18\b \x01(\x04R\x0ffirstChunkIndex\"7\n" +
+	"\x11first_chunk_index\x18\b \x01(\x04R\x0ffirstChunkIndex\x12<\n" +
+	"\n" +
+	"base_state\x18\t \x01(\v2\x1d.fedstore.v1.RaftAppliedStateR\tbaseState\"7\n" +
 	"\x14RaftSnapshotProgress\x12\x1f\n" +
 	"\vchunk_count\x18\x01 \x01(\x04R\n" +
-	"chunkCount\"{\n" +
+	"chunkCount\"\xad\x01\n" +
 	"\x11RaftSnapshotChunk\x127\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fedstore.v1.RaftSnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xc2\x01\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x120\n" +
+	"\aentries\x18\x04 \x03(\v2\x16.fedstore.v1.RaftEntryR\aentries\"\xc2\x01\n" +
 	"\x12RaftVoterSetReport\x12%\n" +
 	"\x0ehistory_secret\x18\x01 \x01(\fR\rhistorySecret\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x126\n" +
@@ -2444,27 +2466,29 @@ var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	15, // 21: fedstore.v1.RaftAppliedState.sessions:type_name -> fedstore.v1.RaftSession
 	0,  // 22: fedstore.v1.RaftSnapshotHeader.sender:type_name -> fedstore.v1.CoreBoot
 	16, // 23: fedstore.v1.RaftSnapshotHeader.state:type_name -> fedstore.v1.RaftAppliedState
-	17, // 24: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
-	7,  // 25: fedstore.v1.RaftVoterSetReport.voter_set:type_name -> fedstore.v1.RaftVoterSet
-	28, // 26: fedstore.v1.RaftVoterSetReport.directory:type_name -> fedstore.v1.Directory
-	21, // 27: fedstore.v1.ReplicaMismatches.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	24, // 28: fedstore.v1.RaftHashResponse.hashes:type_name -> fedstore.v1.RaftHash
-	21, // 29: fedstore.v1.RaftHashResponse.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	12, // 30: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
-	19, // 31: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
-	17, // 32: fedstore.v1.Raft.GetSnapshotProgress:input_type -> fedstore.v1.RaftSnapshotHeader
-	23, // 33: fedstore.v1.Raft.GetHashes:input_type -> fedstore.v1.RaftHashRequest
-	20, // 34: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
-	29, // 35: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
-	29, // 36: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
-	18, // 37: fedstore.v1.Raft.GetSnapshotProgress:output_type -> fedstore.v1.RaftSnapshotProgress
-	25, // 38: fedstore.v1.Raft.GetHashes:output_type -> fedstore.v1.RaftHashResponse
-	29, // 39: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
-	35, // [35:40] is the sub-list for method output_type
-	30, // [30:35] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	16, // 24: fedstore.v1.RaftSnapshotHeader.base_state:type_name -> fedstore.v1.RaftAppliedState
+	17, // 25: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
+	2,  // 26: fedstore.v1.RaftSnapshotChunk.entries:type_name -> fedstore.v1.RaftEntry
+	7,  // 27: fedstore.v1.RaftVoterSetReport.voter_set:type_name -> fedstore.v1.RaftVoterSet
+	28, // 28: fedstore.v1.RaftVoterSetReport.directory:type_name -> fedstore.v1.Directory
+	21, // 29: fedstore.v1.ReplicaMismatches.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	24, // 30: fedstore.v1.RaftHashResponse.hashes:type_name -> fedstore.v1.RaftHash
+	21, // 31: fedstore.v1.RaftHashResponse.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	12, // 32: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
+	19, // 33: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
+	17, // 34: fedstore.v1.Raft.GetSnapshotProgress:input_type -> fedstore.v1.RaftSnapshotHeader
+	23, // 35: fedstore.v1.Raft.GetHashes:input_type -> fedstore.v1.RaftHashRequest
+	20, // 36: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
+	29, // 37: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
+	29, // 38: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
+	18, // 39: fedstore.v1.Raft.GetSnapshotProgress:output_type -> fedstore.v1.RaftSnapshotProgress
+	25, // 40: fedstore.v1.Raft.GetHashes:output_type -> fedstore.v1.RaftHashResponse
+	29, // 41: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
+	37, // [37:42] is the sub-list for method output_type
+	32, // [32:37] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_consensus_proto_init() }

@@ -291,7 +291,10 @@ type BackupHeader struct {
 	TimeNs        int64                  `protobuf:"varint,4,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	GroupCount    uint32                 `protobuf:"varint,5,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	// A majority has confirmed that the backup has everything that was committed before time_ns.
-	IsConfirmed   bool `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IsConfirmed bool `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// Only in an incremental backup: the name of the full one in the same directory that it continues, and the SHA-256 at its end.
+	BaseName      string `protobuf:"bytes,7,opt,name=base_name,json=baseName,proto3" json:"base_name,omitempty"`
+	BaseChecksum  []byte `protobuf:"bytes,8,opt,name=base_checksum,json=baseChecksum,proto3" json:"base_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +369,20 @@ func (x *BackupHeader) GetIsConfirmed() bool {
 		return x.IsConfirmed
 	}
 	return false
+}
+
+func (x *BackupHeader) GetBaseName() string {
+	if x != nil {
+		return x.BaseName
+	}
+	return ""
+}
+
+func (x *BackupHeader) GetBaseChecksum() []byte {
+	if x != nil {
+		return x.BaseChecksum
+	}
+	return nil
 }
 
 type TrustDiskResponse struct {
@@ -446,7 +463,7 @@ const file_fedstore_v1_replica_proto_rawDesc = "" +
 	"\x0finclude_digests\x18\x01 \x01(\bR\x0eincludeDigests\"0\n" +
 	"\rBackUpRequest\x12\x1f\n" +
 	"\vallow_stale\x18\x01 \x01(\bR\n" +
-	"allowStale\"\xcb\x01\n" +
+	"allowStale\"\x8d\x02\n" +
 	"\fBackupHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rfederation_id\x18\x02 \x01(\tR\ffederationId\x12\x12\n" +
@@ -454,7 +471,9 @@ const file_fedstore_v1_replica_proto_rawDesc = "" +
 	"\atime_ns\x18\x04 \x01(\x03R\x06timeNs\x12\x1f\n" +
 	"\vgroup_count\x18\x05 \x01(\rR\n" +
 	"groupCount\x12!\n" +
-	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\"a\n" +
+	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\x12\x1b\n" +
+	"\tbase_name\x18\a \x01(\tR\bbaseName\x12#\n" +
+	"\rbase_checksum\x18\b \x01(\fR\fbaseChecksum\"a\n" +
 	"\x11TrustDiskResponse\x12)\n" +
 	"\x10recovered_groups\x18\x01 \x03(\rR\x0frecoveredGroups\x12!\n" +
 	"\flists_groups\x18\x02 \x01(\bR\vlistsGroups2\xae\x02\n" +
