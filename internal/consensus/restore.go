@@ -26,7 +26,7 @@ type SourceGroup struct {
 
 // Restorer supplies the groups of Restore, and adapts them.
 type Restorer interface {
-	// SendGroup calls send with the chunks of one group of BackUp.
+	// SendGroup calls send with the chunks of one group of BackUp, or with those that pb.RaftSnapshotHeader.BaseState describes.
 	SendGroup(group raftgroup.ID, send func(*pb.RaftSnapshotChunk) error) error
 	// EncodeActivation returns the command that activates a version in the state of the access group.
 	EncodeActivation(access kv.Reader) ([]byte, error)
@@ -100,7 +100,10 @@ func (r *restoration) installGroup(group raftgroup.ID, raftID uint64) error {
 		return err
 	}
 	r.sources = append(r.sources, SourceGroup{Applied: header.State})
-	return snapshot.Install()
+	if err := snapshot.Install(); err != nil || header.BaseState == nil {
+		return err
+	}
+	return r.replayIncrement(header, state, receive)
 }
 
 // pullChunks returns a function that returns each chunk of produce, and then its error or io.EOF.

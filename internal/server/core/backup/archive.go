@@ -87,17 +87,19 @@ func (a archive) getNewest() archivedFile {
 	return files[len(files)-1]
 }
 
-// addFile writes a backup to the next disk that takes it, and removes those beyond the limits.
-func (a archive) addFile(header *pb.BackupHeader, source Source) (path string, err error) {
+// addFile writes a backup to the next disk that takes it, and removes those beyond the limits. An error in that removal
+// comes with a result.
+func (a archive) addFile(header *pb.BackupHeader, source Source) (*fullBackup, error) {
 	if len(a.stateDirectories) == 0 {
-		return "", errors.New("each metadata disk belongs to another federation or site")
+		return nil, errors.New("each metadata disk belongs to another federation or site")
 	}
 	newest := a.getNewest()
 	name := fmt.Sprintf(nameFormat, newest.sequence+1, time.Unix(0, header.GetTimeNs()).UTC().Format(timeLayout))
 	var failures []error
 	for i := range a.stateDirectories {
-		path = filepath.Join(a.stateDirectories[(newest.sequence+i)%len(a.stateDirectories)], archiveDirectoryName, name)
-		if err := a.writeWithinLimits(path, header, source, newest); err != nil {
+		added := &fullBackup{path: filepath.Join(a.stateDirectories[(newest.sequence+i)%len(a.stateDirectories)], archiveDirectoryName, name)}
+		err := a.writeWithinLimits(added, header, source, newest)
+		if err != nil {
 			failures = append(failures, err)
 			continue
 		}
@@ -105,9 +107,9 @@ func (a archive) addFile(header *pb.BackupHeader, source Source) (path string, e
 		for _, file := range files[:max(0, len(files)-maxArchivedCount)] {
 			err = errors.Join(err, a.removeFile(file.path))
 		}
-		return path, err
+		return added, err
 	}
-	return "", errors.Join(failures...)
+	return nil, errors.Join(failures...)
 }
 
 // removeIntermediateFile removes the backup before the newest if it followed its own predecessor within
@@ -124,9 +126,16 @@ func (a archive) removeIntermediateFile(interval time.Duration) error {
 	return a.removeFile(intermediate.path)
 }
 
-// writeWithinLimits makes room by removing the oldest backups on the disk of path, but never newest.
-func (a archive) writeWithinLimits(path string, header *pb.BackupHeader, source Source, newest archivedFile) error {
-	directory := filepath.Dir(path)
+// writeWithinLimits makes room by removing the oldest backups on the disk of added.path, but never newest. It completes added.
+func (a archive) writeWithinLimits(added *fullBackup, header *pb.BackupHeader, source Source, newest archivedFile) error {
+	directory := filepath.Dir(added.path)
+	recordingSource := func(send func(*pb.RaftSnapshotChunk) error) error {
+		added.states = nil
+		return source(func(chunk *pb.RaftSnapshotChunk) error {
+			added.states = AppendState(added.states, chunk)
+			return send(chunk)
+		})
+	}
 	disk := a.getDisk(directory)
 	if err := disk.RunCall(func() error { return prepareDirectory(directory) }); err != nil {
 		return err
@@ -146,7 +155,7 @@ func (a archive) writeWithinLimits(path string, header *pb.BackupHeader, source 
 		maxBytes = max(0, min(maxBytes, int64(usage.AvailBytes/freeSpaceDivisor)))
 		canRemove := len(files) > 0 && files[0].path != newest.path
 		if maxBytes >= newest.sizeBytes || !canRemove {
-			if _, err = writeToDisk(disk, path, header, source, maxBytes); !errors.Is(err, ErrTooLarge) {
+			if added.writtenFile, err = writeToDisk(disk, added.path, header, recordingSource, maxBytes); !errors.Is(err, ErrTooLarge) {
 				return err
 			} else if !canRemove {
 				return fmt.Errorf("%q has room for %s: %w", directory, humanize.IBytes(uint64(maxBytes)), err)

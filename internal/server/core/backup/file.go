@@ -49,7 +49,14 @@ var ErrTooLarge = errors.New("the backup exceeds its size limit")
 
 // WriteFile stores a backup of at most maxBytes durably at path, which must not exist.
 func WriteFile(path string, header *pb.BackupHeader, source Source, maxBytes int64) (sizeBytes int64, err error) {
-	return writeToDisk(diskguard.Directory{Path: filepath.Dir(path)}, path, header, source, maxBytes)
+	written, err := writeToDisk(diskguard.Directory{Path: filepath.Dir(path)}, path, header, source, maxBytes)
+	return written.sizeBytes, err
+}
+
+// writtenFile has the size of a backup, and the SHA-256 at its end.
+type writtenFile struct {
+	sizeBytes int64
+	checksum  []byte
 }
 
 // guardedWriter writes to a file on disk, and syncs it after each syncIntervalBytes.
@@ -73,14 +80,14 @@ func (w *guardedWriter) Write(data []byte) (int, error) {
 // writeToDisk is WriteFile with the guard of the disk of path.
 func writeToDisk(
 	disk diskguard.Directory, path string, header *pb.BackupHeader, source Source, maxBytes int64,
-) (sizeBytes int64, err error) {
+) (written writtenFile, err error) {
 	file, err := disk.OpenFile(func() (*os.File, error) { return os.CreateTemp(filepath.Dir(path), temporaryPattern) })
 	if err != nil {
-		return 0, errcode.New(errcode.Invalid, "create %q: %w", path, err)
+		return writtenFile{}, errcode.New(errcode.Invalid, "create %q: %w", path, err)
 	}
 	defer func() { _ = disk.RunCall(func() error { return os.Remove(file.Name()) }) }()
 	writer := &guardedWriter{disk: disk, file: file}
-	err = writeContent(writer, header, func(send func(*pb.RaftSnapshotChunk) error) error {
+	written.checksum, err = writeContent(writer, header, func(send func(*pb.RaftSnapshotChunk) error) error {
 		return source(func(chunk *pb.RaftSnapshotChunk) error {
 			if maxBytes -= int64(proto.Size(chunk)); maxBytes < 0 {
 				return ErrTooLarge
@@ -89,12 +96,13 @@ func writeToDisk(
 		})
 	})
 	if err = errors.Join(err, disk.RunCall(file.Sync), disk.CloseFile(file)); err != nil {
-		return 0, err
+		return writtenFile{}, err
 	}
 	if err := disk.RunCall(func() error { return renameExclusively(file.Name(), path) }); err != nil {
-		return 0, err
+		return writtenFile{}, err
 	}
-	return writer.sizeBytes, disk.RunCall(func() error { return statedir.SyncDirectory(filepath.Dir(path)) })
+	written.sizeBytes = writer.sizeBytes
+	return written, disk.RunCall(func() error { return statedir.SyncDirectory(filepath.Dir(path)) })
 }
 
 // renameExclusively fails if path exists. It reserves the name with an empty file, because removable disks and
@@ -112,29 +120,30 @@ func renameExclusively(temporaryPath, path string) error {
 	return nil
 }
 
-func writeContent(file io.Writer, header *pb.BackupHeader, source Source) error {
+func writeContent(file io.Writer, header *pb.BackupHeader, source Source) (checksum []byte, _ error) {
 	hash := sha256.New()
 	output := io.MultiWriter(file, hash)
 	if _, err := io.WriteString(output, backupMagic); err != nil {
-		return err
+		return nil, err
 	}
 	if _, err := protodelim.MarshalTo(output, header); err != nil {
-		return err
+		return nil, err
 	}
 	err := source(func(chunk *pb.RaftSnapshotChunk) error {
 		_, err := protodelim.MarshalTo(output, chunk)
 		return err
 	})
-	if err == nil {
-		_, err = file.Write(hash.Sum(nil))
+	if checksum = hash.Sum(nil); err == nil {
+		_, err = file.Write(checksum)
 	}
-	return err
+	return checksum, err
 }
 
 // Reader reads a backup whose checksum is correct.
 type Reader struct {
-	Header *pb.BackupHeader
-	input  *bufio.Reader
+	Header   *pb.BackupHeader
+	input    *bufio.Reader
+	checksum []byte
 }
 
 // Open verifies the whole file and reads its header.
@@ -155,12 +164,12 @@ func Open(file *os.File) (*Reader, error) {
 	if actual := hash.Sum(nil); !bytes.Equal(expected, actual) {
 		return nil, errcode.New(errcode.Corrupt, "%q is truncated or corrupt: it ends in checksum %x, but its content has %x", file.Name(), expected, actual)
 	}
-	reader := &Reader{Header: &pb.BackupHeader{}, input: bufio.NewReader(io.NewSectionReader(file, int64(len(magic)), contentSize-int64(len(magic))))}
+	reader := &Reader{Header: &pb.BackupHeader{}, checksum: expected, input: bufio.NewReader(io.NewSectionReader(file, int64(len(magic)), contentSize-int64(len(magic))))}
 	if err := reader.readMessage(reader.Header); err != nil {
 		return nil, err
 	}
-	if version := reader.Header.GetFormatVersion(); version != backupFormatVersion {
-		return nil, errcode.New(errcode.Invalid, "%q has backup format %d; this program reads format %d", file.Name(), version, backupFormatVersion)
+	if version := reader.Header.GetFormatVersion(); version != backupFormatVersion && version != incrementFormatVersion {
+		return nil, errcode.New(errcode.Invalid, "%q has backup format %d; this program reads formats up to %d", file.Name(), version, incrementFormatVersion)
 	}
 	return reader, nil
 }

@@ -17,9 +17,10 @@ import (
 
 func encodeBackup(t testing.TB) []byte {
 	var content bytes.Buffer
-	require.NoError(t, writeContent(&content, NewHeader(nil, "north"), func(send func(*pb.RaftSnapshotChunk) error) error {
+	_, err := writeContent(&content, NewHeader(nil, "north"), func(send func(*pb.RaftSnapshotChunk) error) error {
 		return errors.Join(send(&pb.RaftSnapshotChunk{Pairs: []byte("pairs")}), send(&pb.RaftSnapshotChunk{IsLast: true}))
-	}))
+	})
+	require.NoError(t, err)
 	return content.Bytes()
 }
 

@@ -17,7 +17,7 @@ type Summary struct {
 	States []*pb.RaftAppliedState
 }
 
-// ReadSummary verifies the backup at path.
+// ReadSummary verifies the backup at path, and its base if it is an increment.
 func ReadSummary(path string) (*Summary, error) {
 	summary := &Summary{Path: path}
 	err := readFile(path, func(reader *Reader) (err error) {
@@ -30,6 +30,9 @@ func ReadSummary(path string) (*Summary, error) {
 			})
 			summary.States = append(summary.States, state)
 		}
+		if err == nil && reader.Header.FormatVersion == incrementFormatVersion {
+			return readBase(path, reader.Header, func(*Reader) error { return nil })
+		}
 		return err
 	})
 	return summary, err
@@ -38,13 +41,21 @@ func ReadSummary(path string) (*Summary, error) {
 // SendGroup verifies the backup at path, and calls send with the chunks of group.
 func SendGroup(path string, group raftgroup.ID, send func(*pb.RaftSnapshotChunk) error) error {
 	return readFile(path, func(reader *Reader) error {
-		for range group {
-			if err := reader.readGroup(func(*pb.RaftSnapshotChunk) error { return nil }); err != nil {
-				return err
-			}
+		if reader.Header.FormatVersion == incrementFormatVersion {
+			return reader.sendIncrementGroup(path, group, send)
 		}
-		return reader.readGroup(send)
+		return reader.sendGroup(group, send)
 	})
+}
+
+// sendGroup requires that no chunk has been read.
+func (r *Reader) sendGroup(group raftgroup.ID, send func(*pb.RaftSnapshotChunk) error) error {
+	for range group {
+		if err := r.readGroup(func(*pb.RaftSnapshotChunk) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return r.readGroup(send)
 }
 
 func readFile(path string, read func(*Reader) error) error {

@@ -18,12 +18,12 @@ func TestBackupContinuesOnTheOtherDiskWhenOneHangs(t *testing.T) {
 	hungDisk := diskguard.Directory{Path: a.stateDirectories[0], IsOptional: true}
 	for range 3 {
 		// The disk starts to hang during the first backup.
-		path, err := a.addFile(&pb.BackupHeader{}, func(send func(*pb.RaftSnapshotChunk) error) error {
+		added, err := a.addFile(&pb.BackupHeader{}, func(send func(*pb.RaftSnapshotChunk) error) error {
 			require.ErrorIs(t, hungDisk.RunCall(func() error { <-t.Context().Done(); return nil }), diskguard.ErrHung)
 			return send(&pb.RaftSnapshotChunk{IsLast: true})
 		})
 		require.NoError(t, err)
-		require.True(t, strings.HasPrefix(path, a.stateDirectories[1]), path)
+		require.True(t, strings.HasPrefix(added.path, a.stateDirectories[1]), added.path)
 	}
 	require.Len(t, a.listFiles(), 3)
 }

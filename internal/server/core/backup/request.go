@@ -34,7 +34,7 @@ func (s *Schedule) RequestPosition(ctx context.Context, minLogIndex uint64) uint
 		s.mutex.Lock()
 		path, logIndex, attemptEnded := s.newestPath, s.newestLogIndex, s.attemptEnded
 		s.mutex.Unlock()
-		if !s.isPresent(ctx, path) {
+		if basePath := getBasePath(path); !s.isPresent(ctx, path) || basePath != path && !s.isPresent(ctx, basePath) {
 			logIndex = 0
 		}
 		if logIndex >= minLogIndex || ctx.Err() != nil {

@@ -3,16 +3,19 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/singleflight"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
@@ -35,6 +38,8 @@ type Schedule struct {
 	// requests is received from while the loop is idle.
 	requests       chan struct{}
 	presenceChecks singleflight.Group
+	// base is the last full backup of this process, or nil. Only the loop uses it.
+	base *fullBackup
 
 	mutex sync.Mutex
 	// newestTime is zero while there is no backup.
@@ -118,14 +123,17 @@ func (s *Schedule) runLoop(ctx context.Context) {
 		}
 		// A backup that is dated in the future has an unknown age.
 		age := time.Since(s.getArchive().getNewest().time)
-		if !isRequested && (age >= 0 && age < s.interval || time.Now().Before(earliestNext)) {
+		isDue := (age < 0 || age >= s.interval) && !time.Now().Before(earliestNext)
+		if !isRequested && !isDue {
 			s.recordResult(nil)
 			continue
 		}
-		start := time.Now()
-		path, err := s.takeBackup(ctx)
-		if path != "" {
+		start, previousBase := time.Now(), s.base
+		path, err := s.takeBackup(ctx, !isDue)
+		if s.base != previousBase {
 			earliestNext = start.Add(s.interval)
+		}
+		if path != "" {
 			s.runtime.Logger.Info("backed up the metadata", "path", path)
 		}
 		if err == nil && isRequested {
@@ -149,7 +157,7 @@ func (s *Schedule) recordResult(failure error) {
 }
 
 // takeBackup refuses state that is stale or has diverged, which would displace better backups.
-func (s *Schedule) takeBackup(ctx context.Context) (path string, err error) {
+func (s *Schedule) takeBackup(ctx context.Context, mayBeIncrement bool) (path string, err error) {
 	header := NewHeader(s.runtime.Trust.GetDirectory(), s.runtime.Principal.Site)
 	if err := s.replica.CheckNotDissenting(); err != nil {
 		return "", err
@@ -161,15 +169,39 @@ func (s *Schedule) takeBackup(ctx context.Context) (path string, err error) {
 	}
 	header.IsConfirmed = true
 	logIndex := s.replica.GetAppliedIndex(raftgroup.Durability)
-	path, err = s.getArchive().addFile(header, func(send func(*pb.RaftSnapshotChunk) error) error {
-		return s.replica.BackUp(func(chunk *pb.RaftSnapshotChunk) error { return cmp.Or(ctx.Err(), send(chunk)) })
-	})
-	if path != "" {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.newestPath, s.newestLogIndex = path, logIndex
+	if path, err = s.writeBackup(ctx, header, mayBeIncrement); path == "" {
+		return "", err
 	}
-	return path, err
+	s.mutex.Lock()
+	s.newestPath, s.newestLogIndex = path, logIndex
+	s.mutex.Unlock()
+	return path, errors.Join(err, s.getArchive().removeSupersededIncrements(path))
+}
+
+// writeBackup writes a full backup if an increment is not worthwhile, or fails.
+func (s *Schedule) writeBackup(ctx context.Context, header *pb.BackupHeader, mayBeIncrement bool) (path string, _ error) {
+	addCancellation := func(source Source) Source {
+		return func(send func(*pb.RaftSnapshotChunk) error) error {
+			return source(func(chunk *pb.RaftSnapshotChunk) error { return cmp.Or(ctx.Err(), send(chunk)) })
+		}
+	}
+	if base := s.base; mayBeIncrement && base != nil && base.sizeBytes >= minBaseBytes &&
+		s.runtime.Trust.GetDirectory().GetFederationVersion() >= version.V4 {
+		source := func(send func(*pb.RaftSnapshotChunk) error) error {
+			return s.replica.BackUpIncrement(base.states, send)
+		}
+		path, err := s.getArchive().addIncrement(base, proto.CloneOf(header), addCancellation(source))
+		if err == nil {
+			return path, nil
+		}
+		s.runtime.Logger.Info("taking a full backup instead of an increment", "cause", err)
+	}
+	added, err := s.getArchive().addFile(header, addCancellation(s.replica.BackUp))
+	if added == nil {
+		return "", err
+	}
+	s.base = added
+	return added.path, err
 }
 
 // ConfirmCurrent returns once replica has everything that any group committed before the call.

@@ -76,8 +76,7 @@ func (w witness) ReadSourceGroup(request *pb.SourceGroupRequest, stream pb.Repli
 	if path == "" {
 		return w.replica.BackUpGroup(request.Group, stream.Send)
 	}
-	hasPath := func(file archivedFile) bool { return file.path == path }
-	if !slices.ContainsFunc(archive{stateDirectories: w.stateDirectories}.listFiles(), hasPath) {
+	if !slices.Contains(archive{stateDirectories: w.stateDirectories}.listPaths(), path) {
 		return errcode.New(errcode.NotFound, "%q is not one of this core's backups", path)
 	}
 	return SendGroup(path, request.Group, stream.Send)
@@ -85,8 +84,8 @@ func (w witness) ReadSourceGroup(request *pb.SourceGroupRequest, stream pb.Repli
 
 // FindNewestBackup returns the newest intact one of a core's own backups whose history directory continues, or nil.
 func FindNewestBackup(stateDirectories []string, directory *pb.Directory) *Summary {
-	for _, file := range slices.Backward(archive{stateDirectories: stateDirectories}.listFiles()) {
-		summary, err := ReadSummary(file.path)
+	for _, path := range slices.Backward(archive{stateDirectories: stateDirectories}.listPaths()) {
+		summary, err := ReadSummary(path)
 		if err == nil && summary.Header.GetFederationId() == directory.GetFederationId() &&
 			!raftgroup.IsUndoneIndex(summary.States[raftgroup.Access].GetIndex(), directory) {
 			return summary
