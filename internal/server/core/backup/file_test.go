@@ -55,8 +55,8 @@ func TestBackupRoundTripsAndRejectsAnyDamage(t *testing.T) {
 			require.Contains(t, []errcode.Code{errcode.Invalid, errcode.Corrupt}, errcode.Get(err), "byte %d", i)
 		}
 	}
-	_, err = openContent(t, addChecksum([]byte(backupMagic+"\x02\x08\x02")))
-	require.ErrorContains(t, err, "backup format 2")
+	_, err = openContent(t, addChecksum([]byte(backupMagic+"\x02\x08\x03")))
+	require.ErrorContains(t, err, "backup format 3")
 }
 
 func FuzzOpenBackup(f *testing.F) {
