@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/dev/sim/wan"
@@ -131,12 +132,19 @@ func eraseDirectory(path string) error {
 	if err := os.Rename(path, erased); err != nil {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
+		} else if errors.Is(err, syscall.EBUSY) {
+			return eraseFiles(path) // It is a mount point.
 		}
 		return fmt.Errorf("erase disk: %w", err)
 	}
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
+	return eraseFiles(erased)
+}
+
+// eraseFiles removes the directory erased, or only its content if it is a mount point.
+func eraseFiles(erased string) error {
 	// A node that holds a directory open can still create files in it.
 	ctx, cancel := context.WithTimeout(context.Background(), 500*pollInterval)
 	defer cancel()
@@ -147,7 +155,10 @@ func eraseDirectory(path string) error {
 			}
 			return nil
 		})
-		return os.RemoveAll(erased)
+		if err := os.RemoveAll(erased); !errors.Is(err, syscall.EBUSY) {
+			return err
+		}
+		return nil
 	})
 }
 

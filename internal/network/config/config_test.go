@@ -57,6 +57,7 @@ func TestErrorsNameFileKeyAndValue(t *testing.T) {
 		{`version = 1`, `proxy = "localhost:3128"`, `proxy "localhost:3128" is not of the form`},
 		{`version = 1`, `scrub_interval = "2 fortnights"`, `scrub_interval = "2 fortnights": expected a positive duration`},
 		{`version = 1`, `spare_directories = ["/m1/store"]`, `spare_directories = ["/m1/store"]: "/m1/store" is listed twice`},
+		{`version = 1`, `audit_retention = "365d"`, `audit_retention = "365d": the key does not apply`},
 		{`version = 1`, `log_level = "loud"`, `log_level = "loud": expected debug`},
 		{`version = 1`, `metrics_address = "9100"`, `metrics_address = "9100": expected HOST:PORT`},
 	} {

@@ -58,6 +58,8 @@ type Node struct {
 	SpareDirectories []string `toml:"spare_directories,omitempty,multiline"`
 	// BackupInterval is the time between a core's own backups.
 	BackupInterval string `toml:"backup_interval,omitempty"`
+	// AuditRetention is how long a core keeps the records of its audit log. Empty is unlimited.
+	AuditRetention string `toml:"audit_retention,omitempty"`
 	// Disks are the fragment disks of a store.
 	Disks []string `toml:"disks,omitempty,multiline"`
 	// ScrubInterval is the duration in which a store verifies all its fragments.
@@ -160,6 +162,20 @@ func (n *Node) GetBackupInterval() time.Duration {
 	return cmp.Or(interval, defaultBackupInterval)
 }
 
+// GetAuditRetention returns AuditRetention, or 0 if that is empty.
+func (n *Node) GetAuditRetention() time.Duration {
+	period, _ := quantity.ParseDuration(n.AuditRetention) // Validate rejects a bad one.
+	return period
+}
+
+// validateAuditRetention refuses less than a day, so that "6m" for six months deletes nothing.
+func validateAuditRetention(text string) error {
+	if period, err := quantity.ParseDuration(text); err == nil && period < 24*time.Hour {
+		return errors.New("expected at least 1d")
+	}
+	return validateInterval(text)
+}
+
 // GetScrubInterval returns ScrubInterval, or the default if that is empty.
 func (n *Node) GetScrubInterval() time.Duration {
 	interval, _ := quantity.ParseDuration(n.ScrubInterval) // Validate rejects a bad one.
@@ -208,6 +224,7 @@ func (n *Node) Validate(path string) error {
 		{"state_directories", n.StateDirectories, validateDirectories(n.StateDirectories)},
 		{"spare_directories", n.SpareDirectories, validateDirectories(slices.Concat(n.StateDirectories, n.SpareDirectories))},
 		{"backup_interval", n.BackupInterval, validateIf(n.Role == principal.RoleCore, n.BackupInterval, validateInterval)},
+		{"audit_retention", n.AuditRetention, validateIf(n.Role == principal.RoleCore, n.AuditRetention, validateAuditRetention)},
 		{"scrub_interval", n.ScrubInterval, validateIf(n.Role == principal.RoleStore, n.ScrubInterval, validateInterval)},
 		{"disks", n.Disks, validateIf(n.Role == principal.RoleStore, n.Disks, validateDirectories)},
 		{"publish_roots", n.PublishRoots, validateIf(isAgent, n.PublishRoots, validateDirectories)},

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxFillGap is the difference of the used fractions of two disks, or two sites, that rebalancing leaves.
+	// maxFillGap is the difference of the used fractions of two disks, stores or sites that rebalancing leaves.
 	maxFillGap = 0.04
 	// minGapUnitCount fragments or groups must fit the gap too, so that a move never reverses it.
 	minGapUnitCount = 8
@@ -112,6 +112,11 @@ func (t *Table) CountUnbalancedBytes() (unbalancedBytes uint64) {
 		if fill := t.GetSiteFill(site); site.State == pb.SiteState_SITE_STATE_UP && fill.CapacityBytes > 0 {
 			siteFills = append(siteFills, fill)
 		}
+		var storeFills []Fill
+		for _, store := range ListRunningStores(site) {
+			storeFills = append(storeFills, GetStoreFill(store))
+		}
+		unbalancedBytes += countDeficitBytes(storeFills)
 		for _, store := range site.Stores {
 			var diskFills []Fill
 			for _, disk := range ListUsableDisks(store) {

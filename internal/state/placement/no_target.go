@@ -30,7 +30,7 @@ func ExplainMissingTarget(table *Table, stripe *pb.Stripe, groupIndex int, fragm
 			reason = "is not up"
 		case otherIndex >= 0:
 			reason = "has not confirmed the deletion of another group"
-		case selectStore(site, len(current.Fragments), fragmentBytes) == nil:
+		case selectStore(site.Stores, len(current.Fragments), fragmentBytes) == nil:
 			reason = fmt.Sprintf("has no running store with room on %d working disks", len(current.Fragments))
 		case site.Name != current.Site && getFreeBytes(site) < groupBytes:
 			reason = fmt.Sprintf("has less than %s of its pledge free", humanize.IBytes(groupBytes))

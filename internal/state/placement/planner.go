@@ -204,14 +204,9 @@ func countTargetSites(table *Table, stripe *pb.Stripe, usage *pb.LayoutUsage) in
 func (p *Planner) selectCandidates(stripe *pb.Stripe, choice *layoutChoice) bool {
 	groupCount := int(choice.layout.DataGroupCount) + ParityGroupCount
 	dataFragmentCount, fragmentBytes := int(choice.layout.DataFragmentCount), choice.fragmentBytes
-	// A group leaves a spare disk for local repair, unless the store has only two.
-	requiredDiskCount := dataFragmentCount + 2
-	if dataFragmentCount == 1 {
-		requiredDiskCount = 2
-	}
 	var candidates, excluded []candidate
 	for _, site := range p.Table.Sites {
-		if store := selectStore(site, requiredDiskCount, fragmentBytes); store != nil {
+		if store := p.drawStore(site, dataFragmentCount, fragmentBytes); store != nil {
 			candidate, ok := p.newCandidate(stripe, site, store, fragmentBytes*uint64(dataFragmentCount+1))
 			if ok && p.IsExcluded != nil && p.IsExcluded(site.Name) {
 				candidate.penalty++ // so that it is no alternative
@@ -284,11 +279,11 @@ func (p *Planner) getScore(usedBytes, addedBytes, capacityBytes uint64) float64 
 	return (float64(usedBytes) + float64(addedBytes)*(1+2*p.Random.Float64())) / float64(capacityBytes)
 }
 
-// selectStore returns the least full running store of site that has diskCount usable disks, or nil.
-func selectStore(site *pb.StorageSite, diskCount int, fragmentBytes uint64) *pb.StorageStore {
+// selectStore returns the least full of stores that runs and has diskCount usable disks, or nil.
+func selectStore(stores []*pb.StorageStore, diskCount int, fragmentBytes uint64) *pb.StorageStore {
 	var best *pb.StorageStore
 	var bestFraction float64
-	for _, store := range site.Stores {
+	for _, store := range stores {
 		usableCount, usedFraction := measureStore(store, fragmentBytes)
 		if !store.Down && usableCount >= diskCount && (best == nil || usedFraction < bestFraction) {
 			best, bestFraction = store, usedFraction
@@ -379,7 +374,7 @@ func (p *Planner) explainRefusal(stripe *pb.Stripe) error {
 			continue
 		}
 		upSites = append(upSites, site.Name)
-		if selectStore(site, 2, fragmentBytes) == nil {
+		if selectStore(site.Stores, 2, fragmentBytes) == nil {
 			continue
 		}
 		sitesWithDisks = append(sitesWithDisks, site.Name)

@@ -9,7 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// Rebalancing moves fragments of healthy stripes to emptier disks of their store, and groups to emptier sites. Each move is
+// Rebalancing moves fragments of healthy stripes to emptier disks of their store, and groups to emptier stores and sites. Each move is
 // an ordinary repair. See journal/decisions/rebalancing.md.
 
 const (
@@ -26,6 +26,8 @@ type balance struct {
 	targetSites []*pb.StorageSite
 	// targetDisks has the disks that some disk of their store exceeds.
 	targetDisks map[*pb.StorageStore][]*pb.StorageDisk
+	// fullerStores has the stores that exceed another of their site.
+	fullerStores map[*pb.StorageStore]bool
 }
 
 // selectUnbalancedStores sets p.balance, and returns the stores whose indexes the scan merges.
@@ -33,7 +35,10 @@ func (p *pass) selectUnbalancedStores() map[*pb.StorageStore]bool {
 	if !p.mayRebalance {
 		return nil
 	}
-	p.balance = balance{siteFills: map[*pb.StorageSite]placement.Fill{}, targetDisks: map[*pb.StorageStore][]*pb.StorageDisk{}}
+	p.balance = balance{
+		siteFills: map[*pb.StorageSite]placement.Fill{}, targetDisks: map[*pb.StorageStore][]*pb.StorageDisk{},
+		fullerStores: map[*pb.StorageStore]bool{},
+	}
 	stores := map[*pb.StorageStore]bool{}
 	for _, site := range p.table.Sites {
 		if fill := p.table.GetSiteFill(site); site.State == pb.SiteState_SITE_STATE_UP && fill.CapacityBytes > 0 &&
@@ -42,6 +47,12 @@ func (p *pass) selectUnbalancedStores() map[*pb.StorageStore]bool {
 			for _, store := range site.Stores {
 				if disks := listTargetDisks(store); len(disks) > 0 && !store.Down {
 					p.balance.targetDisks[store], stores[store] = disks, true
+				}
+			}
+			runningStores := placement.ListRunningStores(site)
+			for _, store := range runningStores {
+				if placement.GetStoreFill(store).Exceeds(placement.GetStoreFill(runningStores[0]), 0) {
+					p.balance.fullerStores[store], stores[store] = true, true
 				}
 			}
 		}
@@ -60,6 +71,11 @@ func (p *pass) selectUnbalancedStores() map[*pb.StorageStore]bool {
 		}
 	}
 	return stores
+}
+
+// mayLeaveStore decides from the index whether the site of group has an emptier store.
+func (p *pass) mayLeaveStore(group stripestate.IndexedGroup) bool {
+	return p.balance.fullerStores[group.Store]
 }
 
 func listTargetDisks(store *pb.StorageStore) []*pb.StorageDisk {
@@ -108,7 +124,7 @@ func (p *pass) selectLeavingGroup(groups []stripestate.IndexedGroup) int {
 // scheduleRebalancing is scheduleStripe for priorityRebalancing.
 func (p *pass) scheduleRebalancing(stripeID uint64, groups []stripestate.IndexedGroup) (isBlocked bool, _ error) {
 	leavingIndex := p.selectLeavingGroup(groups)
-	if leavingIndex < 0 && !slices.ContainsFunc(groups, p.mayMoveInsideStore) {
+	if leavingIndex < 0 && !slices.ContainsFunc(groups, p.mayLeaveStore) && !slices.ContainsFunc(groups, p.mayMoveInsideStore) {
 		return false, nil
 	}
 	p.cost += manifestCost
@@ -128,7 +144,10 @@ func (p *pass) scheduleRebalancing(stripeID uint64, groups []stripestate.Indexed
 		return true, nil
 	}
 	for _, group := range groups {
-		if p.mayMoveInsideStore(group) && placement.GetPendingGroup(job.stripe, uint32(group.GetGroupIndex())) == nil {
+		isIdle := func() bool { return placement.GetPendingGroup(job.stripe, uint32(group.GetGroupIndex())) == nil }
+		if p.mayLeaveStore(group) && isIdle() && p.moveToEmptierStore(job, group) {
+			isBlocked = true
+		} else if p.mayMoveInsideStore(group) && isIdle() {
 			isBlocked = p.moveToEmptierDisk(job, group) || isBlocked
 		}
 	}
@@ -161,6 +180,21 @@ func (p *pass) moveToEmptierSite(job *job, group stripestate.IndexedGroup) (isBl
 			p.balance.siteFills[site], p.balance.siteFills[group.Site] = p.table.GetSiteFill(site), p.table.GetSiteFill(group.Site)
 			break
 		}
+	}
+	return isBlocked
+}
+
+func (p *pass) moveToEmptierStore(job *job, group stripestate.IndexedGroup) (isBlocked bool) {
+	groupIndex, placementCount := group.GetGroupIndex(), len(job.placements)
+	if !p.selectMovedGroup(job, groupIndex) {
+		return false
+	}
+	target := p.planner.PlanStoreMove(job.stripe, groupIndex, job.fragmentBytes)
+	if target == nil {
+		return false
+	}
+	if isBlocked = p.isRateExceeded(group.Site) || p.scheduleCopy(job, groupIndex, target); len(job.placements) > placementCount {
+		p.chargeRate(group.Site, placement.GetGroupBytes(target, job.fragmentBytes))
 	}
 	return isBlocked
 }

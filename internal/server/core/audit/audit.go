@@ -53,6 +53,7 @@ type Log struct {
 	inheritedSegmentNanos int64
 	// getUnixNanos dates the records.
 	getUnixNanos func() int64
+	retention    time.Duration
 
 	// hasFailingDisk keeps RepairMirror, its only user, from ending a segment at every call.
 	hasFailingDisk bool

@@ -71,6 +71,7 @@ func appendRecord(destination []byte, record *pb.AuditRecord) ([]byte, error) {
 func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
 	damageErr := l.witnesses.LoadAllSizes()
 	segments := l.listSegments()
+	expiredCount := l.countExpiredSegments(segments)
 	retractions, closeFilter := l.newRetractionFilter()
 	defer closeFilter()
 	for i, segment := range segments {
@@ -95,7 +96,9 @@ func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
 		if err == nil && (len(segment.Copies) == 0 || size < segment.minSize) {
 			err = fmt.Errorf("%d disks have it, with %d of at least %d bytes of records", len(segment.Copies), size, segment.minSize)
 		}
-		if err != nil {
+		if len(segment.Copies) == 0 && i < expiredCount {
+			damageErr = newExpiryError(segments[i+1])
+		} else if err != nil {
 			damageErr = errcode.New(errcode.Corrupt, "audit segment %s, which begins at %s, is lost, damaged or archived: %w",
 				segment.Name, time.Unix(0, segment.firstNanos).UTC().Format(time.RFC3339), err)
 		}

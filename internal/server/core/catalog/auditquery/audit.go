@@ -35,10 +35,27 @@ const auditProgressInterval = 2 * siteAuditTimeout
 // below the time in which the replica's mirror is rebuilt, after which an operator replaces the next.
 const auditRepairInterval = time.Second
 
-// RunRepairs keeps the audit log on every metadata disk until ctx ends.
+// auditExpiryInterval separates the deletions of expired segments.
+const auditExpiryInterval = time.Minute
+
+// removeExpiredSegments requires the machine's clock to agree with the voters', which a replica knows only while it is current.
+func removeExpiredSegments(core *view.Core) {
+	if _, err := core.Runtime.Trust.Clock.CheckTime(); err != nil || core.Replica.GetStaleness(raftgroup.Access) > auditExpiryInterval/2 {
+		return
+	}
+	if err := core.AuditLog.RemoveExpiredSegments(); err != nil {
+		core.Runtime.Logger.Warn("cannot delete the expired segments of the audit log", "error", err)
+	}
+}
+
+// RunRepairs keeps the audit log on every metadata disk, and within its retention period, until ctx ends.
 func RunRepairs(ctx context.Context, core *view.Core) {
-	wasFailing := false
+	wasFailing, expiryTime := false, time.Now()
 	for range timing.Repeat(ctx, auditRepairInterval) {
+		if time.Since(expiryTime) >= auditExpiryInterval {
+			expiryTime = time.Now()
+			removeExpiredSegments(core)
+		}
 		err := core.AuditLog.RepairMirror()
 		if err != nil && !wasFailing {
 			core.Runtime.Logger.Warn("the audit log is not on every metadata disk", "error", err)

@@ -119,7 +119,7 @@ func (f *auditFilter) loadChanges(ctx context.Context, reportProgress func() err
 		return nil
 	}
 	message := &pb.ReadAuditRequest{Name: f.resolved.Name, Path: f.path, SelectsStages: true}
-	_, err := mergeAuditLogs(ctx, f.Core, nil, message, func(record *pb.AuditRecord) error {
+	sources, err := mergeAuditLogs(ctx, f.Core, nil, message, func(record *pb.AuditRecord) error {
 		if change := undecided[record.StageId]; change != nil {
 			change.isUnrelated = !f.hasOverlappingPath(record)
 			if !change.isUnrelated {
@@ -128,6 +128,12 @@ func (f *auditFilter) loadChanges(ctx context.Context, reportProgress func() err
 		}
 		return reportProgress()
 	})
+	// The record with the path may be among the lost or expired ones.
+	if slices.ContainsFunc(sources, func(source *auditSource) bool { return errcode.Get(source.err) == errcode.Corrupt }) {
+		for _, change := range undecided {
+			change.isUnrelated = false
+		}
+	}
 	return err
 }
 

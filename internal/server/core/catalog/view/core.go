@@ -47,6 +47,7 @@ func NewCore(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyserv
 		lagStates:   make([]lagState, replica.GetGroupCount()),
 	}
 	c.AuditLog.SetClock(replica.GetUnixNanos)
+	c.AuditLog.SetRetention(runtime.Config.GetAuditRetention())
 	return c
 }
 

@@ -1,0 +1,55 @@
+package audit
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/statedir"
+)
+
+func TestExpiredSegmentsAreDeletedAndReported(t *testing.T) {
+	const day = 24 * time.Hour
+	directories, state := []string{t.TempDir(), t.TempDir()}, statedir.New(t.TempDir())
+	start := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	now := start
+	openWithRetention := func(period time.Duration) *Log {
+		log := Open(directories, state, slog.New(slog.DiscardHandler))
+		t.Cleanup(log.Close)
+		log.SetClock(func() int64 { return now.UnixNano() })
+		log.SetRetention(period)
+		return log
+	}
+	log := openWithRetention(0)
+	for _, user := range []string{"day0", "day2", "day4"} {
+		appendUsers(t, log, user)
+		log.AppendProvisional(&pb.AuditRecord{User: "refused"}).Retract()
+		now = now.Add(2 * day)
+	}
+	require.NoError(t, log.RemoveExpiredSegments())
+	requireUsers(t, log, "day0", "day2", "day4")
+	log.Close()
+
+	log = openWithRetention(3 * day) // The segment of day 2 may have records of day 3.
+	require.NoError(t, log.RemoveExpiredSegments())
+	require.NoError(t, log.RepairMirror())
+	require.Len(t, log.mirror.ListFiles(), 2)
+	require.Len(t, log.retractions.ListFiles(), 2)
+	users, err := scanUsers(log, 0)
+	require.Equal(t, []string{"day2", "day4"}, users)
+	require.ErrorContains(t, err, "audit_retention has deleted its records from before 2027-01-03T00:00:01Z")
+	users, err = scanUsers(log, start.Add(2*day).UnixNano())
+	require.NoError(t, err)
+	require.Equal(t, []string{"day2", "day4"}, users)
+
+	now = now.Add(100 * day)
+	require.NoError(t, log.RemoveExpiredSegments())
+	log.Close()
+	users, err = scanUsers(openWithRetention(0), 0)
+	require.Equal(t, []string{"day4"}, users)
+	require.Equal(t, errcode.Corrupt, errcode.Get(err), "a longer period must not hide the deletion")
+}
