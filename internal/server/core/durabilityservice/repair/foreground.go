@@ -51,6 +51,13 @@ func (s *Service) ReportForeground(ctx context.Context, request *pb.ReportForegr
 	return &pb.ReportForegroundResponse{IsRepairing: isRepairing}, nil
 }
 
+// ExpectUpload counts stripes of payloadSizes as foreground traffic before they are sent, if the caller is an agent of this site.
+func (s *Service) ExpectUpload(ctx context.Context, payloadSizes []uint64) {
+	if caller, err := transport.RequirePeer(ctx, principal.RoleAgent); err == nil && caller.Site == s.site {
+		s.share.expectUpload(s.trust.GetSite(s.site), payloadSizes, time.Now())
+	}
+}
+
 // sendReport reports whether the core of siteName has answered. That of 6960906 answers with an error.
 func (s *Service) sendReport(ctx context.Context, siteName string, traffic ...*pb.ForegroundTraffic) bool {
 	site := s.trust.GetSite(siteName)

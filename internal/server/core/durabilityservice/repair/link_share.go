@@ -58,6 +58,19 @@ func (s *linkShare) addForeground(sentBytes, receivedBytes uint64, now time.Time
 	s.received.addBytes(receivedBytes, now)
 }
 
+// expectUpload raises the peak to the rate that stripes of payloadSizes would show, which is at most the link's. Unlike
+// addForeground it leaves the mean, to which their bytes are added when they are sent.
+func (s *linkShare) expectUpload(site placement.SiteRates, payloadSizes []uint64, now time.Time) {
+	var rate float64
+	for _, size := range payloadSizes {
+		rate += float64(size) / foregroundWindow.Seconds()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sent.addBytes(0, now)
+	s.sent.peak = max(s.sent.peak, min(rate, float64(placement.GetMaxRepairRate(site))))
+}
+
 // addProbeRound takes the least queueing delay towards several other sites, which is that of this site's link.
 func (s *linkShare) addProbeRound(queueingDelay time.Duration) {
 	s.mutex.Lock()

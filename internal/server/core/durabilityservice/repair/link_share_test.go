@@ -52,3 +52,13 @@ func TestRepairYieldsToAStandingQueueButNotToABurst(t *testing.T) {
 	}
 	require.InDelta(t, testLinkRate/4, share.getRate(site, false, now), 1e5)
 }
+
+func TestRepairYieldsFromAReservationOnInProportionToItsSize(t *testing.T) {
+	share, site, now := newIdleShare(), &pb.Site{LinkBytesPerSecond: testLinkRate}, time.Now()
+	share.expectUpload(site, []uint64{1000}, now)
+	require.InDelta(t, 0.9*testLinkRate, share.getRate(site, true, now), 1e5)
+	share.expectUpload(site, []uint64{1 << 30, 1 << 30}, now)
+	require.EqualValues(t, testLinkRate/4, share.getRate(site, true, now.Add(time.Second)))
+	require.EqualValues(t, 0.9*testLinkRate, share.getRate(site, false, now.Add(time.Second)))
+	require.InDelta(t, 0.9*testLinkRate, share.getRate(site, true, now.Add(10*time.Second)), 1e5, "no byte has followed")
+}
