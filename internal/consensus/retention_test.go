@@ -43,5 +43,6 @@ func TestReplicaOfALargeStateReceivesOnlyWhatItMissed(t *testing.T) {
 	}
 	c.startSite(1)
 	c.requireCommands(indexGroup, expected)
+	t.Logf("received %d bytes for %d missed, of a state of %d", receiver.server.Traffic.ReceivedBytes.Load(), missedCount*commandSize, len(expected)*commandSize)
 	require.Less(t, int(receiver.server.Traffic.ReceivedBytes.Load()), 2*missedCount*commandSize)
 }

@@ -212,7 +212,7 @@ func BenchmarkSiteRepair(b *testing.B) {
 	for _, scenario := range []struct {
 		state      pb.SiteState
 		ownerCount int
-	}{{lost, 13}, {lost, 3}, {lost, 0}, {pb.SiteState_SITE_STATE_DRAINING, 13}} {
+	}{{lost, 13}, {lost, 6}, {lost, 3}, {lost, 1}, {lost, 0}, {pb.SiteState_SITE_STATE_DRAINING, 13}} {
 		b.Run(fmt.Sprintf("%v/owners=%d", scenario.state, scenario.ownerCount), func(b *testing.B) {
 			f := newFullSizeFixture(b, 14, 20e12)
 			f.isPublished = scenario.ownerCount > 0
@@ -243,4 +243,31 @@ func (f *timedFixture) failDisks(site string, diskCount int) *pb.StorageStore {
 	}
 	require.NoError(f.t, f.UpdateStore(site, store))
 	return store
+}
+
+// BenchmarkCountsWithFailedDisks times what a request for the status reads with a failed disk at every site, and the count
+// that runs in the background.
+func BenchmarkCountsWithFailedDisks(b *testing.B) {
+	for _, stripeCount := range []int{10_000, 100_000} {
+		b.Run(fmt.Sprint("stripes=", stripeCount), func(b *testing.B) {
+			f := newFullSizeFixture(b, 14, 20e12)
+			f.saveRuns(stripeCount/50, 50, 13)
+			for _, site := range f.Directory.Sites {
+				f.failDisks(site.Name, 1)
+			}
+			start := time.Now()
+			counts, err := stripestate.CountStripes(f.Reader, f.loadTable())
+			require.NoError(b, err)
+			require.Positive(b, counts.Degraded)
+			countTime := time.Since(start)
+			for b.Loop() {
+				table := f.loadTable()
+				_, err := stripestate.EstimateStripeCounts(f.Reader, table)
+				require.NoError(b, err)
+				stripestate.DescribeImpairments(table)
+				table.CountUnbalancedBytes()
+			}
+			b.ReportMetric(countTime.Seconds(), "background-s")
+		})
+	}
 }
