@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"net"
 	"sync"
@@ -39,15 +40,22 @@ type Acceptor struct {
 
 	mutex    sync.Mutex
 	sessions map[sessionKey]*session
+	// peerUsages has the peers that have a session or hold memory. All unidentified ones count as one.
+	peerUsages map[Peer]*usage
+	totalUsage usage
+	limits     memoryLimits
 }
 
 // NewAcceptor returns an acceptor that calls acceptStream on a new goroutine for each stream, which that must close.
 // getBytesPerSecond returns the declared rate of the server's link, or 0.
 func NewAcceptor(getBytesPerSecond func() uint64, acceptStream func(protocol int64, stream *Stream)) *Acceptor {
-	return &Acceptor{link: newLink(getBytesPerSecond), acceptStream: acceptStream, sessions: map[sessionKey]*session{}}
+	return &Acceptor{
+		link: newLink(getBytesPerSecond), acceptStream: acceptStream, sessions: map[sessionKey]*session{}, peerUsages: map[Peer]*usage{},
+		limits: memoryLimits{maxSessionMemorySize, maxPeerMemorySize, maxTotalMemorySize},
+	}
 }
 
-// ServeSubflow returns the error with which the session of connection has ended. The end of ctx ends that session.
+// ServeSubflow returns when connection has failed, or with the error of its session. The end of ctx ends that session.
 // The caller closes connection.
 func (a *Acceptor) ServeSubflow(ctx context.Context, connection net.Conn, peer Peer) error {
 	reader := newReader(connection)
@@ -81,7 +89,7 @@ func readHello(ctx context.Context, connection net.Conn, reader *bufio.Reader) (
 	if !stop() {
 		return id, hello, errors.Join(ctx.Err(), err)
 	}
-	if err == nil && (hello.kind != kindHello || hello.id > maxSubflowCount) {
+	if err == nil && (hello.kind != kindHello || hello.id > maxSubflowIndex) {
 		err = hello.newError("does not begin a subflow")
 	}
 	return id, hello, err
@@ -94,8 +102,17 @@ func (a *Acceptor) findSession(ctx context.Context, key sessionKey, peer Peer, h
 	if current := a.sessions[key]; current != nil {
 		return current
 	}
+	if !peer.IsIdentified {
+		peer = Peer{}
+	}
+	if a.peerUsages[peer] == nil {
+		a.peerUsages[peer] = &usage{}
+	}
+	peerUsage := a.peerUsages[peer]
+	peerUsage.sessionCount++
 	options := sessionOptions{
-		link: a.link, idleTimeout: serverIdleTimeout, maxStreamCount: maxUnidentifiedStreamCount, maxBufferedSize: maxUnidentifiedBufferedSize,
+		account: &account{limits: a.limits, peer: peerUsage, total: &a.totalUsage},
+		link:    a.link, idleTimeout: serverIdleTimeout, maxStreamCount: maxUnidentifiedStreamCount, maxBufferedSize: maxUnidentifiedBufferedSize,
 		acceptStream: func(stream *Stream) { go a.acceptStream(hello.time, stream) },
 	}
 	if peer.IsIdentified {
@@ -107,6 +124,8 @@ func (a *Acceptor) findSession(ctx context.Context, key sessionKey, peer Peer, h
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		delete(a.sessions, key)
+		peerUsage.sessionCount--
+		maps.DeleteFunc(a.peerUsages, func(_ Peer, held *usage) bool { return held.sessionCount == 0 && held.memorySize.Load() == 0 })
 	})
 	return current
 }

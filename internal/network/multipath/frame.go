@@ -29,12 +29,6 @@ type chunk struct {
 	referenceCount int
 }
 
-func (c *chunk) releaseReference() {
-	if c.referenceCount--; c.referenceCount == 0 {
-		bufferpool.Put(c.buffer)
-	}
-}
-
 // frame is a piece of a stream.
 type frame struct {
 	chunk            *chunk
@@ -92,6 +86,7 @@ func (s *Stream) queueBytes(data []byte) int {
 	}
 	if s.writtenSize%chunkSize == 0 {
 		s.chunks = append(s.chunks, &chunk{buffer: bufferpool.Get(chunkSize)[:0], referenceCount: 1})
+		s.session.addChunks(1)
 	}
 	last := s.chunks[len(s.chunks)-1]
 	size := min(len(data), chunkSize-len(last.buffer))
@@ -103,7 +98,7 @@ func (s *Stream) queueBytes(data []byte) int {
 // discardChunks requires s.mutex.
 func (s *session) discardChunks(stream *Stream) {
 	for _, unsent := range stream.chunks {
-		unsent.releaseReference()
+		s.releaseChunk(unsent)
 	}
 	stream.chunks, stream.queuedSize = nil, 0
 	s.readyStreams = slices.DeleteFunc(s.readyStreams, func(other *Stream) bool { return other == stream })
@@ -141,26 +136,26 @@ func (s *session) findOverdueFrames(arrivedTime int64) {
 
 // releaseFrame follows the acknowledgement of delivered, which then need not be sent again. It requires s.mutex.
 func (s *session) releaseFrame(delivered frame) {
-	delivered.chunk.releaseReference()
+	s.releaseChunk(delivered.chunk)
 	if !delivered.isResent {
 		return
 	}
 	isCopy := func(other frame) bool { return other.stream == delivered.stream && other.offset == delivered.offset }
 	if index := slices.IndexFunc(s.overdueFrames, isCopy); index >= 0 {
 		s.overdueFrames = slices.Delete(s.overdueFrames, index, index+1)
-		delivered.chunk.releaseReference()
+		s.releaseChunk(delivered.chunk)
 	}
 }
 
-// writeFrames returns when the session has ended.
+// writeFrames returns when the session has ended, or current has failed.
 func (s *session) writeFrames(current *subflow) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for {
-		for len(current.unwritten) == 0 && s.ctx.Err() == nil {
+		for len(current.unwritten) == 0 && s.ctx.Err() == nil && !current.isFailed {
 			current.framesAdded.Wait()
 		}
-		if s.ctx.Err() != nil {
+		if s.ctx.Err() != nil || current.isFailed {
 			return context.Cause(s.ctx)
 		}
 		count, size := 0, 0
@@ -168,6 +163,9 @@ func (s *session) writeFrames(current *subflow) error {
 			size += maxHeaderSize + len(current.unwritten[count].payload)
 		}
 		frames := current.unwritten[:count]
+		for _, next := range frames {
+			current.acknowledgeableSize += int64(len(next.payload))
+		}
 		s.mutex.Unlock()
 		buffer := bufferpool.Get(size)[:0]
 		for _, next := range frames {
@@ -178,11 +176,16 @@ func (s *session) writeFrames(current *subflow) error {
 		bufferpool.Put(buffer)
 		s.mutex.Lock()
 		if err != nil {
-			return err
+			return connectionError{err}
 		}
-		for _, written := range frames {
-			written.chunk.releaseReference()
-		}
-		current.unwritten = slices.Delete(current.unwritten, 0, count)
+		s.releaseUnwritten(current, count)
 	}
+}
+
+// releaseUnwritten removes the first count frames that current has to write. It requires s.mutex.
+func (s *session) releaseUnwritten(current *subflow, count int) {
+	for _, written := range current.unwritten[:count] {
+		s.releaseChunk(written.chunk)
+	}
+	current.unwritten = slices.Delete(current.unwritten, 0, count)
 }

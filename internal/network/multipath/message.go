@@ -6,8 +6,8 @@
 // forms on the path. The ends measure that queue themselves, which needs no privilege and works through relays and proxies.
 //
 // The client opens all subflows and streams. Subflow 0 carries only control messages, which therefore never wait behind
-// frames. A frame that a subflow holds back is sent again on another. The failure of any subflow ends the session with all its streams. Authentication and encryption are those of
-// the subflows.
+// frames. A frame that a subflow holds back or loses is sent again on another, and the client replaces a failed subflow.
+// The failure of subflow 0 ends the session with all its streams. Authentication and encryption are those of the subflows.
 package multipath
 
 import (
@@ -70,10 +70,12 @@ func readMessage(reader *bufio.Reader) (m message, err error) {
 			*number, err = binary.ReadVarint(reader)
 		}
 	}
-	if err == nil && (m.id < 0 || m.size < 0) {
-		err = m.newError("has a negative number")
+	if err != nil {
+		return m, connectionError{err}
+	} else if m.id < 0 || m.size < 0 {
+		return m, m.newError("has a negative number")
 	}
-	return m, err
+	return m, nil
 }
 
 func (m message) newError(problem string) error {

@@ -28,6 +28,10 @@ type path struct {
 	serve         func(*Stream)
 	capacity      int
 
+	// limits, if set, replace the server's.
+	limits *memoryLimits
+
+	acceptor  *Acceptor
 	pool      *Pool
 	route     Route
 	openCount atomic.Int64
@@ -44,6 +48,9 @@ func (p *path) run(t *testing.T, test func(t *testing.T)) {
 			defer stream.Close()
 			p.serve(stream)
 		})
+		if p.acceptor = acceptor; p.limits != nil {
+			acceptor.limits = *p.limits
+		}
 		p.pool = NewPool(getRate, func() int { return cmp.Or(p.capacity, 512) })
 		ctx, cancel := context.WithCancel(t.Context())
 		p.route.Dial = func(context.Context, bool) (net.Conn, error) {
@@ -68,6 +75,8 @@ func (p *path) run(t *testing.T, test func(t *testing.T)) {
 			defer acceptor.mutex.Unlock()
 			require.Empty(t, p.pool.sessions)
 			require.Empty(t, acceptor.sessions)
+			require.Zero(t, acceptor.totalUsage.memorySize.Load())
+			require.Zero(t, acceptor.totalUsage.streamCount.Load())
 		}()
 		test(t)
 	})

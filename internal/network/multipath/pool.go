@@ -68,7 +68,8 @@ type clientSession struct {
 	route Route
 	id    sessionID
 	// ready is closed once the control subflow and one data subflow exist.
-	ready                        chan struct{}
+	ready chan struct{}
+	// connectedCount includes the subflows that have failed.
 	connectedCount, pendingCount int
 	failureTime                  time.Time
 }
@@ -100,6 +101,7 @@ func (p *Pool) addStream(route Route, expectedSize int64) (*clientSession, *Stre
 	_, _ = rand.Read(current.id[:]) // It never fails.
 	current.session = newSession(context.Background(), sessionOptions{
 		link: p.link, idleTimeout: clientIdleTimeout, maxBufferedSize: math.MaxInt64, requestSubflows: current.addSubflows,
+		replaceSubflow: current.redialSubflow,
 	})
 	p.sessions[route.Key] = current
 	context.AfterFunc(current.ctx, func() {
@@ -113,6 +115,7 @@ func (p *Pool) addStream(route Route, expectedSize int64) (*clientSession, *Stre
 	defer current.mutex.Unlock()
 	current.peerShare, current.unansweredTime, current.isRetired = float64(route.PeerBytesPerSecond), time.Now(), p.isClosed
 	stream := current.startStream(expectedSize)
+	current.plannedSubflowCount = -1 // One connection is the control subflow.
 	current.startDials(2)
 	return current, stream
 }
@@ -175,14 +178,23 @@ func (c *clientSession) addSubflows(count int) {
 	if freeCount < missingCount {
 		go c.pool.visitSessions((*session).closeIfIdle)
 	}
-	c.startDials(max(min(missingCount, freeCount), 0))
+	c.startDials(max(min(missingCount, freeCount, maxSubflowIndex-c.connectedCount-c.pendingCount), 0))
+}
+
+// redialSubflow replaces a data subflow that has failed with cause. It requires c.mutex.
+func (c *clientSession) redialSubflow(cause error) {
+	if c.plannedSubflowCount--; len(c.streams) == 0 || c.connectedCount+c.pendingCount > maxSubflowIndex {
+		c.failSession(cause)
+		return
+	}
+	c.startDials(1)
 }
 
 // startDials requires c.mutex.
 func (c *clientSession) startDials(count int) {
 	isOptional := c.plannedSubflowCount > 0
 	c.pendingCount += count
-	c.plannedSubflowCount = c.connectedCount + c.pendingCount - 1
+	c.plannedSubflowCount += count
 	c.pool.connectionCount.Add(int64(count))
 	for range count {
 		go c.dialSubflow(isOptional)
@@ -197,7 +209,7 @@ func (c *clientSession) dialSubflow(isOptional bool) {
 	c.pendingCount--
 	if err != nil {
 		c.failureTime = time.Now()
-		if c.plannedSubflowCount--; !isOptional && c.connectedCount < 2 {
+		if c.plannedSubflowCount--; len(c.dataSubflows) == 0 && (!isOptional || c.connectedCount >= 2 && c.pendingCount == 0) {
 			c.cancel(err)
 		}
 		c.mutex.Unlock()

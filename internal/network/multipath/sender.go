@@ -192,10 +192,13 @@ func (s *session) sendProbe(now time.Time) {
 // handleAcknowledgement keeps a subflow's window slightly above what TCP sends without delay. More would only hold back
 // the frames that follow in their streams.
 func (s *session) handleAcknowledgement(next message) error {
-	if next.id == 0 || next.id > maxSubflowCount || s.subflows[next.id] == nil || next.size > s.subflows[next.id].inFlightSize {
+	if next.id == 0 || next.id > maxSubflowIndex || s.subflows[next.id] == nil || next.size > s.subflows[next.id].acknowledgeableSize {
 		return next.newError("acknowledges bytes that were not sent")
 	}
 	current := s.subflows[next.id]
+	if current.acknowledgeableSize -= next.size; current.isFailed {
+		return nil
+	}
 	window := s.getWindow(current)
 	excess := s.controller.getExcessDelay(time.Duration(next.time) * time.Microsecond)
 	switch {
@@ -214,9 +217,12 @@ func (s *session) handleAcknowledgement(next message) error {
 	s.controller.deliveredSize += next.size
 	s.controller.loss.addReport(lossReport(next.offset))
 	count := 0
-	for size := next.size; size > 0 && count < len(current.unacknowledged); count++ {
+	for size := next.size; size > 0; count++ {
 		delivered := current.unacknowledged[count]
-		size -= int64(len(delivered.payload))
+		if size -= int64(len(delivered.payload)); size < 0 {
+			current.unacknowledged = current.unacknowledged[count:]
+			return next.newError("acknowledges a part of a frame")
+		}
 		s.releaseFrame(delivered)
 		current.lastDeliveryTime = delivered.sendTime + excess.Microseconds()
 	}

@@ -34,10 +34,13 @@ type sessionOptions struct {
 	idleTimeout time.Duration
 	// maxStreamCount and maxBufferedSize bound what the peer can open, and the unread bytes of all streams.
 	maxStreamCount, maxBufferedSize int64
+	// account is nil at the client.
+	account *account
 	// acceptStream is nil at the client. It must not block.
 	acceptStream func(*Stream)
-	// requestSubflows is nil at the server. It is called with the session's mutex.
+	// requestSubflows and replaceSubflow are nil at the server. They are called with the session's mutex.
 	requestSubflows func(count int)
+	replaceSubflow  func(cause error)
 }
 
 // session is one end of a set of subflows. Its mutex also guards its subflows and streams, and is never held across I/O.
@@ -51,8 +54,8 @@ type session struct {
 	mutex sync.Mutex
 	// firstConnection identifies the peer.
 	firstConnection net.Conn
-	// subflows is indexed as on the wire, and dataSubflows has all but the control subflow.
-	subflows     [1 + maxSubflowCount]*subflow
+	// subflows is indexed as on the wire, and dataSubflows has all but the control subflow and the failed ones.
+	subflows     [1 + maxSubflowIndex]*subflow
 	dataSubflows []*subflow
 	streams      map[int64]*Stream
 	lastStreamID int64
@@ -60,6 +63,12 @@ type session struct {
 	idleTimer    *time.Timer
 	// isRetired ends the session with its last stream.
 	isRetired bool
+	// memoryReleased wakes waitForMemory. isChunkAwaited is set while a Write waits for canAddChunk.
+	memoryReleased sync.Cond
+	chunkCount     int
+	isChunkAwaited bool
+	// isReleased is set once the account no longer has the chunks and streams.
+	isReleased bool
 	sender
 
 	// controlChanged wakes writeControl, which sends controlMessages and the state of changedStreams.
@@ -78,15 +87,17 @@ type subflow struct {
 	connection net.Conn
 	index      int64
 	// framesAdded wakes writeFrames.
-	framesAdded sync.Cond
-	// unwritten is the end of unacknowledged, unless the peer lies.
+	framesAdded               sync.Cond
 	unwritten, unacknowledged []frame
+	// acknowledgeableSize bytes have been passed to the connection and not acknowledged.
+	acknowledgeableSize int64
 	// inFlightSize bytes have been dispatched and not acknowledged. No frame is dispatched at or above windowSize.
 	inFlightSize, windowSize int64
 	// lastDeliveryTime is when TCP sent the last acknowledged frame.
 	lastDeliveryTime int64
 	// isStalled keeps frames away until those in flight have arrived.
 	isStalled bool
+	isFailed  bool
 	// unreportedSize bytes have arrived since the last report, the last of them after lastDelay.
 	unreportedSize, lastDelay int64
 	unreportedLoss            lossReport
@@ -98,7 +109,7 @@ func newSession(ctx context.Context, options sessionOptions) *session {
 		streams: map[int64]*Stream{}, changedStreams: map[*Stream]struct{}{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	s.controlChanged.L, s.controller.roundTrip = &s.mutex, assumedRoundTrip
+	s.controlChanged.L, s.memoryReleased.L, s.controller.roundTrip = &s.mutex, &s.mutex, assumedRoundTrip
 	s.idleTimer = time.AfterFunc(options.idleTimeout, func() { s.withLock(s.closeIfIdle) })
 	context.AfterFunc(s.ctx, s.releaseResources)
 	return s
@@ -142,6 +153,10 @@ func (s *session) releaseResources() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.idleTimer.Stop()
+	s.addChunks(-s.chunkCount)
+	s.account.addStreams(-int64(len(s.streams)))
+	s.isReleased = true
+	s.memoryReleased.Broadcast()
 	s.controlChanged.Broadcast()
 	for _, current := range s.dataSubflows {
 		current.framesAdded.Broadcast()
@@ -166,24 +181,30 @@ func (s *session) addSubflow(connection net.Conn, index int64) *subflow {
 	return added
 }
 
-// runSubflow writes greeting, and then serves current until the session has ended. It closes the connection.
+// runSubflow writes greeting, and then serves current until it has failed or the session has ended. It closes the connection.
 func (s *session) runSubflow(current *subflow, reader *bufio.Reader, greeting []byte) {
-	context.AfterFunc(s.ctx, func() { _ = current.connection.Close() })
+	ctx, closeConnection := context.WithCancel(s.ctx)
+	context.AfterFunc(ctx, func() { _ = current.connection.Close() })
 	var writer sync.WaitGroup
-	defer writer.Wait()
 	writer.Go(func() {
+		defer closeConnection()
 		var err error
 		if len(greeting) > 0 {
-			_, err = current.connection.Write(greeting)
+			if _, err = current.connection.Write(greeting); err != nil {
+				err = connectionError{err}
+			}
 		}
 		if err == nil && current.index == 0 {
 			err = s.writeControl(current.connection)
 		} else if err == nil {
 			err = s.writeFrames(current)
 		}
-		s.failSession(err)
+		s.failSubflow(current, err)
 	})
-	s.failSession(s.readMessages(current, reader))
+	s.failSubflow(current, s.readMessages(current, reader))
+	closeConnection()
+	writer.Wait()
+	s.withLock(func() { s.releaseUnwritten(current, len(current.unwritten)) })
 }
 
 // newReader buffers little, so that payloads are read directly into their buffers.
@@ -205,9 +226,14 @@ func (s *session) readMessages(source *subflow, reader *bufio.Reader) error {
 			if next.size == 0 || next.size > maxFrameSize {
 				return next.newError(fmt.Sprintf("does not have 1 to %d bytes", maxFrameSize))
 			}
+			if s.account != nil {
+				if s.withLock(func() { err = s.waitForMemory(next) }); err != nil {
+					return err
+				}
+			}
 			payload = bufferpool.Get(int(next.size))
 			if _, err := io.ReadFull(reader, payload); err != nil {
-				return err
+				return connectionError{err}
 			}
 			loss = readLoss()
 		}
@@ -254,8 +280,14 @@ func (s *session) handleMessage(source *subflow, next message, payload []byte) e
 
 // findStream returns nil if the stream of next is closed. It requires s.mutex.
 func (s *session) findStream(next message) (*Stream, error) {
-	if newCount := next.id - s.lastStreamID; newCount > 0 && (s.acceptStream == nil || newCount > s.maxStreamCount-int64(len(s.streams))) {
+	switch newCount := next.id - s.lastStreamID; {
+	case newCount <= 0:
+	case s.ctx.Err() != nil:
+		return nil, context.Cause(s.ctx)
+	case s.acceptStream == nil || newCount > s.maxStreamCount-int64(len(s.streams)):
 		return nil, next.newError(fmt.Sprintf("opens a stream beyond the limit of %d", s.maxStreamCount))
+	case !s.account.canAddStreams(newCount):
+		return nil, next.newError(fmt.Sprintf("opens a stream beyond the limit of %d for a peer or %d in all", maxPeerStreamCount, maxTotalStreamCount))
 	}
 	for s.lastStreamID < next.id {
 		s.acceptStream(s.addStream())
@@ -265,6 +297,9 @@ func (s *session) findStream(next message) (*Stream, error) {
 
 // removeStream requires s.mutex.
 func (s *session) removeStream(stream *Stream) {
+	if !s.isReleased {
+		s.account.addStreams(-1)
+	}
 	delete(s.streams, stream.id)
 	delete(s.changedStreams, stream)
 	s.discardChunks(stream)

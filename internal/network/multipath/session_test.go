@@ -172,13 +172,13 @@ func TestConcurrentStreamsEchoEveryByte(t *testing.T) {
 	})
 }
 
-func TestBrokenSubflowIsAnErrorAndNotTheEnd(t *testing.T) {
+func TestBrokenControlSubflowIsAnErrorAndNotTheEnd(t *testing.T) {
 	p := &path{bytesPerSecond: 1e6, declaredRate: 1e6, serve: serveContent}
 	p.run(t, func(t *testing.T) {
 		stream := p.openStream(t)
 		defer stream.Close()
 		measureRate(t, stream, newContent(), time.Second)
-		require.NoError(t, errors.Join(stream.SetReadDeadline(time.Time{}), p.connections[1].Close()))
+		require.NoError(t, errors.Join(stream.SetReadDeadline(time.Time{}), stream.GetConnection().Close()))
 		_, err := io.Copy(io.Discard, stream)
 		require.Error(t, err)
 		next := p.openStream(t)
@@ -233,7 +233,7 @@ func TestServerEndsASessionThatBreaksTheProtocol(t *testing.T) {
 		input           []byte
 		expectedMessage string
 	}{
-		"subflow index":   {maxSubflowCount + 1, nil, "does not begin a subflow"},
+		"subflow index":   {maxSubflowIndex + 1, nil, "does not begin a subflow"},
 		"frame size":      {1, encodeFrame(1, 0, maxFrameSize+1), "does not have 1 to"},
 		"stream window":   {1, encodeFrame(1, minStreamWindow, 1), "exceeds the receiver's window"},
 		"session memory":  {1, twoWindows, "exceeds the receiver's window"},

@@ -76,6 +76,7 @@ func (s *session) addStream() *Stream {
 	}
 	stream.changed.L = &s.mutex
 	s.streams[stream.id] = stream
+	s.account.addStreams(1)
 	return stream
 }
 
@@ -141,6 +142,9 @@ func (s *Stream) consumeBytes(p []byte) int {
 func (s *Stream) addBufferedSize(size int64) {
 	s.bufferedSize += size
 	s.session.bufferedSize += size
+	if s.session.account.addMemory(size); size < 0 && len(s.buffers) == 0 {
+		s.session.memoryReleased.Broadcast()
+	}
 }
 
 // announceChange requires the session's mutex.
@@ -170,6 +174,10 @@ func (s *Stream) Write(p []byte) (size int, _ error) {
 		}
 		session.prepareToSend()
 		if s.writtenSize >= s.sendLimit || s.queuedSize >= session.getQueueLimit() {
+			s.changed.Wait()
+			continue
+		} else if s.writtenSize%chunkSize == 0 && !session.canAddChunk() {
+			session.isChunkAwaited = true
 			s.changed.Wait()
 			continue
 		}

@@ -99,6 +99,27 @@ func (c *caller) requireRole(ctx context.Context, roles []principal.Role) (princ
 	return subject, nil
 }
 
+// watchRole calls refuse as soon as a directory makes requireRole fail, until ctx ends or stop is called.
+// It is for a connection that carries no calls of its own.
+func (c *caller) watchRole(ctx context.Context, roles []principal.Role, refuse func()) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for {
+			changed := c.trust.GetChangeSignal()
+			if _, err := c.requireRole(ctx, roles); err != nil {
+				refuse()
+				return
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return stop
+}
+
 func getCaller(ctx context.Context) *caller {
 	if remote, found := peer.FromContext(ctx); found {
 		if result, isCaller := remote.AuthInfo.(*caller); isCaller {

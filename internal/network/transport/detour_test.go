@@ -4,14 +4,17 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -155,4 +158,23 @@ func TestGatewayForwardsOnlyItsOwnSiteAndOnlyToNodes(t *testing.T) {
 		_, err := transport.DialThroughGateway(dialer, t.Context(), transport.GetGatewayTargets(c.GetSite("site02"))[0], storeAddress)
 		require.ErrorContains(t, err, expectedMessage)
 	}
+}
+
+func TestRevocationEndsAForwardedConnection(t *testing.T) {
+	c := newCampus(t, "")
+	dialer := transport.NewDialer(c.NewCredentials(alice), c.Trust, c.getProxy(nil))
+	defer dialer.Close()
+	raw, err := transport.DialThroughGateway(dialer, t.Context(), transport.GetGatewayTargets(c.GetSite("site02"))[0], storeAddress)
+	require.NoError(t, err)
+	defer raw.Close()
+	// After a handshake, the store keeps an idle connection for minutes.
+	connection := tls.Client(raw, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The test started the store.
+	require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+	require.NoError(t, connection.HandshakeContext(t.Context()))
+	c.UpdateSite("site02", func(site *pb.Site) {
+		site.Revocations = append(site.Revocations, &pb.CredentialRevocation{Role: string(alice.Role), Name: alice.Name, MinGeneration: 1})
+	})
+	_, err = connection.Read(make([]byte, 1))
+	require.Error(t, err)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 }

@@ -20,6 +20,8 @@ import (
 // maxForwardTextSize bounds both texts, in bytes.
 const maxForwardTextSize = 1 << 10
 
+var forwardedRoles = []principal.Role{principal.RoleUser, principal.RoleAdmin, principal.RoleAgent}
+
 // Forwarder is the gateway's part.
 type Forwarder struct {
 	// DialNode connects to address, which comes from a client, if that is the address of a node.
@@ -71,7 +73,7 @@ func (d *Dialer) dialThroughGateway(ctx context.Context, gateway Target, address
 	return connection.socket.Conn, nil
 }
 
-// serveForwarding returns when either end closes, or ctx ends. The caller closes raw, the connection beneath client.
+// serveForwarding returns when either end closes, the client is revoked, or ctx ends. The caller closes raw, the connection beneath client.
 func (s *Server) serveForwarding(ctx context.Context, client *secureConnection, raw net.Conn) error {
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 	node, err := s.dialForwardingTarget(ctx, client)
@@ -79,6 +81,7 @@ func (s *Server) serveForwarding(ctx context.Context, client *secureConnection, 
 		return errors.Join(err, writeText(client, err.Error()))
 	}
 	defer node.Close()
+	defer client.caller.watchRole(ctx, forwardedRoles, func() { _, _ = raw.Close(), node.Close() })()
 	if err := writeText(client, ""); err != nil {
 		return err
 	}
@@ -94,7 +97,7 @@ func (s *Server) dialForwardingTarget(ctx context.Context, client *secureConnect
 	if err != nil {
 		return nil, err
 	}
-	subject, err := client.caller.requireRole(ctx, []principal.Role{principal.RoleUser, principal.RoleAdmin, principal.RoleAgent})
+	subject, err := client.caller.requireRole(ctx, forwardedRoles)
 	if err != nil {
 		return nil, err
 	}

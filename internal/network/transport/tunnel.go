@@ -42,12 +42,14 @@ func (s *Server) ServeTunnels(dialer *Dialer) { s.tunnelDialer = dialer }
 
 // serveTunnel returns when either end closes, or ctx ends. The caller closes source.
 func (s *Server) serveTunnel(ctx context.Context, source *secureConnection) error {
-	if _, err := source.caller.requireRole(ctx, []principal.Role{principal.RoleCore}); err != nil {
+	roles := []principal.Role{principal.RoleCore}
+	if _, err := source.caller.requireRole(ctx, roles); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = source.Close() })
+	defer source.caller.watchRole(ctx, roles, cancel)()
 	timer := time.AfterFunc(connectTimeout, cancel)
 	destination, err := s.dialTunnelTarget(ctx, source)
 	timer.Stop()
