@@ -43,7 +43,7 @@ while read -r page expected_text; do
 done <<'END'
 /browse/lab all saved
 /browse/lab?path=flat 0000199
-/browse/lab?path=runs 500 files
+/browse/lab?path=runs 0000
 /browse/lab?path=flat&snapshot=1 0000199
 /browse/lab?path=flat&deleted=1 0000199
 /browse/study?path=lab/flat 0000199

@@ -29,3 +29,9 @@ with a `.DS_Store` impossible to archive.
 Deleting archived originals leaves a tombstone in the index for each file, and a plain seek reads all of them up to the next
 live key. Lookups for archived files therefore pass Pebble a limit. `BenchmarkArchivedRoot` counts 200,000 such files in
 1.5 s instead of 3.4 s on a loaded machine, and the time no longer grows with the square of their number.
+
+**Pages overlap.** An archive of 200,000 small files took 18.5 and 19.3 s, against 5 s for their protect. Each page of 2,048 files waited
+for its own commit, read barriers and stores. With eight pages in flight, one run took 9.7 s: the hold 2.1 s instead of 7.6, and the check 2.4 s
+instead of 7.0. Replies stay in order, so a client resumes as before. Only one page at a time asks the stores, because neighbours share
+stripes, and each would hash them again. The last step did not gain (2.3 s against 2.0), since its time was two lookups for each file and not the
+round trip. Those now run in the concurrent part, whose own gain is not measured. The lookups are the largest term that remains.

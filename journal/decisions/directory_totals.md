@@ -24,6 +24,18 @@ Three things change totals without a write of the path, and each needed its own 
 **A wrong guess.** At first only whole chunks were cached. A listing of 1,000 directories of 2,000 files then consisted of partial
 chunks only, and was a full count each time. A range that takes 256 reads now becomes a chunk of its own.
 
+**The first count** was bound by the one goroutine that finds the ends of the chunks: it read the index through the archive, and the
+copies. Three consecutive runs of each build, at two million files and a high priority:
+
+| Build | Seconds |
+|---|--:|
+| Before | 1.31, 1.14, 1.00 |
+| The ends come from keys alone, those of the index and of the copies concurrently; half of the CPU cores count, not eight | 0.82, 0.58, 0.57 |
+| The count also reuses its decoded entry and copy | 0.71, 0.44, 0.38 |
+
+Filling the cache when a core starts was not built. Every core would count every collection, also those that nobody asks it about,
+and would then observe each write of the index.
+
 **`stored_bytes` of a subtree** has no exact value, because files share stripes and blobs. Summing the stripes that it touches does not add
 up over directories, and needs a blob lookup per file. It is the collection's counter, divided by the sizes of the copies.
 
