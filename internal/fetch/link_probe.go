@@ -15,7 +15,7 @@ const (
 	// minMeasuredSize is more than the handshakes of a few connections, in bytes.
 	minMeasuredSize = 64 << 10
 	// probePauseFactor times the duration of a failed probe passes before the next.
-	probePauseFactor = 8
+	probePauseFactor = 16
 )
 
 // linkEvidence is what a scheduler knows of the reader's link. One that is far slower than declared looks like a slow

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -233,14 +234,22 @@ func (j *job) readBatch(agent *agentState, request *originRequest, share *flowwi
 
 	// The agent names a blocked read before it would be taken for dead, and in time for another attempt.
 	message.Name, message.StallTimeoutMs = j.query.GetName(), uint32(min(idleTimeout*3/4, j.timeout/4, time.Hour).Milliseconds())
+	message.AcceptsSiteCount = true
 	start := time.Now()
 	body, err := j.federation.OpenOrigin(ctx, files[0].collection, int(agent.failureCount.Load()), message)
+	var response io.Reader
 	if err == nil {
 		defer body.Close()
 		share.ReportLatency(time.Since(start))
 		request.reportResponse(time.Since(start))
 		reader.body = body
-		err = origin.ReadResponse(reader, message,
+		var siteCount int
+		if siteCount, response, err = origin.ReadSiteCount(reader); err == nil {
+			agent.scheduler.reportSiteCount(siteCount)
+		}
+	}
+	if err == nil {
+		err = origin.ReadResponse(response, message,
 			func(runIndex int, blockIndex uint64, data []byte) error {
 				if !request.claimBlock(runIndex) {
 					return errReassigned

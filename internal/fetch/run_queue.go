@@ -30,6 +30,8 @@ type runQueue struct {
 	probeCtx    context.Context
 	cancelProbe context.CancelFunc
 	hasCopies   bool
+	// compressionRatio is the content that one byte of the copies holds, and at least 1.
+	compressionRatio float64
 	// changed wakes takeRequest.
 	changed chan struct{}
 	running sync.WaitGroup
@@ -102,7 +104,7 @@ func (r blockRun) countBlocks(weight int64) uint64 {
 func (j *job) newRunQueue(originCtx context.Context, owner *scheduler, files []*file) *runQueue {
 	q := &runQueue{
 		scheduler: owner, job: j, originCtx: originCtx, changed: make(chan struct{}, 1),
-		hasCopies: slices.ContainsFunc(files, (*file).hasFallback),
+		hasCopies: slices.ContainsFunc(files, (*file).hasFallback), compressionRatio: estimateCompressionRatio(files),
 	}
 	q.probeCtx, q.cancelProbe = context.WithCancel(originCtx)
 	var runs []blockRun
@@ -111,6 +113,20 @@ func (j *job) newRunQueue(originCtx context.Context, owner *scheduler, files []*
 	}
 	q.addPending(runs)
 	return q
+}
+
+// estimateCompressionRatio considers the blobs whose entries have all their ranges.
+func estimateCompressionRatio(files []*file) float64 {
+	var contentSize, storedSize uint64
+	for _, f := range files {
+		if header := f.entry.GetBlob(); header != nil && !header.GetHasMoreRanges() {
+			contentSize, storedSize = contentSize+f.getSize(), storedSize+uint64(header.GetRoot().GetSize())
+			for _, stored := range header.GetRanges() {
+				storedSize += uint64(stored.GetSize())
+			}
+		}
+	}
+	return min(max(float64(contentSize)/float64(storedSize+1), 1), maxCompressionRatio)
 }
 
 // closeQueue waits for the requests and reads. It requires that takeRequest has returned nil, or originCtx has ended.
@@ -341,7 +357,8 @@ func (r *copyRead) readRuns(runs []blockRun) {
 	defer r.cancel()
 	q, owner := r.queue, r.queue.job
 	runs = mergeRuns(runs)
-	(&job{transfer: owner.transfer, ctx: r.ctx, manifests: owner.manifests, keyEpochs: owner.keyEpochs, copyRead: r}).readRuns(runs)
+	reader := &job{transfer: owner.transfer, ctx: r.ctx, manifests: owner.manifests, keyEpochs: owner.keyEpochs, copyRead: r}
+	reader.readRuns(runs)
 	var missing []blockRun
 	for _, run := range runs {
 		missing = run.appendMissingRuns(missing)

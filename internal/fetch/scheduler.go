@@ -21,6 +21,8 @@ const (
 	minBacklogTime = time.Second
 	// minCopyBacklog is two rows of the default layout, in bytes.
 	minCopyBacklog = 8 << 20
+	// maxCompressionRatio bounds the estimate, which holes inflate.
+	maxCompressionRatio = 8
 	// splitStreamCount requests share the backlog of the origin.
 	splitStreamCount = 3
 	// minSplitBatchSize is the least request to a slow origin, in bytes.
@@ -57,6 +59,8 @@ type scheduler struct {
 type measurements struct {
 	// latency is the least time to the origin's first byte, or 0.
 	latency time.Duration
+	// siteCount is the number of sites that shared the origin's link at its latest response, or 0.
+	siteCount int
 	// isSplit is set while both sources are read.
 	isSplit bool
 	// soloRate is the origin's rate before the split. It is 0 if unknown, or once the split has proved a gain.
@@ -137,11 +141,34 @@ type sourceLoad struct{ weight, rate float64 }
 
 func (l sourceLoad) getSeconds() float64 { return l.weight / l.rate }
 
-// getLinkRates returns the declared rate of the reader's link, and a bound of the origin's rate.
+// getLinkRates returns the declared rate of the reader's link, and the origin's expected share of its own.
 func (s *scheduler) getLinkRates() (reader, origin float64) {
 	readerRate, originRate := s.engine.federation.GetLinkRates(s.site)
 	reader = cmp.Or(float64(readerRate), defaultLinkRate)
-	return reader, cmp.Or(float64(originRate), reader)
+	origin = cmp.Or(float64(originRate), reader)
+	// One other site may well be a slow reader.
+	if s.siteCount > 2 {
+		origin /= float64(s.siteCount)
+	}
+	return reader, origin
+}
+
+func (s *scheduler) reportSiteCount(siteCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.siteCount != siteCount {
+		s.siteCount = siteCount
+		s.divideWork()
+	}
+}
+
+// getCompressionRatio is that of the oldest queue, of which there must be one.
+func (s *scheduler) getCompressionRatio() float64 { return s.queues[0].compressionRatio }
+
+// getContentRate returns the bytes of content per second that the reader's link carries as fragments.
+func (s *scheduler) getContentRate() float64 {
+	linkRate, _ := s.getLinkRates()
+	return linkRate * s.getCompressionRatio()
 }
 
 func (s *scheduler) getOriginRate() float64 {
@@ -163,7 +190,7 @@ func (s *scheduler) getLoads() (origin, copies sourceLoad) {
 	if s.copies.hasSamples(minSampleCount) {
 		copies.rate = s.copies.getRate(2 * minSampleCount)
 	} else {
-		linkRate, _ := s.getLinkRates()
+		linkRate := s.getContentRate()
 		copies.rate = max(linkRate-origin.rate, linkRate/4)
 	}
 	return origin, copies
@@ -234,8 +261,8 @@ func (s *scheduler) checkGain() {
 func (s *scheduler) startReads(origin, copies sourceLoad) {
 	excess := (origin.getSeconds() - copies.getSeconds() - s.getCopyLatency().Seconds()) / (1/origin.rate + 1/copies.rate)
 	// One slow store holds back a whole read, so the backlog may exceed what the measured rate needs.
-	linkRate, _ := s.getLinkRates()
-	capacity := max(min(max(linkRate-origin.rate, copies.rate), 2*copies.rate)*s.getBacklogSeconds(), minCopyBacklog)
+	capacity := min(max(s.getContentRate()-origin.rate, copies.rate), 2*copies.rate) * s.getBacklogSeconds()
+	capacity = max(capacity, minCopyBacklog*s.getCompressionRatio())
 	readWeight := min(excess, capacity/2)
 	// A read is large, because only its whole rows can use parity. Small corrections wait until they are a good part of what the origin has left.
 	if excess/origin.rate < minGain.Seconds() || copies.weight > capacity*2/3 || readWeight < min(capacity, origin.weight)/3 {

@@ -1,11 +1,13 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"math"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/network/origin"
 )
 
 const (
@@ -153,6 +156,7 @@ func TestSourcesAreDividedByTheirRates(t *testing.T) {
 							"a block was delivered twice")
 						require.GreaterOrEqual(t, float64(counters.OriginBytes.Load())/float64(counters.TotalBytes.Load()), test.minOriginShare)
 					}
+					t.Logf("%.2f s lost", time.Since(start).Seconds()-test.idealSeconds)
 					require.Less(t, time.Since(start).Seconds(), test.idealSeconds+test.maxLossSeconds)
 					if test.minOriginShare == 1 {
 						require.Zero(t, f.callCounts["seeds"]+f.callCounts["keys"]+f.callCounts["group"])
@@ -187,6 +191,49 @@ func TestSlowDiskAndSourceOriginNeedNoFragments(t *testing.T) {
 			require.NoError(t, result.err)
 			require.EqualValues(t, 64*content.BlockSize, result.OriginBytes.Load())
 			require.Zero(t, f.callCounts["seeds"]+f.callCounts["group"])
+		})
+	}
+}
+
+// sharedFederation has an origin that reports siteCount readers.
+type sharedFederation struct {
+	*linkedFederation
+	siteCount      int
+	firstGroupTime atomic.Pointer[time.Time]
+}
+
+func (f *sharedFederation) OpenOrigin(
+	ctx context.Context, collection *pb.Collection, failureCount int, request *pb.ReadOriginRequest,
+) (io.ReadCloser, error) {
+	var load origin.Load
+	for i := range f.siteCount {
+		load.AddRequest(fmt.Sprint(i), request)
+	}
+	var prefix bytes.Buffer
+	_ = load.WriteSiteCount(&prefix, request) // A buffer does not fail.
+	body, err := f.linkedFederation.OpenOrigin(ctx, collection, failureCount, request)
+	return io.NopCloser(io.MultiReader(&prefix, body)), err
+}
+
+func (f *sharedFederation) OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error) {
+	f.firstGroupTime.CompareAndSwap(nil, new(time.Now()))
+	return f.linkedFederation.OpenGroup(ctx, group, request)
+}
+
+func TestReadersOfABusyOriginAddFragmentsAtItsFirstByte(t *testing.T) {
+	const linkRate = 10 * megabyte
+	for siteCount, isEarly := range map[int]bool{2: false, 10: true} {
+		synctest.Test(t, func(t *testing.T) {
+			f, start := newFakeFederation(), time.Now()
+			f.addFile(1, "large", 10*megabyte)
+			f.protectEntries(t, 32<<20)
+			shared := &sharedFederation{siteCount: siteCount, linkedFederation: &linkedFederation{
+				f, &modelLink{rate: linkRate}, &modelLink{rate: megabyte}, &modelLink{rate: linkRate}, [2]uint64{linkRate, linkRate},
+			}}
+			result := f.fetchWithEngine(t, NewEngine(shared, testTimeout), t.TempDir(), SourceAuto)
+			require.NoError(t, result.err)
+			require.Empty(t, result.failures)
+			require.Equal(t, isEarly, shared.firstGroupTime.Load().Sub(start) == requestLatency)
 		})
 	}
 }

@@ -639,8 +639,10 @@ type ReadOriginRequest struct {
 	StallTimeoutMs uint32 `protobuf:"varint,60,opt,name=stall_timeout_ms,json=stallTimeoutMs,proto3" json:"stall_timeout_ms,omitempty"`
 	// The response has the chaining value of each block of the only run, instead of its content. 6960906 ignores this.
 	ListsChainingValues bool `protobuf:"varint,70,opt,name=lists_chaining_values,json=listsChainingValues,proto3" json:"lists_chaining_values,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The response may start with the number of sites that read from the agent. 6960906 ignores this.
+	AcceptsSiteCount bool `protobuf:"varint,71,opt,name=accepts_site_count,json=acceptsSiteCount,proto3" json:"accepts_site_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadOriginRequest) Reset() {
@@ -697,6 +699,13 @@ func (x *ReadOriginRequest) GetStallTimeoutMs() uint32 {
 func (x *ReadOriginRequest) GetListsChainingValues() bool {
 	if x != nil {
 		return x.ListsChainingValues
+	}
+	return false
+}
+
+func (x *ReadOriginRequest) GetAcceptsSiteCount() bool {
+	if x != nil {
+		return x.AcceptsSiteCount
 	}
 	return false
 }
@@ -866,12 +875,13 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
 	"firstBlock\x12\x1f\n" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
-	"blockCount\"\xb0\x01\n" +
+	"blockCount\"\xde\x01\n" +
 	"\x11ReadOriginRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04runs\x18\x02 \x03(\v2\x15.fedstore.v1.BlockRunR\x04runs\x12(\n" +
 	"\x10stall_timeout_ms\x18< \x01(\rR\x0estallTimeoutMs\x122\n" +
-	"\x15lists_chaining_values\x18F \x01(\bR\x13listsChainingValues\"(\n" +
+	"\x15lists_chaining_values\x18F \x01(\bR\x13listsChainingValues\x12,\n" +
+	"\x12accepts_site_count\x18G \x01(\bR\x10acceptsSiteCount\"(\n" +
 	"\x12BlockedReadRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
 	"\vBlockedRead\x12 \n" +

@@ -35,15 +35,33 @@ func (r *Reader) sortGroups(groups []*pb.Group) []int {
 	return peerhealth.SortCandidates(groups, r.rankGroup)
 }
 
-// sortGroupsByLoad is sortGroups with the least busy of the healthy stores first. Ties are broken at random, so that
-// readers who start together choose differently.
-func (r *Reader) sortGroupsByLoad(groups []*pb.Group) []int {
-	order, loads := rand.Perm(len(groups)), make([]int64, len(groups))
+// balanceChunks gives each chunk of whole rows an order with the least busy of the healthy stores first. A partial row
+// can only be read from its data groups, so it counts first, and the whole rows make up for it with parity. Ties are
+// broken at random, so that readers who start together choose differently.
+func (s *stripeRead) balanceChunks(chunks []*chunk) {
+	groups := s.Stripe.GetGroups()
+	loads := make([]int64, len(groups))
 	for groupIndex, group := range groups {
-		loads[groupIndex] = r.getStore(group).GetRank().Load
+		loads[groupIndex] = s.reader.getStore(group).GetRank().Load
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(loads[a], loads[b]) })
-	return r.demotePenalized(groups, order)
+	for _, next := range chunks {
+		if !next.hasWholeRows() {
+			for groupIndex, spans := range next.needed {
+				loads[groupIndex] += int64(spans.getSize())
+			}
+		}
+	}
+	for _, next := range chunks {
+		if !next.hasWholeRows() {
+			continue
+		}
+		order := rand.Perm(len(groups))
+		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(loads[a], loads[b]) })
+		next.order = s.reader.demotePenalized(groups, order)
+		for _, groupIndex := range s.selectSources(next.order) {
+			loads[groupIndex] += int64(next.weight / s.dataGroupCount)
+		}
+	}
 }
 
 // demotePenalized returns the healthy groups of order, and then the others as sortGroups does.

@@ -101,14 +101,13 @@ func skipSections(sections []*section) {
 func (s *stripeRead) planStreams(ctx context.Context, chunks []*chunk) {
 	groups := s.Stripe.GetGroups()
 	preferred := s.selectSources(s.reader.sortGroups(groups))
-	var byLoad []int
 	if s.BalancesLoad {
-		byLoad = s.reader.sortGroupsByLoad(groups)
+		s.balanceChunks(chunks)
 	}
 	sources, decoded := make([][]int, len(chunks)), make([]spanSet, len(chunks))
 	for i, next := range chunks {
-		if sources[i] = preferred; s.BalancesLoad && next.hasWholeRows() {
-			next.order, sources[i] = byLoad, s.selectSources(byLoad)
+		if sources[i] = preferred; next.order != nil {
+			sources[i] = s.selectSources(next.order)
 		}
 		next.sections, decoded[i] = make([]*section, len(groups)), s.getDecodedSpans(next.needed, sources[i])
 	}

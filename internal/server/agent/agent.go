@@ -40,6 +40,7 @@ type agent struct {
 	runtime   *node.Runtime
 
 	foreground *bandwidth.ForegroundMeter
+	originLoad origin.Load
 }
 
 // New registers the agent's handlers on runtime.Server.

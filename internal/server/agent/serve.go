@@ -28,7 +28,14 @@ func (a *agent) serveOrigin(response http.ResponseWriter, httpRequest *http.Requ
 	if err != nil {
 		return err
 	}
+	isRemote := peer.Site != a.runtime.Principal.Site
+	if isRemote {
+		defer a.originLoad.AddRequest(peer.Site, request)()
+	}
 	refusals, err := a.authorizeRead(ctx, peer, request)
+	if err == nil && isRemote {
+		err = a.originLoad.WriteSiteCount(response, request)
+	}
 	if err != nil {
 		return err
 	}
