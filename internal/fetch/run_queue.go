@@ -358,7 +358,6 @@ func (r *copyRead) readRuns(runs []blockRun) {
 	q, owner := r.queue, r.queue.job
 	runs = mergeRuns(runs)
 	reader := &job{transfer: owner.transfer, ctx: r.ctx, manifests: owner.manifests, keyEpochs: owner.keyEpochs, copyRead: r}
-	r.alignStart(reader, runs)
 	reader.readRuns(runs)
 	var missing []blockRun
 	for _, run := range runs {
