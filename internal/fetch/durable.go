@@ -79,6 +79,9 @@ type stripeTask struct {
 	bypassesWindow  bool
 	reportAdmission func()
 	isForPages      bool
+	// earlierTasks are those of a plan of blocks that started before this one. Each closes ended.
+	earlierTasks []*stripeTask
+	ended        chan struct{}
 }
 
 // stripePlan groups reads by stripe, in the order in which they are added.
@@ -150,7 +153,11 @@ func (j *job) readRuns(requested []blockRun) {
 					}
 				}
 			}
-			stripeTasks.Go(task.runTask)
+			task.earlierTasks, task.ended = tasks[:i], make(chan struct{})
+			stripeTasks.Go(func() error {
+				defer close(task.ended)
+				return task.runTask()
+			})
 		}
 		// A range read has one file.
 		if len(tasks) == 0 && len(holes) > 0 && !j.confirmAccess(holes[0].file) {
@@ -275,7 +282,15 @@ func (r *record) appendSegments(segments []segment, hasKey bool) []segment {
 
 // runTask is for an errgroup.Group. It returns nil, because a failure concerns only the files of t.
 func (t *stripeTask) runTask() error {
-	if err := t.restoreSegments(); err != nil && t.ctx.Err() == nil {
+	err := t.restoreSegments()
+	// A denial stops all reads of its files, but may only mean that this stripe's part has moved. The parts before it
+	// are completed first, so that every pass advances.
+	if errcode.Get(err) == errcode.Denied {
+		for _, earlier := range t.earlierTasks {
+			<-earlier.ended
+		}
+	}
+	if err != nil && t.ctx.Err() == nil {
 		t.recordFailure(err)
 	}
 	return nil
