@@ -5,7 +5,8 @@
 # usage: bench/sources.sh readers|slow-origin BINARY [OTHER_CLIENT_BINARY]
 # readers      one site, and then 13, fetch 100 MB over links of 100 Mbit/s
 # slow-origin  a site with 1 Gbit/s fetches 1 GB from one with 100 Mbit/s
-# ROUND_TRIP_MS (100) and RUN_COUNT (3) are read from the environment.
+# ROUND_TRIP_MS (100) and RUN_COUNT (3) are read from the environment. IS_TEXT=1 uses twice as much hexadecimal text.
+# LOSS_PERCENT selects packet-level links, which need root.
 set -euo pipefail
 # shellcheck source=bench/simulation.sh
 source "$(dirname "$0")/simulation.sh"
@@ -13,12 +14,20 @@ scenario=$1
 select_binary "$2"
 clients=("$fedstore" ${3:+"$(realpath "$3")"})
 cd "$work_directory"
+
+# run_client CLIENT PROFILE ARGUMENT... runs CLIENT on the network of the profile's site.
+run_client() { ${LOSS_PERCENT:+nsenter "--net=sim/namespaces/${2%-*}"} "$1" --profile "sim/profiles/$2" "${@:3}"; }
+run_as() { run_client "$fedstore" "$@"; }
+
 link_mbit=100 file_size=12500000
 [[ $scenario == readers ]] || link_mbit=1000 file_size=125000000
 mkdir -p data/set
-for index in $(seq 8); do head -c $file_size /dev/urandom >"data/set/$index"; done
+for index in $(seq 8); do
+  head -c $file_size /dev/urandom | if [[ -v IS_TEXT ]]; then basenc --base16 --wrap 0; else cat; fi >"data/set/$index"
+done
 {
   printf 'link_mbit = %d\nround_trip_ms = %d\n' $link_mbit "${ROUND_TRIP_MS:-100}"
+  [[ ! -v LOSS_PERCENT ]] || printf '[packets]\nloss_percent = %s\n' "$LOSS_PERCENT"
   print_sites 14
 } | start_simulation
 run_as site01-user publish data/set --name set >/dev/null 2>&1
@@ -36,7 +45,7 @@ fi
 time_fetches() {
   local start=$EPOCHREALTIME site pid pids=()
   for site in "${@:2}"; do
-    "$1" --profile "sim/profiles/$site-user" fetch set-study: "output/$site" --json >"$site.json" 2>"$site.log" &
+    run_client "$1" "$site-user" fetch set-study: "output/$site" --json >"$site.json" 2>"$site.log" &
     pids+=($!)
   done
   for pid in "${pids[@]}"; do wait "$pid"; done
