@@ -50,8 +50,30 @@ The remaining rows have the multipath transport beneath them, whose first reques
 | Reads start at a row, where a plain record lets the scheduler compute it | 11.7, 11.9, 12.0 | 100 and 120 MB |
 
 That last build took 12.2 to 21.3 s in six later runs, at load averages of 220 to 450 and with a saturated disk, to which the 13
-readers sync 1.3 GB. At a load of about 100 it took 11.7, 11.7 and 12.1 s. It has not run on an idle machine. A compressed or scattered blob gets no alignment, since only its
-pages locate its blocks.
+readers sync 1.3 GB. At a load of about 100 it took 11.7, 11.7 and 12.1 s.
+
+| Change, one or two runs at a load of 60 to 220 | Random, s | Hexadecimal text, s | What the traces showed |
+|---|---|---|---|
+| Before; one reader takes 8.7 and 9.0 s | 11.8 | 12.8 | The split starts after 1.1 to 1.3 s |
+| The agent reports how many sites read, and partial rows count first in the balance | 11.6, 11.4 | 13.0 | It starts after 0.6 s. Reads of text are a row and a half |
+| The backlog is in stored bytes | | 12.8, 12.5 | Parity sites send 74 MB and the others 123 |
+| Reads start at a row that the pages locate (3bb50544, removed in 3dbad893) | | 12.8 | 80 and 123 MB: no gain |
+
+## A link far slower than declared
+
+A dialer counts each peer's bytes beneath TLS. A response is silent only if none arrive, or if over 4 MiB have, which must
+belong to others. Until the agent's bytes have arrived at 4 Mbit/s, fragments join only after a probe of one block has been twice as
+fast. The probe is a duplicate: taking the block from a request in flight lost that request's bytes.
+
+| 8 MB at 1 Mbit/s and 40 ms, of which idle Raft traffic takes 0.18; one run each | Seconds |
+|---|--:|
+| Before, declared as 10 Gbit/s; `--source origin` failed | 142 |
+| Arrivals, and one block at a time from the end of the requests; declared as 1 Gbit/s, like the next rows | 109 |
+| Arrivals and the probe, with half of today's pause | 95 |
+| The same with `--source origin` | 85 |
+| A client of 6960906, which has one connection for each request | 76, 77 |
+
+At 0.3 Mbit/s, 2.7 MB took 288 s against 274 s.
 
 ## Wrong guesses
 

@@ -36,6 +36,18 @@ later batches too: it may belong to a file that is still being written.
 after a fetch took 3.9 and 6.5 s instead of 0.9 and 1.1 for the small files, and 1.3 and 1.4 s instead of 0.13
 for the large ones. A record of the files that were synced would avoid it.
 
+## When to call syncfs
+
+`syncfs` waits for every writer of the file system, and a thread in it cannot be interrupted, so a timeout would not even let
+the process exit. The choice is therefore made beforehand. Up to 1,000 entries never use it: 2,000 files took 0.15 s with 64
+concurrent `fsync` calls, 0.35 s with a second one after the link, and 0.20 s with `syncfs`, in one run each on ext4 without a journal.
+With a journal, the directory's `fsync` replaces the second. A larger fetch calls `syncfs` once the machine's dirty pages are at
+most 256 KiB for each entry so far, which bounds the wait by what `fsync` would have cost.
+
+A symbolic link cannot be opened. A journal commits it with its directory, whose ctime the fetch changes after the link's
+mtime. Without a journal, ext4 writes a link's inode only in `syncfs`, or with a neighbour in the same block, which no call
+identifies. Durability wins there, and the wait remains.
+
 ## Concurrent jobs
 
 | Option | Verdict |
