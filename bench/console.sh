@@ -1,6 +1,6 @@
 #!/bin/bash
 # Times the pages of the console and of a guest for a collection of empty files, half of them in one directory. Each line
-# has the seconds of three requests. Needs python3 and curl.
+# has the seconds of three requests. A page may lack totals that are still being counted. Needs python3 and curl.
 #
 # usage: bench/console.sh BINARY
 # FILE_COUNT (1000000) is read from the environment.
@@ -41,7 +41,7 @@ request_page "$link"
 while read -r page expected_text; do
   time_page "$page" "${link%%/_console/*}/_console$page" "$expected_text"
 done <<'END'
-/browse/lab all saved
+/browse/lab runs
 /browse/lab?path=flat 0000199
 /browse/lab?path=runs 0000
 /browse/lab?path=flat&snapshot=1 0000199
