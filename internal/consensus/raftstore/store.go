@@ -44,7 +44,9 @@ var stateDatabases = [...]struct {
 	name               string
 	memtableBytes      uint64
 	maxCompactionCount int
-}{{"access", 4 << 20, 1}, {"durability", 32 << 20, 2}, {"index", 64 << 20, 4}}
+	// bulkKeyBytes are the first bytes of the state machine's keys that exist for each file, in ascending order.
+	bulkKeyBytes string
+}{{"access", 4 << 20, 1, ""}, {"durability", 64 << 20, 2, "BCNcirt"}, {"index", 64 << 20, 4, ""}}
 
 // A key is two bytes of group number, one of these kinds, and a suffix.
 const (
@@ -195,6 +197,7 @@ func (s *Store) openDatabases() (err error) {
 		options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 		// An ingestion that is queued behind the memtables would rely on the write-ahead log.
 		options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+		options.Experimental.SpanPolicyFunc = newSpanPolicy(uint32(i), database.bulkKeyBytes)
 		options.EnsureDefaults()
 		s.stateOptions = options
 		if s.states[i], err = openDatabase(database.name, options); err != nil {
