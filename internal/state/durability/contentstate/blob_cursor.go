@@ -2,6 +2,8 @@ package contentstate
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -25,8 +27,16 @@ func NewBlobCursor(reader kv.Reader) *BlobCursor { return &BlobCursor{reader: re
 
 // sortHashes also removes duplicates.
 func sortHashes(hashes []content.Hash) []content.Hash {
-	slices.SortFunc(hashes, func(a, b content.Hash) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(hashes, func(a, b content.Hash) int { return compareHashes(a[:], b[:]) })
 	return slices.Compact(hashes)
+}
+
+// compareHashes is bytes.Compare for whole hashes, whose first word nearly always decides.
+func compareHashes(a, b []byte) int {
+	if first, second := binary.BigEndian.Uint64(a), binary.BigEndian.Uint64(b); first != second {
+		return cmp.Compare(first, second)
+	}
+	return bytes.Compare(a, b)
 }
 
 // LoadBlobs speeds up later calls of GetBlob for hashes, which it reorders. Hashes are spread over all tables of the

@@ -1,7 +1,6 @@
 package contentstate
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -161,7 +160,10 @@ func (w *blobWriter) removeRanges(blob *Blob) error {
 // applies references.
 func (w *blobWriter) flushBlobs() error {
 	blobs := slices.SortedFunc(maps.Values(w.changedByKey), func(a, b *Blob) int {
-		return cmp.Or(cmp.Compare(a.CollectionID, b.CollectionID), bytes.Compare(a.Hash, b.Hash))
+		if a.CollectionID != b.CollectionID {
+			return cmp.Compare(a.CollectionID, b.CollectionID)
+		}
+		return compareHashes(a.Hash, b.Hash)
 	})
 	var key blobKey
 	var value []byte

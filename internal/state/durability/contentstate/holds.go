@@ -97,6 +97,13 @@ func HasHold(reader kv.Reader, projectID uint64, file *pb.FileVersion) (bool, er
 
 // reportHold reports whether file is held, and adds the project to the result under fileIndex.
 func (t *Transaction) reportHold(fileIndex uint32, file *pb.FileVersion) (bool, error) {
+	if t.collectionWithoutHolds != 0 && file.CollectionId == t.collectionWithoutHolds {
+		return false, nil
+	}
+	if projectIDs, err := listHoldingProjects(t.Tx, file.CollectionId); len(projectIDs) == 0 {
+		t.collectionWithoutHolds = file.CollectionId
+		return false, err
+	}
 	projectName, err := FindHold(t.Tx, file.CollectionId, file.Path, file.Hash)
 	if projectName == "" {
 		return false, err
@@ -109,6 +116,7 @@ func (t *Transaction) reportHold(fileIndex uint32, file *pb.FileVersion) (bool, 
 }
 
 func (t *Transaction) ChangeHolds(command *pb.HoldCommand) error {
+	t.collectionWithoutHolds = 0
 	if command.GetConfirmComplete() != nil {
 		t.Header.AreHoldsIncomplete = false
 		return t.SetMessage(keyspace.EncodeKey(keyspace.PrefixHeader), t.Header)

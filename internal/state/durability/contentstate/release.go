@@ -2,6 +2,7 @@ package contentstate
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 
@@ -83,8 +84,12 @@ func (t *Transaction) UpdateCopies(command *pb.UpdateCopiesCommand) error {
 			return err
 		}
 	}
+	getCopy, err := t.prepareCopyReads(command)
+	if err != nil {
+		return err
+	}
 	for i, file := range command.Files {
-		durableCopy, err := GetCopy(t.Tx, file.CollectionId, file.Path, file.Hash)
+		durableCopy, err := getCopy(i)
 		if err != nil {
 			return err
 		}
@@ -130,6 +135,41 @@ func (t *Transaction) UpdateCopies(command *pb.UpdateCopiesCommand) error {
 		return t.beginRelease(command.Files[0].CollectionId, command.BegunRelease.Path)
 	}
 	return errors.Join(blobs.finishBlobs(), t.keepFormerlyPinnedCopies(state, command))
+}
+
+// prepareCopyReads returns a function that yields the copy of a file of command by its index, or nil. One scan reads those
+// of a long release or deletion, in which no file changes the copy of another, several times as fast as point reads.
+func (t *Transaction) prepareCopyReads(command *pb.UpdateCopiesCommand) (func(fileIndex int) (*pb.DurableCopy, error), error) {
+	files := command.Files
+	isScanned := len(files) >= minRangeCopyCount && !command.PinsCopies &&
+		(command.Action == pb.CopyAction_COPY_ACTION_RELEASE || command.Action == pb.CopyAction_COPY_ACTION_DELETE)
+	for i := 0; isScanned && i < len(files); i++ {
+		isScanned = files[i].CollectionId == files[0].CollectionId && len(files[i].Hash) == keyspace.HashSize &&
+			bytes.IndexByte(files[i].Path, 0) < 0 &&
+			(i == 0 || cmp.Or(bytes.Compare(files[i-1].Path, files[i].Path), bytes.Compare(files[i-1].Hash, files[i].Hash)) < 0)
+	}
+	if !isScanned {
+		return func(i int) (*pb.DurableCopy, error) {
+			return GetCopy(t.Tx, files[i].CollectionId, files[i].Path, files[i].Hash)
+		}, nil
+	}
+	getKey := func(file *pb.FileVersion) []byte { return keyspace.EncodeCopyKey(file.CollectionId, file.Path, file.Hash) }
+	iterator, err := t.Tx.NewIterator(getKey(files[0]), kv.GetPrefixEnd(getKey(files[len(files)-1])))
+	if err != nil {
+		return nil, err
+	}
+	copies, isValid := make([]*pb.DurableCopy, len(files)), iterator.First()
+	for i := 0; i < len(files) && isValid && err == nil; i++ {
+		key := getKey(files[i])
+		if bytes.Compare(iterator.Key(), key) < 0 {
+			isValid = iterator.SeekGE(key)
+		}
+		if isValid && bytes.Equal(iterator.Key(), key) {
+			copies[i], err = DecodeCopy(key, iterator.Value())
+			isValid = iterator.Next()
+		}
+	}
+	return func(i int) (*pb.DurableCopy, error) { return copies[i], nil }, errors.Join(err, iterator.Close())
 }
 
 // keepCopy cancels the release of durableCopy, and gives it the retention and the pin that command asks for.

@@ -73,17 +73,31 @@ func (w *blobWriter) saveHolderTraces(blob *Blob, path []byte, stripeIDs []uint6
 }
 
 // loadDeletedFiles reads, in key order, what detachCopy will need for files. No hash trace may be written before that.
-func (w *blobWriter) loadDeletedFiles(files []*pb.FileVersion) (err error) {
+func (w *blobWriter) loadDeletedFiles(files []*pb.FileVersion) error {
 	if len(files) == 0 {
 		return nil
 	}
 	collectionID := files[0].CollectionId
 	hashes := sortHashes(listFileHashes(collectionID, files))
 	w.tracedIDsByKey = make(map[blobKey][]uint64, len(hashes))
+	prefix := encodeHashTracePrefix(collectionID, nil)
+	traces, err := w.Tx.NewIterator(prefix, kv.GetPrefixEnd(prefix))
+	if err != nil {
+		return err
+	}
+	target, isValid := bytes.Clone(prefix), traces.First()
 	for _, hash := range hashes {
-		if w.tracedIDsByKey[newBlobKey(collectionID, hash[:])], err = listTracedStripeIDs(w.Tx, collectionID, hash[:]); err != nil {
-			return err
+		if target = append(target[:len(prefix)], hash[:]...); isValid && bytes.Compare(traces.Key(), target) < 0 {
+			isValid = traces.SeekGE(target)
 		}
+		var stripeIDs []uint64
+		for ; isValid && bytes.HasPrefix(traces.Key(), target); isValid = traces.Next() {
+			stripeIDs = append(stripeIDs, keyspace.DecodeFinalNumber(traces.Key()))
+		}
+		w.tracedIDsByKey[newBlobKey(collectionID, hash[:])] = stripeIDs
+	}
+	if err := traces.Close(); err != nil {
+		return err
 	}
 	return w.cursor.LoadBlobs(collectionID, hashes)
 }
