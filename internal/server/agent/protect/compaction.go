@@ -251,7 +251,9 @@ func (c *compactor) writeTarget(
 		if err := c.writePacer.waitForTransfer(ctx, stripe, min(byteCount, stripe.PayloadSize)); err != nil {
 			return err
 		}
-		share := min(byteCount, stripe.PayloadSize) * getStoredSize(stripe) / stripe.PayloadSize
+		// Only the groups' streams are sent. Their stores add the local parity.
+		groupCount := uint64(len(stripe.Groups))
+		share := min(byteCount, stripe.PayloadSize) * groupCount / (groupCount - placement.ParityGroupCount)
 		return c.limiter.WaitToSend(ctx, int(share))
 	}}
 	commit := func(request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
