@@ -2,6 +2,7 @@ package durability_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,4 +64,25 @@ func TestRangeNeverReachesACopyThatItsProposerDidNotList(t *testing.T) {
 	require.Nil(t, again)
 	converted.Range.CopyCount = contentstate.MaxCopyBatchSize + 1
 	f.requireRejected(newUpdateCommand(converted), errcode.Invalid, "a range has")
+}
+
+// A long command reads its copies in one scan, and a short one singly.
+func TestLongUpdateHasTheEffectOfShortOnes(t *testing.T) {
+	f := blobFixture{newRegionFixture(t, version.V4)}
+	files := slices.Delete(saveNumberedFiles(f), 20, 30)
+	files = slices.Insert(files, 41, newFile("050-absent", 1000))
+	for i, action := range []pb.CopyAction{pb.CopyAction_COPY_ACTION_RELEASE, pb.CopyAction_COPY_ACTION_DELETE} {
+		entry, expected := kv.LogEntry{Index: uint64(1000 + i), TimeNanos: int64(1e18 + 10*i), Version: version.V4}, f.state.Clone()
+		applyUpdate := func(state kv.Writer, files []*pb.FileVersion) {
+			_, err := durability.ApplyCommands(state, entry, newUpdateCommand(&pb.UpdateCopiesCommand{Action: action, Files: files, RetentionPeriodNs: 1}))
+			require.NoError(t, err)
+		}
+		for batch := range slices.Chunk(files, 10) {
+			applyUpdate(expected, batch)
+		}
+		applyUpdate(f.state, files)
+		require.Equal(t, dumpState(expected), dumpState(f.state), action)
+	}
+	require.Nil(t, f.getCopy(files[len(files)-1]))
+	require.NotNil(t, f.getCopy(newFile("025", 26)))
 }

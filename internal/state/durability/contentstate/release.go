@@ -153,7 +153,9 @@ func (t *Transaction) prepareCopyReads(command *pb.UpdateCopiesCommand) (func(fi
 			return GetCopy(t.Tx, files[i].CollectionId, files[i].Path, files[i].Hash)
 		}, nil
 	}
-	getKey := func(file *pb.FileVersion) []byte { return keyspace.EncodeCopyKey(file.CollectionId, file.Path, file.Hash) }
+	getKey := func(file *pb.FileVersion) []byte {
+		return keyspace.EncodeCopyKey(file.CollectionId, file.Path, file.Hash)
+	}
 	iterator, err := t.Tx.NewIterator(getKey(files[0]), kv.GetPrefixEnd(getKey(files[len(files)-1])))
 	if err != nil {
 		return nil, err
