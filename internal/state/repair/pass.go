@@ -32,9 +32,6 @@ const (
 	// maxRegenerationTime is the longest repair that waits for the owners' uplinks. A longer one
 	// also decodes, on links that would otherwise be idle.
 	maxRegenerationTime = time.Hour
-	// Such a decode starts while its target has used under idleDecodeLoad of its window, and enough sources under busySendLoad of theirs.
-	idleDecodeLoad = 0.3
-	busySendLoad   = 0.5
 	// maxCopyTime is the longest drain of a site that uses only its own uplink.
 	maxCopyTime = time.Minute
 )
@@ -262,10 +259,8 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 		method = pb.RepairMethod_REPAIR_METHOD_REGENERATE
 	case !p.mayDecodeInstead || margin < 0:
 		return true, nil
-	case margin > 0 && p.needsBusySource(job):
-		return true, nil
 	case margin > 0:
-		maxLoad = idleDecodeLoad
+		maxLoad = 0.25 / p.windowFactor
 	}
 	var supplierGroupIndex uint32
 	for _, groupIndex := range groupIndexes {
@@ -296,18 +291,6 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 		}
 	}
 	return isBlocked, nil
-}
-
-// needsBusySource reports whether a decode of the stripe of job, which omits its spare groups, would read from a site
-// whose uplink is busy with repairs. That uplink would regenerate a whole group with those bytes.
-func (p *pass) needsBusySource(job *job) bool {
-	idleCount := 0
-	for _, group := range job.stripe.Groups {
-		if p.table.IsReadable(group) && getSendLoad(p.table.GetSite(group.Site)) < busySendLoad {
-			idleCount++
-		}
-	}
-	return idleCount < int(job.stripe.Layout.DataGroupCount)
 }
 
 func isRebuild(pending *pb.GroupPlacement) bool {
@@ -461,9 +444,6 @@ func (p *pass) getReceiveLoad(site *pb.StorageSite, store *pb.StorageStore) floa
 	return max(min(byteLoad, groupCount/minWindowGroupCount)/p.windowFactor, groupCount/maxWindowGroupCount)
 }
 
-// getSendLoad returns the used fraction of the window of the uplink of site.
-func getSendLoad(site *pb.StorageSite) float64 {
-	return float64(site.RepairSendBytes) / (float64(placement.GetMaxRepairRate(site)) * sourceWindow.Seconds())
+func canSend(site *pb.StorageSite) bool {
+	return float64(site.RepairSendBytes) < float64(placement.GetMaxRepairRate(site))*sourceWindow.Seconds()
 }
-
-func canSend(site *pb.StorageSite) bool { return getSendLoad(site) < 1 }

@@ -211,16 +211,3 @@ func TestOwnersRegenerateOnlyDuringALongDrain(t *testing.T) {
 		f.requireRepaired()
 	}
 }
-
-func TestLongRepairDecodesOnlyFromIdleUplinks(t *testing.T) {
-	t.Parallel()
-	// The other two of three owners have a group of every stripe, and a decode can omit only one.
-	for ownerCount, hasDecodes := range map[int]bool{1: true, 3: false} {
-		f := newFullSizeFixture(t, 14, 20e12)
-		f.saveRuns(150, 10, ownerCount)
-		f.setState(14, lost)
-		counts := countMethods(f.runPass(time.Second))
-		require.Positive(t, counts[regenerate])
-		require.Equal(t, hasDecodes, counts[decode] > 0, "%d owners: %v", ownerCount, counts)
-	}
-}
