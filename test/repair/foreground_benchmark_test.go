@@ -59,9 +59,11 @@ func BenchmarkMainJobDuringRepair(b *testing.B) {
 
 		start = time.Now()
 		federation.RunAsUser(b, site, "protect", name+":")
+		protectSeconds := time.Since(start).Seconds()
 		federation.RunAsUser(b, owner, "fetch", name+":", output, "--source", "origin")
 		jobSeconds[budget] = append(jobSeconds[budget], time.Since(start).Seconds())
-		b.Logf("--repair-mbit %s: repair at %.0f Mbit/s, and then a job of %.2f s", budget, repairMbit, time.Since(start).Seconds())
+		b.Logf("--repair-mbit %s: repair at %.0f Mbit/s, and then a job of %.2f s, with a protect of %.2f s",
+			budget, repairMbit, time.Since(start).Seconds(), protectSeconds)
 		require.Positive(b, getPendingCount(), "the repair has ended before the job")
 		require.NoError(b, dataset.CompareTrees(directory, output))
 		federation.RunAsAdmin(b, site, "site", "set", site, "--pledge", "100GiB", "--repair-mbit", "0")
