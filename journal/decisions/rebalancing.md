@@ -20,4 +20,11 @@ bytes no group could use to one with fewer.
 **Limits.** A segment of a scan waits at its first blocked stripe, so one site's limit would have slowed every site's local repair. Limited sites have a scan of
 their own. A paused site is skipped rather than awaited. Pauses expire, because a forgotten one costs redundancy.
 
-**Not done.** A moved fragment is read with its whole group, which is eight times the bytes. Stores of one site are not balanced.
+**Stores of one site.** A group moves to an emptier store by the copy that `disk remove` already used, if its site has pledge for both
+copies and the target keeps a spare disk. The formula for resting gives a share of 0 when one of several is selected, so stores have their own.
+
+**Under faults.** Rebalancing waits for a minute without a change, so the random campaign never reached it, and it got a scenario. The checker could simply have permitted
+every move inside a site. It instead requires the manifests to show the target emptier by 1% of its file system, which no disk of the other runs can reach.
+The scenario of the power-loss test twice saw no move: with a retention of 2 s, compaction had emptied the fullest site within that minute. It now saves 16 collections.
+
+**Not done.** A moved fragment is read with its whole group, which is eight times the bytes.

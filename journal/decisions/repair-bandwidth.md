@@ -17,8 +17,11 @@ Mbit/s get at most half, since one piece of 1 MiB delays everything behind it. 1
 
 `BenchmarkMainJobDuringRepair` gave 3.61, 3.44 and 3.38 s, against 2.90, 2.76 and 2.84 s with a fixed quarter. My explanation, from the windows' sizes,
 is that five targets had a second of the source's uplink granted in advance, at the idle rate. With at most two pieces waiting at each node it gave 3.03,
-3.41 and 3.33 s, against 2.86, 2.93 and 3.36 s, on a busier host. The medians still differ by 0.4 s, so that gain is not established. Not tried: yielding
-from a stripe's reservation on, before its first byte, and repaying the bytes that were sent above the quarter meanwhile.
+3.41 and 3.33 s, against 2.86, 2.93 and 3.36 s, on a busier host. The medians still differ by 0.4 s, so that gain is not established.
+
+The owner's core now yields from a stripe's reservation on, in proportion to its size, so those pieces leave during the reservation's round trip. Two runs, at a machine load of 170 to 490, gave
+3.53, 3.44 and 6.89 s against 3.29, 3.00 and 3.89 s, and then 3.48, 3.03 and 2.92 s against 3.74, 2.82 and 3.15 s. Yielding already at `OpenStage` gave 3.19, 2.99 and 2.85 s against
+2.97, 2.90 and 3.22 s. That is within the noise, and would also slow repair for each unchanged protect, so it was dropped.
 
 ## The scheduler
 
@@ -38,6 +41,13 @@ were not tried. The step from 22.6 to 19.1 changes the model too, so it is not a
 thirteen, since a decode also reads from the owners' uplinks.
 
 A drain took 3.31 days with regeneration, and 2.34 with the longer windows.
+
+**Three owners cannot reach 9 days.** I calculated 8.2 days for decoding beside regeneration, with placements at random. But an owner gets no group of its own third of the stripes, so an
+even fill puts it in all the others. A decode omits one of nine sources, and so reads one group from an owner's uplink, which could have
+regenerated the lost group instead. The bound is 9.85 days at 90% of the links, and 8.9 at 100%.
+
+"Decode beside busy owners only from idle uplinks, in a longer window" gave 10.50 days again for three owners, 5.25 against 5.24 for six, and 13.2 against 14.5 for one. The next
+commit removes it, since it lets several decodes fill each target's link, which `TestLongRepairAlsoDecodesOnIdleLinks` forbids.
 
 ## Two failed disks
 
