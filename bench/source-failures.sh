@@ -35,12 +35,12 @@ time_fetch() {
 # time_failures SOURCE SITE ROLE
 time_failures() {
   time_fetch "$1"
-  time_fetch "$1" pause "$2/$3"
-  run_simulator fault resume "$2/$3"
+  time_fetch "$1" pause "$2-$3"
+  run_simulator fault resume "$2-$3"
   time_fetch "$1" set-link "$2" 1
   run_simulator fault set-link "$2" 100
-  time_fetch "$1" kill "$2/$3"
-  run_simulator fault start "$2/$3"
+  time_fetch "$1" kill "$2-$3"
+  run_simulator fault start "$2-$3"
   sleep 5
 } >/dev/null
 
