@@ -34,6 +34,8 @@ const (
 	// usualFrameSize is what the first read of a record takes.
 	usualFrameSize = 320
 	bufferSize     = 256 << 10
+	// A scan reads scanWindowSize bytes at a time, and one goroutine decodes decodeBatchSize of their records.
+	scanWindowSize, decodeBatchSize = 2 << 20, 2048
 	// listedBit is set in an offset of State.offsetsByPath.
 	listedBit = 1 << 63
 )
@@ -135,23 +137,55 @@ func (s *State) loadIndex() error {
 
 // scanFrames visits the records before endOffset, up to the first that is torn or damaged.
 func (s *State) scanFrames(endOffset uint64, visit func(record *pb.MirrorRecord, offset uint64, frame []byte) error) error {
-	offset := uint64(len(s.header))
-	reader := bufio.NewReaderSize(io.NewSectionReader(s.file, int64(offset), int64(endOffset-offset)), bufferSize)
-	for {
-		data, err := reader.Peek(frameHeaderSize + maxRecordSize)
+	window := make([]byte, scanWindowSize)
+	for offset := uint64(len(s.header)); offset < endOffset; {
+		readSize, err := s.file.ReadAt(window[:min(scanWindowSize, endOffset-offset)], int64(offset))
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		record, size := decodeFrame(data)
-		if record == nil {
+		frames := splitFrames(window[:readSize])
+		if len(frames) == 0 {
 			return nil
 		}
-		if err := visit(record, offset, data[:size]); err != nil {
-			return err
+		for i, record := range decodeFrames(frames) {
+			if record == nil {
+				return nil
+			}
+			if err := visit(record, offset, frames[i]); err != nil {
+				return err
+			}
+			offset += uint64(len(frames[i]))
 		}
-		_, _ = reader.Discard(size) // Those bytes are buffered.
-		offset += uint64(size)
 	}
+	return nil
+}
+
+func getFrameSize(header []byte) int {
+	return frameHeaderSize + int(min(binary.LittleEndian.Uint32(header), maxRecordSize+1))
+}
+
+// splitFrames omits a frame that ends beyond data.
+func splitFrames(data []byte) (frames [][]byte) {
+	for len(data) >= frameHeaderSize && getFrameSize(data) <= len(data) {
+		size := getFrameSize(data)
+		frames, data = append(frames, data[:size]), data[size:]
+	}
+	return frames
+}
+
+// decodeFrames is decodeFrame on several cores, since decoding is most of the time of a scan.
+func decodeFrames(frames [][]byte) []*pb.MirrorRecord {
+	records := make([]*pb.MirrorRecord, len(frames))
+	var workers sync.WaitGroup
+	for firstIndex := 0; firstIndex < len(frames); firstIndex += decodeBatchSize {
+		workers.Go(func() {
+			for i := firstIndex; i < min(firstIndex+decodeBatchSize, len(frames)); i++ {
+				records[i], _ = decodeFrame(frames[i])
+			}
+		})
+	}
+	workers.Wait()
+	return records
 }
 
 // decodeFrame returns nil unless data begins with an intact frame.
@@ -159,7 +193,7 @@ func decodeFrame(data []byte) (_ *pb.MirrorRecord, size int) {
 	if len(data) < frameHeaderSize {
 		return nil, 0
 	}
-	size, record := frameHeaderSize+int(min(binary.LittleEndian.Uint32(data), maxRecordSize+1)), &pb.MirrorRecord{}
+	size, record := getFrameSize(data), &pb.MirrorRecord{}
 	if size > len(data) || crc32.Checksum(data[frameHeaderSize:size], castagnoliTable) != binary.LittleEndian.Uint32(data[4:]) ||
 		proto.Unmarshal(data[frameHeaderSize:size], record) != nil || len(record.Path) == 0 {
 		return nil, size
@@ -285,7 +319,9 @@ func (s *State) ScanUnlisted(visit func(*pb.MirrorRecord) error) error {
 	s.mutex.RLock()
 	hasUnlisted, endOffset := false, s.fileSize
 	for _, offset := range s.offsetsByPath {
-		hasUnlisted = hasUnlisted || offset&listedBit == 0
+		if hasUnlisted = offset&listedBit == 0; hasUnlisted {
+			break
+		}
 	}
 	s.mutex.RUnlock()
 	if !hasUnlisted {
