@@ -48,6 +48,19 @@ func (f reorderingFederation) GetAgentArrivals(string, string) peerhealth.Arriva
 	return peerhealth.Arrivals{Size: int64(time.Since(f.start).Seconds() * f.rate), LastTime: time.Now()}
 }
 
+func TestOriginThatOnlySendsOutOfOrderKeepsNoBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, start := newFakeFederation(), time.Now()
+		f.addFile(1, "large", megabyte)
+		f.protectEntries(t, 32<<20)
+		f.wrapOrigin = originFaults["silent"]
+		result := f.fetchWithEngine(t, NewEngine(reorderingFederation{f, start, 50e3}, testTimeout), t.TempDir(), SourceAuto)
+		require.NoError(t, result.err)
+		require.EqualValues(t, megabyte, result.DurableBytes.Load())
+		require.Less(t, time.Since(start), 2*time.Second)
+	})
+}
+
 func TestBytesOutOfOrderKeepARequestAliveUpToABound(t *testing.T) {
 	for rate, expectsFallback := range map[float64]bool{50e3: false, 10 * megabyte: true} {
 		synctest.Test(t, func(t *testing.T) {

@@ -269,7 +269,8 @@ func (s *scheduler) startReads(origin, copies sourceLoad) {
 		return
 	}
 	weight := int64(readWeight) + 1
-	isSilent := s.origin.hasSamples(minSampleCount) && s.origin.sumSamples(minSampleCount).receivedSize == 0
+	// Bytes out of order prevent the timeout, so such an origin must keep no block.
+	isSilent := s.origin.hasSamples(minSampleCount) && s.link.sumSamples(minSampleCount).receivedSize == 0
 	// The faster source gets the blocks that an ordered read needs first.
 	queues := slices.All(s.queues)
 	if copies.rate < origin.rate {

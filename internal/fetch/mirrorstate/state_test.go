@@ -1,6 +1,7 @@
 package mirrorstate
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -10,6 +11,31 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
+
+func TestLogOfSeveralScanWindowsIsLoadedWhole(t *testing.T) {
+	directory, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer directory.Close()
+	state, err := Open(directory, "study 1", false)
+	require.NoError(t, err)
+	const recordCount = 5 * scanWindowSize / 2 / 100
+	formatPath := func(index int) string { return fmt.Sprintf("%0100d", index) }
+	for i := range recordCount {
+		state.SetRecord(&pb.MirrorRecord{Path: []byte(formatPath(i)), Version: &pb.FileVersion{}})
+	}
+	require.NoError(t, state.Close())
+
+	state, err = Open(directory, "study 1", true)
+	require.NoError(t, err)
+	defer state.Close()
+	visitedCount := 0
+	require.NoError(t, state.ScanUnlisted(func(record *pb.MirrorRecord) error {
+		require.Equal(t, formatPath(visitedCount), string(record.Path))
+		visitedCount++
+		return nil
+	}))
+	require.Equal(t, recordCount, visitedCount)
+}
 
 func TestRecordsOutlastARewriteAndATornFrame(t *testing.T) {
 	directory, err := os.OpenRoot(t.TempDir())
