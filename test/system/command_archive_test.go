@@ -24,17 +24,17 @@ var archivedPaths = []string{"a/f1", "b/f1", "c/f1", otherRegionDirectory}
 
 func init() {
 	registerAction("archive", 3, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		w.editTreeRandomly(collection)
 		return w.newArchive(w.chooseActor(collection), collection, chooseOne(w, archivedPaths...))
 	}, "archive")
 	registerAction("unprotect --archived", 2, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		return w.newArchiveRelease(w.chooseActor(collection), collection, chooseOne(w, "", chooseOne(w, archivedPaths...)))
 	})
 	registerAction("delete archived original", 2, checkArchivedFileWithoutOriginal)
 	registerAction("snapshot prune --undo", 1, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		return w.newPruneUndo(w.chooseActor(collection), collection)
 	})
 	registerAction("quota set", 1, func(w *world) *operation { return w.newQuotaChange(chooseOne(w, owners...)) }, "quota set")
@@ -97,7 +97,7 @@ func (s state) allowRearchiving(version fileVersion) {
 
 // checkArchivedFileWithoutOriginal deletes an original that has just been archived, and fetches it back after a scan.
 func checkArchivedFileWithoutOriginal(w *world) *operation {
-	collection, leaf := chooseOne(w, collections...), chooseOne(w, archivedPaths[:3]...)
+	collection, leaf := w.chooseCollection(), chooseOne(w, archivedPaths[:3]...)
 	owner, root := w.getOwner(collection), w.getRoot(collection)
 	archive := w.newArchive(owner, collection, leaf)
 	if w.runOperation(archive, ""); archive.result.ExitCode != 0 {

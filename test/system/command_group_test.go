@@ -37,16 +37,16 @@ func init() {
 	registerAction("grant to a group", 3, func(w *world) *operation {
 		group, name, role := w.prepareGroup(), w.chooseProject(), chooseOne(w, "reader", "manager")
 		if w.drawChance(30) {
-			name, role = chooseOne(w, collections...), "reader"
+			name, role = w.chooseCollection(), "reader"
 		}
 		return w.newGrant(w.chooseActor(name), name, group, role)
 	})
 	registerAction("grant a collection", 2, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		return w.newGrant(w.chooseActor(collection), collection, chooseOne(w, users[2:]...), chooseOne(w, "reader", "manager"))
 	})
 	registerAction("protect as a manager", 2, func(w *world) *operation {
-		collection, user := chooseOne(w, collections...), chooseOne(w, users[2:]...)
+		collection, user := w.chooseCollection(), chooseOne(w, users[2:]...)
 		if w.state[newPathFact(kindGrant, collection, user)] == "" {
 			w.runOperation(w.newGrant(w.getOwner(collection), collection, user, "manager"), "")
 		}
@@ -77,12 +77,15 @@ func (s state) requireVersion4() verdict {
 	return mustFail
 }
 
+func (s state) requireMember(user, group string) verdict {
+	return min(s.requireValue(newFact(kindOwner, group), user), s.requireValue(newPathFact(kindGrant, group, user), "reader", "manager"))
+}
+
 // requireGroupRole returns mustSucceed if a group of user has one of roles on name.
 func (s state) requireGroupRole(user, name string, roles ...string) verdict {
 	result := mustFail
 	for _, group := range groups {
-		isMember := min(s.requireValue(newFact(kindOwner, group), user), s.requireValue(newPathFact(kindGrant, group, user), "reader", "manager"))
-		result = min(result, max(isMember, s.requireValue(newPathFact(kindGrant, name, group), roles...)))
+		result = min(result, max(s.requireMember(user, group), s.requireValue(newPathFact(kindGrant, name, group), roles...)))
 	}
 	return result
 }
@@ -141,7 +144,13 @@ func (w *world) newGroupRemove(user, group, member string) *operation {
 
 func (w *world) observeGrants(observed observation, profile, name string) {
 	observed.addScope(kindGrant, name)
-	for _, grant := range queryLines[struct{ User, Role string }](w, profile, "grant", name, "--list") {
+	observed.addScope(kindSnapshotGrant, name)
+	type listedGrant struct {
+		User, Role    string
+		WithSnapshots bool `json:"with_snapshots"`
+	}
+	for _, grant := range queryLines[listedGrant](w, profile, "grant", name, "--list") {
+		observed.addValue(newPathFact(kindSnapshotGrant, name, grant.User), formatFlag(grant.WithSnapshots))
 		observed.addValue(newPathFact(kindGrant, name, grant.User), grant.Role)
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/dev/sim/memnet"
 	"github.com/fedstore/fedstore/test/virtual"
 )
 
@@ -143,18 +144,22 @@ func (w *world) observeGuests(observed observation, profile, project string) {
 	}
 }
 
-// getLandingStatus returns the HTTP status of a guest's URL, or 0.
-func (w *world) getLandingStatus(link guestLink) int {
-	certificate, err := os.ReadFile(link.CAFile)
+func (w *world) newBrowser(host *memnet.Host, certificatePath string) *http.Client {
+	certificate, err := os.ReadFile(certificatePath)
 	require.NoError(w.t, err)
-	roots, host := x509.NewCertPool(), virtual.GetNetwork(w.Federation).NewHost("guest", "")
+	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(certificate)
-	defer host.Close()
-	browser := &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{
+	return &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{
 		DialContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) },
 		TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true,
 	}}
-	response, err := browser.Get(link.URL)
+}
+
+// getLandingStatus returns the HTTP status of a guest's URL, or 0.
+func (w *world) getLandingStatus(link guestLink) int {
+	host := virtual.GetNetwork(w.Federation).NewHost("guest", "")
+	defer host.Close()
+	response, err := w.newBrowser(host, link.CAFile).Get(link.URL)
 	if err != nil {
 		return 0
 	}

@@ -14,7 +14,7 @@ import (
 
 func init() {
 	registerAction("protect --every", 3, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		w.editTreeRandomly(collection)
 		user := w.chooseActor(collection)
 		// The command waits for the first run. No step lasts until the second.

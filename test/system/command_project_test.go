@@ -28,6 +28,7 @@ func init() {
 		return w.newProjectCreate(chooseOne(w, owners...), chooseOne(w, projects[2:]...))
 	}, "project create")
 	registerAction("project add", 12, buildProjectAdd, "project add")
+	registerAction("project add --confirm-withheld", 2, buildWithheldConfirmation)
 	registerAction("project update", 6, func(w *world) *operation {
 		project := w.chooseProject()
 		user := w.chooseContributor(project)
@@ -174,6 +175,22 @@ func buildProjectAdd(w *world) *operation {
 		return w.newProjectAdd(user, project, collection, w.choosePath(), "keep", chooseOne(w, w.state.listSnapshots(collection)...))
 	}
 	return w.newProjectAdd(user, project, collection, w.choosePath(), chooseOne(w, "content", "content", "content", "keep", ""), "")
+}
+
+// buildWithheldConfirmation prefers a removed path. Only federation version 2 leaves withheld files, so the command
+// must neither pin a file nor return one that was withdrawn.
+func buildWithheldConfirmation(w *world) *operation {
+	project, collection, subtree := w.chooseProject(), w.chooseCollection(), w.choosePath()
+	for _, rule := range w.state.listFacts(kindRule) {
+		if strings.HasPrefix(w.state[rule], ruleRemoved) && w.drawChance(50) {
+			project = strings.Split(rule.name, "@")[0]
+			collection, subtree, _ = strings.Cut(rule.path, "/")
+		}
+	}
+	w.editTreeRandomly(collection)
+	o := w.newUserOperation(w.chooseActor(collection), []string{project, collection}, "project", "add", project, collection+":"+subtree, "--confirm-withheld")
+	o.apply = func(s state) verdict { return max(mayFail, s.requireOwner(o.user, collection)) }
+	return o
 }
 
 // newProjectAdd omits --links or --snapshot if linkMode or snapshotID is empty.

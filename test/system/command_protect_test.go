@@ -13,7 +13,7 @@ import (
 
 func init() {
 	registerAction("protect", 12, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		w.editTreeRandomly(collection)
 		return w.newProtect(w.chooseActor(collection), collection, w.choosePath())
 	}, "protect")
@@ -21,7 +21,7 @@ func init() {
 		return w.newProtect(w.chooseActor(collections[1]), collections[1], w.choosePath(), "--retain-until", "+1d")
 	})
 	registerAction("protect --region", 3, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		w.editTreeRandomly(collection)
 		return w.newProtect(w.chooseActor(collection), collection, cmp.Or(w.choosePath(), "a"), "--region", narrowRegion)
 	})
@@ -30,7 +30,7 @@ func init() {
 		return w.newProjectProtect(w.chooseActor(project), project, chooseOne(w, nil, nil, nil, nil, []string{"--region", narrowRegion})...)
 	})
 	registerAction("protect project without originals", 2, buildProtectWithoutOriginals)
-	registerAction("compact", 2, func(w *world) *operation { return w.newCompaction(chooseOne(w, collections...)) }, "compact")
+	registerAction("compact", 2, func(w *world) *operation { return w.newCompaction(w.chooseCollection()) }, "compact")
 }
 
 func (w *world) newCompaction(collection string) *operation {
@@ -193,6 +193,8 @@ func (w *world) newProjectProtect(user, project string, flags ...string) *operat
 	}
 	return o
 }
+
+func (w *world) chooseCollection() string { return chooseOne(w, collections...) }
 
 // chooseCollectionOf prefers a collection that user owns.
 func (w *world) chooseCollectionOf(user string) string {

@@ -15,7 +15,7 @@ const (
 
 func init() {
 	registerAction("publish", 3, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		w.editTreeRandomly(collection)
 		return w.newPublish(w.chooseActor(collection), collection, strings.Fields(chooseOne(w, "", "--rehash", "--region "+narrowRegion,
 			"--exclude "+excludedPath, "--exclude "+excludedPath, "--remove-exclude "+excludedPath))...)
@@ -33,7 +33,7 @@ func init() {
 		return nil
 	})
 	registerAction("unpublish", 1, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		return w.newUnpublish(w.chooseActor(collection), collection)
 	}, "unpublish")
 }
@@ -73,9 +73,8 @@ func (w *world) newPublish(user, collection string, flags ...string) *operation 
 			result = max(result, mayFailIf(s[newFact(kindExcluded, collection)] != isSet))
 			delete(s, newFact(kindExcluded, collection))
 		}
-		// A restore that has lost a move to another agent leaves the collection unpublished, as docs/operations/suspension.md says.
 		if slices.Contains(flags, "--move") && s[publisher] != user {
-			s[newPathFact(kindFormer, collection, kindUnpublished)] = isSet
+			w.lastMoveIDs[collection] = w.allocateID()
 		}
 		s[publisher] = user
 		delete(s, newFact(kindUnpublished, collection))

@@ -15,8 +15,9 @@ const kindFormer = "former"
 
 // savedBackup is a backup file with the model of its time.
 type savedBackup struct {
-	path  string
-	state state
+	path        string
+	state       state
+	lastMoveIDs map[string]int
 	// copies has the listed copies, and retained those that were referenced at all times since.
 	copies   map[fileVersion]listedEntry
 	retained []fileVersion
@@ -42,6 +43,7 @@ func init() {
 
 func (w *world) takeBackup(site string) {
 	backup := savedBackup{path: w.allocatePath("backup"), state: maps.Clone(w.state), copies: w.copies, retained: w.state.listReferencedVersions()}
+	backup.lastMoveIDs = maps.Clone(w.lastMoveIDs)
 	w.repeatUntilSuccess(w.GetAdminProfile(site), "core", "backup", backup.path)
 	w.backups = append(w.backups, backup)
 }
@@ -71,7 +73,7 @@ func buildRestore(w *world) *operation {
 	index := w.random.IntN(len(w.backups))
 	if w.drawChance(40) {
 		// A narrowing or a compaction replaces stripes that the backup names.
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		w.runOperation(w.newProtect(w.getOwner(collection), collection, chooseOne(w, filePaths...), "--region", narrowRegion), "")
 		w.runOperation(w.newCompaction(collection), "")
 	}
@@ -144,6 +146,12 @@ func (w *world) revertState(backup savedBackup) state {
 			reverted[key] = merged
 		}
 	}
+	// A restore that has lost a move to another agent leaves the collection unpublished, as docs/operations/suspension.md says.
+	for collection, moveID := range w.lastMoveIDs {
+		if moveID != backup.lastMoveIDs[collection] {
+			current[newPathFact(kindFormer, collection, kindUnpublished)] = isSet
+		}
+	}
 	// A survivor may know of a restriction, and not of its end.
 	for _, key := range current.listFacts(kindFormer) {
 		restriction := newFact(key.path, key.name)
@@ -181,7 +189,7 @@ func (w *world) revertState(backup savedBackup) state {
 func (w *world) confirmRestore(sites []string) *operation {
 	withoutAccess := maps.Clone(w.state)
 	maps.DeleteFunc(withoutAccess, func(key fact, _ string) bool {
-		return slices.Contains([]string{kindGrant, kindListed, kindGuest}, key.kind)
+		return slices.Contains([]string{kindGrant, kindSnapshotGrant, kindListed, kindGuest}, key.kind)
 	})
 	withoutGrants := maps.Clone(withoutAccess)
 	maps.DeleteFunc(withoutAccess, func(key fact, _ string) bool { return key.kind == kindOwner })

@@ -89,7 +89,10 @@ func (s state) describeManifest(project string) string {
 }
 
 func (w *world) newTag(user, project, tag string) *operation {
-	allowsUnprotected := w.drawChance(50)
+	return w.newTagWithOption(user, project, tag, w.drawChance(50))
+}
+
+func (w *world) newTagWithOption(user, project, tag string, allowsUnprotected bool) *operation {
 	o := w.newUserOperation(user, []string{project}, "project", "tag", project, tag, fmt.Sprint("--allow-unprotected=", allowsUnprotected))
 	o.apply = func(s state) verdict {
 		result, version := max(mayFail, s.requireOwner(user, project)), project+"@"+tag

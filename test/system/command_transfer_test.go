@@ -5,7 +5,7 @@ var approvingSites = []string{"site01", "site02", "site03"}
 
 func init() {
 	registerAction("transfer", 2, func(w *world) *operation {
-		name := chooseOne(w, w.chooseProject(), chooseOne(w, collections...))
+		name := chooseOne(w, w.chooseProject(), w.chooseCollection())
 		if owner := w.state[newFact(kindOwner, name)]; w.state[newFact(kindDisabled, owner)] == isSet {
 			return w.newApprovedTransfer(owner, name)
 		}

@@ -9,15 +9,15 @@ import (
 
 func init() {
 	registerAction("unprotect", 5, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		return w.newUnprotect(w.chooseActor(collection), collection, w.choosePath())
 	}, "unprotect")
 	registerAction("unprotect --undo", 2, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		return w.newUndo(w.chooseActor(collection), collection, chooseOne(w, "", w.choosePath()))
 	})
 	registerAction("snapshot prune", 5, func(w *world) *operation {
-		collection := chooseOne(w, collections...)
+		collection := w.chooseCollection()
 		return w.newPrune(w.chooseActor(collection), collection, chooseOne(w, 1, 1, 2))
 	}, "snapshot prune")
 }

@@ -91,6 +91,8 @@ func (w *world) checkEndedAccess(s state, names []string) {
 				requireRefusal(w.getProfile(user), chooseOne(w, targets...))
 			} else if len(removedTargets) > 0 {
 				requireRefusal(w.getProfile(user), chooseOne(w, removedTargets...))
+			} else if ids := s.listSnapshots(name); len(ids) > 0 && s.requireSnapshotAccess(user, name) == mustFail {
+				requireRefusal(w.getProfile(user), append(chooseOne(w, targets...), "--snapshot", chooseOne(w, ids...)))
 			}
 		}
 		if len(w.revokedProfiles) > 0 {
@@ -168,7 +170,7 @@ func (w *world) fetchDurable(user string, target ...string) (string, error) {
 }
 
 func (w *world) checkSnapshotBytes(collection, id string) {
-	outputDirectory, err := w.fetchDurable(w.getOwner(collection), collection+":", "--snapshot", id)
+	outputDirectory, err := w.fetchDurable(w.chooseSnapshotReader(collection), collection+":", "--snapshot", id)
 	defer os.RemoveAll(outputDirectory)
 	actual := readTree(outputDirectory)
 	for leaf, expected := range w.state.getSnapshotTree(collection, id) {

@@ -74,6 +74,7 @@ func applyOrder(initial state, operations []*operation) []state {
 		for _, before := range candidates {
 			if after := maps.Clone(before); current.apply == nil || current.apply(after) != mustFail {
 				after.endGuests()
+				after.endSnapshotGrants()
 				next = append(next, after)
 			}
 			if current.result.ExitCode != 0 {

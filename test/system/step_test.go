@@ -40,6 +40,8 @@ type operation struct {
 	buildOpposite func() *operation
 	// finish, unless nil, runs after the fault has ended. It completes a procedure of several commands.
 	finish func()
+	// submitForm, unless nil, replaces the command line. It passes its host to setUp.
+	submitForm func(ctx context.Context, setUp func(*memnet.Host)) sim.CommandResult
 
 	// isFaulted means that the nodes may have executed the command several times.
 	isFaulted          bool
@@ -86,7 +88,7 @@ func (o *operation) getCostKey() string {
 // executeOperation runs o. It calls observeRequest, unless that is nil, before each request, numbered from 1.
 func (w *world) executeOperation(ctx context.Context, o *operation, observeRequest func(int, *memnet.Connection)) {
 	var requestCount, lastRequestNanos atomic.Int64
-	ctx = virtual.WithHostSetup(ctx, func(host *memnet.Host) {
+	setUp := func(host *memnet.Host) {
 		host.ObserveWrite = func(connection *memnet.Connection, size int) {
 			// The writes of one instant are one request.
 			if now := time.Now().UnixNano(); size >= minRequestSize && lastRequestNanos.Swap(now) != now {
@@ -95,9 +97,13 @@ func (w *world) executeOperation(ctx context.Context, o *operation, observeReque
 				}
 			}
 		}
-	})
+	}
 	o.startTime, o.isFaulted = time.Now(), observeRequest != nil
-	o.result = w.runRecorded(ctx, o.profile, o.arguments...)
+	if o.submitForm != nil {
+		o.result = o.submitForm(ctx, setUp)
+	} else {
+		o.result = w.runRecorded(virtual.WithHostSetup(ctx, setUp), o.profile, o.arguments...)
+	}
 	if o.endTime = time.Now(); observeRequest == nil && o.result.ExitCode == 0 {
 		if lastRequestNanos.Load() == o.endTime.UnixNano() {
 			requestCount.Add(-1) // That write has closed a connection.

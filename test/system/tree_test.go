@@ -45,7 +45,7 @@ var (
 
 func init() {
 	registerAction("edit", 4, func(w *world) *operation {
-		w.editTree(chooseOne(w, collections...))
+		w.editTree(w.chooseCollection())
 		return nil
 	})
 }

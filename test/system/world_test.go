@@ -56,6 +56,8 @@ type world struct {
 	// revokedProfiles are copies of profiles whose credentials have been revoked.
 	revokedProfiles []string
 	backups         []savedBackup
+	// lastMoveIDs has, for each collection, a value that each attempt to move it to another agent changes.
+	lastMoveIDs map[string]int
 	// guestLinks has each guest whose URL was printed, and guestIDs each that was listed.
 	guestLinks map[fact]guestLink
 	guestIDs   map[fact]string
@@ -92,7 +94,7 @@ func runWorld(t *testing.T, startsAtVersion3 bool, test func(*world)) {
 		w := &world{
 			Federation: federation, t: t, state: state{}, random: rand.New(rand.NewPCG(0, 0)), startTime: time.Now(),
 			trees: map[string]tree{}, pastVersions: map[fileVersion]bool{}, regions: map[string][]string{},
-			costs: map[string]cost{}, guestLinks: map[fact]guestLink{}, guestIDs: map[fact]string{},
+			costs: map[string]cost{}, lastMoveIDs: map[string]int{}, guestLinks: map[fact]guestLink{}, guestIDs: map[fact]string{},
 		}
 		for index, site := range topology.Sites {
 			if w.regions[site.Name] = site.Regions; index >= len(owners) {
