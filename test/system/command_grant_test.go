@@ -21,15 +21,17 @@ func init() {
 }
 
 // getOwner returns one of owners also if the owner of name is unknown.
-func (w *world) getOwner(name string) string {
-	return owners[max(0, slices.Index(owners, w.state[newFact(kindOwner, name)]))]
+func (s state) getOwner(name string) string {
+	return owners[max(0, slices.Index(owners, s[newFact(kindOwner, name)]))]
 }
+
+func (w *world) getOwner(name string) string { return w.state.getOwner(name) }
 
 func getOtherOwner(owner string) string { return owners[(slices.Index(owners, owner)+1)%len(owners)] }
 
 // chooseActor returns the owner of name, and sometimes a user who may lack the right.
 func (w *world) chooseActor(name string) string {
-	if w.drawChance(8) {
+	if w.drawChance(8) && !w.hasEpisodes() {
 		return getOtherOwner(w.getOwner(name))
 	}
 	return w.getOwner(name)

@@ -35,6 +35,23 @@ func init() {
 		w.editTreeRandomly(w.chooseCollectionOf(user))
 		return w.newProjectUpdate(user, project, chooseOne(w, "content", "content", "keep"))
 	}, "project update")
+	registerAction("project update --no-scan", 1, func(w *world) *operation {
+		project := w.chooseProject()
+		user := w.getOwner(project)
+		for _, collection := range collections {
+			if !w.state.isScanned(collection) {
+				return nil
+			}
+			w.editTreeRandomly(collection)
+			publish := w.newPublish(w.getOwner(collection), collection)
+			if w.runOperation(publish, ""); publish.result.ExitCode != 0 {
+				return nil
+			}
+		}
+		o := w.newProjectUpdate(user, project, chooseOne(w, "content", "keep"))
+		o.arguments = append(o.arguments, "--no-scan")
+		return o
+	})
 	registerAction("project remove", 7, func(w *world) *operation {
 		item := chooseOne(w, w.state.listFacts(kindItem)...)
 		if item.path == "" {
@@ -134,6 +151,14 @@ func (i itemSet) pinTargets(files tree, requiredLinks, optionalLinks []string) {
 	}
 }
 
+// lacksTarget reports whether one of links leads to a regular file of files that is certainly not an item.
+func (i itemSet) lacksTarget(files tree, links []string) bool {
+	return slices.ContainsFunc(files.listResolvedLinks(links), func(link string) bool {
+		_, targets := files.resolveLink(link)
+		return len(targets) == 1 && files[targets[0]] != unknown && i.getValue(kindItem, targets[0]) == ""
+	})
+}
+
 // releaseTargets allows each item to leave that no added link certainly needs. checkLinkTargets requires that it does.
 func (i itemSet) releaseTargets() {
 	items, named := i.getTree(), i.listLeavesWithRule(ruleMirror, ruleName, rulePinned)
@@ -227,6 +252,9 @@ func (w *world) newProjectAdd(user, project, collection, subtree, linkMode, snap
 			result = max(result, mayFailIf(slices.ContainsFunc(files.findClosure(leaves), isRemovedOrPinned)))
 			items.pinTargets(files, added, leaves)
 		}
+		if linkMode == "" && snapshotID == "" && items.lacksTarget(files, added) {
+			return mustFail
+		}
 		items.releaseTargets()
 		return max(result, mayFailIf(linkMode == "" || snapshotID != "" || len(added) == 0))
 	}
@@ -298,12 +326,15 @@ func (w *world) newProjectRemove(version, collection, subtree string) *operation
 		}
 	}
 	o.apply = func(s state) verdict {
+		hasItem := slices.ContainsFunc(listLeaves(subtree), func(leaf string) bool {
+			return !slices.Contains([]string{"", unknown}, itemSet{s, version, collection}.getValue(kindItem, leaf))
+		})
 		for _, affected := range s.listVersions(project) {
 			if !isTag || affected == version {
 				itemSet{s, affected, collection}.removeLeaves(subtree)
 			}
 		}
-		return max(mayFail, min(s.requireRole(user, project, "manager"), s.requireOwner(user, collection)))
+		return max(mayFailIf(!hasItem || s.requireOwner(user, collection) != mustSucceed), min(s.requireRole(user, project, "manager"), s.requireOwner(user, collection)))
 	}
 	return o
 }

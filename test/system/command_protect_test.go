@@ -3,8 +3,8 @@ package system
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"os"
-	"path"
 	"slices"
 	"strings"
 
@@ -18,7 +18,8 @@ func init() {
 		return w.newProtect(w.chooseActor(collection), collection, w.choosePath())
 	}, "protect")
 	registerAction("protect --retain-until", 1, func(w *world) *operation {
-		return w.newProtect(w.chooseActor(collections[1]), collections[1], w.choosePath(), "--retain-until", "+1d")
+		collection := collections[len(collections)-1]
+		return w.newProtect(w.chooseActor(collection), collection, w.choosePath(), "--retain-until", "+1d")
 	})
 	registerAction("protect --region", 3, func(w *world) *operation {
 		collection := w.chooseCollection()
@@ -27,7 +28,14 @@ func init() {
 	})
 	registerAction("protect project", 5, func(w *world) *operation {
 		project := w.chooseProject()
-		return w.newProjectProtect(w.chooseActor(project), project, chooseOne(w, nil, nil, nil, nil, []string{"--region", narrowRegion})...)
+		if w.drawChance(30) {
+			w.editTree(w.chooseCollection())
+		}
+		return w.newProjectProtect(w.chooseActor(project), project)
+	})
+	registerAction("protect project --region", 1, func(w *world) *operation {
+		project := w.chooseProject()
+		return w.newProjectProtect(w.chooseActor(project), project, "--region", narrowRegion)
 	})
 	registerAction("protect project without originals", 2, buildProtectWithoutOriginals)
 	registerAction("compact", 2, func(w *world) *operation { return w.newCompaction(w.chooseCollection()) }, "compact")
@@ -53,23 +61,46 @@ func buildProtectWithoutOriginals(w *world) *operation {
 	return o
 }
 
-// restrictLeaves also restricts the copies of each file that a saved version of a link among leaves names.
+// restrictLeaves also restricts the saved files to which a saved version of a link among leaves leads.
 func (s state) restrictLeaves(collection string, leaves []string) {
-	referenced := s.listReferencedVersions()
-	for _, link := range referenced {
-		text, isLink := strings.CutPrefix(link.content, linkPrefix)
-		if !isLink || link.collection != collection || !slices.Contains(leaves, link.path) {
-			continue
+	referenced := slices.DeleteFunc(s.listReferencedVersions(), func(version fileVersion) bool { return version.collection != collection })
+	// Each combination of saved versions of the links is one tree.
+	trees := []tree{{}}
+	for _, link := range linkPaths {
+		var extended []tree
+		for _, content := range listContents(referenced, link) {
+			for _, links := range trees {
+				extended = append(extended, maps.Clone(links))
+				extended[len(extended)-1][link] = content
+			}
 		}
-		for _, target := range referenced {
-			if target.collection == collection && target.path == path.Join(path.Dir(link.path), text) && slices.Contains(filePaths, target.path) {
-				s[target.getFact(kindRestricted)] = isSet
+		if len(extended) > 0 {
+			trees = extended
+		}
+	}
+	for _, links := range trees {
+		for _, link := range leaves {
+			chain, targets := links.resolveLink(link)
+			for _, target := range referenced {
+				if len(chain) > 0 && len(targets) < len(leafPaths) && slices.Contains(targets, target.path) && slices.Contains(filePaths, target.path) {
+					s[target.getFact(kindRestricted)] = isSet
+				}
 			}
 		}
 	}
 	for _, leaf := range leaves {
 		s[newPathFact(kindRestricted, collection, leaf)] = isSet
 	}
+}
+
+// listContents returns the distinct contents that versions have at leaf.
+func listContents(versions []fileVersion, leaf string) (contents []string) {
+	for _, version := range versions {
+		if version.path == leaf && !slices.Contains(contents, version.content) {
+			contents = append(contents, version.content)
+		}
+	}
+	return contents
 }
 
 // cancelRelease ends the release of version, or makes it unknown unless isCertain.
@@ -118,7 +149,7 @@ func (s state) restrictLinkTargets(collection string, files tree, saved []string
 	for _, link := range files.listResolvedLinks(linkPaths) {
 		_, targets := files.resolveLink(link)
 		for _, leaf := range targets {
-			if s[newPathFact(kindRestricted, collection, link)] == isSet && slices.Contains(saved, leaf) && files[leaf] != "" {
+			if s[newPathFact(kindRestricted, collection, link)] == isSet && slices.Contains(saved, leaf) && files[leaf] != "" && files[leaf] != unknown {
 				s[fileVersion{collection, leaf, files[leaf]}.getFact(kindRestricted)] = isSet
 			}
 		}
@@ -160,6 +191,7 @@ func (w *world) retainSnapshot(s state, collection, id string, saved []string) {
 
 func (w *world) newProjectProtect(user, project string, flags ...string) *operation {
 	o := w.newUserOperation(user, append([]string{project}, collections...), append([]string{"protect", project + ":"}, flags...)...)
+	earlierCopies := w.copies
 	o.apply = func(s state) verdict {
 		result := max(s.requireRole(user, project, "reader", "manager"), mayFailIf(len(flags) > 0 || w.mayHaveLostStripes))
 		hasItem := false
@@ -169,7 +201,7 @@ func (w *world) newProjectProtect(user, project string, flags ...string) *operat
 				continue
 			}
 			// A version that has a copy, even a released one, needs no original.
-			listed, hasCopy := w.copies[version]
+			listed, hasCopy := earlierCopies[version]
 			mayExpire := listed.DeleteAfter != "" && (s[version.getFact(kindReleased)] == "" || s.mayBeDeleted(version, o.endTime))
 			isOwner := s.requireOwner(user, version.collection) != mustFail
 			hasItem, result = true, max(result, mayFailIf(!isOwner || !hasCopy || mayExpire || !s.isScanned(version.collection)))
@@ -181,8 +213,17 @@ func (w *world) newProjectProtect(user, project string, flags ...string) *operat
 				continue
 			}
 			s.cancelRelease(version, true)
-			if s[version.getFact(kindKept)] = isSet; len(flags) > 0 && !strings.HasPrefix(version.content, linkPrefix) {
+			// A link that the project has only as a part of a chain gets no rule.
+			isNamed := slices.Contains([]string{ruleMirror, ruleName, rulePinned}, s[newPathFact(kindRule, project, item.path)])
+			if s[version.getFact(kindKept)] = isSet; len(flags) > 0 && (isNamed || !strings.HasPrefix(version.content, linkPrefix)) {
 				s.restrictLeaves(version.collection, []string{version.path})
+			}
+		}
+		for _, collection := range collections {
+			if items := (itemSet{s, project, collection}).getTree(); s.requireOwner(user, collection) == mustSucceed && o.result.ExitCode == 0 {
+				s.restrictLinkTargets(collection, items, slices.DeleteFunc(slices.Clone(filePaths), func(leaf string) bool {
+					return earlierCopies[fileVersion{collection, leaf, items[leaf]}].Durable
+				}))
 			}
 		}
 		return max(result, mayFailIf(!hasItem))

@@ -20,7 +20,8 @@ func init() {
 		return w.newTagDeletion(w.chooseActor(tag.name), tag.name, tag.path)
 	})
 	registerAction("project freeze", 1, func(w *world) *operation {
-		project, allowsUnprotected := chooseOne(w, w.listProjects()[1:]...), w.drawChance(50)
+		existing := w.listProjects()
+		project, allowsUnprotected := chooseOne(w, existing[min(1, len(existing)-1):]...), w.drawChance(50)
 		o := w.newUserOperation(w.chooseActor(project), []string{project}, "project", "freeze", project, fmt.Sprint("--allow-unprotected=", allowsUnprotected))
 		o.apply = func(s state) verdict {
 			w.holdItems(s, project, allowsUnprotected || s[newFact(kindFrozen, project)] != "")

@@ -54,8 +54,11 @@ func (s state) getHold(version fileVersion) (hold string) {
 func (w *world) newUnprotect(user, collection, subtree string) *operation {
 	o := w.newUserOperation(user, []string{collection}, "unprotect", collection+":"+subtree)
 	o.apply = func(s state) verdict {
+		hasCopy, hasHold := false, false
+		referenced := s.listReferencedVersions()
 		for _, version := range w.listPastVersions(collection, subtree) {
 			release, hold := version.getFact(kindReleased), s.getHold(version)
+			hasCopy, hasHold = hasCopy || slices.Contains(referenced, version), hasHold || hold != ""
 			if hold == isSet {
 				continue
 			}
@@ -69,7 +72,7 @@ func (w *world) newUnprotect(user, collection, subtree string) *operation {
 				s[release] = w.startTime.Format(time.RFC3339)
 			}
 		}
-		return max(mayFail, s.requireOwner(user, collection))
+		return max(mayFailIf(!hasCopy || hasHold || w.mayHaveLostStripes), s.requireOwner(user, collection))
 	}
 	o.buildOpposite = func() *operation {
 		if w.drawChance(50) {

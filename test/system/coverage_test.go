@@ -62,6 +62,7 @@ func TestEveryCommandSucceeds(t *testing.T) {
 		t.Run(fmt.Sprint("part", part), func(t *testing.T) {
 			t.Parallel()
 			runWorld(t, false, func(w *world) {
+				w.createInitialData()
 				setupCount := len(virtual.ListSuccessfulCommands(w.Federation))
 				hasNeverSucceeded := func(command string) bool {
 					lines := virtual.ListSuccessfulCommands(w.Federation)[setupCount:]

@@ -42,7 +42,7 @@ var faults = map[string]fault{
 // buildInterference returns the opposite of first, a command that ends its user's authority, or any other.
 func (w *world) buildInterference(first *operation) (second *operation, isOpposite bool) {
 	switch {
-	case first.buildOpposite != nil && (first.user == "" || w.drawChance(65)):
+	case first.buildOpposite != nil && (first.user == "" || w.position > 0 || w.drawChance(65)):
 		return first.buildOpposite(), true
 	case first.user != "" && w.drawChance(50):
 		return w.buildAuthorityEnd(first), false
@@ -90,7 +90,7 @@ func (w *world) startOperation(ctx context.Context, o *operation, observeRequest
 // startUntilRequest starts o, and returns when one of its last requests is held on connection. That is nil if o has
 // ended with fewer requests.
 func (w *world) startUntilRequest(ctx context.Context, o *operation) (connection *memnet.Connection, done <-chan struct{}) {
-	heldNumber := cmp.Or(w.costs[o.getCostKey()].requestCount, 4) - chooseOne(w, 0, 0, 0, 1, 1, 2)
+	heldNumber := cmp.Or(w.costs[o.getCostKey()].requestCount, 4) - positionCount + cmp.Or(w.position, chooseOne(w, 3, 3, 3, 2, 2, 1))
 	held := make(chan *memnet.Connection, 1)
 	done = w.startOperation(ctx, o, func(number int, connection *memnet.Connection) {
 		if number == heldNumber {
@@ -111,7 +111,11 @@ func (w *world) startUntilRequest(ctx context.Context, o *operation) (connection
 func (w *world) startUntilRandomTime(ctx context.Context, o *operation) (done <-chan struct{}) {
 	duration := cmp.Or(w.costs[o.getCostKey()].duration, 50*time.Millisecond)
 	done = w.startOperation(ctx, o, func(int, *memnet.Connection) {})
-	time.Sleep(time.Duration(w.random.Float64() * float64(duration)))
+	fraction := w.random.Float64()
+	if w.position > 0 {
+		fraction = (float64(w.position-1) + fraction) / positionCount
+	}
+	time.Sleep(time.Duration(fraction * float64(duration)))
 	return done
 }
 
@@ -207,12 +211,21 @@ func executeWithLateProposal(w *world, first *operation) execution {
 	ctx, interrupt := context.WithCancel(w.t.Context())
 	defer interrupt()
 	core, network := first.site+"-core", virtual.GetNetwork(w.Federation)
-	done := w.startUntilRandomTime(ctx, first)
+	var heldConnection *memnet.Connection
+	var done <-chan struct{}
+	if w.position == positionCount {
+		// The stall begins just before the last request, which usually leads to the decisive proposal.
+		heldConnection, done = w.startUntilRequest(ctx, first)
+	} else {
+		done = w.startUntilRandomTime(ctx, first)
+	}
 	network.SetStalls(func(connection *memnet.Connection) bool {
 		client, _ := connection.GetClient()
 		return client.Name == core && connection.GetServer().Site != first.site
 	})
-	w.recordEvent("  the requests of %s are held", core)
+	if w.recordEvent("  the requests of %s are held", core); heldConnection != nil {
+		heldConnection.ReleaseRequests()
+	}
 	time.Sleep(replicationDelay)
 	isInterrupted := w.drawChance(50)
 	if isInterrupted {

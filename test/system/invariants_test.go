@@ -1,6 +1,7 @@
 package system
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -121,21 +122,28 @@ func (w *world) checkLinkTargets(project string) {
 	}
 }
 
-// checkCopies compares the listed copies with the releases and regions of the model.
 func (w *world) checkCopies() {
+	violations := w.listCopyViolations(w.state)
+	w.requireThat(len(violations) == 0, "%s", strings.Join(violations, "\n"))
+}
+
+// listCopyViolations compares the listed copies with the releases and regions of s.
+func (w *world) listCopyViolations(s state) (violations []string) {
 	for version, listed := range w.copies {
-		release := w.state[version.getFact(kindReleased)]
-		w.requireThat(release == "" || release == unknown || listed.DeleteAfter != "", "%v was released, but has no delete_after", version)
-		isRestricted := w.state[newPathFact(kindRestricted, version.collection, version.path)] == isSet &&
-			w.state[version.getFact(kindRestricted)] == "" || w.state[version.getFact(kindRestricted)] == isSet
-		w.requireThat(!isRestricted || listed.Region == narrowRegion, "%v is in the region %q, expected %q", version, listed.Region, narrowRegion)
-	}
-	for _, version := range w.state.listReferencedVersions() {
-		if w.state.requireOwner(w.getOwner(version.collection), version.collection) == mustSucceed {
-			listed, found := w.copies[version]
-			w.requireThat(found && listed.DeleteAfter == "", "%v was saved and not released, but its copy is %+v", version, listed)
+		if release := s[version.getFact(kindReleased)]; release != "" && release != unknown && listed.DeleteAfter == "" {
+			violations = append(violations, fmt.Sprintf("%v was released, but has no delete_after", version))
+		}
+		if s.isRestricted(version) && listed.Region != narrowRegion {
+			violations = append(violations, fmt.Sprintf("%v is in the region %q, expected %q", version, listed.Region, narrowRegion))
 		}
 	}
+	for _, version := range s.listReferencedVersions() {
+		listed, found := w.copies[version]
+		if s.requireOwner(s.getOwner(version.collection), version.collection) == mustSucceed && (!found || listed.DeleteAfter != "") {
+			violations = append(violations, fmt.Sprintf("%v was saved and not released, but its copy is %+v", version, listed))
+		}
+	}
+	return violations
 }
 
 // checkFragments requires one group of a stripe for each site, one fragment for each disk, and only sites of its region.

@@ -83,6 +83,11 @@ func (s state) mayBeDeleted(version fileVersion, instant time.Time) bool {
 	return release != "" && (err != nil || !instant.Before(deletionTime))
 }
 
+func (s state) isRestricted(version fileVersion) bool {
+	own := s[version.getFact(kindRestricted)]
+	return own == isSet || own == "" && s[newPathFact(kindRestricted, version.collection, version.path)] == isSet
+}
+
 // isImmutable reports whether version may be a tag or a frozen project.
 func (s state) isImmutable(version string) bool {
 	return strings.Contains(version, "@") || s[newFact(kindFrozen, version)] != ""
@@ -91,6 +96,12 @@ func (s state) isImmutable(version string) bool {
 // updateObligations forgets the copies whose release may have expired, and records the saved versions that projects pin.
 func (w *world) updateObligations() {
 	s := w.state
+	for version, listed := range w.copies {
+		// A release that was unknown has not happened, so the copy must stay.
+		if release := version.getFact(kindReleased); s[release] == unknown && listed.DeleteAfter == "" && !w.mayHaveLostStripes {
+			delete(s, release)
+		}
+	}
 	for key, value := range s {
 		switch key.kind {
 		case kindSaved, kindLatest:

@@ -154,7 +154,7 @@ func (w *world) observeUser(observed observation, user string) (isActive bool) {
 		Unpublished, Frozen bool
 	}
 	for _, listed := range simtest.DecodeLines[listedName](w.t, result) {
-		if listed.Owner != user {
+		if listed.Owner != user || !slices.Contains(slices.Concat(collections, projects), listed.Name) {
 			continue
 		}
 		observed.addValue(newFact(kindOwner, listed.Name), user)
@@ -163,7 +163,8 @@ func (w *world) observeUser(observed observation, user string) (isActive bool) {
 			w.observeProject(observed, w.getProfile(user), listed.Name)
 		} else {
 			observed.addValue(newFact(kindUnpublished, listed.Name), formatFlag(listed.Unpublished))
-			w.observeCollection(observed, w.getProfile(user), listed.Name)
+			w.observeGrants(observed, w.getProfile(user), listed.Name)
+			w.observeCopies(observed, w.getProfile(user), listed.Name)
 		}
 	}
 	return true
@@ -194,6 +195,10 @@ func (w *world) observeProject(observed observation, profile, project string) {
 	}
 	w.observeGuests(observed, profile, project)
 	observed.addValue(newFact(kindListed, project), formatFlag(queryLines[struct{ Listed bool }](w, profile, "project", "describe", project)[0].Listed))
+	w.observeItems(observed, profile, project)
+}
+
+func (w *world) observeItems(observed observation, profile, project string) {
 	observed.addScope(kindTag, project)
 	for _, listed := range queryLines[struct{ Tag string }](w, profile, "project", "tag", project) {
 		observed.addValue(newPathFact(kindTag, project, listed.Tag), isSet)
@@ -211,8 +216,7 @@ func (w *world) observeProject(observed observation, profile, project string) {
 	}
 }
 
-func (w *world) observeCollection(observed observation, profile, collection string) {
-	w.observeGrants(observed, profile, collection)
+func (w *world) observeCopies(observed observation, profile, collection string) {
 	observed.addScope(kindSnapshot, collection)
 	type listedSnapshot struct {
 		ID       uint64

@@ -12,7 +12,9 @@ import (
 type plan struct {
 	// StartsAtVersion3 delays the activation of version 4 until the action "activate".
 	StartsAtVersion3 bool
-	Steps            []step
+	// Focus is a key of focuses, or empty.
+	Focus string `json:",omitempty"`
+	Steps []step
 }
 
 // step is valid in every state, so that rapid can shrink a plan without knowing the model.
@@ -20,6 +22,8 @@ type step struct {
 	Action, Fault string
 	// Seed selects the arguments among those that the state offers.
 	Seed int
+	// Position, from 1 to positionCount, fixes where the fault hits the command, and makes the second command its opposite.
+	Position int `json:",omitempty"`
 }
 
 // action generates the operations of some commands.

@@ -114,9 +114,13 @@ func (w *world) executeOperation(ctx context.Context, o *operation, observeReque
 
 func (w *world) runStep(next step) {
 	w.random = rand.New(rand.NewPCG(uint64(next.Seed), uint64(crc32.ChecksumIEEE([]byte(next.Action)))))
+	w.position = next.Position
 	// Most commands do little for a disabled user or a collection that is not scanned, so those states are kept short.
 	for _, name := range []string{"user enable", "publish again"} {
-		if recovery := actions[name].build(w); recovery != nil && w.drawChance(40) {
+		if next.Action == episodeAction {
+			break
+		}
+		if recovery := actions[name].build(w); recovery != nil && (w.drawChance(40) || w.hasEpisodes()) {
 			w.runOperation(recovery, chooseOne(w, "", next.Fault))
 		}
 	}
@@ -149,7 +153,19 @@ func (w *world) runOperation(first *operation, faultName string) {
 	if faultName != "" || first.finish != nil {
 		w.waitUntilHealthy()
 	}
-	w.adoptState(w.listCandidates(outcome))
+	if w.hasEpisodes() && faultName == "" && first.user != "" && first.result.ExitCode == 0 && w.drawChance(85) {
+		w.adoptObservation(w.listCandidates(outcome), w.observeFiles())
+		w.checkCopies()
+		for _, project := range w.listProjects() {
+			w.checkLinkTargets(project)
+		}
+		return
+	}
+	candidates, observed := w.listCandidates(outcome), w.observeState()
+	if len(outcome.orders) > 1 && !slices.ContainsFunc(outcome.orders[0], func(o *operation) bool { return o.result.ExitCode != 0 }) {
+		candidates = w.selectSerialOutcomes(candidates, observed)
+	}
+	w.adoptObservation(candidates, observed)
 	var names []string
 	for _, executed := range outcome.orders[0] {
 		names = append(names, executed.names...)
@@ -165,10 +181,26 @@ func (w *world) listCandidates(outcome execution) (candidates []state) {
 	return candidates
 }
 
+// selectSerialOutcomes returns the candidates that explain all facts and copies at once. Concurrent commands that both
+// succeed must take effect in one order.
+func (w *world) selectSerialOutcomes(candidates []state, observed observation) []state {
+	var reasons []string
+	candidates = slices.DeleteFunc(candidates, func(candidate state) bool {
+		next, violations := reconcileStates([]state{candidate}, observed)
+		violations = append(violations, w.listCopyViolations(next)...)
+		reasons = append(reasons, strings.Join(violations, "; "))
+		return len(violations) > 0
+	})
+	w.requireThat(len(candidates) > 0, "no order of the commands explains the state:\n%s", strings.Join(reasons, "\n"))
+	return candidates
+}
+
 // adoptState requires that the federation's state is among candidates, and continues from it.
-func (w *world) adoptState(candidates []state) {
+func (w *world) adoptState(candidates []state) { w.adoptObservation(candidates, w.observeState()) }
+
+func (w *world) adoptObservation(candidates []state, observed observation) {
 	var violations []string
-	w.state, violations = reconcileStates(candidates, w.observeState())
+	w.state, violations = reconcileStates(candidates, observed)
 	w.requireThat(len(violations) == 0, "%s", strings.Join(violations, "\n"))
 	if w.renewRevokedUsers() {
 		w.adoptState([]state{w.state})

@@ -29,15 +29,29 @@ func getStepCount(t *testing.T) int {
 	return stepCount
 }
 
-func TestSeededPlans(t *testing.T) {
+// runSeeds runs a subtest for each seed of seedsVariable, or of defaultSeeds.
+func runSeeds(t *testing.T, defaultSeeds string, newPlan func(seed int) plan) {
 	t.Parallel()
 	var firstSeed, lastSeed int
-	_, err := fmt.Sscanf(cmp.Or(os.Getenv(seedsVariable), "1-6"), "%d-%d", &firstSeed, &lastSeed)
+	_, err := fmt.Sscanf(cmp.Or(os.Getenv(seedsVariable), defaultSeeds), "%d-%d", &firstSeed, &lastSeed)
 	require.NoError(t, err, "%s must be FIRST-LAST", seedsVariable)
 	for seed := firstSeed; seed <= lastSeed; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			runPlan(t, newPlanGenerator(getStepCount(t)).Example(seed))
+			runPlan(t, newPlan(seed))
+		})
+	}
+}
+
+func TestSeededPlans(t *testing.T) {
+	runSeeds(t, "1-3", func(seed int) plan { return newPlanGenerator(getStepCount(t)).Example(seed) })
+}
+
+func TestFocusedPlans(t *testing.T) {
+	t.Parallel()
+	for name := range focuses {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, "1-1", func(seed int) plan { return newFocusedPlan(name, seed) })
 		})
 	}
 }

@@ -143,9 +143,15 @@ func (w *world) createTree(collection string) {
 	}
 }
 
+// chooseLinkOrTarget returns the path of a link, or a path that it needs.
+func (w *world) chooseLinkOrTarget(collection string) string {
+	link := chooseOne(w, linkPaths...)
+	return chooseOne(w, link, cmp.Or(chooseOne(w, w.trees[collection].findClosure([]string{link})...), link))
+}
+
 // editTree rewrites, duplicates, redirects or deletes one path.
 func (w *world) editTree(collection string) {
-	leaf, content := chooseOne(w, leafPaths...), fmt.Sprint("file", w.allocateID())
+	leaf, content := chooseOne(w, chooseOne(w, leafPaths...), w.chooseLinkOrTarget(collection)), fmt.Sprint("file", w.allocateID())
 	switch {
 	case w.drawChance(15) && len(w.trees[collection]) > len(leafPaths)*3/4 && !strings.HasSuffix(leaf, "/f1"):
 		// The agent takes an empty directory for a missing mount.

@@ -44,6 +44,9 @@ type world struct {
 	state state
 	// random is seeded by the current step.
 	random *rand.Rand
+	// focus is that of the plan, and position that of the current step.
+	focus    string
+	position int
 	// trees has the files of each collection's directory, and pastVersions each version that they ever had.
 	trees        map[string]tree
 	pastVersions map[fileVersion]bool
@@ -84,7 +87,7 @@ func newTopology() sim.Topology {
 	return topology
 }
 
-// runWorld calls test with a federation that has the initial collections and projects, and then checks all data.
+// runWorld calls test with a new federation, and then checks all data.
 func runWorld(t *testing.T, startsAtVersion3 bool, test func(*world)) {
 	topology, runFederation := newTopology(), virtual.Run
 	if startsAtVersion3 {
@@ -102,7 +105,6 @@ func runWorld(t *testing.T, startsAtVersion3 bool, test func(*world)) {
 			}
 		}
 		w.state = w.observeState().values
-		w.createInitialData()
 		test(w)
 		w.checkFinalState()
 	})
@@ -125,7 +127,10 @@ func (w *world) createInitialData() {
 
 func runPlan(t *testing.T, current plan) {
 	runWorld(t, current.StartsAtVersion3, func(w *world) {
-		executed := plan{StartsAtVersion3: current.StartsAtVersion3}
+		if w.focus = current.Focus; !w.hasEpisodes() {
+			w.createInitialData()
+		}
+		executed := plan{StartsAtVersion3: current.StartsAtVersion3, Focus: current.Focus}
 		w.t.Cleanup(func() {
 			if w.t.Failed() {
 				w.recordEvent("replay: %s='%s' go test ./test/system -run TestReplayPlan", planVariable, executed.encodeJSON())
