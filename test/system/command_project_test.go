@@ -127,7 +127,16 @@ func (i itemSet) pinTargets(files tree, requiredLinks, optionalLinks []string) {
 	changeable := i.listLeavesWithRule("", ruleMirror, ruleName)
 	for _, link := range files.listResolvedLinks(requiredLinks) {
 		closure := files.findClosure([]string{link})
-		if !slices.ContainsFunc(closure, func(leaf string) bool { return !slices.Contains(changeable, leaf) }) {
+		if slices.ContainsFunc(closure, func(leaf string) bool { return !slices.Contains(changeable, leaf) }) {
+			continue
+		}
+		// A link within the target is only named in a warning, if an earlier command has added it by name.
+		chain, targets := files.resolveLink(link)
+		if len(targets) > 1 && slices.ContainsFunc(targets, func(leaf string) bool {
+			return strings.HasPrefix(files[leaf], linkPrefix) && i.getValue(kindRule, leaf) != "" && !slices.Contains(requiredLinks, leaf)
+		}) {
+			required = slices.Concat(required, chain[1:], targets)
+		} else {
 			required = append(required, closure...)
 			i.setValue(kindFollowed, link, files[link])
 		}

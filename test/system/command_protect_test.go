@@ -57,6 +57,7 @@ func buildProtectWithoutOriginals(w *world) *operation {
 	w.recordEvent("  the root of %s is absent", collection)
 	require.NoError(w.t, os.Rename(w.getRoot(collection), hiddenRoot))
 	o := w.newProjectProtect(user, project)
+	o.lacksOriginals = true
 	o.finish = func() { require.NoError(w.t, os.Rename(hiddenRoot, w.getRoot(collection))) }
 	return o
 }
@@ -127,6 +128,9 @@ func (w *world) newProtect(user, collection, subtree string, flags ...string) *o
 		}
 		if slices.Contains(flags, narrowRegion) {
 			s.restrictLeaves(collection, named)
+			if s.isScanned(collection) && s[newFact(kindExcluded, collection)] == "" {
+				s.restrictLeaves(collection, files.listRegionTargets(named))
+			}
 		}
 		s.restrictLinkTargets(collection, files, saved)
 		if id := s.recordSnapshot(collection, o); slices.Contains(flags, "--retain-until") {
@@ -138,10 +142,21 @@ func (w *world) newProtect(user, collection, subtree string, flags ...string) *o
 			// A manager's protect runs at the owner's agent.
 			mayProtect = min(mayProtect, max(s.requireRole(user, collection, "manager"), min(mayFail, s.requireOwner(w.getOwner(collection), collection))))
 		}
-		return max(mayProtect, mayFailIf(!s.isScanned(collection) || isAbsent || len(flags) > 0))
+		return max(mayProtect, mayFailIf(!s.isScanned(collection) || isAbsent || len(flags) > 0 && w.mayRefuseFlags(collection, named)))
 	}
 	o.buildOpposite = func() *operation { return w.newUnprotect(user, collection, w.chooseOverlappingPath(subtree)) }
 	return o
+}
+
+// mayRefuseFlags reports whether a protect of leaves may fail for its region or retention. An episode has no absent site,
+// so there only a path that leads to otherRegionDirectory can cause that.
+func (w *world) mayRefuseFlags(collection string, leaves []string) bool {
+	for version := range w.pastVersions {
+		if version.collection == collection && version.content == linkPrefix+".." {
+			return true
+		}
+	}
+	return !w.hasEpisodes() || slices.ContainsFunc(leaves, func(leaf string) bool { return isWithin(leaf, otherRegionDirectory) })
 }
 
 // restrictLinkTargets passes the region of each restricted link to those of its targets that are in saved.
@@ -193,7 +208,7 @@ func (w *world) newProjectProtect(user, project string, flags ...string) *operat
 	o := w.newUserOperation(user, append([]string{project}, collections...), append([]string{"protect", project + ":"}, flags...)...)
 	earlierCopies := w.copies
 	o.apply = func(s state) verdict {
-		result := max(s.requireRole(user, project, "reader", "manager"), mayFailIf(len(flags) > 0 || w.mayHaveLostStripes))
+		result := max(s.requireRole(user, project, "reader", "manager"), mayFailIf(w.mayHaveLostStripes))
 		hasItem := false
 		for _, item := range s.listFacts(kindItem) {
 			version := s.getItemVersion(item)
@@ -204,7 +219,9 @@ func (w *world) newProjectProtect(user, project string, flags ...string) *operat
 			listed, hasCopy := earlierCopies[version]
 			mayExpire := listed.DeleteAfter != "" && (s[version.getFact(kindReleased)] == "" || s.mayBeDeleted(version, o.endTime))
 			isOwner := s.requireOwner(user, version.collection) != mustFail
-			hasItem, result = true, max(result, mayFailIf(!isOwner || !hasCopy || mayExpire || !s.isScanned(version.collection)))
+			hasOriginal := w.hasEpisodes() && !o.lacksOriginals && w.trees[version.collection][version.path] == version.content
+			isRefused := len(flags) > 0 && (!hasOriginal || w.mayRefuseFlags(version.collection, []string{version.path}))
+			hasItem, result = true, max(result, mayFailIf(!isOwner || isRefused || !hasOriginal && (!hasCopy || mayExpire) || !s.isScanned(version.collection)))
 			if !isOwner {
 				continue
 			}

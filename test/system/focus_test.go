@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 )
 
 // focus restricts a plan to the actions of one area, so that rare conditions of that area coincide.
@@ -28,18 +29,18 @@ const (
 )
 
 var focuses = map[string]focus{
-	"project-links": {episodeLength: 20, stepCount: 160, weights: map[string]int{
+	"project-links": {episodeLength: 20, stepCount: 200, weights: map[string]int{
 		"project add": 14, "project update": 8, "project update --no-scan": 3, "project remove": 8, "project tag": 2,
-		"project tag --delete": 1, "project freeze": 1, "protect": 2, "protect project": 1, "edit": 3,
+		"project tag --delete": 1, "protect": 2, "protect project": 1, "edit": 3,
 	}},
-	"region-links": {episodeLength: 8, stepCount: 80, weights: map[string]int{
+	"region-links": {episodeLength: 8, stepCount: 96, weights: map[string]int{
 		"protect": 6, "protect --region": 5, "protect project": 4, "protect project --region": 2, "project add": 4, "project update": 2,
-		"protect project without originals": 1, "unprotect": 1, "edit": 3,
+		"protect project without originals": 1, "unprotect": 1, "edit": 3, "project remove": 1, "restart the agent": 1,
 	}},
 	"lifetime": {episodeLength: 20, stepCount: 80, faultPercent: 5, weights: map[string]int{
 		"protect": 8, "protect --retain-until": 1, "protect project": 5, "protect project without originals": 1, "unprotect": 6,
 		"unprotect --undo": 3, "snapshot prune": 5, "snapshot prune --undo": 1, "project add": 4, "project update": 3, "project remove": 2,
-		"project tag": 3, "project tag --delete": 2, "archive": 1, "unprotect --archived": 1, "compact": 2, "expire releases": 2,
+		"project tag": 3, "project tag --delete": 2, "project freeze": 1, "archive": 1, "unprotect --archived": 1, "compact": 2, "expire releases": 2,
 	}},
 	"restore": {stepCount: 24, faultPercent: 10, weights: map[string]int{
 		"core restore": 6, "core backup": 3, "stripe approve-release": 1, "protect": 3, "protect --region": 2, "publish": 2, "unpublish": 1,
@@ -56,7 +57,16 @@ var focuses = map[string]focus{
 // orderFaults deliver a command, or a part of it, after its opposite.
 var orderFaults = []string{"lost reply", "late request", "overtaken", "stalled node", "late proposal", "stale replica"}
 
-func init() { registerAction(episodeAction, 0, startEpisode) }
+func init() {
+	registerAction(episodeAction, 0, startEpisode)
+	registerAction("restart the agent", 0, func(w *world) *operation {
+		agent := getSite(owners[0]) + "-agent"
+		w.killTarget(agent)
+		w.startTarget(agent)
+		time.Sleep(agentStartDelay)
+		return nil
+	})
+}
 
 func listByWeight(weights map[string]int) (names []string) {
 	for _, name := range slices.Sorted(maps.Keys(weights)) {
@@ -87,7 +97,9 @@ func newFocusedPlan(name string, seed int) plan {
 			drawn.Steps = append(drawn.Steps, step{Action: episodeAction, Seed: random.IntN(1 << 20)})
 		}
 		next := step{Action: names[random.IntN(len(names))]}
-		if name == orderFocus {
+		if name == "project-links" && index%(2*selected.episodeLength) == 2*selected.episodeLength-5 {
+			next.Action = "project freeze" // Late, since it refuses every later addition.
+		} else if name == orderFocus {
 			next = orderSteps[(seed*selected.stepCount+index)%len(orderSteps)]
 		} else if random.IntN(100) < selected.faultPercent {
 			next.Fault = orderFaults[random.IntN(len(orderFaults))]
@@ -105,6 +117,10 @@ func (w *world) hasEpisodes() bool { return focuses[w.focus].episodeLength > 0 }
 func startEpisode(w *world) *operation {
 	for enable := buildUserEnable(w); enable != nil; enable = buildUserEnable(w) {
 		w.runOperation(enable, "")
+	}
+	if len(w.trees) > 0 {
+		w.adoptState([]state{w.state})
+		w.checkInvariants(nil)
 	}
 	maps.DeleteFunc(w.state, func(key fact, _ string) bool {
 		return slices.Contains(slices.Concat(collections, projects), strings.Split(key.name, "@")[0])

@@ -31,6 +31,10 @@ func init() {
 		time.Sleep(retentionPeriod + lateEffectDelay)
 		w.adoptState([]state{w.state})
 		w.checkInvariants(nil)
+		for version, listed := range w.copies {
+			deletionTime, err := time.Parse(time.RFC3339, listed.DeleteAfter)
+			w.requireThat(err != nil || time.Since(deletionTime) < retentionPeriod, "%v is still listed, with delete_after %s", version, listed.DeleteAfter)
+		}
 		return nil
 	})
 }

@@ -43,6 +43,8 @@ type operation struct {
 	// submitForm, unless nil, replaces the command line. It passes its host to setUp.
 	submitForm func(ctx context.Context, setUp func(*memnet.Host)) sim.CommandResult
 
+	// lacksOriginals means that a collection's root is absent during the command.
+	lacksOriginals bool
 	// isFaulted means that the nodes may have executed the command several times.
 	isFaulted          bool
 	result             sim.CommandResult
@@ -158,6 +160,9 @@ func (w *world) runOperation(first *operation, faultName string) {
 		w.checkCopies()
 		for _, project := range w.listProjects() {
 			w.checkLinkTargets(project)
+		}
+		if ids := w.state.listSnapshots(collections[0]); len(ids) > 0 && first.arguments[0] == "protect" && w.drawChance(40) {
+			w.checkSnapshotBytes(collections[0], ids[len(ids)-1])
 		}
 		return
 	}

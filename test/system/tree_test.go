@@ -208,6 +208,18 @@ func (t tree) findClosure(roots []string) (closure []string) {
 	return slices.Compact(closure)
 }
 
+// listRegionTargets returns the paths, absent ones included, to which the links among roots pass a requested region.
+func (t tree) listRegionTargets(roots []string) (restricted []string) {
+	queue := slices.Clone(roots)
+	for index := 0; index < len(queue); index++ {
+		if chain, targets := t.resolveLink(queue[index]); len(chain) > 0 && len(targets) < len(leafPaths) {
+			restricted = append(restricted, targets...)
+			queue = append(queue, slices.DeleteFunc(targets, func(leaf string) bool { return slices.Contains(queue, leaf) })...)
+		}
+	}
+	return restricted
+}
+
 // listResolvedLinks returns the links among roots that do not dangle, leave the tree or lead to its root.
 func (t tree) listResolvedLinks(roots []string) []string {
 	return slices.DeleteFunc(slices.Clone(roots), func(root string) bool {
