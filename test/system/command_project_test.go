@@ -273,10 +273,14 @@ func (w *world) newProjectAdd(user, project, collection, subtree, linkMode, snap
 
 // addLeaves pins subtree, except for the paths beneath it that were removed, and returns the pinned leaves.
 func (i itemSet) addLeaves(files tree, subtree, rule string) (added []string) {
+	if slices.Contains(directories, subtree) && rule == ruleMirror {
+		i.setValue(kindRule, subtree, "")
+	}
 	for _, leaf := range listLeaves(subtree) {
 		removedPath, isRemoved := strings.CutPrefix(i.getValue(kindRule, leaf), ruleRemoved)
 		switch {
-		case removedPath == unknown && leaf != subtree:
+		// A file that was added by name to a removed directory does not become a part of the root's mirror.
+		case removedPath == unknown && leaf != subtree, subtree == "" && !isRemoved && i.getValue(kindRule, path.Dir(leaf)) != "":
 			i.forgetLeaves(leaf)
 		case !isRemoved || leaf == subtree || isWithin(subtree, removedPath):
 			i.setValue(kindItem, leaf, files[leaf])
@@ -349,6 +353,9 @@ func (w *world) newProjectRemove(version, collection, subtree string) *operation
 }
 
 func (i itemSet) removeLeaves(subtree string) {
+	if slices.Contains(directories, subtree) {
+		i.setValue(kindRule, subtree, ruleRemoved+subtree)
+	}
 	for _, leaf := range listLeaves(subtree) {
 		rule := ruleRemoved + subtree
 		// The manual leaves open whether an earlier removal within subtree outlasts the next addition of subtree.
