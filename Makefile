@@ -17,7 +17,7 @@ PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
 export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
 export PATH := $(PATH):$(PYTHON_ENVIRONMENT)/bin
 
-.PHONY: build chaos chaos-extended chaos-rebalancing chaos-scenarios dist generate help model planted power-loss python race reproductions skew test test-short verify
+.PHONY: build chaos chaos-extended chaos-rebalancing chaos-scenarios dist generate help model planted power-loss python race reproductions skew test test-short undone-fixes verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -96,7 +96,10 @@ chaos-scenarios: ## Run the fault campaign's scenarios: opposite commands on sta
 	done
 
 model: ## Run the whole-system test of docs/testing/model-test.md, such as: make model SEEDS=100-199
-	FEDSTORE_MODEL_SEEDS=$(SEEDS) go test -count=1 -timeout 0 -run TestSeededPlans ./test/system
+	FEDSTORE_MODEL_SEEDS=$(SEEDS) go test -count=1 -timeout 0 -run 'Test(Seeded|Focused)Plans' ./test/system
+
+undone-fixes: ## Show which bugs of test/system/undone the whole-system test finds, or those named in BUGS
+	test/system/undone/run $(BUGS)
 
 planted: ## Show that the checkers catch each bug in test/planted, or those named in BUGS
 	test/planted/run $(BUGS)
