@@ -3,7 +3,8 @@
 **Problem.** Only 2 of 610 recorded bugs were found by the campaign or a simulation. Neither runs `core restore`, links
 or `transfer`, and real processes spend most of a fault test waiting for timeouts.
 
-**Result.** [The test](../../docs/testing/model-test.md) finds **2 of 10** undone fixes, before and after its improvement. The target was 7.
+**Result.** [The test](../../docs/testing/model-test.md) finds **3 of 10** undone fixes that its authors had seen, and **0 of 10** fresh
+ones. The target was 7.
 
 ## Decisions
 
@@ -64,8 +65,46 @@ A coarser experiment was more useful. With `commandorder` switched off altogethe
 showed that the "late request" was often the frame that closes the connection. Counting the writes of one instant as one
 request, omitting the last, and letting more clients retry raised that to 5 of 12.
 
-The next step is to enumerate instead of drawing: each pair of opposite commands at each of their messages, from a few
-prepared states with links, duplicates and regions.
+## Focused plans, and a second draw
+
+Focused plans keep to one area, start new names every few steps, and enumerate the opposite commands under each fault. A plan of
+200 steps on project links takes 40 s of CPU time, where a general one of 60 takes 50 to 80 s. The oracles now also compare
+concurrent commands across facts, follow regions through chains and directories, and require more commands to succeed.
+
+`make undone-fixes` runs the patches in `test/system/undone`. The budget is eight plans of the bug's area, about 5 minutes of CPU
+time. The machine was overloaded, and the runs were stopped early; the table has the plans that had ended. The patches were not checked
+against their bugs' own tests.
+
+The second draw followed the last change of the model. It shuffles the 283 sorted paths of `journal/bugs/{restore,links,copy-lifetime,command-order}`
+at cd3c7bc3 with Python's `random.Random(20270110)`. Its first bug was bug 2 above, so these are the next ten. None was skipped.
+
+| Bug | Result | Plans | It needs |
+|---|---|--:|---|
+| First draw: 3 | **`order` seed 3**: no order explains the copies | 3 | |
+| 4 | **`restore` seed 1** | 1 | |
+| 6 | **`region-links` seed 2** | 3 | |
+| 1 | Missed | 3 | The earlier general plans found it; these were not run again |
+| 2 | Missed | 4 | As above |
+| 8 | Missed | 8 | As above |
+| 9 | Missed | 7 | As above |
+| 11 | Missed | 7 | Its area's budget has only one `order` plan |
+| 7, 10 | Stopped, and counted as missed | | Mounts and old images |
+| Second draw: `later_tag_serves_withdrawn_link_target` | Missed | 8 | A freeze, a link's removal and a tag, within five steps |
+| `status_omits_guest_of_suspended_group` | Missed | 5 | Groups and guests in `restore` plans, and a check of `restore status` |
+| `removed_alias_drops_target_of_named_link` | Missed | 8 | An oracle for a named link whose text a chain has pinned |
+| `restore_reuses_snapshot_id` | Missed | 6 | A check that no ID is printed for two trees |
+| `readmitted_core_exits_after_restore` | Missed | 6 | A join between a backup and its restore |
+| `restore_with_shared_blob_blocks_every_protect` | Missed | 6 | Equal content in two unrelated regions |
+| `repeated_freeze_accepts_unprotected_files` | Missed | 8 | The postcondition of a repeated tag, and a prompt check of held copies |
+| `unresolved_pinned_link_fails_other_files` | Missed | 8 | A check of which files a partly failed protect has saved |
+| `restore_revives_credentials_of_undone_restore` | Missed | 6 | Credentials from between two restores, and probes of every old profile |
+| `audit_omits_reads_after_restore` | Missed | 5 | A model of `audit` |
+
+The last column comes from reading. Most misses lack an input or an oracle, so more steps would not find them: the wrong guess was
+that rare coincidences were the main obstacle. Two defects of the model were seen after the draw, and are still there:
+
+- It observes only the copies that `ls` calls durable, which one that `unprotect` has released is not. So "expire releases" does not wait for those.
+- `project-links` seed 4 raises a false alarm: an update drops a deleted file that was added both by name and with its directory.
 
 ## Found in the product
 
