@@ -3,7 +3,7 @@
 **Problem.** Only 2 of 610 recorded bugs were found by the campaign or a simulation. Neither runs `core restore`, links
 or `transfer`, and real processes spend most of a fault test waiting for timeouts.
 
-**Result.** [The test](../../docs/testing/model-test.md) finds **3 of 10** undone fixes that its authors had seen, and **0 of 10** fresh
+**Result.** [The test](../../docs/testing/model-test.md) finds **4 of 10** undone fixes that its authors had seen, and **0 of 10** fresh
 ones. The target was 7.
 
 ## Decisions
@@ -83,22 +83,22 @@ at cd3c7bc3 with Python's `random.Random(20270110)`. Its first bug was bug 2 abo
 | First draw: 3 | **`order` seed 3**: no order explains the copies | 3 | |
 | 4 | **`restore` seed 1** | 1 | |
 | 6 | **`region-links` seed 2** | 3 | |
-| 1 | Missed | 3 | The earlier general plans found it; these were not run again |
-| 2 | Missed | 4 | As above |
+| 1 | **`restore` seed 4** | 4 | |
+| 2 | Missed | 5 | As above |
 | 8 | Missed | 8 | As above |
-| 9 | Missed | 7 | As above |
-| 11 | Missed | 7 | Its area's budget has only one `order` plan |
+| 9 | Missed | 8 | As above |
+| 11 | Missed | 8 | Its area's budget has only one `order` plan |
 | 7, 10 | Stopped, and counted as missed | | Mounts and old images |
 | Second draw: `later_tag_serves_withdrawn_link_target` | Missed | 8 | A freeze, a link's removal and a tag, within five steps |
-| `status_omits_guest_of_suspended_group` | Missed | 5 | Groups and guests in `restore` plans, and a check of `restore status` |
+| `status_omits_guest_of_suspended_group` | Missed | 7 | Groups and guests in `restore` plans, and a check of `restore status` |
 | `removed_alias_drops_target_of_named_link` | Missed | 8 | An oracle for a named link whose text a chain has pinned |
 | `restore_reuses_snapshot_id` | Missed | 6 | A check that no ID is printed for two trees |
-| `readmitted_core_exits_after_restore` | Missed | 6 | A join between a backup and its restore |
-| `restore_with_shared_blob_blocks_every_protect` | Missed | 6 | Equal content in two unrelated regions |
+| `readmitted_core_exits_after_restore` | Missed | 7 | A join between a backup and its restore |
+| `restore_with_shared_blob_blocks_every_protect` | Missed | 7 | Equal content in two unrelated regions |
 | `repeated_freeze_accepts_unprotected_files` | Missed | 8 | The postcondition of a repeated tag, and a prompt check of held copies |
 | `unresolved_pinned_link_fails_other_files` | Missed | 8 | A check of which files a partly failed protect has saved |
 | `restore_revives_credentials_of_undone_restore` | Missed | 6 | Credentials from between two restores, and probes of every old profile |
-| `audit_omits_reads_after_restore` | Missed | 5 | A model of `audit` |
+| `audit_omits_reads_after_restore` | Missed | 6 | A model of `audit` |
 
 The last column comes from reading. Most misses lack an input or an oracle, so more steps would not find them: the wrong guess was
 that rare coincidences were the main obstacle. Two defects of the model were seen after the draw, and are still there:
