@@ -74,12 +74,12 @@ func scanStagedHashes(
 		return err
 	}
 	staged := &pb.FileVersion{}
-	err = stripestate.ScanEncodedItems(encoded, stripe.Id, func(item *pb.PackItem, encodedHash []byte) error {
-		entry, _, err := tree.FindEntry(item.File.Path, math.MaxUint64)
+	err = stripestate.ScanItemHashes(encoded, func(path, encodedHash []byte) error {
+		entry, _, err := tree.FindEntry(path, math.MaxUint64)
 		if err != nil || entry.IsDeletion() {
 			return err
 		}
-		staged.Path = item.File.Path
+		staged.Path = path
 		if _, err := entry.Decode(staged); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -117,87 +118,120 @@ func SetLabelSalts(items []*pb.PackItem, salts [][]byte) {
 	}
 }
 
-// decodeRecord returns nil if encoded does not start with a record.
-func decodeRecord(encoded []byte) (_ *pb.BlobRecord, remainder []byte) {
-	var sizes [2]uint32
-	for i := range sizes {
+// encodedItem is one item before it is decoded. Its slices are valid until the scan moves on.
+type encodedItem struct {
+	collectionID, offset uint64
+	mtimeNanos           int64
+	fields               [itemFieldCount]uint64
+	// path is a buffer of the scan. The other slices are parts of the encoded items.
+	path, hash, salt []byte
+	hasRecord        bool
+	// recordSizes has the record's size and the offset of its root, and recordFields the protobuf of the rest.
+	recordSizes  [2]uint32
+	recordFields []byte
+}
+
+// cutRecord reports false if encoded does not start with a record.
+func (e *encodedItem) cutRecord(encoded []byte) (remainder []byte, isValid bool) {
+	for i := range e.recordSizes {
 		size, length := binary.Uvarint(encoded)
 		if length <= 0 || size > math.MaxUint32 {
-			return nil, nil
+			return nil, false
 		}
-		sizes[i], encoded = uint32(size), encoded[length:]
+		e.recordSizes[i], encoded = uint32(size), encoded[length:]
 	}
-	rest, length := protowire.ConsumeBytes(encoded)
-	record := &pb.BlobRecord{}
-	if length < 0 || len(rest) > 0 && proto.Unmarshal(rest, record) != nil {
-		return nil, nil
+	var length int
+	if e.recordFields, length = protowire.ConsumeBytes(encoded); length < 0 {
+		return nil, false
 	}
-	record.Size, record.RootSize = sizes[0], sizes[0]-sizes[1]
-	return record, encoded[length:]
+	return encoded[length:], true
+}
+
+// decodeItem takes two allocations for a small file.
+func (e *encodedItem) decodeItem(stripeID uint64) (*pb.PackItem, error) {
+	decoded := new(struct {
+		item   pb.PackItem
+		file   pb.FileVersion
+		extent pb.Extent
+		record pb.BlobRecord
+	})
+	item, file, extent, record := &decoded.item, &decoded.file, &decoded.extent, &decoded.record
+	pathAndHash, pathLength := slices.Concat(e.path, e.hash), len(e.path)
+	file.CollectionId, file.Path, file.Hash = e.collectionID, pathAndHash[:pathLength:pathLength], slices.Clip(pathAndHash[pathLength:])
+	file.Size, file.Mode, file.MtimeNs = e.fields[fieldSize], uint32(e.fields[fieldMode]), e.mtimeNanos
+	file.Type = pb.EntryType(e.fields[fieldTypeAndAbandoned] / 2)
+	extent.StripeId, extent.Offset, extent.LabelSalt = stripeID, e.offset, bytes.Clone(e.salt)
+	extent.FirstBlock, extent.BlockCount = e.fields[fieldFirstBlock], e.fields[fieldBlockCount]
+	item.File, item.Extent, item.Abandoned = file, extent, e.fields[fieldTypeAndAbandoned]%2 == 1
+	if !e.hasRecord {
+		return item, nil
+	}
+	if len(e.recordFields) > 0 && proto.Unmarshal(e.recordFields, record) != nil {
+		return nil, ErrMalformedItems
+	}
+	item.Record, record.Size, record.RootSize = record, e.recordSizes[0], e.recordSizes[0]-e.recordSizes[1]
+	return item, nil
 }
 
 // DecodeItems calls visit with each item of encoded. visit may keep the item.
 func DecodeItems(encoded []byte, stripeID uint64, visit func(*pb.PackItem) error) error {
-	return ScanEncodedItems(encoded, stripeID, func(item *pb.PackItem, _ []byte) error { return visit(item) })
+	return scanEncodedItems(encoded, func(e *encodedItem) error {
+		item, err := e.decodeItem(stripeID)
+		if err != nil {
+			return err
+		}
+		return visit(item)
+	})
 }
 
-// ScanEncodedItems is DecodeItems, and also passes the slice of encoded that holds each item's hash.
-func ScanEncodedItems(encoded []byte, stripeID uint64, visit func(_ *pb.PackItem, encodedHash []byte) error) error {
-	encoded, hasRecords := bytes.CutPrefix(encoded, []byte(recordMarker))
+// ScanItemHashes calls visit with each item's path, which is valid during the call, and the slice of encoded that holds its
+// hash. It fails where DecodeItems does.
+func ScanItemHashes(encoded []byte, visit func(path, encodedHash []byte) error) error {
+	var record pb.BlobRecord
+	return scanEncodedItems(encoded, func(e *encodedItem) error {
+		if len(e.recordFields) > 0 && proto.Unmarshal(e.recordFields, &record) != nil {
+			return ErrMalformedItems
+		}
+		return visit(e.path, e.hash)
+	})
+}
+
+func scanEncodedItems(encoded []byte, visit func(*encodedItem) error) error {
+	var e encodedItem
+	encoded, e.hasRecord = bytes.CutPrefix(encoded, []byte(recordMarker))
 	encoded, hasSalts := bytes.CutPrefix(encoded, []byte(saltMarker))
-	collectionID, length := binary.Uvarint(encoded)
-	if length <= 0 {
+	var length int
+	if e.collectionID, length = binary.Uvarint(encoded); length <= 0 {
 		return ErrMalformedItems
 	}
-	encoded = encoded[length:]
-	var (
-		path       []byte
-		mtimeNanos int64
-		offset     uint64
-	)
-	for len(encoded) > 0 {
-		var fields [itemFieldCount]uint64
-		for i := range fields {
-			if fields[i], length = binary.Uvarint(encoded); length <= 0 {
+	for encoded = encoded[length:]; len(encoded) > 0; {
+		for i := range e.fields {
+			if e.fields[i], length = binary.Uvarint(encoded); length <= 0 {
 				return ErrMalformedItems
 			}
 			encoded = encoded[length:]
 		}
-		sharedLength, suffixLength := fields[fieldSharedPathLength], fields[fieldSuffixLength]
-		if sharedLength > uint64(len(path)) || len(encoded) < keyspace.HashSize || suffixLength > uint64(len(encoded)-keyspace.HashSize) {
+		sharedLength, suffixLength := e.fields[fieldSharedPathLength], e.fields[fieldSuffixLength]
+		if sharedLength > uint64(len(e.path)) || len(encoded) < keyspace.HashSize || suffixLength > uint64(len(encoded)-keyspace.HashSize) {
 			return ErrMalformedItems
 		}
-		pathLength := sharedLength + suffixLength
-		pathAndHash := append(make([]byte, 0, pathLength+keyspace.HashSize), path[:sharedLength]...)
-		pathAndHash = append(pathAndHash, encoded[:suffixLength+keyspace.HashSize]...)
-		encodedHash := encoded[suffixLength : suffixLength+keyspace.HashSize]
-		encoded = encoded[suffixLength+keyspace.HashSize:]
-		path = pathAndHash[:pathLength:pathLength]
-		mtimeNanos += int64(fields[fieldMtimeDifference]>>1) ^ -int64(fields[fieldMtimeDifference]&1)
-		offset += fields[fieldOffsetDifference]
-		var record *pb.BlobRecord
-		var salt []byte
+		e.path = append(e.path[:sharedLength], encoded[:suffixLength]...)
+		e.hash, encoded = encoded[suffixLength:][:keyspace.HashSize], encoded[suffixLength+keyspace.HashSize:]
+		e.mtimeNanos += int64(e.fields[fieldMtimeDifference]>>1) ^ -int64(e.fields[fieldMtimeDifference]&1)
+		e.offset += e.fields[fieldOffsetDifference]
 		if hasSalts {
 			if len(encoded) < pack.LabelSaltSize {
 				return ErrMalformedItems
 			}
-			salt, encoded = bytes.Clone(encoded[:pack.LabelSaltSize]), encoded[pack.LabelSaltSize:]
+			e.salt, encoded = encoded[:pack.LabelSaltSize], encoded[pack.LabelSaltSize:]
 		}
-		if hasRecords {
-			if record, encoded = decodeRecord(encoded); record == nil {
+		if e.hasRecord {
+			var isValid bool
+			if encoded, isValid = e.cutRecord(encoded); !isValid {
 				return ErrMalformedItems
 			}
 		}
-		err := visit(&pb.PackItem{
-			File: &pb.FileVersion{
-				CollectionId: collectionID, Path: path, Hash: pathAndHash[pathLength:], Size: fields[fieldSize],
-				Type: pb.EntryType(fields[fieldTypeAndAbandoned] / 2), Mode: uint32(fields[fieldMode]), MtimeNs: mtimeNanos,
-			},
-			Extent:    &pb.Extent{StripeId: stripeID, Offset: offset, FirstBlock: fields[fieldFirstBlock], BlockCount: fields[fieldBlockCount], LabelSalt: salt},
-			Abandoned: fields[fieldTypeAndAbandoned]%2 == 1,
-			Record:    record,
-		}, encodedHash)
-		if err != nil {
+		if err := visit(&e); err != nil {
 			return err
 		}
 	}
