@@ -154,12 +154,7 @@ func (n *Node) WaitFullAgreement(ctx context.Context, group raftgroup.ID, index 
 			return err
 		}
 	}
-	d := &demand{group: group, index: max(index, state.GetDigestEndIndex())}
-	for _, site := range n.directory.Load().GetSites() {
-		if site.GetName() != n.config.Site && site.GetState() != pb.SiteState_SITE_STATE_LOST {
-			d.sites = append(d.sites, site.GetName())
-		}
-	}
+	d := n.newFullDemand(group, max(index, state.GetDigestEndIndex()))
 	err := n.waitAgreement(ctx, d, func() (bool, error) {
 		if mismatches := n.comparison.listMismatches(n.config.Site); len(mismatches) > 0 {
 			return false, errcode.New(errcode.Unavailable, "replicas differ from that of site %s: %s",
@@ -174,6 +169,27 @@ func (n *Node) WaitFullAgreement(ctx context.Context, group raftgroup.ID, index 
 	defer n.comparison.mutex.Unlock()
 	n.comparison.expiredDemand = d
 	return errcode.New(errcode.Unavailable, "%w; reachable cores that lag: %q", err, n.listUnconfirmedSites(d))
+}
+
+// newFullDemand returns one for all other sites that are not lost.
+func (n *Node) newFullDemand(group raftgroup.ID, index uint64) *demand {
+	d := &demand{group: group, index: index}
+	for _, site := range n.directory.Load().GetSites() {
+		if site.GetName() != n.config.Site && site.GetState() != pb.SiteState_SITE_STATE_LOST {
+			d.sites = append(d.sites, site.GetName())
+		}
+	}
+	return d
+}
+
+// WaitReplicasApplied returns nil once every reachable core has applied index. Only ctx bounds it. Bulk work is paced by
+// it, since a majority commits at its own speed, and a slower replica would fall ever further behind its site's users.
+func (n *Node) WaitReplicasApplied(ctx context.Context, group raftgroup.ID, index uint64) error {
+	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.V2 {
+		return err
+	}
+	d := n.newFullDemand(group, index)
+	return n.waitAgreement(ctx, d, func() (bool, error) { return len(n.listUnconfirmedSites(d)) == 0, nil })
 }
 
 // listUnconfirmedSites returns the reachable sites that d waits for. It requires the comparison's mutex.

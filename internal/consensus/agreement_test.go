@@ -139,7 +139,12 @@ func TestCoreThatDoesNotApplyIsNamed(t *testing.T) {
 	assert.NoError(t, node.WaitMajorityAgreement(ctx, raftgroup.Durability, result.Index))
 	assert.ErrorContains(t, node.WaitFullAgreement(ctx, raftgroup.Durability, result.Index), "site03")
 	assert.Equal(t, []string{"site03"}, node.ListLaggingSites())
+	shortContext, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	assert.Error(t, node.WaitReplicasApplied(shortContext, raftgroup.Durability, result.Index))
 	close(resumed)
+	require.NoError(t, node.WaitReplicasApplied(ctx, raftgroup.Durability, result.Index))
+	require.GreaterOrEqual(t, c.sites[2].node.GetAppliedIndex(raftgroup.Durability), result.Index)
 	waitUntil(t, "the learner has caught up", func() bool { return len(node.ListLaggingSites()) == 0 })
 }
 

@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
@@ -28,6 +29,8 @@ const (
 	updateWeight, deletionWeight = 2, 8
 	// MaxDeletedCopyCount copies make one batch of deletions, which takes about 30 ms to apply.
 	MaxDeletedCopyCount = admissionWindow / 2 / deletionWeight
+	// replicaLagTimeout lets 8,000 deletions a second pass while a replica is catching up.
+	replicaLagTimeout = 500 * time.Millisecond
 )
 
 // admissionWindows maps a caller's name to its *semaphore.Weighted. The core's own loops share the empty name.

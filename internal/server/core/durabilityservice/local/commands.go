@@ -15,7 +15,18 @@ func NewUpdateCopiesCommand(command *pb.UpdateCopiesCommand) *pb.DurabilityComma
 }
 
 // ProposeCopyUpdate returns the result of command and its log index. It logs a range instead of the files if it can.
+// It waits a while for every replica to apply a bulk update, so that a caller's pending batches bound their backlog.
 func (r *Replica) ProposeCopyUpdate(ctx context.Context, command *pb.UpdateCopiesCommand) (*pb.DurabilityResult, uint64, error) {
+	result, logIndex, err := r.proposeRangeOrFiles(ctx, command)
+	if err == nil && len(command.Files) >= minBulkWeight {
+		ctx, cancel := context.WithTimeout(ctx, replicaLagTimeout)
+		defer cancel()
+		_ = r.WaitReplicasApplied(ctx, raftgroup.Durability, logIndex) // The update has committed.
+	}
+	return result, logIndex, err
+}
+
+func (r *Replica) proposeRangeOrFiles(ctx context.Context, command *pb.UpdateCopiesCommand) (*pb.DurabilityResult, uint64, error) {
 	if r.GetVersion(raftgroup.Durability) >= version.V4 {
 		converted, err := contentstate.ConvertToRange(r.GetReader(raftgroup.Durability), command)
 		if err != nil {
