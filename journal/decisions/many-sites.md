@@ -27,4 +27,6 @@ which are the public indexes. Deciding by a scalar's size would have branched on
 
 The third row changes no share: the dropped deals never entered the result. An attacker with fewer than a threshold of holders still faces one honest dealer.
 
+Together, the 50th site took 44 s and 909 CPU-s on a busy machine, and sites 30 to 32 took 13 s and 151. I did not measure the first and third rows by themselves.
+
 Not done: the calls are still quadratic for each key, so a join is cubic in total and quadratic at each site.

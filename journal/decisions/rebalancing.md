@@ -22,6 +22,8 @@ their own. A paused site is skipped rather than awaited. Pauses expire, because 
 
 **Stores of one site.** A group moves to an emptier store by the copy that `disk remove` already used, if its site has pledge for both
 copies and the target keeps a spare disk. The formula for resting gives a share of 0 when one of several is selected, so stores have their own.
+On real processes, an added store of three 16 MiB disks took half of its site's 30 groups, but first too many: the source counts a group until it is deleted, and one batch held most of
+its data. Each reversal narrows the gap by 16 groups, and a batch is at most a second of the rate limit.
 
 **Under faults.** Rebalancing waits for a minute without a change, so the random campaign never reached it, and it got a scenario. The checker could simply have permitted
 every move inside a site. It instead requires the manifests to show the target emptier by 1% of its file system, which no disk of the other runs can reach.
