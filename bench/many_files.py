@@ -152,7 +152,7 @@ class Benchmark:
         self.visit_files(write_files, self.files / "large", CHANGE_INTERVAL)
         self.measure_command("protect-changes", "protect", "large:")
         self.measure_command("prune", "snapshot", "prune", "large", "--keep-last", 1)
-        self.wait_until_idle()
+        time.sleep(2 * RETENTION_SECONDS + 2)  # that of the snapshot, and then that of its copies
         self.measure_command("compact", "compact", "large")
         self.measure_fetch("restore", "site01", "large:", "durable")
 
@@ -161,22 +161,16 @@ class Benchmark:
         (self.files / "probe/file").touch()
         self.run_command("site03", "publish", self.files / "probe", "--name", "probe")
         self.run_protect()
+        fragments = [path for path in self.simulation.glob("sites/*/*/fragments/*/*") if path.is_file()]
         with self.repeat_probe("probe-idle"):
             time.sleep(5)
         with self.repeat_probe("probe-during-release"), self.measure_step("unprotect-with-deletions"):
             start = time.monotonic()
             self.run_command("site01", "unprotect", "large:")
             print(f"unprotect {time.monotonic() - start:.1f} s", flush=True)
-            self.wait_until_idle()
-
-    def wait_until_idle(self) -> None:
-        """Waits for the end of the retention period, and then for 2 s in which site02's core uses under a fifth of a CPU."""
-        time.sleep(RETENTION_SECONDS + 1)
-        pid = next(process["pid"] for process in self.list_sites()[1]["processes"] if process["name"].endswith("core"))
-        previous = float("-inf")
-        while (current := read_cpu_seconds(pid)) - previous > 0.4:
-            previous = current
-            time.sleep(2)
+            for path in fragments:
+                while path.exists():
+                    time.sleep(0.1)
 
     @contextlib.contextmanager
     def repeat_probe(self, name: str) -> Iterator[None]:
