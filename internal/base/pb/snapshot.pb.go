@@ -732,8 +732,10 @@ type StageEntriesCommand struct {
 	PackedEntries []byte `protobuf:"bytes,2,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
 	// No entry is linked to a blob outside it. It may be empty.
 	CollectionRegion string `protobuf:"bytes,131,opt,name=collection_region,json=collectionRegion,proto3" json:"collection_region,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The proposer found no blob for any entry, and has had their files uploaded. No replica then looks the hashes up again.
+	SkipsLinks    bool `protobuf:"varint,132,opt,name=skips_links,json=skipsLinks,proto3" json:"skips_links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageEntriesCommand) Reset() {
@@ -785,6 +787,13 @@ func (x *StageEntriesCommand) GetCollectionRegion() string {
 		return x.CollectionRegion
 	}
 	return ""
+}
+
+func (x *StageEntriesCommand) GetSkipsLinks() bool {
+	if x != nil {
+		return x.SkipsLinks
+	}
+	return false
 }
 
 type PruneRules struct {
@@ -2343,11 +2352,13 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12%\n" +
 	"\x0ereleased_paths\x18\x02 \x03(\fR\rreleasedPaths\x124\n" +
 	"\x16confirmed_access_index\x18\x1e \x01(\x04R\x14confirmedAccessIndex\x12,\n" +
-	"\x12has_job_exclusions\x18\x1f \x01(\bR\x10hasJobExclusions\"\x85\x01\n" +
+	"\x12has_job_exclusions\x18\x1f \x01(\bR\x10hasJobExclusions\"\xad\x01\n" +
 	"\x13StageEntriesCommand\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12%\n" +
 	"\x0epacked_entries\x18\x02 \x01(\fR\rpackedEntries\x12,\n" +
-	"\x11collection_region\x18\x83\x01 \x01(\tR\x10collectionRegion\"\x8c\x01\n" +
+	"\x11collection_region\x18\x83\x01 \x01(\tR\x10collectionRegion\x12&\n" +
+	"\vskips_links\x18\x84\x01 \x01(\bB\x04\x88\xb5\x18\x04R\n" +
+	"skipsLinks\"\x8c\x01\n" +
 	"\n" +
 	"PruneRules\x12&\n" +
 	"\x0fkeep_last_count\x18\x01 \x01(\rR\rkeepLastCount\x12(\n" +

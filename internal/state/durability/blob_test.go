@@ -188,14 +188,19 @@ func (f blobFixture) applySnapshotCommand(command *pb.SnapshotCommand) *pb.Snaps
 
 // stageFiles opens a stage with files, which are sorted, and returns those that are pending.
 func (f blobFixture) stageFiles(files ...*pb.FileVersion) []uint32 {
+	entries := f.newStaging(files...)
+	return f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}}).PendingIndexes
+}
+
+// newStaging opens a stage, and returns the command that adds files to it.
+func (f blobFixture) newStaging(files ...*pb.FileVersion) *pb.StageEntriesCommand {
 	request := &pb.OpenStageRequest{RequestId: fmt.Append(nil, f.entry.Index)}
 	opened := f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_OpenStage{OpenStage: request}}).Opened
 	var batch contentstate.EntryBatch
 	for _, file := range files {
 		batch.AddEntry(file.Path, contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
 	}
-	entries := &pb.StageEntriesCommand{StageId: opened.StageId, PackedEntries: batch.Packed}
-	return f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}}).PendingIndexes
+	return &pb.StageEntriesCommand{StageId: opened.StageId, PackedEntries: batch.Packed}
 }
 
 // sweepBlobs lets delay pass, requires that a sweep is due, and sweeps the parts and traces.

@@ -106,12 +106,14 @@ func (u *collectionUpdate) stageEntries(command *pb.StageEntriesCommand) error {
 	}
 	defer w.Close()
 	w.collectionUpdate = u
-	if err := w.blobs.cursor.LoadBlobs(u.collectionID, listEntryHashes(command.PackedEntries)); err != nil {
-		return err
+	if !command.SkipsLinks {
+		if err := w.blobs.cursor.LoadBlobs(u.collectionID, listEntryHashes(command.PackedEntries)); err != nil {
+			return err
+		}
 	}
 	entryIndex := uint32(0)
 	err = index.ScanChanges(command.PackedEntries, nil, func(path, value []byte) error {
-		isPending, err := w.stageEntry(path, value, command.CollectionRegion)
+		isPending, err := w.stageEntry(path, value, command)
 		if isPending {
 			u.Result.Snapshot.PendingIndexes = append(u.Result.Snapshot.PendingIndexes, entryIndex)
 		}
@@ -138,7 +140,7 @@ func (u *collectionUpdate) stageEntries(command *pb.StageEntriesCommand) error {
 }
 
 // stageEntry reports whether the content of entry has yet to be saved.
-func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, collectionRegion string) (isPending bool, err error) {
+func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, command *pb.StageEntriesCommand) (isPending bool, err error) {
 	u, tree, stage := w.collectionUpdate, w.tree, w.state.OpenStage
 	previous, previousStageID, err := tree.FindEntry(path, stage.Id)
 	if err != nil {
@@ -179,8 +181,8 @@ func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, collectionRegion s
 		u.stageRetention(durableCopy)
 		return false, u.SaveCopy(durableCopy)
 	}
-	if needsCopy && !hasCopy {
-		if durableCopy, err = w.linkEntry(file, collectionRegion); err != nil {
+	if needsCopy && !hasCopy && !command.SkipsLinks {
+		if durableCopy, err = w.linkEntry(file, command.CollectionRegion); err != nil {
 			return false, err
 		}
 	}

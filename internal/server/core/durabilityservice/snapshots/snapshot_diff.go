@@ -206,9 +206,12 @@ func (d *scanDiff) sendProgress(progress *pb.StageScanProgress, logIndex uint64)
 func (s *Service) proposeEntries(ctx context.Context,
 	collection *pb.Collection, stageID uint64, packed []byte,
 ) (*pb.SnapshotResult, uint64, error) {
-	entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: packed, CollectionRegion: collection.Region}
+	return s.proposeStaging(ctx, collection.Id, &pb.StageEntriesCommand{StageId: stageID, PackedEntries: packed, CollectionRegion: collection.Region})
+}
+
+func (s *Service) proposeStaging(ctx context.Context, collectionID uint64, entries *pb.StageEntriesCommand) (*pb.SnapshotResult, uint64, error) {
 	return s.replica.ProposeSnapshotCommand(ctx, &pb.SnapshotCommand{
-		CollectionId: collection.Id, Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries},
+		CollectionId: collectionID, Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries},
 	})
 }
 
@@ -228,7 +231,10 @@ func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
 			return err
 		}
 	}
-	result, logIndex, err := d.proposeEntries(ctx, d.collection, d.request.StageId, page.batch.Packed)
+	result, logIndex, err := d.proposeStaging(ctx, d.collection.Id, &pb.StageEntriesCommand{
+		StageId: d.request.StageId, PackedEntries: page.batch.Packed, CollectionRegion: d.collection.Region,
+		SkipsLinks: len(page.savedFiles) == 0 && d.replica.GetVersion(raftgroup.Durability) >= version.V4,
+	})
 	if err != nil {
 		return err
 	}
