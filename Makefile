@@ -57,10 +57,10 @@ verify: ## Check formatting, lint, the module files and the other platforms' bui
 	cd bench/etcd && go mod tidy -diff
 	promtool test rules deploy/alerts_test.yml
 	shellcheck $(SCRIPTS)
-	mypy --strict --cache-dir=/dev/null bench/generate.py
+	mypy --strict --cache-dir=/dev/null bench/generate.py bench/many_files.py
 	cd test/reproductions && mypy --strict --cache-dir=/dev/null *.py */*.py
 	cd test/powerloss && mypy --strict --cache-dir=/dev/null *.py
-	pyflakes3 bench/generate.py test/powerloss test/reproductions
+	pyflakes3 bench/generate.py bench/many_files.py test/powerloss test/reproductions
 	GOOS=darwin go build ./...
 	GOOS=windows go build ./...
 

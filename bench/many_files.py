@@ -22,10 +22,11 @@ import sys
 import tempfile
 import threading
 import time
-from collections import Counter
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 RUN_FILE_COUNT = 10_000
 CHANGE_INTERVAL = 100
@@ -53,7 +54,7 @@ def compare_files(root: Path, indexes: range, has_changes: bool) -> None:
     for index in indexes:
         with open(get_path(root, index), "rb", buffering=0) as file:
             if file.read(4096) != get_content(index, has_changes):
-                raise ValueError(f"{file.name} differs from its original")
+                raise ValueError(f"{get_path(root, index)} differs from its original")
 
 
 class Benchmark:
@@ -63,7 +64,7 @@ class Benchmark:
         self.has_changes = False
         self.client_cpu_seconds = self.client_peak_mib = 0.0
 
-    def visit_files(self, visit, root: Path, step: int = 1) -> None:
+    def visit_files(self, visit: Callable[[Path, range, bool], None], root: Path, step: int = 1) -> None:
         starts = range(0, self.file_count, RUN_FILE_COUNT)
         with ProcessPoolExecutor(8) as pool:
             ranges = [range(start, min(start + RUN_FILE_COUNT, self.file_count), step) for start in starts]
@@ -86,7 +87,7 @@ class Benchmark:
     def run_simulator(self, *arguments: object) -> bytes:
         return run_process(self.binary, "sim", *arguments, "--dir", self.simulation)
 
-    def list_sites(self) -> list[dict]:
+    def list_sites(self) -> Any:
         return json.loads(self.run_simulator("status", "--json"))["sites"]
 
     def run_command(self, site: str, *arguments: object) -> None:
@@ -106,13 +107,13 @@ class Benchmark:
         for pid in roles:
             Path(f"/proc/{pid}/clear_refs").write_text("5")  # resets VmHWM
         start_cpu_seconds, start = {pid: read_cpu_seconds(pid) for pid in roles}, time.monotonic()
-        self.client_cpu_seconds = self.client_peak_mib = 0
+        self.client_cpu_seconds = self.client_peak_mib = 0.0
         yield
         seconds = time.monotonic() - start
-        cpu_seconds, peak_mib = Counter(client=self.client_cpu_seconds), Counter(client=self.client_peak_mib)
+        cpu_seconds, peak_mib = defaultdict(float, client=self.client_cpu_seconds), defaultdict(float, client=self.client_peak_mib)
         for pid, role in roles.items():
             cpu_seconds[role] += read_cpu_seconds(pid) - start_cpu_seconds[pid]
-            peak_kib = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]
+            peak_kib = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]
             peak_mib[role] = max(peak_mib[role], int(peak_kib) / 1024)
         usage = ", ".join(f"{role} {cpu_seconds[role]:.0f} CPU-s {peak_mib[role]:.0f} MiB" for role in sorted(cpu_seconds))
         print(f"{name} {seconds:.1f} s: {usage}", flush=True)
@@ -207,14 +208,14 @@ def read_cpu_seconds(pid: int) -> float:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("binary", metavar="BINARY", type=os.path.abspath)
+    parser.add_argument("binary", metavar="BINARY", type=Path)
     parser.add_argument("case", choices=["main-job", "protect", "compact", "release"])
     parser.add_argument("file_count", type=int)
     parser.add_argument("--site-count", type=int, default=7)
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     with tempfile.TemporaryDirectory() as directory:
-        benchmark = Benchmark(arguments.binary, arguments.file_count, Path(directory))
+        benchmark = Benchmark(str(arguments.binary.resolve()), arguments.file_count, Path(directory))
         topology = Path(directory, "topology.toml")
         sites = "".join(f'[[site]]\nname = "site{index + 1:02}"\ndisk_count = 4\n' for index in range(arguments.site_count))
         retention = f'retention_period = "{RETENTION_SECONDS}s"\n' if arguments.case in ("compact", "release") else ""
