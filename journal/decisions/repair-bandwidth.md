@@ -20,7 +20,8 @@ is that five targets had a second of the source's uplink granted in advance, at 
 3.41 and 3.33 s, against 2.86, 2.93 and 3.36 s, on a busier host. The medians still differ by 0.4 s, so that gain is not established.
 
 The owner's core now yields from a stripe's reservation on, in proportion to its size, so those pieces leave during the reservation's round trip. Two runs, at a machine load of 170 to 490, gave
-3.53, 3.44 and 6.89 s against 3.29, 3.00 and 3.89 s, and then 3.48, 3.03 and 2.92 s against 3.74, 2.82 and 3.15 s. Yielding already at `OpenStage` gave 3.19, 2.99 and 2.85 s against
+3.53, 3.44 and 6.89 s against 3.29, 3.00 and 3.89 s, and then 3.48, 3.03 and 2.92 s against 3.74, 2.82 and 3.15 s. At a load of about 100 it gave 3.00, 2.81 and 2.77 s against 2.73, 2.74 and 2.99 s.
+Yielding already at `OpenStage` gave 3.19, 2.99 and 2.85 s against
 2.97, 2.90 and 3.22 s. That is within the noise, and would also slow repair for each unchanged protect, so it was dropped.
 
 ## The scheduler
