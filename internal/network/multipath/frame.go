@@ -39,12 +39,15 @@ type frame struct {
 }
 
 // getFrameSize returns the largest payload for selected. A stream advances only by whole frames, so they are small until
-// the subflow's window shows that it is fast. It requires s.mutex.
+// the subflow's window shows that it is fast. They grow with the queue that the controller keeps. It requires s.mutex.
 func (s *session) getFrameSize(selected *subflow) int {
 	if s.controller.rate < minRecordRate || selected.windowSize < 2*recordSize {
 		return minFrameSize - maxHeaderSize
 	}
 	size := int(s.controller.rate * frameDuration.Seconds())
+	if !s.controller.loss.mayHaveLoss {
+		size *= int(deepTargetDelay / targetDelay)
+	}
 	size = min(max(size, min(3*size, 2*recordSize)), int(selected.windowSize/4), maxFrameSize)
 	return max(size/recordSize, 1)*recordSize - maxHeaderSize
 }

@@ -3,6 +3,7 @@ package multipath
 import (
 	"net"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,8 +20,13 @@ func newLossReader(connection net.Conn) func() lossReport {
 	var lastCount uint32
 	var report lossReport
 	readCount := func(descriptor uintptr) {
+		// An ordinary system call would wake the runtime's monitor thread for each frame.
+		var info unix.TCPInfo
+		size := uint32(unix.SizeofTCPInfo)
+		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 		// Linux has both fields since 5.4.
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Snd_wnd > 0 {
+		if errno == 0 && info.Snd_wnd > 0 {
 			if report = lossAbsent; info.Rcv_ooopack != lastCount {
 				report, lastCount = lossPresent, info.Rcv_ooopack
 			}

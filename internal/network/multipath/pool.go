@@ -141,6 +141,9 @@ func (c *clientSession) startStream(expectedSize int64) *Stream {
 		c.claimBothDirections()
 	}
 	stream := c.addStream()
+	// A response that a fast link carries within a round trip does not wait for its window to grow.
+	share, _ := c.link.claimShare(c.session, receiving, 0)
+	stream.setWindow(min(expectedSize+2*creditStep, int64(share*assumedRoundTrip.Seconds())))
 	stream.expectedSize = min(expectedSize, maxInitialSubflowCount*expectedSizePerSubflow)
 	return stream
 }

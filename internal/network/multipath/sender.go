@@ -11,7 +11,7 @@ const (
 	// restartDelay without a frame makes the measured rate obsolete.
 	restartDelay = time.Second
 	// Until the first acknowledgements, a session has its rate for initialFlightDuration in flight, but at most
-	// maxInitialFlightSize bytes: the path may be far slower than the declared links.
+	// maxInitialFlightSize bytes or deepTargetDelay of its share: the path may be far slower than the declared links.
 	initialFlightDuration = 80 * time.Millisecond
 	maxInitialFlightSize  = 2 << 20
 	// The least window of a subflow lets TCP have one frame while the acknowledgement of another is on its way.
@@ -136,7 +136,7 @@ func (s *session) getWindow(candidate *subflow) int64 {
 	if candidate.windowSize > 0 {
 		return candidate.windowSize
 	}
-	size := min(s.controller.rate*initialFlightDuration.Seconds(), maxInitialFlightSize)
+	size := min(s.controller.rate*initialFlightDuration.Seconds(), max(maxInitialFlightSize, s.controller.share*deepTargetDelay.Seconds()))
 	return max(int64(size)/int64(max(s.plannedSubflowCount, len(s.dataSubflows))), minSubflowWindow)
 }
 

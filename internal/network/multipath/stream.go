@@ -15,7 +15,7 @@ import (
 
 const (
 	// A stream's window, in bytes, is what its reader has consumed in about the last windowDuration, within these limits.
-	// So a slow reader holds no more memory than in a TCP socket.
+	// It shrinks while more than minStreamWindow bytes wait for the reader, so a slow one holds no more than in a TCP socket.
 	minStreamWindow, maxStreamWindow = 4 << 20, 32 << 20
 	windowDuration                   = time.Second
 	// creditStep is the least increase of the window that is worth a message, in bytes.
@@ -58,6 +58,7 @@ type Stream struct {
 	// At windowTime readSize was windowOffset, and lastIntervalSize more than one windowDuration earlier.
 	windowTime                     time.Time
 	windowOffset, lastIntervalSize int64
+	windowSize                     int64
 }
 
 type deadline struct {
@@ -72,7 +73,7 @@ func (s *session) addStream() *Stream {
 	s.lastStreamID++
 	stream := &Stream{
 		session: s, id: s.lastStreamID, progressTime: time.Now(), windowTime: time.Now(), earlyFrames: map[int64][]byte{},
-		sendLimit: minStreamWindow, receiveLimit: minStreamWindow, endOffset: -1,
+		windowSize: minStreamWindow, sendLimit: minStreamWindow, receiveLimit: minStreamWindow, endOffset: -1,
 	}
 	stream.changed.L = &s.mutex
 	s.streams[stream.id] = stream
@@ -106,7 +107,10 @@ func (s *Stream) Read(p []byte) (size int, _ error) {
 		case s.readDeadline.hasPassed():
 			return 0, os.ErrDeadlineExceeded
 		case len(s.buffers) > 0:
-			return s.consumeBytes(p), nil
+			for size < len(p) && len(s.buffers) > 0 {
+				size += s.consumeBytes(p[size:])
+			}
+			return size, nil
 		case s.readSize == s.endOffset:
 			return 0, io.EOF
 		case s.getPeerError() != nil:
@@ -131,12 +135,22 @@ func (s *Stream) consumeBytes(p []byte) int {
 		s.lastIntervalSize = (s.readSize - s.windowOffset) / int64(elapsed/windowDuration)
 		s.windowTime, s.windowOffset = s.progressTime, s.readSize
 	}
-	window := min(minStreamWindow+max(s.lastIntervalSize, s.readSize-s.windowOffset), maxStreamWindow)
-	if s.readSize+window >= s.receiveLimit+creditStep && s.endOffset < 0 {
-		s.receiveLimit = s.readSize + window
+	if s.receivedSize-s.readSize > minStreamWindow {
+		s.windowSize -= int64(size / 2)
+	} else {
+		s.windowSize += int64(size)
+	}
+	s.setWindow(min(s.windowSize, minStreamWindow+max(s.lastIntervalSize, s.readSize-s.windowOffset)))
+	return size
+}
+
+// setWindow never takes back what the peer may already send. It requires the session's mutex.
+func (s *Stream) setWindow(size int64) {
+	s.windowSize = min(max(size, minStreamWindow), maxStreamWindow)
+	if s.readSize+s.windowSize >= s.receiveLimit+max(creditStep, s.windowSize/16) && s.endOffset < 0 {
+		s.receiveLimit = s.readSize + s.windowSize
 		s.announceChange()
 	}
-	return size
 }
 
 func (s *Stream) addBufferedSize(size int64) {
