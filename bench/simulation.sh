@@ -16,8 +16,17 @@ build_binary() {
 # run_simulator SUBCOMMAND [ARGUMENT...] runs `fedstore sim` on the simulation in work_directory/sim.
 run_simulator() { "$fedstore" sim "$1" --dir "$work_directory/sim" "${@:2}"; }
 
+# select_network SITE sets network_prefix, which runs a program in the site's network if the links are packet-level.
+select_network() {
+  network_prefix=()
+  [[ ! -L $work_directory/sim/namespaces/$1 ]] || network_prefix=(nsenter "--net=$work_directory/sim/namespaces/$1")
+}
+
+# run_in_site SITE PROGRAM ARGUMENT...
+run_in_site() { local network_prefix; select_network "$1"; "${network_prefix[@]}" "${@:2}"; }
+
 # run_as PROFILE ARGUMENT... runs fedstore with a profile of the simulation, such as site01-user.
-run_as() { "$fedstore" --profile "$work_directory/sim/profiles/$1" "${@:2}"; }
+run_as() { run_in_site "${1%%-*}" "$fedstore" --profile "$work_directory/sim/profiles/$1" "${@:2}"; }
 
 print_unshaped_links() { printf 'link_mbit = 0\nround_trip_ms = 0\n'; }
 

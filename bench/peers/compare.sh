@@ -1,10 +1,11 @@
 #!/bin/bash
 # Compares fedstore with restic, rclone, tar and MinIO on fresh random data, and checks every byte.
 #
-#   bench/peers/compare.sh shaped|unshaped|churn
+#   bench/peers/compare.sh shaped|unshaped|churn|packets
 #
 # shaped:   wall time. The peers' traffic goes through the simulator's own links.
 # unshaped: CPU time of clients plus servers, without proxies.
+# packets:  like shaped, but the large files alone, on the packet-level links of TOPOLOGY (default packets-250). Needs root.
 # churn:    like shaped, but three later writes, each after 1% of churn, against restic alone. Needs go.
 #
 # Each row gives wall time, CPU time, the CPU time of the machine's kernel threads, which write back
@@ -17,7 +18,7 @@
 set -euo pipefail
 
 mode=${1:-}
-[[ $mode =~ ^(shaped|unshaped|churn)$ ]] || { echo "usage: $0 shaped|unshaped|churn" >&2; exit 2; }
+[[ $mode =~ ^(shaped|unshaped|churn|packets)$ ]] || { echo "usage: $0 shaped|unshaped|churn|packets" >&2; exit 2; }
 programs=(jq socat restic rclone python3)
 [[ $mode != unshaped ]] || programs+=(minio openssl)
 for program in "${programs[@]}"; do
@@ -32,6 +33,12 @@ stop_processes() { if (($#)); then kill "$@" 2>/dev/null || true; wait "$@" 2>/d
 trap 'stop_processes "${server_pids[@]}" "${forwarder_pids[@]}"; remove_work_directory' EXIT
 
 readonly origin=site01 collaborator=site14 proxy_port=7390 stream_count=8
+connection_count=16 range_flags=(--multi-thread-streams 0)
+if [[ $mode == packets ]]; then
+	# Loss limits each connection, so the peers get many, and restic gets its smallest packs.
+	connection_count=64 range_flags=(--multi-thread-streams 16 --multi-thread-cutoff 1M --multi-thread-chunk-size 2M)
+	export RESTIC_PACK_SIZE=4
+fi
 export RESTIC_PASSWORD=benchmark RESTIC_CACHE_DIR=$work_directory/cache RCLONE_CONFIG=/dev/null RCLONE_LOG_LEVEL=ERROR
 
 python3 "$bench_directory/generate.py" data "${LARGE_MIB:-1024}" "${SMALL_COUNT:-50000}"
@@ -42,7 +49,11 @@ if [[ $mode == unshaped ]]; then
 	mkdir data/sample
 	cp -r data/small/run000[01]? data/sample
 fi
-if [[ $mode == unshaped ]]; then print_unshaped_links; fi | start_simulation
+[[ $mode != packets ]] || shapes=(large)
+case $mode in
+	unshaped) print_unshaped_links ;;
+	packets) cat "$bench_directory/topologies/${TOPOLOGY:-packets-250}.toml" ;;
+esac | start_simulation
 run_simulator status --json >status.json
 get_host() { jq -r --arg site "$1" '.sites[] | select(.name == $site) | .host' status.json; }
 get_size() { find "$@" -type f -printf '%s\n' | awk '{ sum += $1 } END { printf "%.0f\n", sum }'; }
@@ -98,7 +109,7 @@ measure() {
 
 wait_for_port() {
 	for _ in {1..300}; do
-		if (: <"/dev/tcp/$1/$2") 2>/dev/null; then return; fi
+		if run_in_site $origin bash -c ": <'/dev/tcp/$1/$2'" 2>/dev/null; then return; fi
 		sleep 0.1
 	done
 	echo "$0: nothing listens on $1:$2" >&2
@@ -107,7 +118,8 @@ wait_for_port() {
 
 # start_server SITE PORT COMMAND... starts a peer's server.
 start_server() {
-	"${@:3}" >"server-$2.log" 2>&1 &
+	select_network "$1"
+	"${network_prefix[@]}" "${@:3}" >"server-$2.log" 2>&1 &
 	server_pids+=($!)
 	measured_pids=("${server_pids[@]}")
 	wait_for_port "$(get_host "$1")" "$2"
@@ -122,7 +134,7 @@ stop_servers() {
 # connect_sites CLIENT_SITE SERVER_SITE PORT sets address, at which the client reaches the server.
 connect_sites() {
 	address=$(get_host "$2"):$3
-	[[ $mode != unshaped ]] || return 0
+	[[ $mode != unshaped && $mode != packets ]] || return 0
 	local host
 	host=$(get_host "$1")
 	socat -b 262144 "TCP-LISTEN:$3,bind=$host,fork,reuseaddr,nodelay,backlog=1024" "PROXY:$host:$address,proxyport=$proxy_port,nodelay" 2>/dev/null &
@@ -149,7 +161,7 @@ wait_for_all() { for pid; do wait "$pid" || return; done; }
 write_restic() {
 	local pids=()
 	for repository; do
-		(cd data && restic -r "$repository" -o rest.connections=16 backup --no-scan --compression off --read-concurrency 8 "$shape") &
+		(cd data && run_in_site $origin restic -r "$repository" -o "rest.connections=$connection_count" backup --no-scan --compression off --read-concurrency 8 "$shape") &
 		pids+=($!)
 	done
 	wait_for_all "${pids[@]}"
@@ -164,11 +176,11 @@ create_repositories() {
 		start_server "$site" $port rclone serve restic "stored/$port" --addr "$(get_host "$site"):$port"
 		connect_sites $origin "$site" $port
 		repositories+=("rest:http://$address/")
-		restic -r "${repositories[-1]}" init >/dev/null
+		run_in_site $origin restic -r "${repositories[-1]}" init >/dev/null
 	done
 }
 
-read_restic() { restic -r "$1" -o rest.connections=16 restore latest --no-lock --target output; }
+read_restic() { run_in_site $collaborator restic -r "$1" -o "rest.connections=$connection_count" restore latest --no-lock --target output; }
 
 # measure_restic SITE... writes one encrypted copy to each site at once.
 measure_restic() {
@@ -218,8 +230,8 @@ measure_churn() {
 measure_rclone() {
 	start_server $origin 8200 rclone serve webdav "data/$shape" --addr "$(get_host $origin):8200" --read-only
 	connect_sites $collaborator $origin 8200
-	measure rclone read rclone copy :webdav: "output/$shape" --webdav-url "http://$address" --webdav-pacer-min-sleep 0 \
-		--transfers "${RCLONE_TRANSFERS:-512}" --checkers 64 --inplace --no-check-dest --multi-thread-streams 0
+	measure rclone read run_in_site $collaborator rclone copy :webdav: "output/$shape" --webdav-url "http://$address" --webdav-pacer-min-sleep 0 \
+		--transfers "${RCLONE_TRANSFERS:-512}" --checkers 64 --inplace --no-check-dest "${range_flags[@]}"
 	stop_servers
 }
 
@@ -281,6 +293,7 @@ for shape in "${shapes[@]}"; do
 	case $mode-$shape in
 		churn-*) measure_churn ;;
 		shaped-*) measure_restic site02 site03 site04; measure_rclone; measure_tar ;;
+		packets-*) measure_restic site02 site03 site04; measure_rclone ;;
 		unshaped-large) measure_restic site02; measure_minio http; measure_minio https ;;
 		unshaped-small) measure_restic site02 ;;
 		unshaped-sample) measure_minio http ;;
