@@ -15,6 +15,8 @@ import (
 // These values affect only speed. A wrong decision costs encoding or sending one group again.
 const (
 	monitorInterval = 50 * time.Millisecond
+	// nearlySentBatchCount batches last for one monitorInterval at 1 Gbit/s.
+	nearlySentBatchCount = 2
 
 	// A stream leaves the shared pass once it has blocked it for minDetachDelay, and for one part
 	// in detachDelayDivisor of the stripe's time so far.
@@ -74,6 +76,7 @@ func (u *stripeUpload) getSummary() (summary uploadSummary) {
 	half := len(positions) / 2
 	slices.Sort(positions)
 	summary.medianPosition = positions[len(positions)-1-half]
+	u.checkNearlySent(summary.medianPosition)
 	if sentCount > half {
 		u.signals.mostlySent.fire()
 	}
@@ -83,6 +86,13 @@ func (u *stripeUpload) getSummary() (summary uploadSummary) {
 		u.markMostlyAcknowledged()
 	}
 	return summary
+}
+
+// checkNearlySent does not delay the successor of a stripe that takes only a few of the encoder's windows.
+func (u *stripeUpload) checkNearlySent(medianPosition int) {
+	if batchCount := u.encoder.getBatchCount(); batchCount <= 4*sharedWindowSize || medianPosition >= batchCount-nearlySentBatchCount {
+		u.signals.nearlySent.fire()
+	}
 }
 
 // attemptMonitor keeps one slow or silent store from setting the pace of a job.

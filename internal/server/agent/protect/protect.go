@@ -147,10 +147,14 @@ func (s oneTimeSignal) wait(ctx context.Context) error {
 
 // stripeSignals marks the stages of a stripe that its successors wait for, in order of occurrence.
 type stripeSignals struct {
-	nearEnd, encoded, mostlySent oneTimeSignal
+	// nearlySent follows once most streams have begun all but nearlySentBatchCount batches. A successor that started
+	// earlier would halve the rate of the encoder's whole window, and delay the commit.
+	nearEnd, encoded, nearlySent, mostlySent oneTimeSignal
 }
 
-func newStripeSignals() *stripeSignals { return &stripeSignals{newSignal(), newSignal(), newSignal()} }
+func newStripeSignals() *stripeSignals {
+	return &stripeSignals{newSignal(), newSignal(), newSignal(), newSignal()}
+}
 
 func (s *stripeSignals) markEncoded() {
 	s.nearEnd.fire()
@@ -159,6 +163,7 @@ func (s *stripeSignals) markEncoded() {
 
 func (s *stripeSignals) markDone() {
 	s.markEncoded()
+	s.nearlySent.fire()
 	s.mostlySent.fire()
 }
 
@@ -281,7 +286,7 @@ func (l *laneGroup) runLane(ctx context.Context) {
 	}
 }
 
-// runPlan reserves a stripe, and writes it once the last of its lane is encoded and the one before is mostly sent.
+// runPlan reserves a stripe, and writes it once the last of its lane is nearly sent and the one before is mostly sent.
 func (l *laneGroup) runPlan(ctx context.Context, plan *stripePlan, signals *stripeSignals, predecessors [2]*stripeSignals) error {
 	// The refusal of a later reservation must not cancel this one, which may have got the last room.
 	stripe, err := l.pipeline.reserveStripe(ctx, plan)
@@ -292,6 +297,7 @@ func (l *laneGroup) runPlan(ctx context.Context, plan *stripePlan, signals *stri
 		l.observeReservation(stripe.reservation.GetStripes()[0])
 	}
 	<-predecessors[0].encoded.done
+	<-predecessors[0].nearlySent.done
 	<-predecessors[1].mostlySent.done
 	if plan.releaseRetention != nil {
 		l.running.Go(func() {

@@ -125,6 +125,7 @@ func (u *stripeUpload) newCommitRequest() *pb.CommitStripeRequest {
 func (u *stripeUpload) sendAllGroups(ctx context.Context, stripe *pb.Stripe, logIndex uint64) error {
 	defer u.encoder.running.Wait()
 	senders, ctx := errgroup.WithContext(ctx)
+	u.checkNearlySent(0)
 	shared := u.encoder.startPass(ctx, allGroups, 0, passEvents{nearEnd: u.signals.nearEnd.fire, ended: u.signals.markEncoded})
 	for groupIndex := range u.attempts {
 		now := time.Now()
