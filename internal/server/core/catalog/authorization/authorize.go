@@ -46,7 +46,10 @@ func (s *Service) Authorize(ctx context.Context, message *pb.AuthorizeRequest) (
 }
 
 func (s *Service) serveAuthorize(ctx context.Context, r *view.Request, message *pb.AuthorizeRequest) (*pb.AuthorizeResponse, error) {
-	defer r.PredictRecord(func(predicting *view.Request) { _, _ = s.authorizeRead(ctx, predicting, message) })()
+	// Key ranges stand for thousands of files, whose second evaluation would cost more than the round trip that it saves.
+	if len(message.KeyRanges) == 0 {
+		defer r.PredictRecord(func(predicting *view.Request) { _, _ = s.authorizeRead(ctx, predicting, message) })()
+	}
 	return s.authorizeRead(ctx, r, message)
 }
 
