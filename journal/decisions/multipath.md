@@ -48,4 +48,21 @@ Single runs under a load average of 150 to 400, so small differences are noise.
 - Before the later tuning, sessions by themselves made the three transfers 8% slower at 1 Gbit/s there, and 12% at 10 Gbit/s (medians of three alternating runs).
 - A pause of the sending process idles the link after a few milliseconds, where a full socket buffer did not.
 - Behind an HTTP proxy, a downloader's socket sees no loss, so the session keeps the longer queue.
-- A failed subflow ends its session. Frames are kept until they are acknowledged, so it could survive that.
+- The failure of the control subflow ends its session, as that of a request's one connection did before. Surviving it would need
+  cumulative acknowledgements and repeated resets, and would delay the news that a process has died.
+
+## A server's memory
+
+A caller could open 1,024 streams of 4 MiB in each session, and acknowledge frames that it had not read.
+
+| Option | Result |
+|---|---|
+| End the session that exceeds a limit | An honest uploader behind a slow disk would lose all its transfers. Not built |
+| Credit for the session | Credit cannot be taken back, so idle sessions would hold the server's whole limit. Not built |
+| **Stop reading a subflow, unless a reader waits for its next frame** | TCP holds the sender back. The oldest frame is always first on its subflow, so no stream deadlocks, and a caller that fills the limit stops no other. A frame that a failed subflow lost can be behind a waiting one, so a wait ends after a minute |
+
+## A stripe that committed late
+
+After a link fell from 600 to 100 Mbit/s, a trace showed no stall and no starved session: each delivered about 1.5 MB/s throughout. The commit
+came 8 s after the stripe was encoded, because its successor started then and took half of the link from the encoder's window of 40 MiB.
+The successor now starts two batches before the end. The gain, about 4 s there, is calculated.
