@@ -32,14 +32,19 @@ func getProcessInfo(pid int) (info processInfo, running bool) {
 	if err != nil {
 		return info, false
 	}
+	return parseProcessStatus(string(text))
+}
+
+func parseProcessStatus(text string) (info processInfo, running bool) {
 	// fields[0] is field 3 of proc_pid_stat(5).
-	fields := strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:]))
+	fields := strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
 	getField := func(number int) uint64 {
 		value, _ := strconv.ParseUint(fields[number-3], 10, 64)
 		return value
 	}
 	info = processInfo{startTime: getField(22), cpuTime: time.Duration(getField(14)+getField(15)) * clockTick}
-	return info, fields[0] != "Z" || getField(20) > 1
+	// State X follows Z while the parent reaps the process.
+	return info, fields[0] != "Z" && fields[0] != "X" || getField(20) > 1
 }
 
 func lockDirectory(path string) (*os.File, error) { return statedir.LockDirectory(path) }
