@@ -33,8 +33,8 @@ func TestBackupOfACompactionHasOnlyTheChangesAndRestoresThem(t *testing.T) {
 			require.Contains(t, string(f.RunAsUser(t, "site01", "compact", name, "--json").Stdout), `"replaced_stripe_count":2`)
 			time.Sleep(5 * time.Second) // Three sites suffice for the command.
 		}
-		getOnlyBackup := func(suffix string) (path string, sizeBytes int64) {
-			paths, err := filepath.Glob(filepath.Join(f.Directory, "sites", "site02", "*", "core", "backups", "*"+suffix))
+		getOnlyBackup := func(site, suffix string) (path string, sizeBytes int64) {
+			paths, err := filepath.Glob(filepath.Join(f.Directory, "sites", site, "*", "core", "backups", "*"+suffix))
 			require.NoError(t, err)
 			require.Len(t, paths, 1)
 			info, err := os.Stat(paths[0])
@@ -42,11 +42,17 @@ func TestBackupOfACompactionHasOnlyTheChangesAndRestoresThem(t *testing.T) {
 			return paths[0], info.Size()
 		}
 		names := []string{"first", "second", "third"}
-		for _, name := range names {
-			compactCollection(name)
-		}
-		basePath, baseBytes := getOnlyBackup(".backup")
-		incrementPath, incrementBytes := getOnlyBackup(".increment")
+		compactCollection(names[0])
+		compactCollection(names[1])
+		// A core whose base is gone takes a full backup, and removes the useless increment.
+		lostPath, _ := getOnlyBackup("site03", ".backup")
+		require.NoError(t, os.Remove(lostPath))
+		compactCollection(names[2])
+		replacementPath, _ := getOnlyBackup("site03", "")
+		require.Equal(t, ".backup", filepath.Ext(replacementPath))
+
+		basePath, baseBytes := getOnlyBackup("site02", ".backup")
+		incrementPath, incrementBytes := getOnlyBackup("site02", ".increment")
 		require.Less(t, incrementBytes, baseBytes/10)
 
 		getConfigPath := func(site string) string { return filepath.Join(f.Directory, "sites", site, "config", "core.toml") }
