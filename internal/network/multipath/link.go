@@ -2,7 +2,6 @@ package multipath
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -23,8 +22,6 @@ type link struct {
 	mutex             sync.Mutex
 	// activeUntil has the sessions that have recently used each direction.
 	activeUntil [2]map[*session]time.Time
-	// lossCount counts the acknowledgements in which the sessions have reported a loss of their own.
-	lossCount atomic.Int64
 }
 
 func newLink(getBytesPerSecond func() uint64) *link {

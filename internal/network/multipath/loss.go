@@ -69,25 +69,3 @@ func (h *lossHistory) endRound(now time.Time, hasCompetitor bool) (hasOverflowed
 	h.roundLossCount, h.roundDelay, h.lastRoundDelay = 0, 0, h.roundDelay
 	return hasOverflowed
 }
-
-// shareLosses adds the recent losses of the link's other sessions to the next report. One overflow of the receiver's
-// queue is spread over all senders, and each alone would take its part for random loss. It requires s.mutex.
-func (s *session) shareLosses() {
-	var ownCount int64
-	for _, current := range s.dataSubflows {
-		if current.unreportedLoss == lossPresent {
-			ownCount++
-		}
-	}
-	totalCount := s.link.lossCount.Add(ownCount)
-	otherCount := totalCount - ownCount - s.seenLossCount
-	if time.Since(s.lastReportTime) > activityTimeout {
-		otherCount = 0
-	}
-	s.seenLossCount, s.lastReportTime = totalCount, time.Now()
-	for _, current := range s.dataSubflows {
-		if otherCount > 0 && current.unreportedSize > 0 && current.unreportedLoss == lossAbsent {
-			current.unreportedLoss, otherCount = lossPresent, otherCount-1
-		}
-	}
-}

@@ -20,7 +20,7 @@ const (
 	// A queue that overflows below soleUserFraction of the share has another user, whose TCP needs many seconds without
 	// another loss to grow. The rate then falls by overflowFactor, down to half of the share, and regains
 	// recoveryFraction of the share each second.
-	soleUserFraction, overflowFactor, recoveryFraction = 0.93, 0.55, 0.005
+	soleUserFraction, overflowFactor, recoveryFraction = 0.93, 0.6, 0.01
 	// The target grows by the length of the sender's own stalls, so that the queue bridges them. They are forgotten at the
 	// rate of one stallMemory.
 	maxStallDuration, stallMemory = 20 * time.Millisecond, time.Second
@@ -200,7 +200,7 @@ func (c *rateController) adjustOverflowLimit(now time.Time, elapsed time.Duratio
 		c.overflowLimit = 0
 	}
 	if fraction := c.rate / c.getSoleRate(); c.loss.endRound(now, c.overflowLimit > 0) && fraction < soleUserFraction {
-		c.overflowLimit = max(overflowFactor*fraction, floorFraction)
+		c.overflowLimit = max(overflowFactor*fraction, 0.5)
 	}
 }
 

@@ -80,9 +80,6 @@ type session struct {
 	isReportScheduled, isReportDue, hasBulkData bool
 	reportTimer                                 *time.Timer
 	isProbeDue                                  bool
-	// At the last report, the link's lossCount was seenLossCount.
-	seenLossCount  int64
-	lastReportTime time.Time
 }
 
 // subflow is one connection of a session.
@@ -375,7 +372,6 @@ func (s *session) appendControl(buffer []byte) []byte {
 
 // appendReport requires s.mutex.
 func (s *session) appendReport(buffer []byte) []byte {
-	s.shareLosses()
 	for _, current := range s.dataSubflows {
 		if current.unreportedSize > 0 {
 			buffer = message{
