@@ -73,7 +73,7 @@ func (s *session) takeFrame(selected *subflow) frame {
 		first.referenceCount++
 	}
 	stream.queuedSize, stream.progressTime = stream.queuedSize-int64(end-start), time.Now()
-	if s.readyStreams = s.readyStreams[1:]; stream.queuedSize > 0 {
+	if s.readyStreams = s.readyStreams[1:]; stream.isReady() {
 		s.readyStreams = append(s.readyStreams, stream)
 	}
 	if stream.queuedSize <= s.getQueueLimit()/2 {
@@ -103,7 +103,10 @@ func (s *session) discardChunks(stream *Stream) {
 	for _, unsent := range stream.chunks {
 		s.releaseChunk(unsent)
 	}
-	stream.chunks, stream.queuedSize = nil, 0
+	for _, refused := range stream.refusedFrames {
+		s.releaseChunk(refused.chunk)
+	}
+	stream.chunks, stream.refusedFrames, stream.queuedSize = nil, nil, 0
 	s.readyStreams = slices.DeleteFunc(s.readyStreams, func(other *Stream) bool { return other == stream })
 }
 

@@ -1,27 +1,20 @@
 package multipath
 
 import (
-	"context"
-	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 )
 
 const (
 	// A server holds these bytes for one session, for all sessions of one peer, and in all: received ones that are unread,
-	// and written ones that are unacknowledged. Beyond a limit, a stream holds one received frame and two chunks.
+	// and written ones that are unacknowledged. Beyond a limit, a stream holds reservedWindow, one further frame and two chunks.
 	maxSessionMemorySize, maxPeerMemorySize, maxTotalMemorySize = 256 << 20, 512 << 20, 1 << 30
 	// Beyond maxTotalStreamCount, a server opens streams only for peers that have fewer than reservedStreamCount.
 	maxPeerStreamCount, maxTotalStreamCount, reservedStreamCount = 2048, 4096, 32
-	// memoryPollInterval is how soon a wait notices that another session has released memory.
-	memoryPollInterval = 100 * time.Millisecond
-	// memoryTimeout bounds the wait of a frame, behind which may be the one that the readers need.
-	memoryTimeout = time.Minute
+	// reservedWindow is the window of a stream, in bytes, while the server lacks memory.
+	reservedWindow = maxFrameSize
 )
-
-var errMemoryTimeout = errors.New("the multipath session has exceeded the server's memory limit for a minute")
 
 // usage is what several sessions hold.
 type usage struct {
@@ -56,34 +49,20 @@ func (a *account) addStreams(count int64) {
 	}
 }
 
-func (a *account) hasMemory() bool {
-	return a == nil || a.memorySize < a.limits.sessionSize && a.peer.memorySize.Load() < a.limits.peerSize &&
-		a.total.memorySize.Load() < a.limits.totalSize
+// isBelowLimits reports whether each usage is below percent of its limit.
+func (a *account) isBelowLimits(percent int64) bool {
+	return a == nil || 100*a.memorySize < percent*a.limits.sessionSize && 100*a.peer.memorySize.Load() < percent*a.limits.peerSize &&
+		100*a.total.memorySize.Load() < percent*a.limits.totalSize
 }
+
+func (a *account) hasMemory() bool { return a.isBelowLimits(100) }
+
+// canGrantWindow ends before hasMemory, so that few of the permitted frames are refused.
+func (a *account) canGrantWindow() bool { return a.isBelowLimits(75) }
 
 func (a *account) canAddStreams(count int64) bool {
 	peerCount := a.peer.streamCount.Load() + count
 	return peerCount <= reservedStreamCount || peerCount <= maxPeerStreamCount && a.total.streamCount.Load()+count <= maxTotalStreamCount
-}
-
-// waitForMemory delays the reading of the payload of next, so that TCP holds back its sender. A frame for which a reader
-// waits always passes, so a peer that exhausts the memory slows no other stream to a halt. It requires s.mutex.
-func (s *session) waitForMemory(next message) error {
-	for start := time.Now(); !s.account.hasMemory(); {
-		stream, err := s.findStream(next)
-		switch {
-		case stream == nil || stream.isClosed || next.offset < stream.receivedSize || next.offset == stream.receivedSize && len(stream.buffers) == 0:
-			return err
-		case s.ctx.Err() != nil:
-			return context.Cause(s.ctx)
-		case time.Since(start) > memoryTimeout:
-			return errMemoryTimeout
-		}
-		timer := time.AfterFunc(memoryPollInterval, func() { s.withLock(s.memoryReleased.Broadcast) })
-		s.memoryReleased.Wait()
-		timer.Stop()
-	}
-	return nil
 }
 
 // canAddChunk requires s.mutex. An open stream keeps one partial chunk, so two for each guarantee progress.

@@ -40,7 +40,7 @@ const (
 	// kindReport was sent at time. Since the last one, id probes have arrived, and offset was the least delay of any
 	// message. size is its sender's share of its downlink.
 	kindReport
-	// kindCredit permits the bytes of stream id before offset.
+	// kindCredit permits the bytes of stream id before offset. After a lower one, that is the frames that begin before it.
 	kindCredit
 	// kindEnd: the server's side of stream id ends at offset.
 	kindEnd
@@ -48,6 +48,8 @@ const (
 	kindReset
 	// kindGrowth asks the client for size data subflows.
 	kindGrowth
+	// kindRefusal: the server has discarded frames of stream id from offset on. It precedes their acknowledgements.
+	kindRefusal
 )
 
 const (

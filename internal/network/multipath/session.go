@@ -62,10 +62,9 @@ type session struct {
 	bufferedSize int64
 	idleTimer    *time.Timer
 	// isRetired ends the session with its last stream.
-	isRetired bool
-	// memoryReleased wakes waitForMemory. isChunkAwaited is set while a Write waits for canAddChunk.
-	memoryReleased sync.Cond
-	chunkCount     int
+	isRetired  bool
+	chunkCount int
+	// isChunkAwaited is set while a Write waits for canAddChunk.
 	isChunkAwaited bool
 	// isReleased is set once the account no longer has the chunks and streams.
 	isReleased bool
@@ -109,7 +108,7 @@ func newSession(ctx context.Context, options sessionOptions) *session {
 		streams: map[int64]*Stream{}, changedStreams: map[*Stream]struct{}{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	s.controlChanged.L, s.memoryReleased.L, s.controller.roundTrip = &s.mutex, &s.mutex, assumedRoundTrip
+	s.controlChanged.L, s.controller.roundTrip = &s.mutex, assumedRoundTrip
 	s.idleTimer = time.AfterFunc(options.idleTimeout, func() { s.withLock(s.closeIfIdle) })
 	context.AfterFunc(s.ctx, s.releaseResources)
 	return s
@@ -156,7 +155,6 @@ func (s *session) releaseResources() {
 	s.addChunks(-s.chunkCount)
 	s.account.addStreams(-int64(len(s.streams)))
 	s.isReleased = true
-	s.memoryReleased.Broadcast()
 	s.controlChanged.Broadcast()
 	for _, current := range s.dataSubflows {
 		current.framesAdded.Broadcast()
@@ -226,11 +224,6 @@ func (s *session) readMessages(source *subflow, reader *bufio.Reader) error {
 			if next.size == 0 || next.size > maxFrameSize {
 				return next.newError(fmt.Sprintf("does not have 1 to %d bytes", maxFrameSize))
 			}
-			if s.account != nil {
-				if s.withLock(func() { err = s.waitForMemory(next) }); err != nil {
-					return err
-				}
-			}
 			payload = bufferpool.Get(int(next.size))
 			if _, err := io.ReadFull(reader, payload); err != nil {
 				return connectionError{err}
@@ -265,7 +258,7 @@ func (s *session) handleMessage(source *subflow, next message, payload []byte) e
 		source.unreportedSize, source.lastDelay = source.unreportedSize+next.size, s.recordDelay(next.time)
 		s.hasBulkData = s.hasBulkData || next.size >= minFrameSize/2
 		fallthrough
-	case next.kind == kindCredit, next.kind == kindEnd && isClient, next.kind == kindReset && !isClient:
+	case next.kind == kindCredit, next.kind == kindEnd && isClient, next.kind == kindRefusal && isClient, next.kind == kindReset && !isClient:
 		stream, err := s.findStream(next)
 		if stream == nil {
 			bufferpool.Put(payload)
@@ -354,7 +347,11 @@ func (s *session) appendControl(buffer []byte) []byte {
 		buffer = next.appendTo(buffer)
 	}
 	for stream := range s.changedStreams {
-		buffer = message{kind: kindCredit, id: stream.id, offset: stream.receiveLimit}.appendTo(buffer)
+		if stream.refusedOffset >= 0 {
+			buffer = message{kind: kindRefusal, id: stream.id, offset: stream.refusedOffset}.appendTo(buffer)
+			stream.refusedOffset = -1
+		}
+		buffer = message{kind: kindCredit, id: stream.id, offset: stream.creditOffset}.appendTo(buffer)
 		if stream.isWriteClosed {
 			buffer = message{kind: kindEnd, id: stream.id, offset: stream.writtenSize}.appendTo(buffer)
 		}

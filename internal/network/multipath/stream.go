@@ -45,12 +45,16 @@ type Stream struct {
 	// chunks end with the queuedSize bytes before writtenSize that are in no frame yet. The peer permits those before sendLimit.
 	chunks                             []*chunk
 	queuedSize, writtenSize, sendLimit int64
+	// refusedFrames are sent again once sendLimit permits them. They are sorted by offset.
+	refusedFrames []frame
 
 	// buffers hold the bytes from readSize to receivedSize, after the first readOffset bytes. earlyFrames has later ones by offset.
 	buffers                              [][]byte
 	readOffset                           int
 	earlyFrames                          map[int64][]byte
 	readSize, receivedSize, receiveLimit int64
+	// creditOffset is the current credit, and receiveLimit the highest so far. refusedOffset is -1 unless a kindRefusal is due.
+	creditOffset, refusedOffset int64
 	// bufferedSize counts the unread bytes of both.
 	bufferedSize int64
 	// endOffset is -1 until the peer has ended its side.
@@ -73,7 +77,8 @@ func (s *session) addStream() *Stream {
 	s.lastStreamID++
 	stream := &Stream{
 		session: s, id: s.lastStreamID, progressTime: time.Now(), windowTime: time.Now(), earlyFrames: map[int64][]byte{},
-		windowSize: minStreamWindow, sendLimit: minStreamWindow, receiveLimit: minStreamWindow, endOffset: -1,
+		windowSize: minStreamWindow, sendLimit: minStreamWindow, receiveLimit: minStreamWindow, creditOffset: minStreamWindow,
+		refusedOffset: -1, endOffset: -1,
 	}
 	stream.changed.L = &s.mutex
 	s.streams[stream.id] = stream
@@ -147,18 +152,26 @@ func (s *Stream) consumeBytes(p []byte) int {
 // setWindow never takes back what the peer may already send. It requires the session's mutex.
 func (s *Stream) setWindow(size int64) {
 	s.windowSize = min(max(size, minStreamWindow), maxStreamWindow)
-	if s.readSize+s.windowSize >= s.receiveLimit+max(creditStep, s.windowSize/16) && s.endOffset < 0 {
-		s.receiveLimit = s.readSize + s.windowSize
-		s.announceChange()
+	step := max(creditStep, s.windowSize/16)
+	if !s.session.account.canGrantWindow() {
+		s.windowSize, step = reservedWindow, reservedWindow/4
 	}
+	if s.readSize+s.windowSize >= s.creditOffset+step && s.endOffset < 0 {
+		s.grantCredit(s.windowSize)
+	}
+}
+
+// grantCredit permits size bytes beyond those that have been read. It requires the session's mutex.
+func (s *Stream) grantCredit(size int64) {
+	s.creditOffset = s.readSize + size
+	s.receiveLimit = max(s.receiveLimit, s.creditOffset)
+	s.announceChange()
 }
 
 func (s *Stream) addBufferedSize(size int64) {
 	s.bufferedSize += size
 	s.session.bufferedSize += size
-	if s.session.account.addMemory(size); size < 0 && len(s.buffers) == 0 {
-		s.session.memoryReleased.Broadcast()
-	}
+	s.session.account.addMemory(size)
 }
 
 // announceChange requires the session's mutex.
@@ -206,7 +219,9 @@ func (s *Stream) handleMessage(next message, payload []byte) error {
 	case kindFrame:
 		return s.receiveFrame(next, payload)
 	case kindCredit:
-		s.sendLimit = max(s.sendLimit, next.offset)
+		s.setSendLimit(next.offset)
+	case kindRefusal:
+		s.holdFrames(next.offset)
 	case kindEnd:
 		s.endOffset = next.offset
 	case kindReset:
@@ -226,6 +241,10 @@ func (s *Stream) receiveFrame(next message, payload []byte) error {
 	case next.offset > s.receiveLimit-next.size || s.bufferedSize+next.size > s.receiveLimit-s.readSize ||
 		len(s.earlyFrames) == maxEarlyFrameCount || s.session.bufferedSize+next.size > s.session.maxBufferedSize:
 		return next.newError("exceeds the receiver's window")
+	case next.offset >= s.readSize+reservedWindow && !s.session.account.hasMemory():
+		s.refuseFrame(next.offset)
+		bufferpool.Put(payload)
+		return nil
 	}
 	s.addBufferedSize(next.size)
 	if next.offset > s.receivedSize {
