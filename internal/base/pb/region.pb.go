@@ -721,8 +721,10 @@ type ResolveRegionsResponse struct {
 	HasWiderStripes bool `protobuf:"varint,6,opt,name=has_wider_stripes,json=hasWiderStripes,proto3" json:"has_wider_stripes,omitempty"`
 	// The files at or beneath whose path a copy of any version is outside the request's region.
 	WiderCopyIndexes []uint32 `protobuf:"varint,7,rep,packed,name=wider_copy_indexes,json=widerCopyIndexes,proto3" json:"wider_copy_indexes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a linearizable read without files: the online stores of other sites in the region, unless they are many.
+	Stores        []*ResolveRegionsResponse_Store `protobuf:"bytes,20,rep,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveRegionsResponse) Reset() {
@@ -800,6 +802,13 @@ func (x *ResolveRegionsResponse) GetHasWiderStripes() bool {
 func (x *ResolveRegionsResponse) GetWiderCopyIndexes() []uint32 {
 	if x != nil {
 		return x.WiderCopyIndexes
+	}
+	return nil
+}
+
+func (x *ResolveRegionsResponse) GetStores() []*ResolveRegionsResponse_Store {
+	if x != nil {
+		return x.Stores
 	}
 	return nil
 }
@@ -972,6 +981,66 @@ func (x *ResolveRegionsRequest_File) GetHash() []byte {
 	return nil
 }
 
+type ResolveRegionsResponse_Store struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveRegionsResponse_Store) Reset() {
+	*x = ResolveRegionsResponse_Store{}
+	mi := &file_fedstore_v1_region_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveRegionsResponse_Store) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveRegionsResponse_Store) ProtoMessage() {}
+
+func (x *ResolveRegionsResponse_Store) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_region_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveRegionsResponse_Store.ProtoReflect.Descriptor instead.
+func (*ResolveRegionsResponse_Store) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_region_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *ResolveRegionsResponse_Store) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ResolveRegionsResponse_Store) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ResolveRegionsResponse_Store) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type ListRegionRulesResponse_PathRule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -982,7 +1051,7 @@ type ListRegionRulesResponse_PathRule struct {
 
 func (x *ListRegionRulesResponse_PathRule) Reset() {
 	*x = ListRegionRulesResponse_PathRule{}
-	mi := &file_fedstore_v1_region_proto_msgTypes[13]
+	mi := &file_fedstore_v1_region_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1063,7 @@ func (x *ListRegionRulesResponse_PathRule) String() string {
 func (*ListRegionRulesResponse_PathRule) ProtoMessage() {}
 
 func (x *ListRegionRulesResponse_PathRule) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_region_proto_msgTypes[13]
+	mi := &file_fedstore_v1_region_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1148,7 @@ const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\x12finds_wider_copies\x18\x05 \x01(\bR\x10findsWiderCopies\x1a.\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x9e\x02\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xac\x03\n" +
 	"\x16ResolveRegionsResponse\x12%\n" +
 	"\x0esupports_rules\x18\x01 \x01(\bR\rsupportsRules\x12\x18\n" +
 	"\aregions\x18\x02 \x03(\tR\aregions\x12%\n" +
@@ -1087,7 +1156,12 @@ const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12%\n" +
 	"\x0euniform_region\x18\x05 \x01(\tR\runiformRegion\x12*\n" +
 	"\x11has_wider_stripes\x18\x06 \x01(\bR\x0fhasWiderStripes\x12,\n" +
-	"\x12wider_copy_indexes\x18\a \x03(\rR\x10widerCopyIndexes\"\x80\x01\n" +
+	"\x12wider_copy_indexes\x18\a \x03(\rR\x10widerCopyIndexes\x12A\n" +
+	"\x06stores\x18\x14 \x03(\v2).fedstore.v1.ResolveRegionsResponse.StoreR\x06stores\x1aI\n" +
+	"\x05Store\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x80\x01\n" +
 	"\x16ListRegionRulesRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x1d\n" +
 	"\n" +
@@ -1121,7 +1195,7 @@ func file_fedstore_v1_region_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_region_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fedstore_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fedstore_v1_region_proto_goTypes = []any{
 	(NarrowingStep)(0),                       // 0: fedstore.v1.NarrowingStep
 	(*CollectionRegions)(nil),                // 1: fedstore.v1.CollectionRegions
@@ -1137,30 +1211,32 @@ var file_fedstore_v1_region_proto_goTypes = []any{
 	(*ListRegionRulesRequest)(nil),           // 11: fedstore.v1.ListRegionRulesRequest
 	(*ListRegionRulesResponse)(nil),          // 12: fedstore.v1.ListRegionRulesResponse
 	(*ResolveRegionsRequest_File)(nil),       // 13: fedstore.v1.ResolveRegionsRequest.File
-	(*ListRegionRulesResponse_PathRule)(nil), // 14: fedstore.v1.ListRegionRulesResponse.PathRule
-	(*Subject)(nil),                          // 15: fedstore.v1.Subject
-	(*FileVersion)(nil),                      // 16: fedstore.v1.FileVersion
+	(*ResolveRegionsResponse_Store)(nil),     // 14: fedstore.v1.ResolveRegionsResponse.Store
+	(*ListRegionRulesResponse_PathRule)(nil), // 15: fedstore.v1.ListRegionRulesResponse.PathRule
+	(*Subject)(nil),                          // 16: fedstore.v1.Subject
+	(*FileVersion)(nil),                      // 17: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_region_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.StripeSummary.paths:type_name -> fedstore.v1.PathRange
 	0,  // 1: fedstore.v1.NarrowRegionCommand.step:type_name -> fedstore.v1.NarrowingStep
 	0,  // 2: fedstore.v1.NarrowRegionRequest.step:type_name -> fedstore.v1.NarrowingStep
-	15, // 3: fedstore.v1.NarrowRegionRequest.subject:type_name -> fedstore.v1.Subject
-	16, // 4: fedstore.v1.NarrowRegionResponse.shared_files:type_name -> fedstore.v1.FileVersion
+	16, // 3: fedstore.v1.NarrowRegionRequest.subject:type_name -> fedstore.v1.Subject
+	17, // 4: fedstore.v1.NarrowRegionResponse.shared_files:type_name -> fedstore.v1.FileVersion
 	13, // 5: fedstore.v1.ResolveRegionsRequest.files:type_name -> fedstore.v1.ResolveRegionsRequest.File
-	14, // 6: fedstore.v1.ListRegionRulesResponse.rules:type_name -> fedstore.v1.ListRegionRulesResponse.PathRule
-	2,  // 7: fedstore.v1.ListRegionRulesResponse.PathRule.rule:type_name -> fedstore.v1.RegionRule
-	9,  // 8: fedstore.v1.Regions.ResolveRegions:input_type -> fedstore.v1.ResolveRegionsRequest
-	11, // 9: fedstore.v1.Regions.ListRegionRules:input_type -> fedstore.v1.ListRegionRulesRequest
-	7,  // 10: fedstore.v1.Regions.NarrowRegion:input_type -> fedstore.v1.NarrowRegionRequest
-	10, // 11: fedstore.v1.Regions.ResolveRegions:output_type -> fedstore.v1.ResolveRegionsResponse
-	12, // 12: fedstore.v1.Regions.ListRegionRules:output_type -> fedstore.v1.ListRegionRulesResponse
-	8,  // 13: fedstore.v1.Regions.NarrowRegion:output_type -> fedstore.v1.NarrowRegionResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 6: fedstore.v1.ResolveRegionsResponse.stores:type_name -> fedstore.v1.ResolveRegionsResponse.Store
+	15, // 7: fedstore.v1.ListRegionRulesResponse.rules:type_name -> fedstore.v1.ListRegionRulesResponse.PathRule
+	2,  // 8: fedstore.v1.ListRegionRulesResponse.PathRule.rule:type_name -> fedstore.v1.RegionRule
+	9,  // 9: fedstore.v1.Regions.ResolveRegions:input_type -> fedstore.v1.ResolveRegionsRequest
+	11, // 10: fedstore.v1.Regions.ListRegionRules:input_type -> fedstore.v1.ListRegionRulesRequest
+	7,  // 11: fedstore.v1.Regions.NarrowRegion:input_type -> fedstore.v1.NarrowRegionRequest
+	10, // 12: fedstore.v1.Regions.ResolveRegions:output_type -> fedstore.v1.ResolveRegionsResponse
+	12, // 13: fedstore.v1.Regions.ListRegionRules:output_type -> fedstore.v1.ListRegionRulesResponse
+	8,  // 14: fedstore.v1.Regions.NarrowRegion:output_type -> fedstore.v1.NarrowRegionResponse
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_region_proto_init() }
@@ -1176,7 +1252,7 @@ func file_fedstore_v1_region_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_region_proto_rawDesc), len(file_fedstore_v1_region_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

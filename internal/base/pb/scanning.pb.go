@@ -97,8 +97,10 @@ type ScanRequest struct {
 	Root        []byte        `protobuf:"bytes,6,opt,name=root,proto3" json:"root,omitempty"`
 	PinnedLinks []*PinnedLink `protobuf:"bytes,7,rep,name=pinned_links,json=pinnedLinks,proto3" json:"pinned_links,omitempty"`
 	// For ReadLinkTargets, which also needs root and collection: any versions of symbolic links.
-	Links         []*FileVersion `protobuf:"bytes,200,rep,name=links,proto3" json:"links,omitempty"`
-	Collection    string         `protobuf:"bytes,201,opt,name=collection,proto3" json:"collection,omitempty"`
+	Links      []*FileVersion `protobuf:"bytes,200,rep,name=links,proto3" json:"links,omitempty"`
+	Collection string         `protobuf:"bytes,201,opt,name=collection,proto3" json:"collection,omitempty"`
+	// For ScanPaths: the caller checks ScanProgress.epoch_proof, so the agent need not commit a batch if nothing has changed.
+	ChecksEpoch   bool `protobuf:"varint,220,opt,name=checks_epoch,json=checksEpoch,proto3" json:"checks_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +196,13 @@ func (x *ScanRequest) GetCollection() string {
 		return x.Collection
 	}
 	return ""
+}
+
+func (x *ScanRequest) GetChecksEpoch() bool {
+	if x != nil {
+		return x.ChecksEpoch
+	}
+	return false
 }
 
 // PinnedLink is a project's version of the symbolic link at a path of its collection.
@@ -355,8 +364,10 @@ type ScanProgress struct {
 	// In the last message of ScanPaths: the shard holds the scan's result from here on.
 	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// ResolveLinks sends each link once, in the order of the request.
-	Link          *ResolvedLink `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`
-	LinkTarget    *LinkTarget   `protobuf:"bytes,200,opt,name=link_target,json=linkTarget,proto3" json:"link_target,omitempty"`
+	Link       *ResolvedLink `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`
+	LinkTarget *LinkTarget   `protobuf:"bytes,200,opt,name=link_target,json=linkTarget,proto3" json:"link_target,omitempty"`
+	// With position, for checks_epoch.
+	EpochProof    *EpochProof `protobuf:"bytes,220,opt,name=epoch_proof,json=epochProof,proto3" json:"epoch_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +430,92 @@ func (x *ScanProgress) GetLinkTarget() *LinkTarget {
 	return nil
 }
 
+func (x *ScanProgress) GetEpochProof() *EpochProof {
+	if x != nil {
+		return x.EpochProof
+	}
+	return nil
+}
+
+// EpochProof has what an agent has assumed during a scan. If a linearizable read confirms it, no other process has written
+// the index, and no restore has lost a batch.
+type EpochProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Agent *Subject               `protobuf:"bytes,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The last batch that was acknowledged, or 0.
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Incarnation   uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	MoveCount     uint64 `protobuf:"varint,5,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochProof) Reset() {
+	*x = EpochProof{}
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochProof) ProtoMessage() {}
+
+func (x *EpochProof) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochProof.ProtoReflect.Descriptor instead.
+func (*EpochProof) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EpochProof) GetAgent() *Subject {
+	if x != nil {
+		return x.Agent
+	}
+	return nil
+}
+
+func (x *EpochProof) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EpochProof) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *EpochProof) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *EpochProof) GetMoveCount() uint64 {
+	if x != nil {
+		return x.MoveCount
+	}
+	return 0
+}
+
 var File_fedstore_v1_scanning_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_scanning_proto_rawDesc = "" +
@@ -427,7 +524,7 @@ const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\x11DirectoryIdentity\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\x04R\x06device\x12\x14\n" +
-	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\xfe\x02\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\xa2\x03\n" +
 	"\vScanRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12#\n" +
@@ -440,7 +537,8 @@ const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\x05links\x18\xc8\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05links\x12\x1f\n" +
 	"\n" +
 	"collection\x18\xc9\x01 \x01(\tR\n" +
-	"collection\"4\n" +
+	"collection\x12\"\n" +
+	"\fchecks_epoch\x18\xdc\x01 \x01(\bR\vchecksEpoch\"4\n" +
 	"\n" +
 	"PinnedLink\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
@@ -453,14 +551,24 @@ const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\x15traversed_directories\x18\x05 \x03(\fR\x14traversedDirectories\x12#\n" +
 	"\rabsent_target\x18\x06 \x01(\fR\fabsentTarget\x12\x1f\n" +
 	"\vis_external\x18\a \x01(\bR\n" +
-	"isExternal\"\xca\x01\n" +
+	"isExternal\"\x85\x02\n" +
 	"\fScanProgress\x12\x1d\n" +
 	"\n" +
 	"work_count\x18\x01 \x01(\x04R\tworkCount\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12-\n" +
 	"\x04link\x18\x03 \x01(\v2\x19.fedstore.v1.ResolvedLinkR\x04link\x129\n" +
 	"\vlink_target\x18\xc8\x01 \x01(\v2\x17.fedstore.v1.LinkTargetR\n" +
-	"linkTarget2\xab\x02\n" +
+	"linkTarget\x129\n" +
+	"\vepoch_proof\x18\xdc\x01 \x01(\v2\x17.fedstore.v1.EpochProofR\n" +
+	"epochProof\"\xab\x01\n" +
+	"\n" +
+	"EpochProof\x12*\n" +
+	"\x05agent\x18\x01 \x01(\v2\x14.fedstore.v1.SubjectR\x05agent\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"move_count\x18\x05 \x01(\x04R\tmoveCount2\xab\x02\n" +
 	"\bScanning\x12B\n" +
 	"\tScanPaths\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01\x12H\n" +
 	"\x0fReadLinkTargets\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01\x12E\n" +
@@ -479,37 +587,41 @@ func file_fedstore_v1_scanning_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_scanning_proto_rawDescData
 }
 
-var file_fedstore_v1_scanning_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fedstore_v1_scanning_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_fedstore_v1_scanning_proto_goTypes = []any{
 	(*DirectoryIdentity)(nil), // 0: fedstore.v1.DirectoryIdentity
 	(*ScanRequest)(nil),       // 1: fedstore.v1.ScanRequest
 	(*PinnedLink)(nil),        // 2: fedstore.v1.PinnedLink
 	(*ResolvedLink)(nil),      // 3: fedstore.v1.ResolvedLink
 	(*ScanProgress)(nil),      // 4: fedstore.v1.ScanProgress
-	(*FileVersion)(nil),       // 5: fedstore.v1.FileVersion
-	(*Position)(nil),          // 6: fedstore.v1.Position
-	(*LinkTarget)(nil),        // 7: fedstore.v1.LinkTarget
+	(*EpochProof)(nil),        // 5: fedstore.v1.EpochProof
+	(*FileVersion)(nil),       // 6: fedstore.v1.FileVersion
+	(*Position)(nil),          // 7: fedstore.v1.Position
+	(*LinkTarget)(nil),        // 8: fedstore.v1.LinkTarget
+	(*Subject)(nil),           // 9: fedstore.v1.Subject
 }
 var file_fedstore_v1_scanning_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ScanRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
 	2,  // 1: fedstore.v1.ScanRequest.pinned_links:type_name -> fedstore.v1.PinnedLink
-	5,  // 2: fedstore.v1.ScanRequest.links:type_name -> fedstore.v1.FileVersion
-	6,  // 3: fedstore.v1.ScanProgress.position:type_name -> fedstore.v1.Position
+	6,  // 2: fedstore.v1.ScanRequest.links:type_name -> fedstore.v1.FileVersion
+	7,  // 3: fedstore.v1.ScanProgress.position:type_name -> fedstore.v1.Position
 	3,  // 4: fedstore.v1.ScanProgress.link:type_name -> fedstore.v1.ResolvedLink
-	7,  // 5: fedstore.v1.ScanProgress.link_target:type_name -> fedstore.v1.LinkTarget
-	1,  // 6: fedstore.v1.Scanning.ScanPaths:input_type -> fedstore.v1.ScanRequest
-	1,  // 7: fedstore.v1.Scanning.ReadLinkTargets:input_type -> fedstore.v1.ScanRequest
-	1,  // 8: fedstore.v1.Scanning.ResolveLinks:input_type -> fedstore.v1.ScanRequest
-	1,  // 9: fedstore.v1.Scanning.ResolvePinnedLink:input_type -> fedstore.v1.ScanRequest
-	4,  // 10: fedstore.v1.Scanning.ScanPaths:output_type -> fedstore.v1.ScanProgress
-	4,  // 11: fedstore.v1.Scanning.ReadLinkTargets:output_type -> fedstore.v1.ScanProgress
-	4,  // 12: fedstore.v1.Scanning.ResolveLinks:output_type -> fedstore.v1.ScanProgress
-	4,  // 13: fedstore.v1.Scanning.ResolvePinnedLink:output_type -> fedstore.v1.ScanProgress
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	8,  // 5: fedstore.v1.ScanProgress.link_target:type_name -> fedstore.v1.LinkTarget
+	5,  // 6: fedstore.v1.ScanProgress.epoch_proof:type_name -> fedstore.v1.EpochProof
+	9,  // 7: fedstore.v1.EpochProof.agent:type_name -> fedstore.v1.Subject
+	1,  // 8: fedstore.v1.Scanning.ScanPaths:input_type -> fedstore.v1.ScanRequest
+	1,  // 9: fedstore.v1.Scanning.ReadLinkTargets:input_type -> fedstore.v1.ScanRequest
+	1,  // 10: fedstore.v1.Scanning.ResolveLinks:input_type -> fedstore.v1.ScanRequest
+	1,  // 11: fedstore.v1.Scanning.ResolvePinnedLink:input_type -> fedstore.v1.ScanRequest
+	4,  // 12: fedstore.v1.Scanning.ScanPaths:output_type -> fedstore.v1.ScanProgress
+	4,  // 13: fedstore.v1.Scanning.ReadLinkTargets:output_type -> fedstore.v1.ScanProgress
+	4,  // 14: fedstore.v1.Scanning.ResolveLinks:output_type -> fedstore.v1.ScanProgress
+	4,  // 15: fedstore.v1.Scanning.ResolvePinnedLink:output_type -> fedstore.v1.ScanProgress
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_scanning_proto_init() }
@@ -525,7 +637,7 @@ func file_fedstore_v1_scanning_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_scanning_proto_rawDesc), len(file_fedstore_v1_scanning_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

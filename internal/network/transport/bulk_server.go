@@ -57,7 +57,9 @@ func (s *Server) HandleBulk(pattern string, handler func(http.ResponseWriter, *h
 		response.Header().Set(errorCodeHeader, strconv.FormatUint(uint64(code), 10))
 		response.Header().Set("Content-Length", strconv.Itoa(len(err.Error())))
 		// Without this, net/http would wait for more of the request body before it answers.
-		response.Header().Set("Connection", "close")
+		if request.ContentLength != 0 {
+			response.Header().Set("Connection", "close")
+		}
 		response.WriteHeader(errcode.GetHTTPStatus(code))
 		_, _ = io.WriteString(response, err.Error())
 	})

@@ -90,11 +90,11 @@ func (a *agent) runScanRequest(
 
 // ScanPaths implements pb.ScanningServer.
 func (s scanningServer) ScanPaths(request *pb.ScanRequest, stream scanStream) error {
-	var position *pb.Position
+	result := &pb.ScanProgress{}
 	err := s.runRequest(request, stream, func(ctx context.Context, u *indexer.Updater, update indexer.Update) (err error) {
 		var mutex sync.Mutex
 		var failure error
-		update.ConfirmsEpoch = true
+		update.ConfirmsEpoch = !request.ChecksEpoch
 		update.Job.ReportFailure = func(path string, err error) {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -104,18 +104,22 @@ func (s scanningServer) ScanPaths(request *pb.ScanRequest, stream scanStream) er
 			update.Job.ReportFailure(path, errcode.New(errcode.Conflict, "it is being written"))
 			s.agent.indexer.QueueChange(u.Name, path, 0)
 		}
-		if position, err = u.UpdateIndex(ctx, update); err != nil || !request.FollowsLinks {
-			return cmp.Or(err, failure)
+		if _, err = u.UpdateIndex(ctx, update); err == nil && request.FollowsLinks {
+			_, err = linktree.ScanLinkTargets(ctx, u, update, func(_, _ []string) error { return nil }, func(string, error) {})
 		}
-		targetPosition, err := linktree.ScanLinkTargets(ctx, u, update, func(_, _ []string) error { return nil },
-			func(string, error) {})
-		position = cmp.Or(targetPosition, position)
+		epoch, sequence, position := update.Epoch.Session.GetAcknowledged()
+		if result.Position = cmp.Or(position, &pb.Position{}); request.ChecksEpoch {
+			result.EpochProof = &pb.EpochProof{
+				Agent: transport.ToSubject(s.agent.runtime.Principal), Epoch: epoch, Sequence: sequence,
+				Incarnation: update.Collection.Incarnation, MoveCount: update.Collection.MoveCount,
+			}
+		}
 		return cmp.Or(err, failure)
 	})
 	if err != nil {
 		return err
 	}
-	return stream.Send(&pb.ScanProgress{Position: position})
+	return stream.Send(result)
 }
 
 // ResolveLinks implements pb.ScanningServer.

@@ -183,6 +183,7 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 		return err
 	}
 	policy.ReportPosition = j.reporter.addPosition
+	j.connectToStores(ctx, policy, 0)
 	if isProject {
 		policy.LinkErr = policy.BindProjectLinks(ctx, j.reporter.addFailure)
 		err = cmp.Or(policy.LinkErr, j.saveListedFiles(ctx, target, policy))

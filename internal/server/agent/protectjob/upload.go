@@ -24,6 +24,8 @@ type uploadStage struct {
 	reporter *protectReporter
 	// expectedFileCount and expectedBytes are the reporter's totals once every added file is saved.
 	expectedFileCount, expectedBytes uint64
+	// prepareLargeUpload is called once they exceed largeUploadBytes.
+	prepareLargeUpload func()
 
 	mutex sync.Mutex
 	// uncommittedCount is the number of added files for which no commit has begun.
@@ -48,6 +50,7 @@ func (j *protectJob) startUploads(
 	}
 	u.current = u.queues[0]
 	u.expectedFileCount, u.expectedBytes = j.reporter.getSavedCounts()
+	u.prepareLargeUpload = sync.OnceFunc(func() { j.connectToStores(ctx, policy, largeUploadBytes) })
 	template.Runtime, template.Collection = j.service.runtime, target.Collection
 	template.BeginCommit, template.Limiter, template.MaxPayloadSize = u.beginCommit, j.attempt.Limiter, j.attempt.MaxPayloadSize
 	var planContext context.Context
@@ -73,6 +76,9 @@ func (u *uploadStage) addFiles(files []*pb.FileVersion) error {
 		if !file.Type.IsDirectory() {
 			u.expectedFileCount, u.expectedBytes = u.expectedFileCount+1, u.expectedBytes+file.Size
 		}
+	}
+	if u.expectedBytes >= largeUploadBytes {
+		u.prepareLargeUpload()
 	}
 	u.mutex.Lock()
 	u.uncommittedCount += len(files)

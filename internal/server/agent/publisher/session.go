@@ -117,6 +117,13 @@ func (s *Session) Flush(ctx context.Context) (*pb.Position, error) {
 	return s.position, err
 }
 
+// GetAcknowledged returns the session's epoch, and the sequence and position of its last committed batch, if it has one.
+func (s *Session) GetAcknowledged() (epoch, sequence uint64, _ *pb.Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.epoch, s.acknowledgedSequence, s.position
+}
+
 // GetError returns the error that ended the session, or nil.
 func (s *Session) GetError() error {
 	s.mutex.Lock()

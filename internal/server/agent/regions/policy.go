@@ -218,6 +218,14 @@ func (p *Policy) CancelIfRefused(ctx context.Context, err error) error {
 	return err
 }
 
+// ListStores returns the stores to which the uploads may go, or nothing if they are many or unknown.
+func (p *Policy) ListStores() []*pb.ResolveRegionsResponse_Store {
+	if p.loadRules() != nil {
+		return nil
+	}
+	return p.getRules().GetStores()
+}
+
 func (p *Policy) getRules() *pb.ResolveRegionsResponse {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -10,12 +10,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/linktargets"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 const (
@@ -135,22 +138,60 @@ func scanPaths(
 	ctx context.Context, r *view.Request, scan *plannedScan, options *pb.MirroringOptions,
 ) (*pb.Position, error) {
 	position := &pb.Position{Group: raftgroup.GetIndexID(scan.collection.Shard)}
+	waitForRead := once.NewValue(func() error {
+		ctx, cancel := context.WithTimeout(ctx, view.MaxConsensusWait)
+		defer cancel()
+		return r.Replica.WaitLinearizable(ctx, raftgroup.Access, position.Group)
+	})
+	go func() { _ = waitForRead() }()
 	for _, paths := range scan.batches {
 		message := &pb.ScanRequest{
 			CollectionId: scan.collection.Id, Paths: paths, CallerRoot: options.GetCallerRoots()[scan.collection.Id],
-			FollowsLinks: options.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT,
+			FollowsLinks: options.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT, ChecksEpoch: true,
 		}
-		results, err := callAgent(ctx, r, scan.collection, pb.ScanningClient.ScanPaths, message,
-			"scan it (--no-scan pins the index as it is)")
+		result, err := scanBatch(ctx, r, scan.collection, message)
+		if err == nil && result.EpochProof != nil && (waitForRead() != nil || !isEpochProved(ctx, r, scan.collection.Id, result)) {
+			// The refusal of a batch tells the agent and the user what has changed.
+			message.ChecksEpoch = false
+			result, err = scanBatch(ctx, r, scan.collection, message)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if len(results) != 1 || results[0].Position == nil {
-			return nil, errcode.New(errcode.Other, "the agent sent %d results, expected one position", len(results))
-		}
-		position.Index = max(position.Index, results[0].Position.Index)
+		position.Index = max(position.Index, result.Position.Index)
 	}
 	return position, nil
+}
+
+func scanBatch(ctx context.Context, r *view.Request, collection *pb.Collection, message *pb.ScanRequest) (*pb.ScanProgress, error) {
+	results, err := callAgent(ctx, r, collection, pb.ScanningClient.ScanPaths, message, "scan it (--no-scan pins the index as it is)")
+	if err != nil {
+		return nil, err
+	}
+	if len(results) != 1 || results[0].Position == nil {
+		return nil, errcode.New(errcode.Other, "the agent sent %d results, expected one position", len(results))
+	}
+	return results[0], nil
+}
+
+// isEpochProved makes the checks of an empty batch without its commit. The local replica must have what preceded the
+// request, in the access group and in the collection's shard.
+func isEpochProved(ctx context.Context, r *view.Request, collectionID uint64, result *pb.ScanProgress) bool {
+	access, proof := r.Replica.GetReader(raftgroup.Access), result.EpochProof
+	publisher, publisherErr := view.GetPublisher(access, principal.FromSubject(proof.Agent))
+	collection, err := sharing.GetCollection(access, collectionID)
+	if err != nil || publisherErr != nil || collection.PublisherId != publisher.Id || collection.Owner != publisher.Owner ||
+		collection.Unpublished || collection.Incarnation != proof.Incarnation || collection.MoveCount != proof.MoveCount {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, view.MaxConsensusWait)
+	defer cancel()
+	shard := raftgroup.GetIndexID(collection.Shard)
+	if r.Replica.WaitApplied(ctx, shard, result.Position.Index) != nil {
+		return false
+	}
+	isMatch, err := index.MatchesEpochProof(r.Replica.GetReader(shard), publisher.Id, collectionID, proof)
+	return isMatch && err == nil
 }
 
 // callAgent is CallScanning for a change of a project. task completes the explanation of a failure.

@@ -14,6 +14,8 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 // waitForRules returns a collection of the calling agent, and waits for minLogIndex or, if that is 0, for a linearizable read.
@@ -59,6 +61,9 @@ func (s *Service) ResolveRegions(
 		required = request.Region
 	}
 	response := &pb.ResolveRegionsResponse{SupportsRules: true, RegionVersion: rules.Version, LogIndex: state.AppliedIndex}
+	if request.MinLogIndex == 0 && len(request.Files) == 0 {
+		response.Stores = listPartnerStores(state.Table, collection.AgentSite, required)
+	}
 	isNarrower := func(other string) bool { return other != required && rules.IsInside(other, required) }
 	if rules.IsLegalEverywhere(required) && !slices.ContainsFunc(rules.Regions, isNarrower) {
 		response.UniformRegion = required
@@ -77,6 +82,24 @@ func (s *Service) ResolveRegions(
 	}
 	response.HasWiderStripes, err = rules.HasWiderStripes(collection.Region)
 	return response, err
+}
+
+// maxPartnerStoreCount bounds the connections that an agent opens before it knows where its groups go.
+const maxPartnerStoreCount = 32
+
+// listPartnerStores returns pb.ResolveRegionsResponse.stores. An empty region covers every site.
+func listPartnerStores(table *keyspace.SiteTable, ownSite, region string) (stores []*pb.ResolveRegionsResponse_Store) {
+	for _, site := range table.Sites {
+		for _, store := range site.Stores {
+			if site.Name != ownSite && placement.IsStoreOnline(site, store) && (region == "" || slices.Contains(site.Regions, region)) {
+				stores = append(stores, &pb.ResolveRegionsResponse_Store{Site: site.Name, Name: store.Name, Address: store.Address})
+			}
+		}
+	}
+	if len(stores) > maxPartnerStoreCount {
+		return nil
+	}
+	return stores
 }
 
 // ListRegionRules implements pb.RegionsServer.

@@ -207,9 +207,13 @@ func (s *Service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	if err := s.VerifyPackCapsule(ctx, stripe, request.PackCapsule); err != nil {
 		return nil, err
 	}
-	listSilentGroups := s.startHolderCheck(ctx, stripe)
+	checkStart, listSilentGroups := time.Now(), s.startHolderCheck(ctx, stripe)
 	if err := s.prepareCommit(ctx, stripe, request.Items); err != nil {
 		return nil, err
+	}
+	// After an election, the holders' answers are older than the failure that caused it.
+	if time.Since(checkStart) > health.PingInterval && len(listSilentGroups()) == 0 {
+		listSilentGroups = s.startHolderCheck(ctx, stripe)
 	}
 	if silentIndexes := listSilentGroups(); len(silentIndexes) > 0 {
 		return &pb.CommitStripeResponse{StaleGroupIndexes: silentIndexes}, nil
