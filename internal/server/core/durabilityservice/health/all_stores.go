@@ -2,10 +2,12 @@ package health
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
@@ -13,7 +15,7 @@ import (
 )
 
 // VerifyAllStores is WaitForHolders for every stripe of table, reserved ones included. It asks each node once, and fails
-// unless all answer and no site is impaired.
+// unless all answer and no site is impaired. It includes the empty disks, on which other writers may reserve meanwhile.
 func (m *Monitor) VerifyAllStores(ctx context.Context, table *keyspace.SiteTable) error {
 	if count := stripestate.CountImpairedSites(table, ""); count > 0 {
 		return errcode.New(errcode.Unavailable, "%d sites are impaired", count)
@@ -22,7 +24,7 @@ func (m *Monitor) VerifyAllStores(ctx context.Context, table *keyspace.SiteTable
 	for _, site := range table.Sites {
 		needsCore := site.Name != m.site
 		for _, store := range site.Stores {
-			disks := listCountedDisks(site, store)
+			disks := listWorkingDisks(site, store)
 			if len(disks) == 0 {
 				continue
 			}
@@ -35,6 +37,23 @@ func (m *Monitor) VerifyAllStores(ctx context.Context, table *keyspace.SiteTable
 		}
 	}
 	return calls.Wait()
+}
+
+// CoversDisks reports whether VerifyAllStores for verified has checked each disk that counts in current.
+func CoversDisks(verified, current *keyspace.SiteTable) bool {
+	for _, site := range current.Sites {
+		for _, store := range site.Stores {
+			earlier := verified.GetStore(site.Name, store.Name)
+			checked := listWorkingDisks(verified.GetSite(site.Name), earlier)
+			for _, disk := range listCountedDisks(site, store) {
+				isSame := func(other *pb.StorageDisk) bool { return other.Id == disk.Id && other.AttachmentId == disk.AttachmentId }
+				if earlier.GetId() != store.Id || !slices.ContainsFunc(checked, isSame) {
+					return false
+				}
+			}
+		}
+	}
+	return true
 }
 
 // HaveSameDisks reports whether the checks of the stores of before also cover those of after: no disk that counts in after

@@ -62,11 +62,16 @@ func (m *Monitor) newDiskCheckCall(target transport.Target) diskCheckCall {
 	}
 }
 
+// listWorkingDisks is listCountedDisks with the empty disks.
+func listWorkingDisks(site *pb.StorageSite, store *pb.StorageStore) []*pb.StorageDisk {
+	return slices.DeleteFunc(slices.Clone(store.GetDisks()), func(disk *pb.StorageDisk) bool {
+		return disk.Failed || !placement.IsStoreOnline(site, store) || placement.IsStoreLost(store)
+	})
+}
+
 // listCountedDisks returns the disks of store whose fragments count as present.
 func listCountedDisks(site *pb.StorageSite, store *pb.StorageStore) []*pb.StorageDisk {
-	return slices.DeleteFunc(slices.Clone(store.GetDisks()), func(disk *pb.StorageDisk) bool {
-		return disk.Failed || disk.UsedBytes == 0 || !placement.IsStoreOnline(site, store) || placement.IsStoreLost(store)
-	})
+	return slices.DeleteFunc(listWorkingDisks(site, store), func(disk *pb.StorageDisk) bool { return disk.UsedBytes == 0 })
 }
 
 // verifyDisks fails unless each of disks works now, and has not been attached again since its record was logged.

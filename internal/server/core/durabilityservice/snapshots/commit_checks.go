@@ -101,7 +101,7 @@ func (s *Service) checkCommittingStripes(request *pb.CommitSnapshotRequest, chec
 	}
 	defer state.Close()
 	judge, err := contentstate.NewReuseJudge(state, state.Table, request.CollectionId)
-	if err != nil || judge.CanHaveDegradedCopies() || !health.HaveSameDisks(checked, state.Table) {
+	if err != nil || judge.CanHaveDegradedCopies() || !health.CoversDisks(checked, state.Table) {
 		return cmp.Or(err, errCommitDeferred)
 	}
 	// CanHaveDegradedCopies ignores the stores that have no committed stripe.
