@@ -42,17 +42,38 @@ On an idle machine at 50 ms, all changes up to e875d9a8 together cut the `protec
 a site whose core has been silent for 2.5 s, a small group moves after one unanswered probe, and a small stripe's commit pings its
 holders.
 
-Those runs missed a window. With a protect every 40 ms around the failure, 35 of 36 take at most 1.8 and 3.4 s, and **one takes
-12 s** (before: two and three took 13 s, and 14 more of the paused run took 5 to 7 s). That case was not traced. It matches the failure detector's delay, which a protect waits for when a holder fails between the commits of its stripe and its
-snapshot. Ending that wait needs a way to tell `Apply` not to reuse a copy that the table still counts as healthy.
+Those runs missed a window. With a protect every 40 ms around the failure, one of 36 took 12 s: a holder had failed between the
+commits of its stripe and of its snapshot, so it waited for the failure detector.
+
+- **A wrong guess** was that the holders' answers had aged during the election. Asking them again after a slow check left two of
+  36 at 12 s. It stays, since it needs no round trip unless the check was slow.
+- **A trace** showed that the shared commit had been refused *before* the failure. Other protects had given empty disks their first
+  fragment, so the set of checked disks had changed. The check now covers empty disks too.
+
+With 60 protects, 7 ms apart around the failure, two runs each: before, three to five took 12 to 13 s. Afterwards the slowest took
+2.0 and 2.2 s (killed), and 3.7 and 3.8 s (paused). A protect that cannot share its commit, because it has a retention or a site
+is already down, still has that window.
+
+## Connections and unchanged scans
+
+| Change | Round trips before | After |
+|---|---|---|
+| The reply with the regions lists the stores, and the agent connects while its stage opens | `protect` 9.2 to 11.2 | 9.2 in all five runs |
+| The core checks an unchanged scan's epoch by a read, begun with the request, instead of committing an empty batch | `project add` 8.5 | 6.0 |
+
+The first made every run take 11.2 at first: a store closed the connection after each error, and the opening request is one. It
+now does so only if a request has a body.
 
 ## Not done
 
 - **Staged pins.** A project's protect shares the upload stage with a snapshot's, but still claims, pins and verifies copies. Its
   pins now go in eight concurrent batches of 2,048 instead of serial ones of 512. Version 3 needs the present path, so staging
   would have added a second one.
-- `grant` (3) and `project add` (8.5) still read the project first. A stale version is only refused, but a retry cannot tell that
+- `grant` (3) and `project add` (6) still read the project first. A stale version is only refused, but a retry cannot tell that
   from a revocation of its own first attempt.
+- **One loop for both kinds of protect.** They share the policy and the upload stage. A snapshot repeats its stage under one policy
+  and confirms its regions after the commit; a project confirms them before it verifies the copies of all collections. A foreground
+  protect of a project is still coordinated by its client, as version 3 needs.
 
 ## A project of 50,000 saved files
 
