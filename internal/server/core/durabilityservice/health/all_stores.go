@@ -46,7 +46,9 @@ func CoversDisks(verified, current *keyspace.SiteTable) bool {
 			earlier := verified.GetStore(site.Name, store.Name)
 			checked := listWorkingDisks(verified.GetSite(site.Name), earlier)
 			for _, disk := range listCountedDisks(site, store) {
-				isSame := func(other *pb.StorageDisk) bool { return other.Id == disk.Id && other.AttachmentId == disk.AttachmentId }
+				isSame := func(other *pb.StorageDisk) bool {
+					return other.Id == disk.Id && other.AttachmentId == disk.AttachmentId
+				}
 				if earlier.GetId() != store.Id || !slices.ContainsFunc(checked, isSame) {
 					return false
 				}
