@@ -22,3 +22,12 @@ thread, and 58,000 to sixteen. Each row is one run.
 - The reads came from the maintenance of link targets. Each new leader scanned every collection, four at a time and at full speed: the
   whole index after each restart or election, and again daily. Its passes now share 200,000 keys a second.
 - The compactions that follow a load of 700,000 entries a second took another 2.3 processors, so the warm-up is now 60 s.
+
+With those changes, b6c3ac37 gave the figures of [the manual](../../docs/performance/index.md#beyond-the-memory). The disk now reads only
+the lookups' 160 MB/s, and the medians are under 1 ms. What remains:
+
+- Three quarters of the uniform lookups overflow into gRPC calls. A batch of one connection waits for its slowest read before the
+  next begins, so the connection carries about 5,000 a second. An ordered pipeline without that barrier is the next thing to try.
+- An overload does not end by itself. Once the compactions had delayed the lookups beyond their timeout, nearly all timed out for the whole
+  minute, also while the disk was idle. a5f72c57 kept its rate in that phase, on another VM, so this may be a regression.
+- 200 concurrent listings hold 500 MB of pages.

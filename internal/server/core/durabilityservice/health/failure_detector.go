@@ -162,7 +162,7 @@ func (m *Monitor) waitForStore(
 		if time.Since(startTime) < PingInterval {
 			continue
 		}
-		table, err := m.replica.LoadSiteTable()
+		table, err := m.replica.GetSharedSiteTable()
 		isCutOff := coreAnswer != nil && time.Since(peer.LastHeard) >= maxDetectionTime ||
 			peer.RelaySite != "" && time.Since(peer.LastAnswered) >= maxDetectionTime
 		if err != nil || isCutOff || time.Since(startTime) >= maxDetectionTime {

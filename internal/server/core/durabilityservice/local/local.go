@@ -2,11 +2,16 @@
 // site table, proposals, and catching up with the other cores.
 package local
 
-import "github.com/fedstore/fedstore/internal/consensus"
+import (
+	"sync/atomic"
+
+	"github.com/fedstore/fedstore/internal/consensus"
+)
 
 // Replica adds the reads and proposals of the durability group to a consensus.Node.
 type Replica struct {
 	*consensus.Node
 	admissions      admissionWindows
 	stripeProposals stripeProposals
+	sharedTable     atomic.Pointer[sharedTable]
 }

@@ -41,7 +41,7 @@ func (s *Service) GetStripe(ctx context.Context, request *pb.GetStripeRequest) (
 }
 
 func (s *Service) readStripe(ctx context.Context, caller principal.Principal, request *pb.GetStripeRequest) (*pb.GetStripeResponse, error) {
-	state, err := s.replica.OpenSnapshot()
+	state, err := s.replica.OpenSharedSnapshot()
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,39 @@
+package local
+
+import (
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
+)
+
+// sharedTable is the site table at one log index.
+type sharedTable struct {
+	appliedIndex uint64
+	table        *keyspace.SiteTable
+}
+
+// OpenSharedSnapshot is OpenSnapshot for frequent calls, which must not modify the table. It decodes the table once for
+// each log index, since that takes milliseconds with thousands of disks.
+func (r *Replica) OpenSharedSnapshot() (Snapshot, error) {
+	view := r.OpenView(raftgroup.Durability)
+	shared := r.sharedTable.Load()
+	if shared == nil || shared.appliedIndex != view.AppliedIndex {
+		table, err := keyspace.LoadSiteTable(view)
+		if err != nil {
+			view.Close()
+			return Snapshot{}, err
+		}
+		shared = &sharedTable{view.AppliedIndex, table}
+		r.sharedTable.Store(shared)
+	}
+	return Snapshot{View: view, Table: shared.table}, nil
+}
+
+// GetSharedSiteTable is LoadSiteTable for a caller that does not modify the table.
+func (r *Replica) GetSharedSiteTable() (*keyspace.SiteTable, error) {
+	state, err := r.OpenSharedSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	state.Close()
+	return state.Table, nil
+}
