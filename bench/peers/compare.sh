@@ -19,7 +19,8 @@ set -euo pipefail
 
 mode=${1:-}
 [[ $mode =~ ^(shaped|unshaped|churn|packets)$ ]] || { echo "usage: $0 shaped|unshaped|churn|packets" >&2; exit 2; }
-programs=(jq socat restic rclone python3)
+programs=(jq restic rclone python3)
+[[ $mode == packets ]] || programs+=(socat)
 [[ $mode != unshaped ]] || programs+=(minio openssl)
 for program in "${programs[@]}"; do
 	command -v "$program" >/dev/null || { echo "$0: $program is not installed" >&2; exit 2; }

@@ -108,3 +108,17 @@ func TestSessionSurvivesFailedDataSubflows(t *testing.T) {
 		})
 	}
 }
+
+func TestWindowShrinksBehindASlowReader(t *testing.T) {
+	p := &path{bytesPerSecond: 60e6, declaredRate: 60e6, serve: serveContent}
+	p.run(t, func(t *testing.T) {
+		stream, buffer := p.openStream(t), make([]byte, 1<<20)
+		defer stream.Close()
+		for range 100 {
+			_, err := io.ReadFull(stream, buffer)
+			require.NoError(t, err)
+			time.Sleep(40 * time.Millisecond)
+		}
+		stream.session.withLock(func() { assert.Less(t, stream.bufferedSize, int64(3*minStreamWindow)) })
+	})
+}
