@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times how long an erased core takes to catch up on packet-level links, by a Raft snapshot of 200,000 files with long names.
+# Times how long an erased core takes to catch up on packet-level links, with 200,000 files whose long names exceed the retained Raft log.
 # It needs root and jq. TOPOLOGY defaults to packets-250.
 set -euo pipefail
 [ $# = 1 ] || { echo "usage: $0 BINARY" >&2; exit 2; }
@@ -27,5 +27,4 @@ until list_applied_indexes site05 | jq -en --argjson expected "$expected" '[inpu
   sleep 0.1
 done
 jq -nr "\"\($EPOCHREALTIME - $start | . * 10 | round / 10) s for \(($(get_received_bytes) - $bytes_before) / 1e6 | round) MB\""
-grep -ih snapshot sim/logs/site05-core* | tail -2 || true
 [ "$(run_as site05-user ls data:199 | wc -l)" -ge 1000 ]

@@ -40,6 +40,9 @@ Single runs under a load average of 150 to 400, so small differences are noise.
 - **That every overdue frame should be sent again.** On a path of 1 Mbit/s all are overdue, and the copies took seconds without any progress.
 - **That a short-lived share is harmless.** It shortens the tail of a protect, but sessions that congestion had silenced gave their shares to the others.
 - **That a session should grow with all bytes ever requested.** A refused regeneration then cost 110 kB of handshakes.
+- **That sessions miss overflows because each sees only its part of the losses.** 83f184d9 shared a receiver's losses among its sessions and yielded
+  longer, and e1086305 removed it. A competitor behind 10 ms kept 16% beside one sender and 39% beside eight, against 54% and 37% without
+  (single runs). Both variants grew to 129 connections there after the overflows of their first seconds, which is the next thing to examine.
 
 ## Costs and limits
 

@@ -11,7 +11,7 @@ import (
 )
 
 func TestWriterIsKilledWithPartOfAFileCommitted(t *testing.T) {
-	// With ten sites, an agent starts the second stripe once it has encoded the first. They then share the link, so the
+	// With ten sites, an agent starts the second stripe once it has nearly sent the first. They then share the link, so the
 	// tail must exceed what the first has left to send.
 	const writer, tailSize = "site02", 640 << 20
 	f := startFederation(t, 10)
