@@ -34,6 +34,7 @@ func (j *job) useCurrentCopies(files []*file) (hasCopy bool) {
 	for i, err := range j.relocateCopies(files) {
 		if err == nil {
 			files[i].durableErr, hasCopy = nil, true
+			files[i].excludeUnstableCopy()
 		}
 	}
 	return hasCopy

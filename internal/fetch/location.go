@@ -152,6 +152,7 @@ func (j *job) relocateCopies(files []*file) []error {
 		}
 		entry := proto.CloneOf(f.entry)
 		entry.Blob, entry.Extents = responses[i].GetBlob(), responses[i].GetExtents()
+		entry.IsUnstable = entry.IsUnstable || responses[i].GetIsUnstable()
 		if errs[i] = validateExtents(entry); errs[i] != nil {
 			continue
 		}

@@ -120,7 +120,7 @@ func (e *Engine) readRange(ctx context.Context, version *Version, request rangeR
 			Engine: e, query: version.query, source: source, counters: &Counters{}, progress: &watchdog.Clock{},
 			abort: abort, fileKeys: &sync.Map{}, tables: &version.tables, rangeEndBlock: endBlock,
 		},
-		version: version, template: newFile(version.Entry, version.collection, source, 0, 0),
+		version: version, template: newFile(version.Entry, version.collection, source, 0, 0).excludeUnstableCopy(),
 		isOpen: request.isOpen, firstBlock: firstBlock, nextBlock: firstBlock, plannedBlock: firstBlock, endBlock: endBlock,
 		originPartBlockCount: firstOriginPartBlockCount, originPartLimit: maxOriginPartBlockCount,
 	}

@@ -238,7 +238,7 @@ func (r *readAhead) startPart(ctx context.Context, endBlock uint64, reservedSize
 		next.blocks[i] = make(chan []byte, 1)
 	}
 	resolved := r.version.latest.Load()
-	f := newFile(resolved.entry, r.version.collection, r.source, next.firstBlock, endBlock)
+	f := newFile(resolved.entry, r.version.collection, r.source, next.firstBlock, endBlock).excludeUnstableCopy()
 	f.sink = next
 	partJob := &job{
 		transfer: r.transfer, files: []*file{f}, manifests: resolved.manifests, keyEpochs: resolved.keyEpochs,

@@ -41,6 +41,7 @@ func (r *remote) LocateRanges(ctx context.Context, request *pb.LocateRangesReque
 }
 
 func (r *remote) ResolveFetch(ctx context.Context, request *pb.ResolveFetchRequest) (PageStream, error) {
+	request.ChecksUnstable = true
 	return r.catalog.ResolveFetch(ctx, request)
 }
 

@@ -24,10 +24,21 @@ func CheckStable(entry *pb.Entry, source Source) error {
 	return nil
 }
 
+var errUnstableCopy = errcode.New(errcode.Corrupt, "its durable copy is unstable: the file kept changing while it was saved, "+
+	"so the copy may mix several versions; only fetch writes it")
+
+// excludeUnstableCopy leaves f only its origin if its copy is unstable, and returns f.
+func (f *file) excludeUnstableCopy() *file {
+	if f.entry.GetIsUnstable() && f.durableErr == nil {
+		f.durableErr = errUnstableCopy
+	}
+	return f
+}
+
 // checkSnapshotEntry reports what the selected snapshot says about entry, and whether it can be fetched.
 func (d *directoryFetch) checkSnapshotEntry(entry *pb.Entry) bool {
 	switch {
-	case CheckStable(entry, d.source) != nil:
+	case CheckStable(entry, d.source) != nil, entry.IsUnstable && d.source != SourceOrigin:
 		d.counters.FailedCount.Add(1)
 		d.request.ReportFailure(entry.Path, errUnstableEntry)
 	case entry.IsUnstable && d.request.ReportWarning != nil:

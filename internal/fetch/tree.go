@@ -140,7 +140,7 @@ func (r *treeRead) addPage(ctx context.Context, page *pb.FetchPage) error {
 			r.next.manifests[id] = stripes[id]
 		}
 		if !destination.IsDirectory(entry.GetFile()) && size <= maxTreeBatchSize {
-			added.file = newFile(entry, added.collection, r.source, 0, content.GetBlockCount(size))
+			added.file = newFile(entry, added.collection, r.source, 0, content.GetBlockCount(size)).excludeUnstableCopy()
 			added.file.sink = added
 			r.next.files, r.next.size = append(r.next.files, added.file), r.next.size+int64(size)
 		}

@@ -636,8 +636,10 @@ type LocateRangesResponse struct {
 	Blob    *Blob     `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
 	Extents []*Extent `protobuf:"bytes,150,rep,name=extents,proto3" json:"extents,omitempty"`
 	// Those that hold the root or the ranges, without fragment hashes.
-	Stripes       []*Stripe   `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
-	KeyEpochs     []*KeyEpoch `protobuf:"bytes,3,rep,name=key_epochs,json=keyEpochs,proto3" json:"key_epochs,omitempty"`
+	Stripes   []*Stripe   `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	KeyEpochs []*KeyEpoch `protobuf:"bytes,3,rep,name=key_epochs,json=keyEpochs,proto3" json:"key_epochs,omitempty"`
+	// As in an Entry.
+	IsUnstable    bool `protobuf:"varint,320,opt,name=is_unstable,json=isUnstable,proto3" json:"is_unstable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +702,13 @@ func (x *LocateRangesResponse) GetKeyEpochs() []*KeyEpoch {
 	return nil
 }
 
+func (x *LocateRangesResponse) GetIsUnstable() bool {
+	if x != nil {
+		return x.IsUnstable
+	}
+	return false
+}
+
 var File_fedstore_v1_blob_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_blob_proto_rawDesc = "" +
@@ -754,13 +763,15 @@ const file_fedstore_v1_blob_proto_rawDesc = "" +
 	"\x13LocateRangesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12*\n" +
-	"\x11origin_stripe_ids\x18\x03 \x03(\x04R\x0foriginStripeIds\"\xd2\x01\n" +
+	"\x11origin_stripe_ids\x18\x03 \x03(\x04R\x0foriginStripeIds\"\xf4\x01\n" +
 	"\x14LocateRangesResponse\x12%\n" +
 	"\x04blob\x18\x01 \x01(\v2\x11.fedstore.v1.BlobR\x04blob\x12.\n" +
 	"\aextents\x18\x96\x01 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12-\n" +
 	"\astripes\x18\x02 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x124\n" +
 	"\n" +
-	"key_epochs\x18\x03 \x03(\v2\x15.fedstore.v1.KeyEpochR\tkeyEpochs2\xa2\x01\n" +
+	"key_epochs\x18\x03 \x03(\v2\x15.fedstore.v1.KeyEpochR\tkeyEpochs\x12 \n" +
+	"\vis_unstable\x18\xc0\x02 \x01(\bR\n" +
+	"isUnstable2\xa2\x01\n" +
 	"\x05Blobs\x12J\n" +
 	"\tPlanBlobs\x12\x1d.fedstore.v1.PlanBlobsRequest\x1a\x1e.fedstore.v1.PlanBlobsResponse\x12M\n" +
 	"\n" +

@@ -1327,8 +1327,10 @@ type ResolveFetchRequest struct {
 	SelectedPaths [][]byte `protobuf:"bytes,71,rep,name=selected_paths,json=selectedPaths,proto3" json:"selected_paths,omitempty"`
 	// Unless path is a regular file, the reply has only the first entry, as a listing has it, and is not audited.
 	RequiresRegularFile bool `protobuf:"varint,72,opt,name=requires_regular_file,json=requiresRegularFile,proto3" json:"requires_regular_file,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The client checks Entry.is_unstable. Otherwise each such entry has a failure.
+	ChecksUnstable bool `protobuf:"varint,320,opt,name=checks_unstable,json=checksUnstable,proto3" json:"checks_unstable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResolveFetchRequest) Reset() {
@@ -1420,6 +1422,13 @@ func (x *ResolveFetchRequest) GetSelectedPaths() [][]byte {
 func (x *ResolveFetchRequest) GetRequiresRegularFile() bool {
 	if x != nil {
 		return x.RequiresRegularFile
+	}
+	return false
+}
+
+func (x *ResolveFetchRequest) GetChecksUnstable() bool {
+	if x != nil {
+		return x.ChecksUnstable
 	}
 	return false
 }
@@ -2476,7 +2485,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
 	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x12;\n" +
 	"\fregion_check\x18\x04 \x01(\v2\x18.fedstore.v1.RegionCheckR\vregionCheck\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xf9\x02\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xa3\x03\n" +
 	"\x13ResolveFetchRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
@@ -2488,7 +2497,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\x125\n" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x12%\n" +
 	"\x0eselected_paths\x18G \x03(\fR\rselectedPaths\x122\n" +
-	"\x15requires_regular_file\x18H \x01(\bR\x13requiresRegularFileB\x0e\n" +
+	"\x15requires_regular_file\x18H \x01(\bR\x13requiresRegularFile\x12(\n" +
+	"\x0fchecks_unstable\x18\xc0\x02 \x01(\bR\x0echecksUnstableB\x0e\n" +
 	"\f_snapshot_id\"\xcf\x02\n" +
 	"\tFetchPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +

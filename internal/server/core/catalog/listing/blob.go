@@ -137,5 +137,6 @@ func LocateCopy(core *view.Core, message *pb.LocateRangesRequest) (*pb.LocateRan
 	err = addKeyEpochs(core, page, math.MaxUint64)
 	return &pb.LocateRangesResponse{
 		Blob: entry.Blob, Extents: entry.Extents, Stripes: page.Stripes, KeyEpochs: page.OtherKeyEpochs,
+		IsUnstable: durableCopy.IsUnstable,
 	}, err
 }

@@ -51,6 +51,9 @@ func sendFetchPages(ctx context.Context, r *view.Request, message *pb.ResolveFet
 		if err := loadBlobs(r.Replica.GetReader(raftgroup.Durability), result.Entries); err != nil {
 			return err
 		}
+		if !message.ChecksUnstable {
+			refuseUnstableEntries(result.Entries)
+		}
 		for entries := range splitByManifests(result.Entries) {
 			fetchPage, err := buildFetchPage(r.Core, resolved, entries)
 			if err != nil {
@@ -70,6 +73,16 @@ func sendFetchPages(ctx context.Context, r *view.Request, message *pb.ResolveFet
 		message.StartAfter, message.Version = result.ResumeAfter, listQuery.Version
 		return nil
 	})
+}
+
+// refuseUnstableEntries is for a client that would return the content of an unstable copy as correct.
+func refuseUnstableEntries(entries []*pb.Entry) {
+	for _, entry := range entries {
+		if entry.IsUnstable && entry.Failure == nil {
+			entry.Failure = view.NewRefusal(errcode.Corrupt, "it is unstable: it kept changing while it was saved, so its copy "+
+				"may mix several versions; upgrade the client to read it")
+		}
+	}
 }
 
 // splitByManifests ends a run of entries once their ranges and manifests reach MaxPageBytes. It returns one
