@@ -264,6 +264,8 @@ func (r *protectRun) checkForeignCopy(entry Entry, innerRegions []string, refusa
 	case entry.Withdrawn:
 	case !entry.Durable:
 		return refusal
+	case entry.Unstable:
+		return errcode.New(errcode.Corrupt, "its copy is unstable, so it may mix several versions, and %s", refusal.Error())
 	case !entry.DeleteAfter.IsZero():
 		return fmt.Errorf("its copy will be deleted after %s, and %w",
 			entry.DeleteAfter.UTC().Format(time.RFC3339), refusal)
