@@ -79,5 +79,9 @@ func TestBackupOfACompactionHasOnlyTheChangesAndRestoresThem(t *testing.T) {
 		}
 		require.Equal(t, largeFiles["139/13999"], f.RunAsUser(t, "site01", "cat", "large:139/13999", "--source", "durable").Stdout)
 		f.RunAsAdmin(t, "site01", "fsck")
+
+		// The restore may have taken an older source, so a backup of the new history does not supersede the increment.
+		compactCollection("fourth")
+		require.FileExists(t, incrementPath)
 	})
 }

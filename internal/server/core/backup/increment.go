@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,7 +21,7 @@ import (
 )
 
 // An increment is a backup with the log entries since a full one, its base. It has the name of the base with a number and
-// incrementSuffix added, and lies beside it. Each increment supersedes the earlier ones.
+// incrementSuffix added, and lies beside it. Each backup supersedes the increment that its process wrote before.
 const (
 	incrementFormatVersion = 2
 	incrementSuffix        = ".increment"
@@ -100,10 +101,12 @@ func (a archive) listPaths() (paths []string) {
 	return paths
 }
 
-// removeSupersededIncrements keeps only the file at newestPath.
-func (a archive) removeSupersededIncrements(newestPath string) (err error) {
+// removeSupersededIncrements removes the one at previousPath, which this process wrote before its newest backup, and those
+// without a base. That of an earlier process stays as long as its base, because a restore may have left its history.
+func (a archive) removeSupersededIncrements(previousPath string) (err error) {
 	for _, path := range a.listIncrements() {
-		if path != newestPath {
+		_, baseErr := diskguard.CallIn(a.getDisk(filepath.Dir(path)), func() (os.FileInfo, error) { return os.Stat(getBasePath(path)) })
+		if path == previousPath || errors.Is(baseErr, fs.ErrNotExist) {
 			err = errors.Join(err, a.removeFile(path))
 		}
 	}

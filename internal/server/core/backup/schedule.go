@@ -173,9 +173,10 @@ func (s *Schedule) takeBackup(ctx context.Context, mayBeIncrement bool) (path st
 		return "", err
 	}
 	s.mutex.Lock()
+	previousPath := s.newestPath
 	s.newestPath, s.newestLogIndex = path, logIndex
 	s.mutex.Unlock()
-	return path, errors.Join(err, s.getArchive().removeSupersededIncrements(path))
+	return path, errors.Join(err, s.getArchive().removeSupersededIncrements(previousPath))
 }
 
 // writeBackup writes a full backup if an increment is not worthwhile, or fails.
