@@ -327,6 +327,7 @@ func TestRangeReadCostsOnePagePerTier(t *testing.T) {
 			actual, err := readRange(t, engine, version, offset, 4096)
 			require.NoError(t, err)
 			require.Equal(t, m.block[5000:][:4096], actual)
+			synctest.Wait() // A read does not wait for an announcement that it has not needed.
 			tierCount := content.GetTierCount(size)
 			requestedSize, _ := m.getFragmentSizes()
 			require.LessOrEqual(t, requestedSize, int64(blob.MaxSegmentSize+tierCount*22<<10))
