@@ -75,6 +75,9 @@ fast. The probe is a duplicate: taking the block from a request in flight lost t
 
 At 0.3 Mbit/s, 2.7 MB took 288 s against 274 s.
 
+A silent origin keeps one block, so that its timeout finds it dead. Arrivals prevent that timeout, and an origin that slowed to
+1 Mbit/s then cost 3.0 s. It now keeps the block only while its sockets are silent too, and costs 1.2 s.
+
 ## Wrong guesses
 
 - I took the greater of the received and the delivered bytes as a source's rate. Eight streams complete their 512 KiB segments
