@@ -28,6 +28,7 @@ Single runs under a load average of 150 to 400, so small differences are noise.
 | No decrease below the delivered rate, and a pause of the increase where the queue last formed | Mean queue 13 ms when the declared rate is ten times too high | 8 ms |
 | An overflow, known from the receiver's `tcpi_rcv_ooopack`, cuts the rate | A competitor behind 10 ms kept 17 and 40% | 29 to 53% |
 | A session keeps its share while congestion delays its reports, and prefers the subflows that it needs | 50 downloads: 40 Mbit/s in the first 3 s | 174 |
+| The needed subflows cover the wait for a report too | 11.35 of 12 MB/s with 250 kB/s for each connection, and at least 10.92 in 96 runs in virtual time | 11.74, and at least 11.67 |
 
 ## Wrong guesses
 
@@ -62,7 +63,8 @@ A caller could open 1,024 streams of 4 MiB in each session, and acknowledge fram
 |---|---|
 | End the session that exceeds a limit | An honest uploader behind a slow disk would lose all its transfers. Not built |
 | Credit for the session | Credit cannot be taken back, so idle sessions would hold the server's whole limit. Not built |
-| **Stop reading a subflow, unless a reader waits for its next frame** | TCP holds the sender back. The oldest frame is always first on its subflow, so no stream deadlocks, and a caller that fills the limit stops no other. A frame that a failed subflow lost can be behind a waiting one, so a wait ends after a minute |
+| Stop reading a subflow, unless a reader waits for its next frame (49443f3a) | The guess was that TCP would hold the sender back and nothing could deadlock. One unread stream [halted its whole session](../bugs/stores-and-repair/memory_limit_halts_multipath_sessions.md) |
+| **Always read, refuse the frame, and have the sender keep it (bc0ecf2e)** | No stream waits for another |
 
 ## A stripe that committed late
 

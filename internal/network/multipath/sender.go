@@ -144,9 +144,10 @@ func (s *session) hasWindow(candidate *subflow) bool {
 	return !candidate.isStalled && candidate.inFlightSize < s.getWindow(candidate)
 }
 
-// getNeededCount returns how many subflows the rate could need.
+// getNeededCount returns how many subflows the rate could need. A frame occupies its window until the next report.
 func (s *session) getNeededCount() int {
-	return int(min(s.controller.rate*s.controller.roundTrip.Seconds()/lossyFlightSize, maxSubflowCount)) + 1
+	flightDuration := s.controller.roundTrip + s.getReportInterval()
+	return int(min(s.controller.rate*flightDuration.Seconds()/lossyFlightSize, maxSubflowCount)) + 1
 }
 
 // selectSubflow returns the least loaded subflow that has window, or nil. It prefers the needed ones, since a subflow with

@@ -34,7 +34,8 @@ func TestOneStreamFillsAPathAndKeepsItsQueueShort(t *testing.T) {
 				stream, expected := p.openStream(t), newContent()
 				defer stream.Close()
 				measureRate(t, stream, expected, 7*time.Second)
-				const sampleCount = 100
+				// Simultaneous goroutines run in a random order, and the bytes behind a gap vary by 1 MB. Over 2 s that would be 4% of the rate.
+				const sampleCount = 300
 				var meanRate float64
 				var meanDelay time.Duration
 				for range sampleCount {
