@@ -165,7 +165,12 @@ func (t *Transaction) RestoreArchive(durableCopy *pb.DurableCopy) error {
 		return nil
 	}
 	durableCopy.IsArchived, durableCopy.IsPinned, durableCopy.ReleasedArchiveRecord = true, true, nil
-	return t.SetValue(encodeArchiveKey(file.CollectionId, file.Path, file.Hash), record)
+	u, err := t.beginCollectionUpdate(file.CollectionId)
+	if err == nil && u.state.LastArchiveIndex != t.Entry.Index {
+		u.state.LastArchiveIndex = t.Entry.Index // An earlier backup may have the release.
+		err = u.saveState()
+	}
+	return errors.Join(err, t.SetValue(encodeArchiveKey(file.CollectionId, file.Path, file.Hash), record))
 }
 
 // deleteArchiveAncestors follows the deletion of a copy. It deletes the records of the ancestors that have no other
