@@ -79,3 +79,4 @@ now does so only if a request has a body.
 
 `FILE_COUNT=50000 bench/protect.sh BINARY project`, alternately, on a machine with a load of 240 to 650, so the times are rough.
 6960906 took 26.8, 28.7 and 14.9 s. This release took 7.1 and 1.1 s; its third run was not made. All restored bytes matched.
+At a load of about 170, three complete pairs gave 16.5, 20.4 and 16.3 s against 1.9, 1.8 and 1.6 s.
