@@ -119,7 +119,7 @@ func (c *Client) findJobCollections(ctx context.Context, target Target) ([]*pb.C
 		return nil, nil, errcode.New(errcode.NotFound, "project %q has nothing at %q", target.Name, target.Path)
 	}
 	if options.IsForProject {
-		if len(collections) > 1 {
+		if target.Path == "" {
 			options.ProjectItemVersion = new(info.GetProject().GetItemVersion())
 		}
 		refusal := newForeignRefusal(collections[0])

@@ -68,3 +68,20 @@ func TestJobOfAProjectEndsInEveryCollection(t *testing.T) {
 		require.Equal(f.t, "failed", f.getJob(jobID).State)
 	})
 }
+
+func TestJobOfAProjectFailsIfItGainsASecondCollection(t *testing.T) {
+	runFixture(t, newSmallFiles(), func(f *fixture) {
+		files := map[string][]byte{"a": simtest.GenerateBytes(1, 400e3), "b": simtest.GenerateBytes(2, 400e3), "c": []byte("c")}
+		f.runCommand(0, "publish", f.WriteFiles(f.t, "first", files), "--name", "first")
+		f.runCommand(0, "project", "create", "study")
+		f.runCommand(0, "project", "add", "study", "first:a", "first:c")
+		jobID := f.startJob("study:", "--detach", "--limit-mbit", "1")
+		f.runCommand(0, "project", "remove", "study", "first:c")
+		f.runCommand(0, "job", "wait", jobID) // One collection is listed in one version.
+
+		f.runCommand(0, "project", "add", "study", "first:b")
+		jobID = f.startJob("study:", "--detach", "--limit-mbit", "1")
+		f.runCommand(0, "project", "add", "study", "data:")
+		require.Contains(f.t, string(f.runCommand(5, "job", "wait", jobID).Stderr), "no version is known to be saved whole")
+	})
+}

@@ -280,8 +280,8 @@ type JobOptions struct {
 	IsForProject   bool   `protobuf:"varint,9,opt,name=is_for_project,json=isForProject,proto3" json:"is_for_project,omitempty"`
 	// In a request for a whole project: its other collections that the job covers. Each gets a record with the job's ID.
 	CollectionIds []uint64 `protobuf:"varint,10,rep,packed,name=collection_ids,json=collectionIds,proto3" json:"collection_ids,omitempty"`
-	// Set if the job covers a whole project with several collections. A run fails unless the project still has this version
-	// of its items at the end, since the collections are listed separately.
+	// Set if the job covers a whole project. If that has several collections at the end, a run fails unless it still has this version
+	// of its items, since the collections are listed separately.
 	ProjectItemVersion *uint64 `protobuf:"varint,11,opt,name=project_item_version,json=projectItemVersion,proto3,oneof" json:"project_item_version,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

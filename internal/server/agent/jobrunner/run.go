@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
@@ -150,10 +151,11 @@ func (r *Runner) newAttemptOptions(attempt *pb.JobAttempt) protectjob.Attempt {
 }
 
 // checkProjectVersion follows the protect of a part. Each collection is listed separately, so the parts have saved one version
-// only if the project's items have not changed.
+// only if the project has no other collection, or its items have not changed.
 func (r *Runner) checkProjectVersion(ctx context.Context, options *pb.JobOptions) error {
 	info, err := protect.CallCore(ctx, r.registry.Catalog.GetName, &pb.GetNameRequest{Name: options.Name, Consistency: &pb.Consistency{Linearizable: true}})
-	if current := info.GetProject().GetItemVersion(); err == nil && current != options.GetProjectItemVersion() {
+	hasOtherCollection := slices.ContainsFunc(info.GetCollections(), func(other *pb.Collection) bool { return other.Id != options.CollectionId })
+	if current := info.GetProject().GetItemVersion(); err == nil && hasOtherCollection && current != options.GetProjectItemVersion() {
 		return errcode.New(errcode.Corrupt, "project %q changed from version %d to %d during the job, so no version is known to be "+
 			"saved whole: run protect again", options.Name, options.GetProjectItemVersion(), current)
 	}
