@@ -46,7 +46,7 @@ type auditFilter struct {
 	// orphans holds the results of loadOrphans by project ID.
 	orphans map[uint64]map[uint64][]orphanPaths
 	seeds   *cache.Cache[uint64, *seedContent]
-	// pathsByHash holds the saved versions within path that the name lists, unless hasOmittedPaths is set.
+	// pathsByHash holds the current and saved versions within path, unless hasOmittedPaths is set.
 	pathsByHash     map[blobID][][]byte
 	hasOmittedPaths bool
 }
@@ -146,7 +146,7 @@ func (f *auditFilter) loadHashes(ctx context.Context, name string) error {
 	pathCount, listQuery := 0, &listing.Query{Path: f.path, Recursive: true, IncludeVersions: true}
 	addPage := func(_ *view.Resolution, _ []raftgroup.ID, result *listing.Page) error {
 		for _, entry := range result.Entries {
-			if file := entry.File; entry.ProtectedNs != 0 && file.Size > 0 {
+			if file := entry.File; file.Size > 0 {
 				f.pathsByHash[getBlobID(file)] = append(f.pathsByHash[getBlobID(file)], file.Path)
 			}
 		}

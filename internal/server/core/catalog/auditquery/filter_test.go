@@ -93,7 +93,9 @@ func TestAuditFollowsASeedToTheOtherPathsOfItsBlobs(t *testing.T) {
 	f := catalogtest.NewFixture(t)
 	id := f.RegisterCollection("data")
 	original, renamed, other := catalogtest.NewFile(id, "old", 1), catalogtest.NewFile(id, "new", 1), catalogtest.NewFile(id, "other", 2)
-	f.PublishFiles(original, renamed, other)
+	// This file has no copy, as after the expiry of a release.
+	duplicate := catalogtest.NewFile(id, "duplicate", 1)
+	f.PublishFiles(original, renamed, other, duplicate)
 	stripeID := f.SaveBlobs(original)
 	f.SaveBlobs(other)
 	f.LinkCopy(renamed)
@@ -103,6 +105,7 @@ func TestAuditFollowsASeedToTheOtherPathsOfItsBlobs(t *testing.T) {
 
 	for target, expected := range map[[2]string][]string{
 		{"data", "old"}: {"[data/old]"}, {"data", "new"}: {"[data/new]"}, {"data", "other"}: nil,
+		{"data", "duplicate"}: {"[data/duplicate]"},
 		// A manager of the project must not learn a path that it lacks.
 		{"study", "data"}: {"[data/old]"}, {"study", "data/new"}: nil,
 	} {
