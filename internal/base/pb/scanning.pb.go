@@ -444,9 +444,11 @@ type EpochProof struct {
 	Agent *Subject               `protobuf:"bytes,1,opt,name=agent,proto3" json:"agent,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The last batch that was acknowledged, or 0.
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Incarnation   uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	MoveCount     uint64 `protobuf:"varint,5,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	Sequence    uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Incarnation uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	MoveCount   uint64 `protobuf:"varint,5,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	// What the agent declares in its calls to a core.
+	InstanceEpoch uint64 `protobuf:"varint,6,opt,name=instance_epoch,json=instanceEpoch,proto3" json:"instance_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +518,13 @@ func (x *EpochProof) GetMoveCount() uint64 {
 	return 0
 }
 
+func (x *EpochProof) GetInstanceEpoch() uint64 {
+	if x != nil {
+		return x.InstanceEpoch
+	}
+	return 0
+}
+
 var File_fedstore_v1_scanning_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_scanning_proto_rawDesc = "" +
@@ -560,7 +569,7 @@ const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\vlink_target\x18\xc8\x01 \x01(\v2\x17.fedstore.v1.LinkTargetR\n" +
 	"linkTarget\x129\n" +
 	"\vepoch_proof\x18\xdc\x01 \x01(\v2\x17.fedstore.v1.EpochProofR\n" +
-	"epochProof\"\xab\x01\n" +
+	"epochProof\"\xd2\x01\n" +
 	"\n" +
 	"EpochProof\x12*\n" +
 	"\x05agent\x18\x01 \x01(\v2\x14.fedstore.v1.SubjectR\x05agent\x12\x14\n" +
@@ -568,7 +577,8 @@ const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x05 \x01(\x04R\tmoveCount2\xab\x02\n" +
+	"move_count\x18\x05 \x01(\x04R\tmoveCount\x12%\n" +
+	"\x0einstance_epoch\x18\x06 \x01(\x04R\rinstanceEpoch2\xab\x02\n" +
 	"\bScanning\x12B\n" +
 	"\tScanPaths\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01\x12H\n" +
 	"\x0fReadLinkTargets\x12\x18.fedstore.v1.ScanRequest\x1a\x19.fedstore.v1.ScanProgress0\x01\x12E\n" +

@@ -76,6 +76,14 @@ func (c *Connection) RequireEpoch(waitForEpoch func(context.Context) (uint64, er
 	c.waitForEpoch = waitForEpoch
 }
 
+// WaitForEpoch returns the instance epoch that each call declares, or 0 without RequireEpoch.
+func (c *Connection) WaitForEpoch(ctx context.Context) (uint64, error) {
+	if c.waitForEpoch == nil {
+		return 0, nil
+	}
+	return c.waitForEpoch(ctx)
+}
+
 // DeclareWrites makes each call declare the index of the caller's last write in the access group.
 func (c *Connection) DeclareWrites(getIndex func() uint64) { c.getAcknowledgedIndex.Store(&getIndex) }
 

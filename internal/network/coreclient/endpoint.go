@@ -106,13 +106,11 @@ type attempt struct {
 }
 
 func (f *failover) beginAttempt(ctx context.Context, options []grpc.CallOption) (*attempt, error) {
-	if waitForEpoch := f.connection.waitForEpoch; waitForEpoch != nil {
-		epoch, err := waitForEpoch(ctx)
-		if err != nil {
-			return nil, err
-		}
-		ctx = transport.WithInstanceEpoch(ctx, epoch)
+	epoch, err := f.connection.WaitForEpoch(ctx)
+	if err != nil {
+		return nil, err
 	}
+	ctx = transport.WithInstanceEpoch(ctx, epoch)
 	if getIndex := f.connection.getAcknowledgedIndex.Load(); getIndex != nil {
 		ctx = transport.WithAcknowledgedIndex(ctx, (*getIndex)())
 	}

@@ -116,6 +116,9 @@ func (s scanningServer) ScanPaths(request *pb.ScanRequest, stream scanStream) er
 		}
 		return cmp.Or(err, failure)
 	})
+	if err == nil && result.EpochProof != nil {
+		result.EpochProof.InstanceEpoch, err = s.agent.runtime.Core.WaitForEpoch(stream.Context())
+	}
 	if err != nil {
 		return err
 	}

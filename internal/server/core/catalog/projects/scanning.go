@@ -178,7 +178,11 @@ func scanBatch(ctx context.Context, r *view.Request, collection *pb.Collection, 
 // request, in the access group and in the collection's shard.
 func isEpochProved(ctx context.Context, r *view.Request, collectionID uint64, result *pb.ScanProgress) bool {
 	access, proof := r.Replica.GetReader(raftgroup.Access), result.EpochProof
-	publisher, publisherErr := view.GetPublisher(access, principal.FromSubject(proof.Agent))
+	agent := principal.FromSubject(proof.Agent)
+	if membership.VerifyEpoch(access, agent, proof.InstanceEpoch) != nil {
+		return false
+	}
+	publisher, publisherErr := view.GetPublisher(access, agent)
 	collection, err := sharing.GetCollection(access, collectionID)
 	if err != nil || publisherErr != nil || collection.PublisherId != publisher.Id || collection.Owner != publisher.Owner ||
 		collection.Unpublished || collection.Incarnation != proof.Incarnation || collection.MoveCount != proof.MoveCount {
