@@ -41,8 +41,10 @@ Each file has the trigger, the cause and the fix of one bug, and is named after 
 - [A restore suspends access until it is confirmed](decisions/suspension.md)
 - [A salt in the label of a blob](decisions/label-salt.md)
 - [An audit log that knows what it has lost](decisions/audit-losses.md)
+- [An index that exceeds the memory](decisions/index-beyond-memory.md)
 - [Archived files](decisions/archive.md)
 - [Background CPU time, and the round trips of a small job](decisions/background-cpu.md)
+- [Backups that cost what has changed](decisions/incremental-backups.md)
 - [Baseline](decisions/baseline.md)
 - [Checking capsules in batches](decisions/capsule-batches.md)
 - [Checking whole trees](decisions/tree-checks.md)
@@ -62,6 +64,8 @@ Each file has the trigger, the cause and the fix of one bug, and is named after 
 - [Expelling a site, and protecting a site's secrets](decisions/expulsion-and-site-secrets.md)
 - [Federation version and divergence detection](decisions/federation-version.md)
 - [Federations of versions 1 and 2 stop to upgrade](decisions/stopped-upgrades.md)
+- [Fetching many small files](decisions/many-small-fetches.md)
+- [Fifty sites](decisions/many-sites.md)
 - [Four optimizations, each measured alone](decisions/tuning-runtime.md)
 - [Full disks, few descriptors and refused modes](decisions/output-directory-limits.md)
 - [Grants, audits of a path, and what people type](decisions/grants-and-audit.md)
@@ -73,6 +77,7 @@ Each file has the trigger, the cause and the fix of one bug, and is named after 
 - [Keeping repair within the links' budgets](decisions/repair-budget.md)
 - [Keys for ranges of small files](decisions/key-tables.md)
 - [Keys: capsule cost, wrong partials and resharing](decisions/keys.md)
+- [Large files at 10 Gbit/s](decisions/large-files-at-10-gbit.md)
 - [Layouts of small stripes](decisions/small-layouts.md)
 - [Limits for each kind of caller](decisions/caller-limits.md)
 - [Link targets are metadata, with one resolver](decisions/link-targets.md)
@@ -120,6 +125,7 @@ Each file has the trigger, the cause and the fix of one bug, and is named after 
 - [Tests of upgrades and divergence](decisions/upgrade-tests.md)
 - [The CPU time of `protect`](decisions/protect-cpu.md)
 - [The CPU time of lookups, and a restart at 50 million entries](decisions/index-cpu.md)
+- [The CPU time of many small files](decisions/small-file-cpu.md)
 - [The campaign without an operator](decisions/campaign-without-operator.md)
 - [The code and the fragment files](decisions/erasure-code-and-fragments.md)
 - [The cost of small incompressible files](decisions/small-files.md)
@@ -130,6 +136,7 @@ Each file has the trigger, the cause and the fix of one bug, and is named after 
 - [The promise check](decisions/promise-check.md)
 - [The protect pipeline, and what it costs](decisions/protect-pipeline.md)
 - [The round trips and the read-ahead of small reads](decisions/read-round-trips.md)
+- [Three terabytes](decisions/three-terabytes.md)
 - [Transport](decisions/transport.md)
 - [Trying the guides as a new user](decisions/guide-trial.md)
 - [Usage and quotas](decisions/quotas.md)

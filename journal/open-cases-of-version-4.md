@@ -10,16 +10,17 @@ Independent testers (models) reported these.
 | A pinned copy that version 3 has swept is still deleted if an `unprotect` may cover its path | The two releases look alike, and no pin may override an owner's erasure |
 | `s5cmd sync --delete` can delete every local file after a failed listing, and exits with an error | It does so with any server. The next sync downloads them again |
 | With an agent of 6960906, a `protect` of a confirmed collection can exit 3 while another collection of that agent is suspended | Its collections share one epoch, which the refused background scan ends. Seen once under load; the test now repeats that one refusal for that agent |
-| A collection's reader without `--with-snapshots` gets an archived version again once the file that had replaced it is deleted | Run. A new file only hides an archived one; `unprotect --archived` ends it |
-| `Authorize` permits a grantee's archived file without confirming the `durability` group | By reading. Not fixed |
-| Over its quota, a `protect` after a rename that empties a directory exits 6, although it saves no new content | Run. Not fixed |
-| A partly refused `unprotect` still drops archived files from scheduled snapshots | By reading. Not fixed |
-| A protect of a link saves its released target, but a schedule drops that again with a warning, and a prune then releases it | Run. Not fixed |
-| `NarrowRegion` has no job fence, a project job's pins ignore the fences of a move and an `unpublish`, and `OpenStage` clears a schedule's exclusions before it confirms its caller | By reading. Not fixed |
-| Behind a link of 0.3 Mbit/s that is declared as 1,000, a fetch took 122 s against 79 s for 6960906. At 1 Mbit/s it abandoned a live origin after 1.5 s | Run once. Not fixed |
-| A forwarded connection outlives a revocation, though each call is checked. An identified peer can make a server buffer 4 GiB for each session | By reading. Not fixed |
-| Seed 1 of the fault campaign failed twice at a machine load of 400 to 690: two small fetches blocked for 160 to 185 s | Unexplained. The unbounded `syncfs` after symbolic links is the suspect |
-| The campaign's `validateSuccessor` would flag a legal move between healthy disks, and the rebalancing test may kill a store with no move pending | By reading. These are gaps of the tests |
-| `protect` of 4 GiB at 10 Gbit/s takes 8.5 to 9.4 s, against 6.1 to 6.2 s on 6960906, with 1.8 times the CPU time | Three alternating runs. The cause is not traced; multipath sessions are the suspect |
-| After its link fell from 600 to 100 Mbit/s, a stripe committed 16 to 33 s later, and once only with the next one | Six runs, and one failure of `TestWriterIsKilledWithPartOfAFileCommitted`, whose second stripe is now larger. Not compared with 6960906 |
-| After a `publish --move` to another agent, the model accepts an unpublished collection after every restore, and not only after one that lost the move | By reading. A gap of the test |
+| An incremental backup checks only the presence and size of its base, so one on a damaged base counts for an `archive` or a compaction | By reading. Three sites must have one. Not fixed |
+| If a stage aborts during the upload of an unstable file, the unreferenced copy lacks the mark. A client of 6960906 lists a snapshot with unstable files as complete | By reading. Not fixed |
+| Transferring a group away and back may revive a manager's job before its fence is logged | By reading. Not fixed |
+| `project add` proves its agent's epoch before that waits for its lock, so a second agent process that writes meanwhile has a wider window than on 6960906 | By reading. Earlier writes are detected |
+| A repeated POST of the console's update runs again, and shares the files that were created since. It undoes no removal | Run. Not fixed |
+| 504 simultaneous protects on capped machines made almost no progress, and cost Raft its majority at times. 50 processes at one site open 2,900 connections and fill its queue | [Run](decisions/three-terabytes.md). Not fixed |
+| Lookups beyond the memory that exceed their timeout keep a core overloaded | [Run once](decisions/index-beyond-memory.md). Not fixed |
+| The lookup p99 during the main job on 100,000 files was 43 and 48 ms, against 20 ms on 6960906 | Disturbed runs. The pacing of garbage collections is a suspect |
+| Beyond its limits on streams, a server ends a whole session instead of one stream | By reading. Not fixed |
+| Behind a link of 1 Mbit/s that is declared as 1,000, a fetch took 95 s against 76 s on 6960906. At 1 Gbit/s and 1% loss, one gets 240 Mbit/s | Run once each. Not fixed |
+| A fetch with symbolic links waits for other programs' writes on overlays, old Btrfs and ext4 without a journal | It needs `syncfs` there. This may explain two fetches of the fault campaign that blocked for 160 s |
+| On a disk, `protect` of 4 GiB at 10 Gbit/s took 8.5 to 9.4 s against 6.1 s on 6960906. On tmpfs it is now faster, and the restore 5 to 9% slower | The disk's rate varies, and the earlier difference is not explained |
+| A small protect with a retention, or with a site already down, can still wait 12 s when its leaders' site fails | By reading. Not fixed |
+| The model does not see the copies that `unprotect` has released, and seed 4 of its project links raises a false alarm | Gaps of the test |

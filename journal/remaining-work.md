@@ -5,12 +5,12 @@ What the authors of version 4 know to be unbuilt or unmeasured. Missed targets s
 
 | Area | Not built | Not measured |
 |---|---|---|
-| Protect | Staged pins, so a project's protect is still coordinated by its client. The mark for a file that changes without a lease. Connections to the stores during `OpenStage`. Fewer round trips for `grant` and `project add`. A release that does not rewrite each copy. Incremental backups for `compact` and `archive` | Ten million files through the main job. A member's restore after churn. Power loss since the concurrent checks |
-| Transport | A session that survives one failed connection. Sharing an overflow among a receiver's sessions, for queues of 10 ms. An early session for `fetch` | All sites at once against plain TCP. `cat` and Raft under 50 jobs. The peers, repair and snapshots with packet loss |
-| Fetch | Less `syncfs` stalling for 100,000 small files. Row-aligned reads of compressed blobs. Reuse of blocks in a mirror whose origin is offline | Several sources on packet-level links |
-| Stores | Joins of 50 sites. Retention of the audit log. Yielding to a job from its reservation on. Balance between the stores of one site | Rebalancing under the fault campaign and power loss. Hard disks. 3 TB. 900 million index entries |
-| Archives | A warm cache for the first `du`. Overlapping pages in `archive`. Archives and quotas in the fault campaign | Each command at ten thousand and a million files |
-| Sharing | A manager's schedules and `protect PROJECT:`; a revocation that stops a manager's running protect. A DOI for each tag, and landing pages without a sign-in. Validation of DataCite XML in CI | Guests' pages at a million files |
-| Console | Forms for `project remove`, `project update` and `group delete` | Beside a core of 6960906 |
-| Whole-system model | `--confirm-withheld`, `--with-snapshots`, the handover within a site, and the console's forms. Enumerated orders of opposite commands | |
-| Code | The names `SiteRegistry`, `survivorReport` and `VersionChanged`. One mechanism for hung calls. The unary item calls. A full recording of log-v4, which has 1% of its probes | The remaining reproduction scripts on version 4 |
+| Protect | Staged pins, and one loop for snapshots and projects: a foreground `protect PROJECT:` is still coordinated by its client. Admission of bulk commands at the leader. Cheaper capsules. A manager's `protect PROJECT:` | Two million files against 6960906. The lookup p99 on an idle machine since garbage collections are paced |
+| Transport | Admission of uploads at a site, and timeouts that allow for queueing. An early session for `fetch`. A session that survives its control connection | Three alternating runs with loss, at 150 ms and on uneven links |
+| Fetch | A gain for 100,000 small files on ext4. Fewer checks of capsules in a member's restore. Reuse of blocks in a mirror whose origin is offline | Power loss with symbolic links on Btrfs |
+| Stores | The 50th site's join in 30 s. A test on real nodes that moves groups between two stores | Hard disks. 3 TB on enforced links |
+| Index | Lookups of one connection without a barrier between batches. Shedding of lookups under overload | 900 million entries |
+| Archives | A first `du` in a second on a real core | `fetch` and `unprotect --archived` of a million archived files |
+| Sharing | A DOI for each tag, and landing pages without a sign-in. Validation of DataCite XML in CI. Pages for a guest's list of all files | The console beside a core of 6960906 |
+| Whole-system model | The oracles and inputs that [its entry](decisions/whole-system-model.md) lists. Jobs of several collections, unstable files, and most forms of the console | |
+| Code | The names `SiteRegistry`, `survivorReport` and `VersionChanged`. One mechanism for hung calls. The unary item calls. A full recording of log-v4, which has 1% of its probes. Ports of the remaining reproduction scripts | |
