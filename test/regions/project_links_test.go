@@ -121,3 +121,20 @@ func testPinnedDirectoryReplacedByLink(f fixture) {
 	f.requireRegion("north", "swapped:object")
 	f.requireRegion("valley", "swapped:runs/object")
 }
+
+// testReleaseOfSeparatedDuplicate has a copy of record format 1, which cannot be linked again as a blob can.
+func testReleaseOfSeparatedDuplicate(f fixture) {
+	directory := f.federation.WriteFiles(f.T, "separated", map[string][]byte{"e/license": []byte("equal"), "n/license": []byte("equal")})
+	f.requireExit(0, "publish", directory, "--name", "separated")
+	f.requireExit(0, "protect", "separated:e", "--region", "east")
+	f.requireExit(0, "protect", "separated:")
+	f.requireExit(0, "project", "create", "licensed")
+	f.requireExit(0, "project", "add", "licensed", "separated:n")
+	f.requireExit(0, "protect", "licensed:", "--region", "north")
+	f.requireExit(0, "unprotect", "separated:")
+	require.NoError(f, os.RemoveAll(directory))
+	f.requireExit(0, "protect", "licensed:")
+	require.False(f, f.isReleased("licensed:separated/n/license"))
+	f.requireRegion("north", "licensed:separated/n/license")
+	f.requireExit(0, "cat", "separated:n/license", "--snapshot", "0")
+}

@@ -147,6 +147,7 @@ var testCases = []struct {
 	{"a pinned link resolves in its project", testPinnedDirectoryReplacedByLink},
 	{"another owner's link through an absent directory needs no file", testForeignLinkThroughAbsentDirectory},
 	{"a link that was indexed as external leads into the collection", testLinkThatBecomesInternal},
+	{"a project cancels the release of a separated duplicate without its original", testReleaseOfSeparatedDuplicate},
 }
 
 func TestRegions(t *testing.T) {

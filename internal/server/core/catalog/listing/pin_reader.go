@@ -72,6 +72,8 @@ func (r *pinReader) describePin(entry *pb.Entry, durableCopy *pb.DurableCopy) er
 		entry.PinKind = pb.PinKind_PIN_KIND_DEGRADED
 	case !isRedundant:
 		entry.Durable = false
+	case !durableCopy.IsBlob && contentstate.HasDegradedPin(durableCopy):
+		// Only a blob is linked again without its original, so a current pin must follow the cancellation of a release.
 	case entry.Durable && contentstate.IsOutsideSnapshots(durableCopy):
 		shown, err := r.base.FindFile(entry.File.Path, 0)
 		if err != nil {
