@@ -24,3 +24,5 @@ Independent testers (models) reported these.
 | On a disk, `protect` of 4 GiB at 10 Gbit/s took 8.5 to 9.4 s against 6.1 s on 6960906. On tmpfs it is now faster, and the restore 5 to 9% slower | The disk's rate varies, and the earlier difference is not explained |
 | A small protect with a retention, or with a site already down, can still wait 12 s when its leaders' site fails | By reading. Not fixed |
 | The model does not see the copies that `unprotect` has released, and seed 4 of its project links raises a false alarm | Gaps of the test |
+| `audit NAME:PATH` omits the key reads of a duplicate file once both its copy and its original are gone. Its fetches stay listed | Run. The case with an original is fixed |
+| A disk of 35c7da3 that holds only deleted fragments, and is unmounted during the upgrade, is refused when it returns, and keeps them | Run. The error names `disk add`. `ListStoreDeletionsAfter` omits failed disks, which is the likely cause |
