@@ -38,6 +38,9 @@ func TestConsoleUpdatesAndRemovesFiles(t *testing.T) {
 		federation.RequireExit(t, 3, readerProfile, "cat", "study:data/new")
 		require.Contains(t, update.submitFields(http.StatusOK).getText("result"), "1 file added, 0 changed, 1 removed. These tags keep the earlier versions: v1")
 		federation.RequireExit(t, 0, readerProfile, "cat", "study:data/new")
+		require.NoError(t, os.WriteFile(filepath.Join(root, "later"), []byte{6}, 0o600))
+		require.Contains(t, update.submitFields(http.StatusConflict).getText(""), "has already updated the project")
+		federation.RequireExit(t, 3, readerProfile, "cat", "study:data/later")
 
 		unusedUpdate, removal := getUpdateForm(), getRemovalForm(owner, "", "data/c\xff\n")
 		removal.submitFields(http.StatusOK)

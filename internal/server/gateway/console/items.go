@@ -2,8 +2,10 @@ package console
 
 import (
 	"context"
+	"strings"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 )
 
 // removeItems takes the form's selection out of a project, or out of one of its tags.
@@ -35,12 +37,17 @@ func showUpdate(ctx context.Context, e *exchange) (err error) {
 	return e.renderPage("update", "Update "+view.Header.Name, view)
 }
 
-// updateItems answers with the counts. A preview changes nothing, and so leaves its form valid.
+// updateItems answers with the counts. Its form runs once, because a reload of that answer would share the files that
+// have been created since. A preview changes nothing, and so leaves its form valid.
 func updateItems(ctx context.Context, e *exchange) (_ string, err error) {
 	var view struct {
 		Header nameHeader
 		client.ItemResult
 		IsPreview bool
+	}
+	sessions, sessionToken, formToken := &e.console.sessions, getSessionToken(e.request), strings.Clone(e.getField("token"))
+	if sessions.isFormUsed(sessionToken, formToken) {
+		return "", errcode.New(errcode.Conflict, "this form has already updated the project; to share later changes, open its page again")
 	}
 	var failures failureList
 	view.IsPreview = e.getField("preview") != ""
@@ -57,6 +64,9 @@ func updateItems(ctx context.Context, e *exchange) (_ string, err error) {
 	}
 	if view.ItemResult, err = e.viewer.UpdateItems(ctx, view.Header.Name, options); err != nil {
 		return "", failures.wrapError(err)
+	}
+	if !view.IsPreview {
+		sessions.markFormUsed(sessionToken, formToken)
 	}
 	return "", e.renderPage("update-result", "Update of "+view.Header.Name, view)
 }

@@ -9,8 +9,12 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 )
 
-// maxTokensPerPrincipal bounds a table; a further token replaces the principal's oldest.
-const maxTokensPerPrincipal = 32
+const (
+	// maxTokensPerPrincipal bounds a table; a further token replaces the principal's oldest.
+	maxTokensPerPrincipal = 32
+	// maxUsedFormCount bounds the memory of a session, at about 200 KB.
+	maxUsedFormCount = 1000
+)
 
 // tokenTable maps random tokens to principals, in memory. The zero value is empty.
 type tokenTable struct {
@@ -22,6 +26,8 @@ type tokenTable struct {
 type tokenEntry struct {
 	principal principal.Principal
 	expiry    time.Time
+	// usedForms has the tokens of the session's forms that have succeeded and must not run again.
+	usedForms map[string]bool
 }
 
 func (t *tokenTable) addToken(principal principal.Principal, lifetime time.Duration) string {
@@ -45,7 +51,7 @@ func (t *tokenTable) addToken(principal principal.Principal, lifetime time.Durat
 		delete(t.entries, oldestKey)
 	}
 	token := rand.Text()
-	t.entries[sha256.Sum256([]byte(token))] = tokenEntry{principal, now.Add(lifetime)}
+	t.entries[sha256.Sum256([]byte(token))] = tokenEntry{principal, now.Add(lifetime), map[string]bool{}}
 	return token
 }
 
@@ -54,6 +60,24 @@ func (t *tokenTable) findToken(token string) (principal.Principal, bool) {
 	defer t.mutex.Unlock()
 	entry := t.entries[sha256.Sum256([]byte(token))]
 	return entry.principal, time.Now().Before(entry.expiry)
+}
+
+// markFormUsed ends the session of token at its maxUsedFormCount-th form, which invalidates all of its forms.
+func (t *tokenTable) markFormUsed(token, formToken string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	key := sha256.Sum256([]byte(token))
+	if entry, isFound := t.entries[key]; isFound {
+		if entry.usedForms[formToken] = true; len(entry.usedForms) >= maxUsedFormCount {
+			delete(t.entries, key)
+		}
+	}
+}
+
+func (t *tokenTable) isFormUsed(token, formToken string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.entries[sha256.Sum256([]byte(token))].usedForms[formToken]
 }
 
 // takeToken is findToken, and removes the token.
