@@ -14,7 +14,6 @@ Independent testers (models) reported these.
 | If a stage aborts during the upload of an unstable file, the unreferenced copy lacks the mark. A client of 6960906 lists a snapshot with unstable files as complete | By reading. Not fixed |
 | Transferring a group away and back may revive a manager's job before its fence is logged | By reading. Not fixed |
 | `project add` proves its agent's epoch before that waits for its lock, so a second agent process that writes meanwhile has a wider window than on 6960906 | By reading. Earlier writes are detected |
-| A repeated POST of the console's update runs again, and shares the files that were created since. It undoes no removal | Run. Not fixed |
 | 504 simultaneous protects on capped machines made almost no progress, and cost Raft its majority at times. 50 processes at one site open 2,900 connections and fill its queue | [Run](decisions/three-terabytes.md). Not fixed |
 | Lookups beyond the memory that exceed their timeout keep a core overloaded | [Run once](decisions/index-beyond-memory.md). Not fixed |
 | The lookup p99 during the main job on 100,000 files was 43 and 48 ms, against 20 ms on 6960906 | Disturbed runs. The pacing of garbage collections is a suspect |
@@ -25,4 +24,3 @@ Independent testers (models) reported these.
 | A small protect with a retention, or with a site already down, can still wait 12 s when its leaders' site fails | By reading. Not fixed |
 | The model does not see the copies that `unprotect` has released, and seed 4 of its project links raises a false alarm | Gaps of the test |
 | `audit NAME:PATH` omits the key reads of a duplicate file once both its copy and its original are gone. Its fetches stay listed | Run. The case with an original is fixed |
-| A disk of 35c7da3 that holds only deleted fragments, and is unmounted during the upgrade, is refused when it returns, and keeps them | Run. The error names `disk add`. `ListStoreDeletionsAfter` omits failed disks, which is the likely cause |

@@ -375,8 +375,10 @@ type ListDeletionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By disk ID: only greater stripe IDs are listed. Empty before federation version 3.
 	AfterStripeIds map[uint64]uint64 `protobuf:"bytes,1,rep,name=after_stripe_ids,json=afterStripeIds,proto3" json:"after_stripe_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, only the deletions of this disk are listed, also while it counts as failed. Cores of federation version 3 ignore it.
+	DiskId        uint64 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDeletionsRequest) Reset() {
@@ -414,6 +416,13 @@ func (x *ListDeletionsRequest) GetAfterStripeIds() map[uint64]uint64 {
 		return x.AfterStripeIds
 	}
 	return nil
+}
+
+func (x *ListDeletionsRequest) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
 }
 
 type FragmentDeletions struct {
@@ -2379,9 +2388,10 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\vgroup_index\x18\x04 \x01(\rR\n" +
 	"groupIndex\x12%\n" +
 	"\x0efragment_index\x18\x05 \x01(\rR\rfragmentIndex\x12\x1b\n" +
-	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"\xba\x01\n" +
+	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"\xd3\x01\n" +
 	"\x14ListDeletionsRequest\x12_\n" +
-	"\x10after_stripe_ids\x18\x01 \x03(\v25.fedstore.v1.ListDeletionsRequest.AfterStripeIdsEntryR\x0eafterStripeIds\x1aA\n" +
+	"\x10after_stripe_ids\x18\x01 \x03(\v25.fedstore.v1.ListDeletionsRequest.AfterStripeIdsEntryR\x0eafterStripeIds\x12\x17\n" +
+	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x1aA\n" +
 	"\x13AfterStripeIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"m\n" +

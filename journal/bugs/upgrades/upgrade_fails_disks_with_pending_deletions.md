@@ -19,7 +19,8 @@ matches; it ignores the store's registered disk IDs and the deletion queue. Conf
 **Same mistake elsewhere.** a disk with only orphans of an interrupted write (not run).
 
 **Fix.** An unbound disk is also accepted if the core has queued a deletion for its ID at this store. Aborted writes
-queue deletions too, so that covers a disk with only orphans.
+queue deletions too, so that covers a disk with only orphans. The store asks for that disk by its ID, because the
+ordinary listing omits a disk that was absent at the store's start and so counts as failed (`TestDeletionsOfFailedDiskAreListedByItsID`).
 
 **Test.** `TestUnboundDiskIsKnownByItsQueuedDeletions`, which fails without the fix, and
 `test/reproductions/other/upgrade_fails_disks_with_pending_deletions.py`.

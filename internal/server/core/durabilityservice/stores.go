@@ -202,6 +202,9 @@ func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRe
 		return &pb.FragmentDeletions{LogIndex: state.AppliedIndex}, nil
 	}
 	site, store := state.Table.GetSite(caller.Site), state.Table.GetStore(caller.Site, caller.Name)
+	if request.DiskId != 0 && store != nil {
+		store = &pb.StorageStore{Id: store.Id, Disks: []*pb.StorageDisk{{Id: request.DiskId}}}
+	}
 	deletions, err := stripestate.ListStoreDeletionsAfter(state, site, store, request.AfterStripeIds, stripestate.MaxDeletionBatchSize)
 	return &pb.FragmentDeletions{Deletions: deletions, LogIndex: state.AppliedIndex}, err
 }

@@ -60,7 +60,7 @@ func (s *ViewSource) HasKnownFragment(ctx context.Context, diskID uint64, header
 	}
 	ctx, cancel := context.WithTimeout(ctx, CoreTimeout)
 	defer cancel()
-	queued, err := s.Durability.ListDeletions(ctx, &pb.ListDeletionsRequest{})
+	queued, err := s.Durability.ListDeletions(ctx, &pb.ListDeletionsRequest{DiskId: diskID})
 	isOnDisk := func(deletion *pb.FragmentDeletion) bool { return deletion.GetDiskId() == diskID }
 	return slices.ContainsFunc(queued.GetDeletions(), isOnDisk), err
 }
