@@ -6,7 +6,7 @@ Why fedstore is built as it is, with the attempts that failed. An entry describe
 ## Bugs
 
 Each file has the trigger, the cause and the fix of one bug, and is named after its symptom. The scripts that have left
-`test/reproductions` are at commit 581b360. Each had passed on version 4, and its entry names a Go test.
+`test/reproductions` are at commit 581b360 or f5334cdc. Each had passed on version 4, and its entry names a Go test.
 
 | Area | Subject |
 |---|---|

@@ -15,5 +15,5 @@ project as incomplete if none has it.
 **Later.** That fix still removed a changed symbolic link. A restore now selects whole groups and merges no items, so that rule is gone
 (by reading; no test changes a link).
 
-**Tests.** `TestResetReplicaIsAWitnessAndASource`, `TestLaterItemsComeFromAnotherReplicaIfTheNewestLagsInTheShard`,
+**Tests.** `TestResetReplicaIsAWitnessAndASource`,
 `test/reproductions/wrong/restore_drops_named_file_from_project.py`.

@@ -16,5 +16,5 @@ confirmed narrowing, and begins it again before a `protect` in another history.
 
 **Cost.** One state file for each narrowed collection.
 
-**Tests.** `TestRestoreTakesRegionRulesFromALaterReplica`, `TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica`,
+**Tests.** `TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica`,
 `test/reproductions/placement/restore_forgets_narrowing.py`.

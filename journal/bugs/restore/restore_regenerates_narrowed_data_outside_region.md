@@ -18,6 +18,6 @@ missed a narrowed duplicate. The scheduler also follows the copies beneath each 
 was not enough, since the restore moves such a copy to a recovered stripe, so it matches their hashes too. Past 131,072
 copies it binds every wider stripe of the collection, which can delay the repair of files that were never narrowed.
 
-**Tests.** `TestRepairKeepsToARegionThatARestoreHasCarriedOver`, `TestRestoredRuleBindsTheStripeOfADuplicate`,
+**Tests.** `TestRestoredRuleBindsTheStripeOfADuplicate`,
 `test/reproductions/placement/restore_regenerates_narrowed_data_outside_region.py`, and
 `restore_regenerates_narrowed_duplicate_outside_region.py` beside it.

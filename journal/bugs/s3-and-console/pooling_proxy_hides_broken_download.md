@@ -28,7 +28,7 @@ count as broken, and toward the bound. Requests to the issued endpoint are uncha
 **Still open.** A proxy that holds a reply for over 90 s before the listing, and one that leaves no trace in the request,
 such as a CONNECT tunnel: see [shared_s3_key_hides_change](shared_s3_key_hides_change.md).
 
-**Tests.** `TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy`, `TestRequestForAnotherAddressIsProxied`,
-`TestActiveDownloadsDoNotEvictABrokenOne` and `test/reproductions/wrong/pooling_proxy_hides_broken_download.py`.
+**Tests.** `TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy` and
+`test/reproductions/wrong/pooling_proxy_hides_broken_download.py`.
 
 **Replaced.** [One key now sees one version](../../decisions/s3-one-version-per-key.md), which closes the open cases.

@@ -32,7 +32,7 @@ syncs send: s3transfer repeats with a new invocation ID and no validator. So any
 repeated sync. A listing also hides the change if the first job is suspended until 90 s after the second one's GET, if
 about 16,000 later downloads have broken, and from another job's next page by `marker`.
 
-**Tests.** `TestS3ListingDoesNotHideAChangeFromABrokenDownload`, `TestUnfinishedDownloadExcludesOtherVersions`,
+**Tests.** `TestS3ListingDoesNotHideAChangeFromABrokenDownload`,
 `TestS3ListingDoesNotHideAChangeFromADownloadBehindAProxy`, and in `test/reproductions/wrong`:
 `shared_s3_key_hides_change.py` and `proxy_hides_broken_download_of_shared_key.py`.
 `tunnel_hides_broken_download.py` is an expected failure.
