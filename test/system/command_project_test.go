@@ -13,6 +13,9 @@ const kindRule = "rule"
 // kindFollowed has, likewise, the text of a link whose targets --links content has pinned.
 const kindFollowed = "followed"
 
+// kindMayBeMirrored is set, likewise, for a file that was added by name after an addition or removal had covered it.
+const kindMayBeMirrored = "may be mirrored"
+
 const (
 	ruleMirror = "mirror"
 	ruleName   = "name"
@@ -283,6 +286,9 @@ func (i itemSet) addLeaves(files tree, subtree, rule string) (added []string) {
 		case removedPath == unknown && leaf != subtree, subtree == "" && !isRemoved && i.getValue(kindRule, path.Dir(leaf)) != "":
 			i.forgetLeaves(leaf)
 		case !isRemoved || leaf == subtree || isWithin(subtree, removedPath):
+			if earlier := i.getValue(kindRule, leaf); rule == ruleName && earlier != "" && earlier != ruleName {
+				i.setValue(kindMayBeMirrored, leaf, isSet)
+			}
 			i.setValue(kindItem, leaf, files[leaf])
 			i.setValue(kindRule, leaf, rule)
 			i.setValue(kindFollowed, leaf, "")
@@ -306,7 +312,11 @@ func (w *world) newProjectUpdate(user, project, linkMode string) *operation {
 				case rule == rulePinned || item == "" && strings.HasPrefix(rule, ruleRemoved):
 				case !s.isScanned(collection):
 					items.setValue(kindItem, leaf, unknown)
-				case item == files[leaf] || rule == ruleName && files[leaf] == "":
+				case item == files[leaf]:
+				case rule == ruleName && files[leaf] == "":
+					if items.getValue(kindMayBeMirrored, leaf) != "" {
+						items.setValue(kindItem, leaf, unknown) // The manual does not say which of the two additions decides.
+					}
 				case rule == ruleMirror || rule == ruleName:
 					if items.setValue(kindItem, leaf, files[leaf]); item != unknown {
 						changed = append(changed, leaf)

@@ -229,7 +229,7 @@ func (w *world) observeCopies(observed observation, profile, collection string) 
 	}
 	observed.addScope(kindArchived, collection)
 	for _, entry := range w.listEntries(profile, "--versions", collection+":") {
-		if version := (fileVersion{collection, entry.Path, findContent(entry.Hash)}); entry.Durable {
+		if version := (fileVersion{collection, entry.Path, findContent(entry.Hash)}); entry.Durable || entry.DeleteAfter != "" {
 			w.copies[version] = entry
 			observed.addValue(version.getFact(kindArchived), formatFlag(entry.Archived))
 		}

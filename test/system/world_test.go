@@ -50,7 +50,7 @@ type world struct {
 	// trees has the files of each collection's directory, and pastVersions each version that they ever had.
 	trees        map[string]tree
 	pastVersions map[fileVersion]bool
-	// copies has the durable copies that the last observation has listed.
+	// copies has the durable and the released copies that the last observation has listed.
 	copies map[fileVersion]listedEntry
 	// completeSnapshots has the facts of the listed snapshots that miss no file.
 	completeSnapshots map[fact]bool
