@@ -1,5 +1,5 @@
 // Package mirrorstate stores what `fetch --mirror` has written: a log of pb.MirrorRecord with an index in memory, of
-// about 50 bytes a path. docs/guides/mirror.md has the file's layout.
+// about 50 bytes a path. docs/reference/fetch.md has the file's layout.
 //
 // A record only permits the removal of a file that still has its hash. So a lost or damaged record costs a conflict,
 // and never a file.
