@@ -170,7 +170,7 @@ func (c commands) newListCommand() *cobra.Command {
 		})
 	list.Flags().StringVar(&owner, "owner", "", "for an administrator: list the collections, projects and groups of this user of your site")
 	list.Flags().BoolVarP(&selected.options.Recursive, "recursive", "r", false, "list the whole subtree")
-	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), P (partly durable), L (copy lost), M (missing), W (withdrawn), S (superseded), A (archived), size, mtime and hash")
+	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), P (partly durable), T (unstable copy), U (copy unreadable now), L (copy lost), M (missing), W (withdrawn), S (superseded), A (archived), size, mtime and hash")
 	list.Flags().BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")
 	addSnapshotFlags(list, &selected.options.At, &selected.options.SnapshotID)
 	return addTagFlag(selected.addNullFlag(list), &tag)
