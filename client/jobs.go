@@ -138,11 +138,11 @@ func (c *Client) findJobCollections(ctx context.Context, target Target) ([]*pb.C
 
 // requireJobs fails until the federation has the version that added jobs.
 func (c *Client) requireJobs(ctx context.Context) error {
-	getVersion := func() uint32 { return version.Decode(c.profile.Trust.GetDirectory().GetFederationVersion()) }
+	getVersion := func() uint32 { return version.Decode(c.profile.Trust.GetRegistry().GetFederationVersion()) }
 	if getVersion() >= version.V4 {
 		return nil
 	}
-	if err := c.profile.Core.RefreshDirectory(ctx); err != nil || getVersion() >= version.V4 {
+	if err := c.profile.Core.RefreshRegistry(ctx); err != nil || getVersion() >= version.V4 {
 		return errcode.FromRPC(err)
 	}
 	return errcode.New(errcode.Unavailable, "jobs need federation version %d, but version %d is active", version.V4, getVersion())

@@ -126,7 +126,7 @@ func (r *protectRun) visitProject(ctx context.Context, info *pb.NameInfo) error 
 		case len(r.visitedCollections) <= 1 || startVersion == endVersion:
 			return nil
 		case passCount == maxProjectPassCount:
-			return errcode.New(errcode.Corrupt, "project %q changed during each of %d passes, last from version "+
+			return errcode.New(errcode.VersionChanged, "project %q changed during each of %d passes, last from version "+
 				"%d to %d, so no version is known to be saved whole: run protect again",
 				r.target.Name, passCount, startVersion, endVersion)
 		}
@@ -270,7 +270,7 @@ func (r *protectRun) checkForeignCopy(entry Entry, innerRegions []string, refusa
 		return fmt.Errorf("its copy will be deleted after %s, and %w",
 			entry.DeleteAfter.UTC().Format(time.RFC3339), refusal)
 	case r.options.Region != "" && !slices.Contains(innerRegions, entry.Region) &&
-		!region.IsInside(r.client.profile.Trust.GetDirectory().GetSites(), entry.Region, r.options.Region):
+		!region.IsInside(r.client.profile.Trust.GetRegistry().GetSites(), entry.Region, r.options.Region):
 		return errcode.New(errcode.Placement, "it is saved in region %q, which is not inside region %q, and %s",
 			entry.Region, r.options.Region, refusal.Error())
 	case entry.RetainUntil.Before(r.options.RetainUntil):

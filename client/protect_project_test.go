@@ -90,10 +90,10 @@ func TestProjectProtectRefusesForeignCopyThatWillBeDeleted(t *testing.T) {
 
 func TestProjectProtectAcceptsForeignCopyInRegionThatExcludesALaterSite(t *testing.T) {
 	catalog := &changingCatalog{getEntry: func(string, uint64) *pb.Entry { return &pb.Entry{Durable: true, Region: "north"} }}
-	directory := &pb.Directory{Sites: []*pb.Site{{Name: "later", Regions: []string{"north"}}}}
+	registry := &pb.SiteRegistry{Sites: []*pb.Site{{Name: "later", Regions: []string{"north"}}}}
 	c := &Client{
 		options: Options{Timeout: time.Minute}, positions: newPositionStore(t.TempDir()),
-		profile: &profile.Profile{Trust: identity.NewTrust(directory)}, catalog: catalog,
+		profile: &profile.Profile{Trust: identity.NewTrust(registry)}, catalog: catalog,
 	}
 	_, err := c.Protect(t.Context(), Target{Name: "study"}, ProtectOptions{Region: "union"})
 	require.Equal(t, errcode.Placement, errcode.Get(err))

@@ -102,7 +102,7 @@ func (t *Tree) ReadEntries(ctx context.Context, visit func(entry Entry, writeCon
 		return visit(toFetchedEntry(entry), writeContent)
 	})
 	if err == nil && !slices.Equal(listing.Sum(nil), t.listingHash) {
-		return errcode.New(errcode.Corrupt, "the files of %q changed while they were read", t.target)
+		return errcode.New(errcode.VersionChanged, "the files of %q changed while they were read", t.target)
 	}
 	return err
 }

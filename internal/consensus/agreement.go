@@ -45,7 +45,7 @@ func (n *Node) updateComparison(change func()) {
 	defer c.changed.wakeWaiters()
 	previous := c.mismatches
 	change()
-	for _, site := range n.directory.Load().GetSites() {
+	for _, site := range n.registry.Load().GetSites() {
 		if site.GetState() == pb.SiteState_SITE_STATE_LOST {
 			delete(c.peers, site.GetName())
 		}
@@ -174,7 +174,7 @@ func (n *Node) WaitFullAgreement(ctx context.Context, group raftgroup.ID, index 
 // newFullDemand returns one for all other sites that are not lost.
 func (n *Node) newFullDemand(group raftgroup.ID, index uint64) *demand {
 	d := &demand{group: group, index: index}
-	for _, site := range n.directory.Load().GetSites() {
+	for _, site := range n.registry.Load().GetSites() {
 		if site.GetName() != n.config.Site && site.GetState() != pb.SiteState_SITE_STATE_LOST {
 			d.sites = append(d.sites, site.GetName())
 		}

@@ -116,10 +116,10 @@ func startCluster(t testing.TB, siteCount, voterCount int) *cluster {
 func makeLogger(t testing.TB) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
 
 func (c *cluster) setVoters(names ...string) {
-	directory := proto.CloneOf(c.federation.Trust.GetDirectory())
-	directory.Version++
-	directory.Voters = names
-	c.federation.Trust.Update(directory)
+	registry := proto.CloneOf(c.federation.Trust.GetRegistry())
+	registry.Version++
+	registry.Voters = names
+	c.federation.Trust.Update(registry)
 }
 
 func (c *cluster) startSite(index int) {
@@ -146,7 +146,7 @@ func (c *cluster) startSite(index int) {
 	s.server.Start(node.Run, func(ctx context.Context) error {
 		for {
 			signal := trust.GetChangeSignal()
-			node.SetDirectory(trust.GetDirectory())
+			node.SetRegistry(trust.GetRegistry())
 			select {
 			case <-signal:
 			case <-ctx.Done():

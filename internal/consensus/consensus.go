@@ -59,7 +59,7 @@ type Config struct {
 	CanWriteSpare func(spare string) bool
 	// Machines is indexed by raftgroup.ID.
 	Machines []kv.ApplyFunc
-	// Dialer may be nil if the directory never lists another site.
+	// Dialer may be nil if the registry never lists another site.
 	Dialer *transport.Dialer
 	Logger *slog.Logger
 

@@ -53,14 +53,14 @@ type lane struct {
 	needed chan struct{}
 }
 
-// applyDirectory passes the current directory to the replica, and opens and closes links to match.
-func (n *Node) applyDirectory(ctx context.Context) {
-	directory := n.directory.Load()
-	n.replica.SetDirectory(directory)
-	isVoter := slices.ContainsFunc(directory.GetSites(), func(site *pb.Site) bool {
-		return site.GetId() == n.config.SiteID && slices.Contains(directory.GetVoters(), site.GetName())
+// applyRegistry passes the current registry to the replica, and opens and closes links to match.
+func (n *Node) applyRegistry(ctx context.Context) {
+	registry := n.registry.Load()
+	n.replica.SetRegistry(registry)
+	isVoter := slices.ContainsFunc(registry.GetSites(), func(site *pb.Site) bool {
+		return site.GetId() == n.config.SiteID && slices.Contains(registry.GetVoters(), site.GetName())
 	})
-	for _, site := range directory.GetSites() {
+	for _, site := range registry.GetSites() {
 		if site.GetId() == n.config.SiteID {
 			n.snapshotLimiter.SetLimit(snapshotLinkShare * rate.Limit(cmp.Or(site.GetLinkBytesPerSecond(), defaultLinkBytesPerSecond)))
 		}
@@ -76,7 +76,7 @@ func (n *Node) applyDirectory(ctx context.Context) {
 			}
 		}
 		if opened := n.links[site.GetId()]; opened != nil {
-			hasVoter := isVoter || slices.Contains(directory.GetVoters(), site.GetName())
+			hasVoter := isVoter || slices.Contains(registry.GetVoters(), site.GetName())
 			for _, lane := range opened.lanes {
 				if hasVoter || lane.number == protocol.ControlLane {
 					raiseSignal(lane.needed)

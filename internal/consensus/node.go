@@ -44,8 +44,8 @@ type Node struct {
 	rollback *RollbackError
 
 	stopped         chan struct{} // closed when the loop ends
-	directory       atomic.Pointer[pb.Directory]
-	directorySignal chan struct{}
+	registry        atomic.Pointer[pb.SiteRegistry]
+	registrySignal  chan struct{}
 	readSignal      chan struct{}
 	writes          *queue[protocol.LogWrite]
 	flushes         *queue[raftgroup.ID]
@@ -66,7 +66,7 @@ type Node struct {
 }
 
 // Open opens the replica in config.Directories. If they are empty, the node joins every group as
-// a learner under a new Raft ID. The caller then calls Register, SetDirectory, Run and Close.
+// a learner under a new Raft ID. The caller then calls Register, SetRegistry, Run and Close.
 func Open(config Config) (*Node, error) {
 	config.startsProvisional = true
 	store, err := openStore(&config)
@@ -76,7 +76,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{
 		config: config, store: store, startedAt: time.Now().Add(-time.Nanosecond),
 		events: make(chan func(), maxQueuedEventCount), links: map[uint32]*link{}, stopped: make(chan struct{}),
-		directorySignal: make(chan struct{}, 1), readSignal: make(chan struct{}, 1),
+		registrySignal: make(chan struct{}, 1), readSignal: make(chan struct{}, 1),
 		writes: newQueue[protocol.LogWrite](), flushes: newQueue[raftgroup.ID](),
 		snapshotLimiter: rate.NewLimiter(snapshotLinkShare*defaultLinkBytesPerSecond, snapshotBurstBytes),
 		snapshotSlots:   make(chan struct{}, maxIndexSnapshotCount),
@@ -88,10 +88,10 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) loadReplica() (err error) {
-	if directory, err := n.store.LoadRollback(); err != nil {
+	if registry, err := n.store.LoadRollback(); err != nil {
 		return err
-	} else if directory != nil {
-		return &RollbackError{directory}
+	} else if registry != nil {
+		return &RollbackError{registry}
 	}
 	options := protocol.Options{
 		IsNew: n.store.RaftID == 0, Log: n.store, RetainedLogBytes: n.config.RetainedLogBytes, UnixNanos: time.Now().UnixNano(),
@@ -135,16 +135,16 @@ func (n *Node) Register(registrar *transport.Server) {
 	registrar.SetPublic(pb.Raft_ReportVoterSet_FullMethodName)
 }
 
-// SetDirectory sets the peers and the target voters, unless directory is older than the current
+// SetRegistry sets the peers and the target voters, unless registry is older than the current
 // one. Leaders converge every group on it. The caller must not modify it afterwards.
-func (n *Node) SetDirectory(directory *pb.Directory) {
+func (n *Node) SetRegistry(registry *pb.SiteRegistry) {
 	for {
-		current := n.directory.Load()
-		if directory == nil || directory.GetVersion() < current.GetVersion() {
+		current := n.registry.Load()
+		if registry == nil || registry.GetVersion() < current.GetVersion() {
 			return
 		}
-		if n.directory.CompareAndSwap(current, directory) {
-			raiseSignal(n.directorySignal)
+		if n.registry.CompareAndSwap(current, registry) {
+			raiseSignal(n.registrySignal)
 			n.updateComparison(func() {})
 			return
 		}
@@ -249,7 +249,7 @@ func (n *Node) runLoop(ctx context.Context) error {
 	defer close(n.stopped)
 	timer, reads := time.NewTimer(time.Hour), newReadScheduler(n)
 	defer timer.Stop()
-	event := func() { n.applyDirectory(ctx) }
+	event := func() { n.applyRegistry(ctx) }
 	var wakeAt, peersPublishedAt time.Duration
 	for {
 		now := time.Now()
@@ -262,7 +262,7 @@ func (n *Node) runLoop(ctx context.Context) error {
 			(<-n.events)()
 		}
 		if n.rollback != nil {
-			return errors.Join(n.rollback, n.store.SaveRollback(n.rollback.Directory))
+			return errors.Join(n.rollback, n.store.SaveRollback(n.rollback.Registry))
 		}
 		reads.startRounds(now)
 		effects := n.replica.TakeEffects()
@@ -280,8 +280,8 @@ func (n *Node) runLoop(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case event = <-n.events:
-		case <-n.directorySignal:
-			event = func() { n.applyDirectory(ctx) }
+		case <-n.registrySignal:
+			event = func() { n.applyRegistry(ctx) }
 		case <-timer.C:
 			event, wakeAt = func() {}, 0
 		case <-n.readSignal:

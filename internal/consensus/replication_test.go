@@ -55,7 +55,7 @@ func TestRequestIDAppliesOnceAcrossSites(t *testing.T) {
 	c.requireCommands(raftgroup.Access, []string{"command"})
 }
 
-func TestVotersFollowTheDirectory(t *testing.T) {
+func TestVotersFollowTheRegistry(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 6, 3)
 	expected := c.proposeCommands(0, indexGroup, "before", 10)

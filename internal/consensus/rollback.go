@@ -15,7 +15,7 @@ import (
 )
 
 // A founder whose disks go back to a time before other sites joined takes itself for the only
-// voter, and refuses those sites because its directory lacks their authorities. They authenticate
+// voter, and refuses those sites because its registry lacks their authorities. They authenticate
 // with the secret of the history instead, which only its replicas hold.
 const (
 	historySecretSize = 32
@@ -26,12 +26,12 @@ const (
 
 // RollbackError reports that the replica is an old copy from the time when it was the only voter,
 // and may have forked. Run returns it, and so does Open until Reset. The caller must first store
-// Directory in place of its own.
-type RollbackError struct{ Directory *pb.Directory }
+// Registry in place of its own.
+type RollbackError struct{ Registry *pb.SiteRegistry }
 
 func (e *RollbackError) Error() string {
-	return fmt.Sprintf("the metadata is an old copy in which this site is the only voter, but directory version %d has the voters %q; the next start rejoins them",
-		e.Directory.GetVersion(), e.Directory.GetVoters())
+	return fmt.Sprintf("the metadata is an old copy in which this site is the only voter, but site registry version %d has the voters %q; the next start rejoins them",
+		e.Registry.GetVersion(), e.Registry.GetVoters())
 }
 
 func drawHistorySecret() []byte {
@@ -58,7 +58,7 @@ func (l *lane) reportVoterSetIfSilent(ctx context.Context, connectedAt time.Time
 	}
 	// The next stream repeats a report that fails.
 	_, _ = pb.NewRaftClient(l.connection).ReportVoterSet(ctx, &pb.RaftVoterSetReport{
-		HistorySecret: state.GetHistorySecret(), SiteId: n.config.SiteID, VoterSet: state.GetMembership().GetVoterSet(), Directory: n.directory.Load(),
+		HistorySecret: state.GetHistorySecret(), SiteId: n.config.SiteID, VoterSet: state.GetMembership().GetVoterSet(), Registry: n.registry.Load(),
 	})
 }
 
@@ -75,13 +75,13 @@ func (s server) ReportVoterSet(ctx context.Context, report *pb.RaftVoterSetRepor
 		return nil, err
 	}
 	// A lost site still has the secret, and is no longer trusted.
-	hasLostSite := slices.ContainsFunc(n.directory.Load().GetSites(), func(site *pb.Site) bool { return site.GetState() == pb.SiteState_SITE_STATE_LOST })
+	hasLostSite := slices.ContainsFunc(n.registry.Load().GetSites(), func(site *pb.Site) bool { return site.GetState() == pb.SiteState_SITE_STATE_LOST })
 	if secret := state.GetHistorySecret(); len(secret) == 0 || subtle.ConstantTimeCompare(secret, report.GetHistorySecret()) != 1 || hasLostSite {
 		return nil, errcode.New(errcode.Denied, "site %q does not accept the history secret of the caller", n.config.Site)
 	}
 	return &pb.Empty{}, n.submitEvent(ctx, func() {
-		if report.GetDirectory() != nil && n.replica.MustDiscardState(report.GetSiteId(), report.GetVoterSet()) {
-			n.rollback = &RollbackError{report.GetDirectory()}
+		if report.GetRegistry() != nil && n.replica.MustDiscardState(report.GetSiteId(), report.GetVoterSet()) {
+			n.rollback = &RollbackError{report.GetRegistry()}
 		}
 	})
 }

@@ -21,7 +21,7 @@ func (n *Node) authorizeCore(ctx context.Context) (uint32, error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, site := range n.directory.Load().GetSites() {
+	for _, site := range n.registry.Load().GetSites() {
 		if site.GetName() != caller.Site || site.GetId() == n.config.SiteID {
 			continue
 		}
@@ -30,12 +30,12 @@ func (n *Node) authorizeCore(ctx context.Context) (uint32, error) {
 		}
 		return site.GetId(), nil
 	}
-	return 0, errcode.New(errcode.Denied, "site %q is not a peer in the directory of site %q", caller.Site, n.config.Site)
+	return 0, errcode.New(errcode.Denied, "site %q is not a peer in the site registry of site %q", caller.Site, n.config.Site)
 }
 
 // SendEnvelopes passes a peer's envelopes to the replica.
 func (s server) SendEnvelopes(stream pb.Raft_SendEnvelopesServer) error {
-	n, ctx, directory := s.node, stream.Context(), s.node.directory.Load()
+	n, ctx, registry := s.node, stream.Context(), s.node.registry.Load()
 	siteID, err := n.authorizeCore(ctx)
 	if err != nil {
 		return err
@@ -48,11 +48,11 @@ func (s server) SendEnvelopes(stream pb.Raft_SendEnvelopesServer) error {
 			}
 			return err
 		}
-		if current := n.directory.Load(); current != directory {
+		if current := n.registry.Load(); current != registry {
 			if _, err := n.authorizeCore(ctx); err != nil {
 				return err
 			}
-			directory = current
+			registry = current
 		}
 		n.traffic.receivedBytes.Add(getWireSize(envelope))
 		isControlLane = envelope.GetSentNs() != 0

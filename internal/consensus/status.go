@@ -157,7 +157,7 @@ func (n *Node) getSiteName(siteID uint32) string {
 	if siteID == n.config.SiteID {
 		return n.config.Site
 	}
-	for _, site := range n.directory.Load().GetSites() {
+	for _, site := range n.registry.Load().GetSites() {
 		if site.GetId() == siteID {
 			return site.GetName()
 		}

@@ -56,12 +56,12 @@ func (n *Node) ListReplicationWarnings() (warnings []*pb.Warning) {
 
 // describeOtherHistories names the peers of another history and the cores to reset, or returns "".
 func (n *Node) describeOtherHistories() string {
-	// The peers of a lost site send it nothing but their directory.
-	directory, appliedIndex := n.directory.Load(), n.GetAppliedIndex(raftgroup.Access)
-	isLost := slices.ContainsFunc(directory.GetSites(), func(site *pb.Site) bool {
+	// The peers of a lost site send it nothing but their registry.
+	registry, appliedIndex := n.registry.Load(), n.GetAppliedIndex(raftgroup.Access)
+	isLost := slices.ContainsFunc(registry.GetSites(), func(site *pb.Site) bool {
 		return site.Name == n.config.Site && site.State == pb.SiteState_SITE_STATE_LOST
 	})
-	if isLost && appliedIndex != 0 && raftgroup.IsLaterHistory(directory.Version, appliedIndex) {
+	if isLost && appliedIndex != 0 && raftgroup.IsLaterHistory(registry.Version, appliedIndex) {
 		return fmt.Sprintf("the core of %s has missed a 'fedstore core restore', after which its site became lost; "+
 			"stop that core, run 'fedstore core reset' at %[1]s, and start it", n.config.Site)
 	}

@@ -47,7 +47,7 @@ func (p *VersionPin) checkCurrentVersion(ctx context.Context, timeout time.Durat
 	if p.Version == nil {
 		p.Version = actual
 	} else if !proto.Equal(p.Version, actual) {
-		return errcode.New(errcode.Corrupt, "project %q changed from version %d to %d while it was read",
+		return errcode.New(errcode.VersionChanged, "project %q changed from version %d to %d while it was read",
 			p.Name, p.Version.GetItemVersion(), actual.GetItemVersion())
 	}
 	return nil

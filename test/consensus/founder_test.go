@@ -13,7 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
-// The founder goes back to a time when its directory had no other site. It accepts no change that it
+// The founder goes back to a time when its registry had no other site. It accepts no change that it
 // later discards: either a disk that was not reverted names the other sites, or they reach it.
 func TestFounderOnItsFirstDisksRejoins(t *testing.T) {
 	t.Parallel()

@@ -333,7 +333,7 @@ func (f *fixture) checkNewCopy(t *testing.T) {
 	f.RunAsAdmin(t, readerSite, "fsck")
 }
 
-// requireSupportedVersion requires that the stopped core of site has version.Supported in its directory and every group.
+// requireSupportedVersion requires that the stopped core of site has version.Supported in its registry and every group.
 func (f *fixture) requireSupportedVersion(t *testing.T, site string) {
 	configuration, err := config.LoadNode(filepath.Join(f.Directory, "sites", site, "config", "core.toml"))
 	require.NoError(t, err)
@@ -345,10 +345,10 @@ func (f *fixture) requireSupportedVersion(t *testing.T, site string) {
 	})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, store.Close()) }()
-	directory, err := membership.GetDirectory(store.GetReader(raftgroup.Access))
+	registry, err := membership.GetRegistry(store.GetReader(raftgroup.Access))
 	require.NoError(t, err)
-	require.Equal(t, version.Supported, directory.FederationVersion)
-	for group := range raftgroup.Durability + 1 + directory.GetIndexShardCount() {
+	require.Equal(t, version.Supported, registry.FederationVersion)
+	for group := range raftgroup.Durability + 1 + registry.GetIndexShardCount() {
 		stored, err := store.LoadGroup(group)
 		require.NoError(t, err)
 		require.Equal(t, version.Supported, stored.Applied.GetFederationVersion(), "group %d", group)

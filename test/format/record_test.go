@@ -187,10 +187,10 @@ func readReplicaLogs(t *testing.T, directories []string) (logs []*recordedLog, s
 	})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, store.Close()) }()
-	directory, err := membership.GetDirectory(store.GetReader(raftgroup.Access))
+	registry, err := membership.GetRegistry(store.GetReader(raftgroup.Access))
 	require.NoError(t, err)
-	for group := range raftgroup.Durability + 1 + directory.GetIndexShardCount() {
-		log := createEmptyLog(t, group, store.RaftID, directory)
+	for group := range raftgroup.Durability + 1 + registry.GetIndexShardCount() {
+		log := createEmptyLog(t, group, store.RaftID, registry)
 		r := newReplica(t, log)
 		stored, err := store.LoadGroup(group)
 		require.NoError(t, err)
@@ -205,9 +205,9 @@ func readReplicaLogs(t *testing.T, directories []string) (logs []*recordedLog, s
 	return logs, states
 }
 
-// createEmptyLog repeats consensus.Bootstrap for the founder of directory, whose settings have not changed.
-func createEmptyLog(t *testing.T, group raftgroup.ID, raftID uint64, directory *pb.Directory) *recordedLog {
-	founding := proto.CloneOf(directory)
+// createEmptyLog repeats consensus.Bootstrap for the founder of registry, whose settings have not changed.
+func createEmptyLog(t *testing.T, group raftgroup.ID, raftID uint64, registry *pb.SiteRegistry) *recordedLog {
+	founding := proto.CloneOf(registry)
 	founding.Sites = founding.Sites[:1]
 	state, machine := protocol.MakeInitialState(raftID, founding.Sites[0].GetStateSinceNs()), kv.NewMemory()
 	if group == raftgroup.Access {
@@ -273,12 +273,12 @@ func createUpgradeLog(t *testing.T, previous *recordedLog) *recordedLog {
 	}
 	activation := &pb.RaftCommand{ActivatedVersion: version.Supported}
 	if r.group == raftgroup.Access {
-		directory, err := membership.GetDirectory(r.machine)
+		registry, err := membership.GetRegistry(r.machine)
 		require.NoError(t, err)
 		// The first is stale, and is rejected.
-		for _, expectedVersion := range []uint64{directory.GetVersion() - 1, directory.GetVersion()} {
+		for _, expectedVersion := range []uint64{registry.GetVersion() - 1, registry.GetVersion()} {
 			activation.Body = encodeMessage(&pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{
-				ActivateVersion: &pb.ActivateVersionCommand{ExpectedDirectoryVersion: expectedVersion},
+				ActivateVersion: &pb.ActivateVersionCommand{ExpectedRegistryVersion: expectedVersion},
 			}})
 			appendEntry(t, log, r, r.encodeEnvelope(activation))
 		}

@@ -84,7 +84,7 @@ func TestLostSiteReturnsUnlessDeclaredLost(t *testing.T) {
 	// The users of a lost site are served by other sites.
 	federation.RunAsUser(t, "site05", "project", "create", "from-lost-site")
 
-	// This site is not in the directories that the two have cached.
+	// This site is not in the registries that the two have cached.
 	require.NoError(t, federation.AddSite(t.Context(), sim.SiteTopology{Name: "site06"}))
 	require.NoError(t, federation.StartTarget(t.Context(), "site05"))
 	require.NoError(t, federation.StartTarget(t.Context(), "site04"))

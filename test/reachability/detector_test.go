@@ -34,7 +34,7 @@ func TestBrokenLinkToTheLeaderChangesNothing(t *testing.T) {
 	t.Parallel()
 	f := startFederation(t, 6, "5s")
 	leader := f.getLeader("access")
-	// The hardest case is the durability leader, which then sees no change of the directory.
+	// The hardest case is the durability leader, which then sees no change of the registry.
 	sites := []string{f.getLeader("durability"), "site02", "site03", "site04"}
 	sites = slices.DeleteFunc(sites, func(site string) bool { return site == leader || site == owner })
 	separated := sites[0]

@@ -117,7 +117,7 @@ func (f *federation) addKeyProbes(probes map[string]probe, profileDirectory stri
 	require.NoError(f.t, err)
 	page, err := pages.Recv()
 	require.NoError(f.t, err)
-	require.NoError(f.t, reader.Core.RefreshDirectory(f.t.Context()))
+	require.NoError(f.t, reader.Core.RefreshRegistry(f.t.Context()))
 	holders, entry := keyclient.New(reader.Dialer, reader.Trust), page.Entries[0]
 	probes["key shares of a stripe"] = func(ctx context.Context) error {
 		seeds, err := holders.GetPackSeeds(ctx, page.KeyEpoch, "study", []uint64{page.Stripes[0].Id})

@@ -30,7 +30,7 @@ func TestFormerAgentServesItsRecordOnlyToTheNewOwnerBeforeTheConfirmation(t *tes
 	collection := second.Collection.Collection
 	readRecord := func(site string) error {
 		user := f.openProfile(f.GetUserProfile(site))
-		require.NoError(t, user.Core.RefreshDirectory(ctx))
+		require.NoError(t, user.Core.RefreshRegistry(ctx))
 		target, err := fetch.GetAgentTarget(ctx, user.Trust, collection.AgentSite, collection.AgentName, 0)
 		require.NoError(t, err)
 		connection, err := user.Dialer.GetConnection(target, "")

@@ -19,7 +19,7 @@ import (
 const (
 	// minRequestSize tells the writes of requests from those of HTTP/2's settings, pings and window updates.
 	minRequestSize = 70
-	// replicationDelay lets a committed entry reach every replica and cached directory.
+	// replicationDelay lets a committed entry reach every replica and cached registry.
 	replicationDelay = 300 * time.Millisecond
 	// lateEffectDelay lets the nodes finish, after the end of a fault, what a failed command has begun.
 	lateEffectDelay = 8 * time.Second

@@ -29,6 +29,10 @@ const (
 	Corrupt     = Code(codes.DataLoss)           // content changed or failed verification
 	Placement   = Code(codes.FailedPrecondition) // no legal placement exists
 	Conflict    = Code(codes.Aborted)            // the state differs from what the request assumed
+
+	// VersionChanged means that a project changed during a read or protect of one version. Released clients expect
+	// the gRPC code and exit code of Corrupt for it.
+	VersionChanged = Corrupt
 )
 
 // Error is an error with a Code.

@@ -18,7 +18,7 @@ func wrapMembership(command *pb.MembershipCommand) *pb.AccessCommand {
 }
 
 func wrapFounder(site *pb.Site) *pb.AccessCommand {
-	founding := &pb.Directory{Sites: []*pb.Site{{}, site}}
+	founding := &pb.SiteRegistry{Sites: []*pb.Site{{}, site}}
 	return wrapMembership(&pb.MembershipCommand{Command: &pb.MembershipCommand_CreateFederation{CreateFederation: founding}})
 }
 

@@ -699,10 +699,10 @@ type RaftMembership struct {
 	Learners []uint64      `protobuf:"varint,2,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// Outgoing voters that become learners when the joint configuration ends.
 	NextLearners []uint64 `protobuf:"varint,3,rep,packed,name=next_learners,json=nextLearners,proto3" json:"next_learners,omitempty"`
-	// Version of the directory that the leader followed.
-	DirectoryVersion uint64 `protobuf:"varint,4,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Version of the registry that the leader followed.
+	RegistryVersion uint64 `protobuf:"varint,4,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftMembership) Reset() {
@@ -756,9 +756,9 @@ func (x *RaftMembership) GetNextLearners() []uint64 {
 	return nil
 }
 
-func (x *RaftMembership) GetDirectoryVersion() uint64 {
+func (x *RaftMembership) GetRegistryVersion() uint64 {
 	if x != nil {
-		return x.DirectoryVersion
+		return x.RegistryVersion
 	}
 	return 0
 }
@@ -1829,7 +1829,7 @@ type RaftVoterSetReport struct {
 	SiteId        uint32 `protobuf:"varint,2,opt,name=site_id,json=siteId,proto3" json:"site_id,omitempty"`
 	// The caller's applied voter set of the access group.
 	VoterSet      *RaftVoterSet `protobuf:"bytes,3,opt,name=voter_set,json=voterSet,proto3" json:"voter_set,omitempty"`
-	Directory     *Directory    `protobuf:"bytes,4,opt,name=directory,proto3" json:"directory,omitempty"`
+	Registry      *SiteRegistry `protobuf:"bytes,4,opt,name=registry,proto3" json:"registry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1885,9 +1885,9 @@ func (x *RaftVoterSetReport) GetVoterSet() *RaftVoterSet {
 	return nil
 }
 
-func (x *RaftVoterSetReport) GetDirectory() *Directory {
+func (x *RaftVoterSetReport) GetRegistry() *SiteRegistry {
 	if x != nil {
-		return x.Directory
+		return x.Registry
 	}
 	return nil
 }
@@ -2191,7 +2191,7 @@ var File_fedstore_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/consensus.proto\x12\vfedstore.v1\x1a\x1ffedstore/v1/command_order.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\";\n" +
+	"\x1bfedstore/v1/consensus.proto\x12\vfedstore.v1\x1a\x1ffedstore/v1/command_order.proto\x1a\x18fedstore/v1/common.proto\x1a\x1ffedstore/v1/site_registry.proto\";\n" +
 	"\bCoreBoot\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"<\n" +
@@ -2251,12 +2251,12 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12'\n" +
-	"\x0foutgoing_voters\x18\x04 \x03(\x04R\x0eoutgoingVoters\"\xb6\x01\n" +
+	"\x0foutgoing_voters\x18\x04 \x03(\x04R\x0eoutgoingVoters\"\xb4\x01\n" +
 	"\x0eRaftMembership\x126\n" +
 	"\tvoter_set\x18\x01 \x01(\v2\x19.fedstore.v1.RaftVoterSetR\bvoterSet\x12\x1a\n" +
 	"\blearners\x18\x02 \x03(\x04R\blearners\x12#\n" +
-	"\rnext_learners\x18\x03 \x03(\x04R\fnextLearners\x12+\n" +
-	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\"\xaa\x01\n" +
+	"\rnext_learners\x18\x03 \x03(\x04R\fnextLearners\x12)\n" +
+	"\x10registry_version\x18\x04 \x01(\x04R\x0fregistryVersion\"\xaa\x01\n" +
 	"\tRaftQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12&\n" +
@@ -2361,12 +2361,12 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fedstore.v1.RaftSnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x120\n" +
-	"\aentries\x18\x04 \x03(\v2\x16.fedstore.v1.RaftEntryR\aentries\"\xc2\x01\n" +
+	"\aentries\x18\x04 \x03(\v2\x16.fedstore.v1.RaftEntryR\aentries\"\xc3\x01\n" +
 	"\x12RaftVoterSetReport\x12%\n" +
 	"\x0ehistory_secret\x18\x01 \x01(\fR\rhistorySecret\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x126\n" +
-	"\tvoter_set\x18\x03 \x01(\v2\x19.fedstore.v1.RaftVoterSetR\bvoterSet\x124\n" +
-	"\tdirectory\x18\x04 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory\"w\n" +
+	"\tvoter_set\x18\x03 \x01(\v2\x19.fedstore.v1.RaftVoterSetR\bvoterSet\x125\n" +
+	"\bregistry\x18\x04 \x01(\v2\x19.fedstore.v1.SiteRegistryR\bregistry\"w\n" +
 	"\x0fReplicaMismatch\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
@@ -2438,7 +2438,7 @@ var file_fedstore_v1_consensus_proto_goTypes = []any{
 	(*RaftHashResponse)(nil),     // 25: fedstore.v1.RaftHashResponse
 	(*CommandOrder)(nil),         // 26: fedstore.v1.CommandOrder
 	(*Failure)(nil),              // 27: fedstore.v1.Failure
-	(*Directory)(nil),            // 28: fedstore.v1.Directory
+	(*SiteRegistry)(nil),         // 28: fedstore.v1.SiteRegistry
 	(*Empty)(nil),                // 29: fedstore.v1.Empty
 }
 var file_fedstore_v1_consensus_proto_depIdxs = []int32{
@@ -2470,7 +2470,7 @@ var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	17, // 25: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
 	2,  // 26: fedstore.v1.RaftSnapshotChunk.entries:type_name -> fedstore.v1.RaftEntry
 	7,  // 27: fedstore.v1.RaftVoterSetReport.voter_set:type_name -> fedstore.v1.RaftVoterSet
-	28, // 28: fedstore.v1.RaftVoterSetReport.directory:type_name -> fedstore.v1.Directory
+	28, // 28: fedstore.v1.RaftVoterSetReport.registry:type_name -> fedstore.v1.SiteRegistry
 	21, // 29: fedstore.v1.ReplicaMismatches.mismatches:type_name -> fedstore.v1.ReplicaMismatch
 	24, // 30: fedstore.v1.RaftHashResponse.hashes:type_name -> fedstore.v1.RaftHash
 	21, // 31: fedstore.v1.RaftHashResponse.mismatches:type_name -> fedstore.v1.ReplicaMismatch
@@ -2498,7 +2498,7 @@ func file_fedstore_v1_consensus_proto_init() {
 	}
 	file_fedstore_v1_command_order_proto_init()
 	file_fedstore_v1_common_proto_init()
-	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_site_registry_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -130,8 +130,8 @@ func (CopyAction) EnumDescriptor() ([]byte, []int) {
 type DurabilityHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// Version of the directory from which the sites were copied.
-	DirectoryVersion     uint64   `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	// Version of the registry from which the sites were copied.
+	RegistryVersion      uint64   `protobuf:"varint,2,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
 	SiteIds              []uint32 `protobuf:"varint,3,rep,packed,name=site_ids,json=siteIds,proto3" json:"site_ids,omitempty"`
 	LastStripeId         uint64   `protobuf:"varint,4,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
 	LastStoreId          uint32   `protobuf:"varint,5,opt,name=last_store_id,json=lastStoreId,proto3" json:"last_store_id,omitempty"`
@@ -199,9 +199,9 @@ func (x *DurabilityHeader) GetFormatVersion() uint32 {
 	return 0
 }
 
-func (x *DurabilityHeader) GetDirectoryVersion() uint64 {
+func (x *DurabilityHeader) GetRegistryVersion() uint64 {
 	if x != nil {
-		return x.DirectoryVersion
+		return x.RegistryVersion
 	}
 	return 0
 }
@@ -1278,10 +1278,10 @@ func (x *ProtectSession) GetUnreferencedCollectionId() uint64 {
 	return 0
 }
 
-// SyncSitesCommand copies the sites of a directory. Only a newer version has an effect.
+// SyncSitesCommand copies the sites of a registry. Only a newer version has an effect.
 type SyncSitesCommand struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	DirectoryVersion uint64                 `protobuf:"varint,1,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RegistryVersion uint64                 `protobuf:"varint,1,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
 	// Without counters and stores.
 	Sites               []*StorageSite `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
 	RepairGracePeriodNs int64          `protobuf:"varint,3,opt,name=repair_grace_period_ns,json=repairGracePeriodNs,proto3" json:"repair_grace_period_ns,omitempty"`
@@ -1319,9 +1319,9 @@ func (*SyncSitesCommand) Descriptor() ([]byte, []int) {
 	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *SyncSitesCommand) GetDirectoryVersion() uint64 {
+func (x *SyncSitesCommand) GetRegistryVersion() uint64 {
 	if x != nil {
-		return x.DirectoryVersion
+		return x.RegistryVersion
 	}
 	return 0
 }
@@ -2253,7 +2253,7 @@ func (x *AdoptGroupCommand) GetGroup() *AdoptGroupRequest {
 	return nil
 }
 
-// ApprovalRule says which approvals count, and how many it takes. The proposer derives it from the directory.
+// ApprovalRule says which approvals count, and how many it takes. The proposer derives it from the registry.
 type ApprovalRule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	EligibleSites []string               `protobuf:"bytes,1,rep,name=eligible_sites,json=eligibleSites,proto3" json:"eligible_sites,omitempty"`
@@ -3445,10 +3445,10 @@ var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x15fedstore/v1/job.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x17fedstore/v1/quota.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\x82\b\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1ffedstore/v1/site_registry.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x15fedstore/v1/job.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x17fedstore/v1/quota.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\x80\b\n" +
 	"\x10DurabilityHeader\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
-	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
+	"\x10registry_version\x18\x02 \x01(\x04R\x0fregistryVersion\x12\x19\n" +
 	"\bsite_ids\x18\x03 \x03(\rR\asiteIds\x12$\n" +
 	"\x0elast_stripe_id\x18\x04 \x01(\x04R\flastStripeId\x12\"\n" +
 	"\rlast_store_id\x18\x05 \x01(\rR\vlastStoreId\x124\n" +
@@ -3561,9 +3561,9 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0fretain_until_ns\x18\x03 \x01(\x03R\rretainUntilNs\x122\n" +
 	"\x15reserved_stripe_count\x18\x04 \x01(\rR\x13reservedStripeCount\x125\n" +
 	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\x12<\n" +
-	"\x1aunreferenced_collection_id\x183 \x01(\x04R\x18unreferencedCollectionId\"\xa4\x01\n" +
-	"\x10SyncSitesCommand\x12+\n" +
-	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12.\n" +
+	"\x1aunreferenced_collection_id\x183 \x01(\x04R\x18unreferencedCollectionId\"\xa2\x01\n" +
+	"\x10SyncSitesCommand\x12)\n" +
+	"\x10registry_version\x18\x01 \x01(\x04R\x0fregistryVersion\x12.\n" +
 	"\x05sites\x18\x02 \x03(\v2\x18.fedstore.v1.StorageSiteR\x05sites\x123\n" +
 	"\x16repair_grace_period_ns\x18\x03 \x01(\x03R\x13repairGracePeriodNs\"\x93\x01\n" +
 	"\x12UpdateStoreCommand\x12\x12\n" +
@@ -3934,7 +3934,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_blob_proto_init()
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_compaction_proto_init()
-	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_site_registry_proto_init()
 	file_fedstore_v1_durability_proto_init()
 	file_fedstore_v1_holds_proto_init()
 	file_fedstore_v1_job_proto_init()

@@ -24,11 +24,11 @@ const (
 // Endorsement is one core's signed list of the sites' authorities. It never enters the log.
 type Endorsement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded Directory with only its federation, its version, and the names and authorities of the trusted sites.
+	// An encoded SiteRegistry with only its federation, its version, and the names and authorities of the trusted sites.
 	Authorities     []byte `protobuf:"bytes,1,opt,name=authorities,proto3" json:"authorities,omitempty"`
 	CoreCertificate []byte `protobuf:"bytes,2,opt,name=core_certificate,json=coreCertificate,proto3" json:"core_certificate,omitempty"`
 	Signature       []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The issuer of core_certificate, which the directory lacks once the site has replaced it.
+	// The issuer of core_certificate, which the registry lacks once the site has replaced it.
 	CaCertificate []byte `protobuf:"bytes,4,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -136,29 +136,29 @@ func (x *EndorsementList) GetEndorsements() []*Endorsement {
 	return nil
 }
 
-type DirectoryOffer struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Directory *Directory             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+type RegistryOffer struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Registry *SiteRegistry          `protobuf:"bytes,1,opt,name=registry,proto3" json:"registry,omitempty"`
 	// They lead from a site that the receiver trusts to the caller's.
 	Endorsements  []*Endorsement `protobuf:"bytes,2,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DirectoryOffer) Reset() {
-	*x = DirectoryOffer{}
+func (x *RegistryOffer) Reset() {
+	*x = RegistryOffer{}
 	mi := &file_fedstore_v1_endorsement_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DirectoryOffer) String() string {
+func (x *RegistryOffer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DirectoryOffer) ProtoMessage() {}
+func (*RegistryOffer) ProtoMessage() {}
 
-func (x *DirectoryOffer) ProtoReflect() protoreflect.Message {
+func (x *RegistryOffer) ProtoReflect() protoreflect.Message {
 	mi := &file_fedstore_v1_endorsement_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -170,19 +170,19 @@ func (x *DirectoryOffer) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DirectoryOffer.ProtoReflect.Descriptor instead.
-func (*DirectoryOffer) Descriptor() ([]byte, []int) {
+// Deprecated: Use RegistryOffer.ProtoReflect.Descriptor instead.
+func (*RegistryOffer) Descriptor() ([]byte, []int) {
 	return file_fedstore_v1_endorsement_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *DirectoryOffer) GetDirectory() *Directory {
+func (x *RegistryOffer) GetRegistry() *SiteRegistry {
 	if x != nil {
-		return x.Directory
+		return x.Registry
 	}
 	return nil
 }
 
-func (x *DirectoryOffer) GetEndorsements() []*Endorsement {
+func (x *RegistryOffer) GetEndorsements() []*Endorsement {
 	if x != nil {
 		return x.Endorsements
 	}
@@ -193,7 +193,7 @@ var File_fedstore_v1_endorsement_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_endorsement_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfedstore/v1/endorsement.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"\x9f\x01\n" +
+	"\x1dfedstore/v1/endorsement.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1ffedstore/v1/site_registry.proto\"\x9f\x01\n" +
 	"\vEndorsement\x12 \n" +
 	"\vauthorities\x18\x01 \x01(\fR\vauthorities\x12)\n" +
 	"\x10core_certificate\x18\x02 \x01(\fR\x0fcoreCertificate\x12\x1c\n" +
@@ -201,12 +201,12 @@ const file_fedstore_v1_endorsement_proto_rawDesc = "" +
 	"\x0eca_certificate\x18\x04 \x01(\fR\rcaCertificate\"O\n" +
 	"\x0fEndorsementList\x12<\n" +
 	"\fendorsements\x18\x01 \x03(\v2\x18.fedstore.v1.EndorsementR\fendorsements\"\x84\x01\n" +
-	"\x0eDirectoryOffer\x124\n" +
-	"\tdirectory\x18\x01 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory\x12<\n" +
-	"\fendorsements\x18\x02 \x03(\v2\x18.fedstore.v1.EndorsementR\fendorsements2\x97\x01\n" +
+	"\rRegistryOffer\x125\n" +
+	"\bregistry\x18\x01 \x01(\v2\x19.fedstore.v1.SiteRegistryR\bregistry\x12<\n" +
+	"\fendorsements\x18\x02 \x03(\v2\x18.fedstore.v1.EndorsementR\fendorsements2\x96\x01\n" +
 	"\fEndorsements\x12D\n" +
-	"\x10ListEndorsements\x12\x12.fedstore.v1.Empty\x1a\x1c.fedstore.v1.EndorsementList\x12A\n" +
-	"\x0eOfferDirectory\x12\x1b.fedstore.v1.DirectoryOffer\x1a\x12.fedstore.v1.EmptyB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x10ListEndorsements\x12\x12.fedstore.v1.Empty\x1a\x1c.fedstore.v1.EndorsementList\x12@\n" +
+	"\x0eOfferDirectory\x12\x1a.fedstore.v1.RegistryOffer\x1a\x12.fedstore.v1.EmptyB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_endorsement_proto_rawDescOnce sync.Once
@@ -224,16 +224,16 @@ var file_fedstore_v1_endorsement_proto_msgTypes = make([]protoimpl.MessageInfo, 
 var file_fedstore_v1_endorsement_proto_goTypes = []any{
 	(*Endorsement)(nil),     // 0: fedstore.v1.Endorsement
 	(*EndorsementList)(nil), // 1: fedstore.v1.EndorsementList
-	(*DirectoryOffer)(nil),  // 2: fedstore.v1.DirectoryOffer
-	(*Directory)(nil),       // 3: fedstore.v1.Directory
+	(*RegistryOffer)(nil),   // 2: fedstore.v1.RegistryOffer
+	(*SiteRegistry)(nil),    // 3: fedstore.v1.SiteRegistry
 	(*Empty)(nil),           // 4: fedstore.v1.Empty
 }
 var file_fedstore_v1_endorsement_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.EndorsementList.endorsements:type_name -> fedstore.v1.Endorsement
-	3, // 1: fedstore.v1.DirectoryOffer.directory:type_name -> fedstore.v1.Directory
-	0, // 2: fedstore.v1.DirectoryOffer.endorsements:type_name -> fedstore.v1.Endorsement
+	3, // 1: fedstore.v1.RegistryOffer.registry:type_name -> fedstore.v1.SiteRegistry
+	0, // 2: fedstore.v1.RegistryOffer.endorsements:type_name -> fedstore.v1.Endorsement
 	4, // 3: fedstore.v1.Endorsements.ListEndorsements:input_type -> fedstore.v1.Empty
-	2, // 4: fedstore.v1.Endorsements.OfferDirectory:input_type -> fedstore.v1.DirectoryOffer
+	2, // 4: fedstore.v1.Endorsements.OfferDirectory:input_type -> fedstore.v1.RegistryOffer
 	1, // 5: fedstore.v1.Endorsements.ListEndorsements:output_type -> fedstore.v1.EndorsementList
 	4, // 6: fedstore.v1.Endorsements.OfferDirectory:output_type -> fedstore.v1.Empty
 	5, // [5:7] is the sub-list for method output_type
@@ -249,7 +249,7 @@ func file_fedstore_v1_endorsement_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
-	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_site_registry_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -32,7 +32,7 @@ type EndorsementsClient interface {
 	// ListEndorsements returns the core's own, and the last that it has of each other site.
 	ListEndorsements(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*EndorsementList, error)
 	// OfferDirectory is for an absent site, which may not know the caller's authority.
-	OfferDirectory(ctx context.Context, in *DirectoryOffer, opts ...grpc.CallOption) (*Empty, error)
+	OfferDirectory(ctx context.Context, in *RegistryOffer, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type endorsementsClient struct {
@@ -53,7 +53,7 @@ func (c *endorsementsClient) ListEndorsements(ctx context.Context, in *Empty, op
 	return out, nil
 }
 
-func (c *endorsementsClient) OfferDirectory(ctx context.Context, in *DirectoryOffer, opts ...grpc.CallOption) (*Empty, error) {
+func (c *endorsementsClient) OfferDirectory(ctx context.Context, in *RegistryOffer, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Endorsements_OfferDirectory_FullMethodName, in, out, cOpts...)
@@ -72,7 +72,7 @@ type EndorsementsServer interface {
 	// ListEndorsements returns the core's own, and the last that it has of each other site.
 	ListEndorsements(context.Context, *Empty) (*EndorsementList, error)
 	// OfferDirectory is for an absent site, which may not know the caller's authority.
-	OfferDirectory(context.Context, *DirectoryOffer) (*Empty, error)
+	OfferDirectory(context.Context, *RegistryOffer) (*Empty, error)
 	mustEmbedUnimplementedEndorsementsServer()
 }
 
@@ -86,7 +86,7 @@ type UnimplementedEndorsementsServer struct{}
 func (UnimplementedEndorsementsServer) ListEndorsements(context.Context, *Empty) (*EndorsementList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListEndorsements not implemented")
 }
-func (UnimplementedEndorsementsServer) OfferDirectory(context.Context, *DirectoryOffer) (*Empty, error) {
+func (UnimplementedEndorsementsServer) OfferDirectory(context.Context, *RegistryOffer) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method OfferDirectory not implemented")
 }
 func (UnimplementedEndorsementsServer) mustEmbedUnimplementedEndorsementsServer() {}
@@ -129,7 +129,7 @@ func _Endorsements_ListEndorsements_Handler(srv interface{}, ctx context.Context
 }
 
 func _Endorsements_OfferDirectory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(DirectoryOffer)
+	in := new(RegistryOffer)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -141,7 +141,7 @@ func _Endorsements_OfferDirectory_Handler(srv interface{}, ctx context.Context, 
 		FullMethod: Endorsements_OfferDirectory_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(EndorsementsServer).OfferDirectory(ctx, req.(*DirectoryOffer))
+		return srv.(EndorsementsServer).OfferDirectory(ctx, req.(*RegistryOffer))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -29,8 +29,8 @@ type EnrollmentToken struct {
 	Seed []byte `protobuf:"bytes,1,opt,name=seed,proto3" json:"seed,omitempty"`
 	// The invited site, or the user.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// A directory with only the issuing site, which the holder contacts and verifies.
-	Issuer        *Directory `protobuf:"bytes,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// A registry with only the issuing site, which the holder contacts and verifies.
+	Issuer        *SiteRegistry `protobuf:"bytes,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,7 +79,7 @@ func (x *EnrollmentToken) GetName() string {
 	return ""
 }
 
-func (x *EnrollmentToken) GetIssuer() *Directory {
+func (x *EnrollmentToken) GetIssuer() *SiteRegistry {
 	if x != nil {
 		return x.Issuer
 	}
@@ -221,8 +221,8 @@ func (x *EnrollNodeRequest) GetReplace() bool {
 type EnrollmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// DER encoding.
-	Certificate []byte     `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Directory   *Directory `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Certificate []byte        `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Registry    *SiteRegistry `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
 	// For a gateway, the seed of the key of the site's authority.
 	AuthoritySeed []byte `protobuf:"bytes,3,opt,name=authority_seed,json=authoritySeed,proto3" json:"authority_seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -266,9 +266,9 @@ func (x *EnrollmentResponse) GetCertificate() []byte {
 	return nil
 }
 
-func (x *EnrollmentResponse) GetDirectory() *Directory {
+func (x *EnrollmentResponse) GetRegistry() *SiteRegistry {
 	if x != nil {
-		return x.Directory
+		return x.Registry
 	}
 	return nil
 }
@@ -472,11 +472,11 @@ var File_fedstore_v1_enrollment_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_enrollment_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/enrollment.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/membership.proto\"i\n" +
+	"\x1cfedstore/v1/enrollment.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1ffedstore/v1/site_registry.proto\x1a\x1cfedstore/v1/membership.proto\"l\n" +
 	"\x0fEnrollmentToken\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\fR\x04seed\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
-	"\x06issuer\x18\x03 \x01(\v2\x16.fedstore.v1.DirectoryR\x06issuer\"y\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
+	"\x06issuer\x18\x03 \x01(\v2\x19.fedstore.v1.SiteRegistryR\x06issuer\"y\n" +
 	"\x11EnrollUserRequest\x12?\n" +
 	"\n" +
 	"redemption\x18\x01 \x01(\v2\x1f.fedstore.v1.RedeemTokenRequestR\n" +
@@ -488,10 +488,10 @@ const file_fedstore_v1_enrollment_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12#\n" +
 	"\rkey_signature\x18\x03 \x01(\fR\fkeySignature\x12\x18\n" +
-	"\areplace\x18\x05 \x01(\bR\areplace\"\x93\x01\n" +
+	"\areplace\x18\x05 \x01(\bR\areplace\"\x94\x01\n" +
 	"\x12EnrollmentResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x124\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory\x12%\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x125\n" +
+	"\bregistry\x18\x02 \x01(\v2\x19.fedstore.v1.SiteRegistryR\bregistry\x12%\n" +
 	"\x0eauthority_seed\x18\x03 \x01(\fR\rauthoritySeed\"S\n" +
 	"\rSignInRequest\x12\x1d\n" +
 	"\n" +
@@ -536,14 +536,14 @@ var file_fedstore_v1_enrollment_proto_goTypes = []any{
 	(*SignInRequest)(nil),      // 4: fedstore.v1.SignInRequest
 	(*SignInPrompt)(nil),       // 5: fedstore.v1.SignInPrompt
 	(*SignInProgress)(nil),     // 6: fedstore.v1.SignInProgress
-	(*Directory)(nil),          // 7: fedstore.v1.Directory
+	(*SiteRegistry)(nil),       // 7: fedstore.v1.SiteRegistry
 	(*RedeemTokenRequest)(nil), // 8: fedstore.v1.RedeemTokenRequest
 	(*Empty)(nil),              // 9: fedstore.v1.Empty
 }
 var file_fedstore_v1_enrollment_proto_depIdxs = []int32{
-	7, // 0: fedstore.v1.EnrollmentToken.issuer:type_name -> fedstore.v1.Directory
+	7, // 0: fedstore.v1.EnrollmentToken.issuer:type_name -> fedstore.v1.SiteRegistry
 	8, // 1: fedstore.v1.EnrollUserRequest.redemption:type_name -> fedstore.v1.RedeemTokenRequest
-	7, // 2: fedstore.v1.EnrollmentResponse.directory:type_name -> fedstore.v1.Directory
+	7, // 2: fedstore.v1.EnrollmentResponse.registry:type_name -> fedstore.v1.SiteRegistry
 	5, // 3: fedstore.v1.SignInProgress.prompt:type_name -> fedstore.v1.SignInPrompt
 	3, // 4: fedstore.v1.SignInProgress.enrollment:type_name -> fedstore.v1.EnrollmentResponse
 	1, // 5: fedstore.v1.Enrollment.EnrollUser:input_type -> fedstore.v1.EnrollUserRequest
@@ -567,7 +567,7 @@ func file_fedstore_v1_enrollment_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
-	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_site_registry_proto_init()
 	file_fedstore_v1_membership_proto_init()
 	file_fedstore_v1_enrollment_proto_msgTypes[6].OneofWrappers = []any{
 		(*SignInProgress_Prompt)(nil),

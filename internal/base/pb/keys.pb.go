@@ -1531,7 +1531,7 @@ type ProveSharesRequest struct {
 	Challenge []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// A change_count of an earlier response. The holder delays its response while it is still that.
 	KnownChangeCount uint64 `protobuf:"varint,2,opt,name=known_change_count,json=knownChangeCount,proto3" json:"known_change_count,omitempty"`
-	// The first gateway address of the holder's site in the caller's directory, which the caller has dialled.
+	// The first gateway address of the holder's site in the caller's registry, which the caller has dialled.
 	DialledAddress string `protobuf:"bytes,3,opt,name=dialled_address,json=dialledAddress,proto3" json:"dialled_address,omitempty"`
 	// Epochs whose proofs the caller has just verified. A response that a change of the shares causes may list them without a proof.
 	ProvedEpochs []uint64 `protobuf:"varint,4,rep,packed,name=proved_epochs,json=provedEpochs,proto3" json:"proved_epochs,omitempty"`

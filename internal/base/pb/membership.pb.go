@@ -55,8 +55,8 @@ type MembershipCommand struct {
 	// The federation version that the caller's connection declared. A return or a request to join
 	// fails if it is below the active one.
 	DeclaredVersion uint32 `protobuf:"varint,21,opt,name=declared_version,json=declaredVersion,proto3" json:"declared_version,omitempty"`
-	// For complete_leave: the version of the directory for which the proposer checked the site's fragments, or 0.
-	CheckedDirectoryVersion uint64 `protobuf:"varint,60,opt,name=checked_directory_version,json=checkedDirectoryVersion,proto3" json:"checked_directory_version,omitempty"`
+	// For complete_leave: the version of the registry for which the proposer checked the site's fragments, or 0.
+	CheckedRegistryVersion uint64 `protobuf:"varint,60,opt,name=checked_registry_version,json=checkedRegistryVersion,proto3" json:"checked_registry_version,omitempty"`
 	// For declare_site_lost: a majority of the voters cannot reach the site, which is away.
 	IsSiteSilent bool `protobuf:"varint,70,opt,name=is_site_silent,json=isSiteSilent,proto3" json:"is_site_silent,omitempty"`
 	// For book_absence: the sites with groups that are unavailable and not yet rebuilt.
@@ -109,7 +109,7 @@ func (x *MembershipCommand) GetCommand() isMembershipCommand_Command {
 	return nil
 }
 
-func (x *MembershipCommand) GetCreateFederation() *Directory {
+func (x *MembershipCommand) GetCreateFederation() *SiteRegistry {
 	if x != nil {
 		if x, ok := x.Command.(*MembershipCommand_CreateFederation); ok {
 			return x.CreateFederation
@@ -312,9 +312,9 @@ func (x *MembershipCommand) GetDeclaredVersion() uint32 {
 	return 0
 }
 
-func (x *MembershipCommand) GetCheckedDirectoryVersion() uint64 {
+func (x *MembershipCommand) GetCheckedRegistryVersion() uint64 {
 	if x != nil {
-		return x.CheckedDirectoryVersion
+		return x.CheckedRegistryVersion
 	}
 	return 0
 }
@@ -338,8 +338,8 @@ type isMembershipCommand_Command interface {
 }
 
 type MembershipCommand_CreateFederation struct {
-	// The founding directory, with one site.
-	CreateFederation *Directory `protobuf:"bytes,2,opt,name=create_federation,json=createFederation,proto3,oneof"`
+	// The founding registry, with one site.
+	CreateFederation *SiteRegistry `protobuf:"bytes,2,opt,name=create_federation,json=createFederation,proto3,oneof"`
 }
 
 type MembershipCommand_InviteSite struct {
@@ -465,12 +465,12 @@ func (*MembershipCommand_SelectInstance) isMembershipCommand_Command() {}
 
 func (*MembershipCommand_RegisterNode) isMembershipCommand_Command() {}
 
-// ActivateVersionCommand fails unless the directory still has expected_directory_version.
+// ActivateVersionCommand fails unless the registry still has expected_registry_version.
 type ActivateVersionCommand struct {
-	state                    protoimpl.MessageState `protogen:"open.v1"`
-	ExpectedDirectoryVersion uint64                 `protobuf:"varint,1,opt,name=expected_directory_version,json=expectedDirectoryVersion,proto3" json:"expected_directory_version,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	ExpectedRegistryVersion uint64                 `protobuf:"varint,1,opt,name=expected_registry_version,json=expectedRegistryVersion,proto3" json:"expected_registry_version,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ActivateVersionCommand) Reset() {
@@ -503,9 +503,9 @@ func (*ActivateVersionCommand) Descriptor() ([]byte, []int) {
 	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ActivateVersionCommand) GetExpectedDirectoryVersion() uint64 {
+func (x *ActivateVersionCommand) GetExpectedRegistryVersion() uint64 {
 	if x != nil {
-		return x.ExpectedDirectoryVersion
+		return x.ExpectedRegistryVersion
 	}
 	return 0
 }
@@ -579,7 +579,7 @@ func (x *SetSiteStateCommand) GetState() SiteState {
 	return SiteState_SITE_STATE_UP
 }
 
-// SetVotersCommand fails unless the directory still has expected_version.
+// SetVotersCommand fails unless the registry still has expected_version.
 type SetVotersCommand struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ExpectedVersion uint64                 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
@@ -1024,7 +1024,7 @@ func (x *JoinSiteRequest) GetTokenSignature() []byte {
 type JoinSiteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Admission     *SiteAdmission         `protobuf:"bytes,1,opt,name=admission,proto3" json:"admission,omitempty"`
-	Directory     *Directory             `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Registry      *SiteRegistry          `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,9 +1066,9 @@ func (x *JoinSiteResponse) GetAdmission() *SiteAdmission {
 	return nil
 }
 
-func (x *JoinSiteResponse) GetDirectory() *Directory {
+func (x *JoinSiteResponse) GetRegistry() *SiteRegistry {
 	if x != nil {
-		return x.Directory
+		return x.Registry
 	}
 	return nil
 }
@@ -2030,11 +2030,11 @@ var File_fedstore_v1_membership_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/instance.proto\x1a\x19fedstore/v1/options.proto\"\x90\x0e\n" +
+	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1ffedstore/v1/site_registry.proto\x1a\x1afedstore/v1/instance.proto\x1a\x19fedstore/v1/options.proto\"\x91\x0e\n" +
 	"\x11MembershipCommand\x12\x1d\n" +
 	"\n" +
-	"actor_site\x18\x01 \x01(\tR\tactorSite\x12E\n" +
-	"\x11create_federation\x18\x02 \x01(\v2\x16.fedstore.v1.DirectoryH\x00R\x10createFederation\x12A\n" +
+	"actor_site\x18\x01 \x01(\tR\tactorSite\x12H\n" +
+	"\x11create_federation\x18\x02 \x01(\v2\x19.fedstore.v1.SiteRegistryH\x00R\x10createFederation\x12A\n" +
 	"\vinvite_site\x18\x03 \x01(\v2\x1e.fedstore.v1.InviteSiteRequestH\x00R\n" +
 	"inviteSite\x12;\n" +
 	"\tjoin_site\x18\x04 \x01(\v2\x1c.fedstore.v1.JoinSiteRequestH\x00R\bjoinSite\x12D\n" +
@@ -2064,13 +2064,13 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x0fselect_instance\x18) \x01(\v2\".fedstore.v1.SelectInstanceRequestB\x04\x88\xb5\x18\x02H\x00R\x0eselectInstance\x12M\n" +
 	"\rregister_node\x18* \x01(\v2 .fedstore.v1.RegisterNodeRequestB\x04\x88\xb5\x18\x02H\x00R\fregisterNode\x12*\n" +
 	"\x05actor\x18\x13 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12/\n" +
-	"\x10declared_version\x18\x15 \x01(\rB\x04\x88\xb5\x18\x02R\x0fdeclaredVersion\x12@\n" +
-	"\x19checked_directory_version\x18< \x01(\x04B\x04\x88\xb5\x18\x03R\x17checkedDirectoryVersion\x12*\n" +
+	"\x10declared_version\x18\x15 \x01(\rB\x04\x88\xb5\x18\x02R\x0fdeclaredVersion\x12>\n" +
+	"\x18checked_registry_version\x18< \x01(\x04B\x04\x88\xb5\x18\x03R\x16checkedRegistryVersion\x12*\n" +
 	"\x0eis_site_silent\x18F \x01(\bB\x04\x88\xb5\x18\x03R\fisSiteSilent\x12/\n" +
 	"\x10unrepaired_sites\x18G \x03(\tB\x04\x88\xb5\x18\x03R\x0funrepairedSitesB\t\n" +
-	"\acommand\"V\n" +
-	"\x16ActivateVersionCommand\x12<\n" +
-	"\x1aexpected_directory_version\x18\x01 \x01(\x04R\x18expectedDirectoryVersion\"\xc2\x01\n" +
+	"\acommand\"T\n" +
+	"\x16ActivateVersionCommand\x12:\n" +
+	"\x19expected_registry_version\x18\x01 \x01(\x04R\x17expectedRegistryVersion\"\xc2\x01\n" +
 	"\x13SetSiteStateCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12=\n" +
 	"\x0eexpected_state\x18\x02 \x01(\x0e2\x16.fedstore.v1.SiteStateR\rexpectedState\x12*\n" +
@@ -2109,10 +2109,10 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"lifetimeNs\"k\n" +
 	"\x0fJoinSiteRequest\x12/\n" +
 	"\tcandidate\x18\x01 \x01(\v2\x11.fedstore.v1.SiteR\tcandidate\x12'\n" +
-	"\x0ftoken_signature\x18\x02 \x01(\fR\x0etokenSignature\"\x82\x01\n" +
+	"\x0ftoken_signature\x18\x02 \x01(\fR\x0etokenSignature\"\x83\x01\n" +
 	"\x10JoinSiteResponse\x128\n" +
-	"\tadmission\x18\x01 \x01(\v2\x1a.fedstore.v1.SiteAdmissionR\tadmission\x124\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory\"3\n" +
+	"\tadmission\x18\x01 \x01(\v2\x1a.fedstore.v1.SiteAdmissionR\tadmission\x125\n" +
+	"\bregistry\x18\x02 \x01(\v2\x19.fedstore.v1.SiteRegistryR\bregistry\"3\n" +
 	"\x12ApproveSiteRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\"T\n" +
@@ -2197,29 +2197,29 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x10upgrade_blockers\x18\x04 \x03(\tR\x0fupgradeBlockers\x120\n" +
 	"\bwarnings\x18\x05 \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x12?\n" +
 	"\vmaintenance\x18\x06 \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12$\n" +
-	"\x0ebackup_time_ns\x18\x14 \x01(\x03R\fbackupTimeNs2\xab\v\n" +
+	"\x0ebackup_time_ns\x18\x14 \x01(\x03R\fbackupTimeNs2\xc3\v\n" +
 	"\n" +
-	"Membership\x12H\n" +
-	"\fGetDirectory\x12 .fedstore.v1.GetDirectoryRequest\x1a\x16.fedstore.v1.Directory\x12:\n" +
+	"Membership\x12K\n" +
+	"\fGetDirectory\x12 .fedstore.v1.GetDirectoryRequest\x1a\x19.fedstore.v1.SiteRegistry\x12:\n" +
 	"\fGetPublisher\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Publisher\x12G\n" +
-	"\bJoinSite\x12\x1c.fedstore.v1.JoinSiteRequest\x1a\x1d.fedstore.v1.JoinSiteResponse\x128\n" +
+	"\bJoinSite\x12\x1c.fedstore.v1.JoinSiteRequest\x1a\x1d.fedstore.v1.JoinSiteResponse\x12;\n" +
 	"\n" +
-	"ReturnSite\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory\x12>\n" +
+	"ReturnSite\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.SiteRegistry\x12>\n" +
 	"\x0eGetSiteRelease\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.SiteRelease\x12H\n" +
 	"\n" +
 	"InviteSite\x12\x1e.fedstore.v1.InviteSiteRequest\x1a\x1a.fedstore.v1.SiteAdmission\x12J\n" +
 	"\vApproveSite\x12\x1f.fedstore.v1.ApproveSiteRequest\x1a\x1a.fedstore.v1.SiteAdmission\x12I\n" +
-	"\x0eListAdmissions\x12\x12.fedstore.v1.Empty\x1a#.fedstore.v1.ListAdmissionsResponse\x12C\n" +
-	"\x0fDeclareSiteLost\x12\x18.fedstore.v1.SiteRequest\x1a\x16.fedstore.v1.Directory\x12D\n" +
+	"\x0eListAdmissions\x12\x12.fedstore.v1.Empty\x1a#.fedstore.v1.ListAdmissionsResponse\x12F\n" +
+	"\x0fDeclareSiteLost\x12\x18.fedstore.v1.SiteRequest\x1a\x19.fedstore.v1.SiteRegistry\x12G\n" +
 	"\n" +
-	"UpdateSite\x12\x1e.fedstore.v1.UpdateSiteRequest\x1a\x16.fedstore.v1.Directory\x12F\n" +
-	"\vBookAbsence\x12\x1f.fedstore.v1.BookAbsenceRequest\x1a\x16.fedstore.v1.Directory\x12>\n" +
+	"UpdateSite\x12\x1e.fedstore.v1.UpdateSiteRequest\x1a\x19.fedstore.v1.SiteRegistry\x12I\n" +
+	"\vBookAbsence\x12\x1f.fedstore.v1.BookAbsenceRequest\x1a\x19.fedstore.v1.SiteRegistry\x12A\n" +
 	"\n" +
-	"ResumeSite\x12\x18.fedstore.v1.SiteRequest\x1a\x16.fedstore.v1.Directory\x12=\n" +
-	"\tLeaveSite\x12\x18.fedstore.v1.SiteRequest\x1a\x16.fedstore.v1.Directory\x129\n" +
+	"ResumeSite\x12\x18.fedstore.v1.SiteRequest\x1a\x19.fedstore.v1.SiteRegistry\x12@\n" +
+	"\tLeaveSite\x12\x18.fedstore.v1.SiteRequest\x1a\x19.fedstore.v1.SiteRegistry\x129\n" +
 	"\aAddUser\x12\x1b.fedstore.v1.AddUserRequest\x1a\x11.fedstore.v1.User\x12I\n" +
-	"\x0fSetUserDisabled\x12#.fedstore.v1.SetUserDisabledRequest\x1a\x11.fedstore.v1.User\x12R\n" +
-	"\x11RevokeCredentials\x12%.fedstore.v1.RevokeCredentialsRequest\x1a\x16.fedstore.v1.Directory\x124\n" +
+	"\x0fSetUserDisabled\x12#.fedstore.v1.SetUserDisabledRequest\x1a\x11.fedstore.v1.User\x12U\n" +
+	"\x11RevokeCredentials\x12%.fedstore.v1.RevokeCredentialsRequest\x1a\x19.fedstore.v1.SiteRegistry\x124\n" +
 	"\tListUsers\x12\x12.fedstore.v1.Empty\x1a\x11.fedstore.v1.User0\x01\x129\n" +
 	"\aGetUser\x12\x1b.fedstore.v1.GetUserRequest\x1a\x11.fedstore.v1.User\x12A\n" +
 	"\vRedeemToken\x12\x1f.fedstore.v1.RedeemTokenRequest\x1a\x11.fedstore.v1.User\x12?\n" +
@@ -2266,7 +2266,7 @@ var file_fedstore_v1_membership_proto_goTypes = []any{
 	(*SignInUserRequest)(nil),        // 22: fedstore.v1.SignInUserRequest
 	(*RegisterPublisherRequest)(nil), // 23: fedstore.v1.RegisterPublisherRequest
 	(*SiteRelease)(nil),              // 24: fedstore.v1.SiteRelease
-	(*Directory)(nil),                // 25: fedstore.v1.Directory
+	(*SiteRegistry)(nil),             // 25: fedstore.v1.SiteRegistry
 	(*ClaimEpochCommand)(nil),        // 26: fedstore.v1.ClaimEpochCommand
 	(*SelectInstanceRequest)(nil),    // 27: fedstore.v1.SelectInstanceRequest
 	(*RegisterNodeRequest)(nil),      // 28: fedstore.v1.RegisterNodeRequest
@@ -2280,7 +2280,7 @@ var file_fedstore_v1_membership_proto_goTypes = []any{
 	(*User)(nil),                     // 36: fedstore.v1.User
 }
 var file_fedstore_v1_membership_proto_depIdxs = []int32{
-	25, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
+	25, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.SiteRegistry
 	8,  // 1: fedstore.v1.MembershipCommand.invite_site:type_name -> fedstore.v1.InviteSiteRequest
 	9,  // 2: fedstore.v1.MembershipCommand.join_site:type_name -> fedstore.v1.JoinSiteRequest
 	11, // 3: fedstore.v1.MembershipCommand.approve_site:type_name -> fedstore.v1.ApproveSiteRequest
@@ -2308,7 +2308,7 @@ var file_fedstore_v1_membership_proto_depIdxs = []int32{
 	31, // 25: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
 	31, // 26: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
 	6,  // 27: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
-	25, // 28: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
+	25, // 28: fedstore.v1.JoinSiteResponse.registry:type_name -> fedstore.v1.SiteRegistry
 	6,  // 29: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
 	15, // 30: fedstore.v1.UpdateSiteRequest.maintenance:type_name -> fedstore.v1.MaintenanceUpdate
 	29, // 31: fedstore.v1.GetUserRequest.subject:type_name -> fedstore.v1.Subject
@@ -2335,22 +2335,22 @@ var file_fedstore_v1_membership_proto_depIdxs = []int32{
 	21, // 52: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
 	22, // 53: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
 	23, // 54: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
-	25, // 55: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
+	25, // 55: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.SiteRegistry
 	35, // 56: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
 	10, // 57: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
-	25, // 58: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
+	25, // 58: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.SiteRegistry
 	24, // 59: fedstore.v1.Membership.GetSiteRelease:output_type -> fedstore.v1.SiteRelease
 	6,  // 60: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
 	6,  // 61: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
 	12, // 62: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
-	25, // 63: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
-	25, // 64: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
-	25, // 65: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
-	25, // 66: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
-	25, // 67: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
+	25, // 63: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.SiteRegistry
+	25, // 64: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.SiteRegistry
+	25, // 65: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.SiteRegistry
+	25, // 66: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.SiteRegistry
+	25, // 67: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.SiteRegistry
 	36, // 68: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
 	36, // 69: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
-	25, // 70: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
+	25, // 70: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.SiteRegistry
 	36, // 71: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
 	36, // 72: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
 	36, // 73: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
@@ -2369,7 +2369,7 @@ func file_fedstore_v1_membership_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
-	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_site_registry_proto_init()
 	file_fedstore_v1_instance_proto_init()
 	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_membership_proto_msgTypes[0].OneofWrappers = []any{

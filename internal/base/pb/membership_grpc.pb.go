@@ -46,16 +46,16 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Membership is served by every core. A call that changes a site returns the new directory.
+// Membership is served by every core. A call that changes a site returns the new registry.
 type MembershipClient interface {
 	// For every role, also at a lost site.
-	GetDirectory(ctx context.Context, in *GetDirectoryRequest, opts ...grpc.CallOption) (*Directory, error)
+	GetDirectory(ctx context.Context, in *GetDirectoryRequest, opts ...grpc.CallOption) (*SiteRegistry, error)
 	// GetPublisher returns the record of the calling agent.
 	GetPublisher(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Publisher, error)
 	// Public: the invitation authenticates the request.
 	JoinSite(ctx context.Context, in *JoinSiteRequest, opts ...grpc.CallOption) (*JoinSiteResponse, error)
 	// For the core of a site whose grace period has passed.
-	ReturnSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Directory, error)
+	ReturnSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SiteRegistry, error)
 	// For cores.
 	GetSiteRelease(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SiteRelease, error)
 	// For administrators of any site.
@@ -64,16 +64,16 @@ type MembershipClient interface {
 	// ListAdmissions returns the invitations and requests that are not yet admitted.
 	ListAdmissions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ListAdmissionsResponse, error)
 	// DeclareSiteLost requires a site that is unreachable, and waits for the failure detector.
-	DeclareSiteLost(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error)
+	DeclareSiteLost(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*SiteRegistry, error)
 	// For the site's own administrators.
-	UpdateSite(ctx context.Context, in *UpdateSiteRequest, opts ...grpc.CallOption) (*Directory, error)
-	BookAbsence(ctx context.Context, in *BookAbsenceRequest, opts ...grpc.CallOption) (*Directory, error)
+	UpdateSite(ctx context.Context, in *UpdateSiteRequest, opts ...grpc.CallOption) (*SiteRegistry, error)
+	BookAbsence(ctx context.Context, in *BookAbsenceRequest, opts ...grpc.CallOption) (*SiteRegistry, error)
 	// ResumeSite cancels an absence or a request to leave, and readmits a lost site.
-	ResumeSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error)
-	LeaveSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error)
+	ResumeSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*SiteRegistry, error)
+	LeaveSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*SiteRegistry, error)
 	AddUser(ctx context.Context, in *AddUserRequest, opts ...grpc.CallOption) (*User, error)
 	SetUserDisabled(ctx context.Context, in *SetUserDisabledRequest, opts ...grpc.CallOption) (*User, error)
-	RevokeCredentials(ctx context.Context, in *RevokeCredentialsRequest, opts ...grpc.CallOption) (*Directory, error)
+	RevokeCredentials(ctx context.Context, in *RevokeCredentialsRequest, opts ...grpc.CallOption) (*SiteRegistry, error)
 	ListUsers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[User], error)
 	// For the site's own gateways; GetUser also for its administrators. All are linearizable.
 	GetUser(ctx context.Context, in *GetUserRequest, opts ...grpc.CallOption) (*User, error)
@@ -90,9 +90,9 @@ func NewMembershipClient(cc grpc.ClientConnInterface) MembershipClient {
 	return &membershipClient{cc}
 }
 
-func (c *membershipClient) GetDirectory(ctx context.Context, in *GetDirectoryRequest, opts ...grpc.CallOption) (*Directory, error) {
+func (c *membershipClient) GetDirectory(ctx context.Context, in *GetDirectoryRequest, opts ...grpc.CallOption) (*SiteRegistry, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Directory)
+	out := new(SiteRegistry)
 	err := c.cc.Invoke(ctx, Membership_GetDirectory_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -120,9 +120,9 @@ func (c *membershipClient) JoinSite(ctx context.Context, in *JoinSiteRequest, op
 	return out, nil
 }
 
-func (c *membershipClient) ReturnSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Directory, error) {
+func (c *membershipClient) ReturnSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SiteRegistry, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Directory)
+	out := new(SiteRegistry)
 	err := c.cc.Invoke(ctx, Membership_ReturnSite_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -170,9 +170,9 @@ func (c *membershipClient) ListAdmissions(ctx context.Context, in *Empty, opts .
 	return out, nil
 }
 
-func (c *membershipClient) DeclareSiteLost(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error) {
+func (c *membershipClient) DeclareSiteLost(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*SiteRegistry, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Directory)
+	out := new(SiteRegistry)
 	err := c.cc.Invoke(ctx, Membership_DeclareSiteLost_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -180,9 +180,9 @@ func (c *membershipClient) DeclareSiteLost(ctx context.Context, in *SiteRequest,
 	return out, nil
 }
 
-func (c *membershipClient) UpdateSite(ctx context.Context, in *UpdateSiteRequest, opts ...grpc.CallOption) (*Directory, error) {
+func (c *membershipClient) UpdateSite(ctx context.Context, in *UpdateSiteRequest, opts ...grpc.CallOption) (*SiteRegistry, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Directory)
+	out := new(SiteRegistry)
 	err := c.cc.Invoke(ctx, Membership_UpdateSite_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -190,9 +190,9 @@ func (c *membershipClient) UpdateSite(ctx context.Context, in *UpdateSiteRequest
 	return out, nil
 }
 
-func (c *membershipClient) BookAbsence(ctx context.Context, in *BookAbsenceRequest, opts ...grpc.CallOption) (*Directory, error) {
+func (c *membershipClient) BookAbsence(ctx context.Context, in *BookAbsenceRequest, opts ...grpc.CallOption) (*SiteRegistry, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Directory)
+	out := new(SiteRegistry)
 	err := c.cc.Invoke(ctx, Membership_BookAbsence_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -200,9 +200,9 @@ func (c *membershipClient) BookAbsence(ctx context.Context, in *BookAbsenceReque
 	return out, nil
 }
 
-func (c *membershipClient) ResumeSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error) {
+func (c *membershipClient) ResumeSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*SiteRegistry, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Directory)
+	out := new(SiteRegistry)
 	err := c.cc.Invoke(ctx, Membership_ResumeSite_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -210,9 +210,9 @@ func (c *membershipClient) ResumeSite(ctx context.Context, in *SiteRequest, opts
 	return out, nil
 }
 
-func (c *membershipClient) LeaveSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error) {
+func (c *membershipClient) LeaveSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*SiteRegistry, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Directory)
+	out := new(SiteRegistry)
 	err := c.cc.Invoke(ctx, Membership_LeaveSite_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -240,9 +240,9 @@ func (c *membershipClient) SetUserDisabled(ctx context.Context, in *SetUserDisab
 	return out, nil
 }
 
-func (c *membershipClient) RevokeCredentials(ctx context.Context, in *RevokeCredentialsRequest, opts ...grpc.CallOption) (*Directory, error) {
+func (c *membershipClient) RevokeCredentials(ctx context.Context, in *RevokeCredentialsRequest, opts ...grpc.CallOption) (*SiteRegistry, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Directory)
+	out := new(SiteRegistry)
 	err := c.cc.Invoke(ctx, Membership_RevokeCredentials_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -313,16 +313,16 @@ func (c *membershipClient) RegisterPublisher(ctx context.Context, in *RegisterPu
 // All implementations must embed UnimplementedMembershipServer
 // for forward compatibility.
 //
-// Membership is served by every core. A call that changes a site returns the new directory.
+// Membership is served by every core. A call that changes a site returns the new registry.
 type MembershipServer interface {
 	// For every role, also at a lost site.
-	GetDirectory(context.Context, *GetDirectoryRequest) (*Directory, error)
+	GetDirectory(context.Context, *GetDirectoryRequest) (*SiteRegistry, error)
 	// GetPublisher returns the record of the calling agent.
 	GetPublisher(context.Context, *Empty) (*Publisher, error)
 	// Public: the invitation authenticates the request.
 	JoinSite(context.Context, *JoinSiteRequest) (*JoinSiteResponse, error)
 	// For the core of a site whose grace period has passed.
-	ReturnSite(context.Context, *Empty) (*Directory, error)
+	ReturnSite(context.Context, *Empty) (*SiteRegistry, error)
 	// For cores.
 	GetSiteRelease(context.Context, *Empty) (*SiteRelease, error)
 	// For administrators of any site.
@@ -331,16 +331,16 @@ type MembershipServer interface {
 	// ListAdmissions returns the invitations and requests that are not yet admitted.
 	ListAdmissions(context.Context, *Empty) (*ListAdmissionsResponse, error)
 	// DeclareSiteLost requires a site that is unreachable, and waits for the failure detector.
-	DeclareSiteLost(context.Context, *SiteRequest) (*Directory, error)
+	DeclareSiteLost(context.Context, *SiteRequest) (*SiteRegistry, error)
 	// For the site's own administrators.
-	UpdateSite(context.Context, *UpdateSiteRequest) (*Directory, error)
-	BookAbsence(context.Context, *BookAbsenceRequest) (*Directory, error)
+	UpdateSite(context.Context, *UpdateSiteRequest) (*SiteRegistry, error)
+	BookAbsence(context.Context, *BookAbsenceRequest) (*SiteRegistry, error)
 	// ResumeSite cancels an absence or a request to leave, and readmits a lost site.
-	ResumeSite(context.Context, *SiteRequest) (*Directory, error)
-	LeaveSite(context.Context, *SiteRequest) (*Directory, error)
+	ResumeSite(context.Context, *SiteRequest) (*SiteRegistry, error)
+	LeaveSite(context.Context, *SiteRequest) (*SiteRegistry, error)
 	AddUser(context.Context, *AddUserRequest) (*User, error)
 	SetUserDisabled(context.Context, *SetUserDisabledRequest) (*User, error)
-	RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*Directory, error)
+	RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*SiteRegistry, error)
 	ListUsers(*Empty, grpc.ServerStreamingServer[User]) error
 	// For the site's own gateways; GetUser also for its administrators. All are linearizable.
 	GetUser(context.Context, *GetUserRequest) (*User, error)
@@ -357,7 +357,7 @@ type MembershipServer interface {
 // pointer dereference when methods are called.
 type UnimplementedMembershipServer struct{}
 
-func (UnimplementedMembershipServer) GetDirectory(context.Context, *GetDirectoryRequest) (*Directory, error) {
+func (UnimplementedMembershipServer) GetDirectory(context.Context, *GetDirectoryRequest) (*SiteRegistry, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetDirectory not implemented")
 }
 func (UnimplementedMembershipServer) GetPublisher(context.Context, *Empty) (*Publisher, error) {
@@ -366,7 +366,7 @@ func (UnimplementedMembershipServer) GetPublisher(context.Context, *Empty) (*Pub
 func (UnimplementedMembershipServer) JoinSite(context.Context, *JoinSiteRequest) (*JoinSiteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method JoinSite not implemented")
 }
-func (UnimplementedMembershipServer) ReturnSite(context.Context, *Empty) (*Directory, error) {
+func (UnimplementedMembershipServer) ReturnSite(context.Context, *Empty) (*SiteRegistry, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReturnSite not implemented")
 }
 func (UnimplementedMembershipServer) GetSiteRelease(context.Context, *Empty) (*SiteRelease, error) {
@@ -381,19 +381,19 @@ func (UnimplementedMembershipServer) ApproveSite(context.Context, *ApproveSiteRe
 func (UnimplementedMembershipServer) ListAdmissions(context.Context, *Empty) (*ListAdmissionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAdmissions not implemented")
 }
-func (UnimplementedMembershipServer) DeclareSiteLost(context.Context, *SiteRequest) (*Directory, error) {
+func (UnimplementedMembershipServer) DeclareSiteLost(context.Context, *SiteRequest) (*SiteRegistry, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclareSiteLost not implemented")
 }
-func (UnimplementedMembershipServer) UpdateSite(context.Context, *UpdateSiteRequest) (*Directory, error) {
+func (UnimplementedMembershipServer) UpdateSite(context.Context, *UpdateSiteRequest) (*SiteRegistry, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateSite not implemented")
 }
-func (UnimplementedMembershipServer) BookAbsence(context.Context, *BookAbsenceRequest) (*Directory, error) {
+func (UnimplementedMembershipServer) BookAbsence(context.Context, *BookAbsenceRequest) (*SiteRegistry, error) {
 	return nil, status.Error(codes.Unimplemented, "method BookAbsence not implemented")
 }
-func (UnimplementedMembershipServer) ResumeSite(context.Context, *SiteRequest) (*Directory, error) {
+func (UnimplementedMembershipServer) ResumeSite(context.Context, *SiteRequest) (*SiteRegistry, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResumeSite not implemented")
 }
-func (UnimplementedMembershipServer) LeaveSite(context.Context, *SiteRequest) (*Directory, error) {
+func (UnimplementedMembershipServer) LeaveSite(context.Context, *SiteRequest) (*SiteRegistry, error) {
 	return nil, status.Error(codes.Unimplemented, "method LeaveSite not implemented")
 }
 func (UnimplementedMembershipServer) AddUser(context.Context, *AddUserRequest) (*User, error) {
@@ -402,7 +402,7 @@ func (UnimplementedMembershipServer) AddUser(context.Context, *AddUserRequest) (
 func (UnimplementedMembershipServer) SetUserDisabled(context.Context, *SetUserDisabledRequest) (*User, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetUserDisabled not implemented")
 }
-func (UnimplementedMembershipServer) RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*Directory, error) {
+func (UnimplementedMembershipServer) RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*SiteRegistry, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeCredentials not implemented")
 }
 func (UnimplementedMembershipServer) ListUsers(*Empty, grpc.ServerStreamingServer[User]) error {

@@ -504,7 +504,7 @@ var File_fedstore_v1_publishing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/publishing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x16fedstore/v1/link.proto\x1a\x19fedstore/v1/sharing.proto\"\xb6\x01\n" +
+	"\x1cfedstore/v1/publishing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1ffedstore/v1/site_registry.proto\x1a\x16fedstore/v1/link.proto\x1a\x19fedstore/v1/sharing.proto\"\xb6\x01\n" +
 	"\x19RegisterCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
@@ -612,7 +612,7 @@ func file_fedstore_v1_publishing_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
-	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_site_registry_proto_init()
 	file_fedstore_v1_link_proto_init()
 	file_fedstore_v1_sharing_proto_init()
 	file_fedstore_v1_publishing_proto_msgTypes[2].OneofWrappers = []any{}

@@ -604,7 +604,7 @@ func (x *CheckHistoryRequest) GetLogIndex() uint64 {
 type CheckHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if that history is of a restore that was undone.
-	Replacement   *Directory `protobuf:"bytes,1,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Replacement   *SiteRegistry `protobuf:"bytes,1,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,7 +639,7 @@ func (*CheckHistoryResponse) Descriptor() ([]byte, []int) {
 	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *CheckHistoryResponse) GetReplacement() *Directory {
+func (x *CheckHistoryResponse) GetReplacement() *SiteRegistry {
 	if x != nil {
 		return x.Replacement
 	}
@@ -909,7 +909,7 @@ var File_fedstore_v1_restore_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"L\n" +
+	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1ffedstore/v1/site_registry.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"L\n" +
 	"\x15ReplicaExtractRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -953,9 +953,9 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
 	"groupIndex\"2\n" +
 	"\x13CheckHistoryRequest\x12\x1b\n" +
-	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\"P\n" +
-	"\x14CheckHistoryResponse\x128\n" +
-	"\vreplacement\x18\x01 \x01(\v2\x16.fedstore.v1.DirectoryR\vreplacement\"\xc4\x02\n" +
+	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\"S\n" +
+	"\x14CheckHistoryResponse\x12;\n" +
+	"\vreplacement\x18\x01 \x01(\v2\x19.fedstore.v1.SiteRegistryR\vreplacement\"\xc4\x02\n" +
 	"\x12AgentRegistrations\x12X\n" +
 	"\rregistrations\x18\x01 \x03(\v22.fedstore.v1.AgentRegistrations.RegistrationsEntryR\rregistrations\x1ad\n" +
 	"\fRegistration\x127\n" +
@@ -978,9 +978,9 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\x06record\x18\x01 \x01(\v2\x18.fedstore.v1.AuditRecordR\x06record\x12>\n" +
 	"\n" +
 	"withdrawal\x18\x02 \x01(\v2\x1e.fedstore.v1.ProjectWithdrawalR\n" +
-	"withdrawal2T\n" +
-	"\x10DirectoryWitness\x12@\n" +
-	"\x12GetCachedDirectory\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory2\xce\x02\n" +
+	"withdrawal2W\n" +
+	"\x10DirectoryWitness\x12C\n" +
+	"\x12GetCachedDirectory\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.SiteRegistry2\xce\x02\n" +
 	"\x0eReplicaWitness\x12[\n" +
 	"\x11GetReplicaExtract\x12\".fedstore.v1.ReplicaExtractRequest\x1a .fedstore.v1.ReplicaExtractChunk0\x01\x12B\n" +
 	"\x0fGetNewestBackup\x12\x12.fedstore.v1.Empty\x1a\x1b.fedstore.v1.ArchivedBackup\x12E\n" +
@@ -1028,7 +1028,7 @@ var file_fedstore_v1_restore_proto_goTypes = []any{
 	(*AgentNarrowings_Narrowing)(nil),       // 17: fedstore.v1.AgentNarrowings.Narrowing
 	(*RaftAppliedState)(nil),                // 18: fedstore.v1.RaftAppliedState
 	(*Stripe)(nil),                          // 19: fedstore.v1.Stripe
-	(*Directory)(nil),                       // 20: fedstore.v1.Directory
+	(*SiteRegistry)(nil),                    // 20: fedstore.v1.SiteRegistry
 	(*AuditRecord)(nil),                     // 21: fedstore.v1.AuditRecord
 	(*ProjectWithdrawal)(nil),               // 22: fedstore.v1.ProjectWithdrawal
 	(*Blob)(nil),                            // 23: fedstore.v1.Blob
@@ -1041,7 +1041,7 @@ var file_fedstore_v1_restore_proto_depIdxs = []int32{
 	18, // 1: fedstore.v1.RestoreSources.backup_states:type_name -> fedstore.v1.RaftAppliedState
 	19, // 2: fedstore.v1.ManifestCopy.stripe:type_name -> fedstore.v1.Stripe
 	14, // 3: fedstore.v1.ManifestCopy.blobs:type_name -> fedstore.v1.ManifestCopy.BlobsEntry
-	20, // 4: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.Directory
+	20, // 4: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.SiteRegistry
 	16, // 5: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
 	17, // 6: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
 	21, // 7: fedstore.v1.WithdrawalDetails.record:type_name -> fedstore.v1.AuditRecord
@@ -1059,7 +1059,7 @@ var file_fedstore_v1_restore_proto_depIdxs = []int32{
 	7,  // 19: fedstore.v1.StripeWitness.GetManifestCopy:input_type -> fedstore.v1.GetManifestCopyRequest
 	8,  // 20: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
 	9,  // 21: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
-	20, // 22: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.Directory
+	20, // 22: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.SiteRegistry
 	1,  // 23: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
 	2,  // 24: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
 	3,  // 25: fedstore.v1.ReplicaWitness.ListRestoreSources:output_type -> fedstore.v1.RestoreSources
@@ -1084,7 +1084,7 @@ func file_fedstore_v1_restore_proto_init() {
 	file_fedstore_v1_audit_proto_init()
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_consensus_proto_init()
-	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_site_registry_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_sharing_proto_init()
 	type x struct{}

@@ -28,7 +28,7 @@ const (
 //
 // DirectoryWitness is served by cores, gateways and stores.
 type DirectoryWitnessClient interface {
-	GetCachedDirectory(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Directory, error)
+	GetCachedDirectory(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SiteRegistry, error)
 }
 
 type directoryWitnessClient struct {
@@ -39,9 +39,9 @@ func NewDirectoryWitnessClient(cc grpc.ClientConnInterface) DirectoryWitnessClie
 	return &directoryWitnessClient{cc}
 }
 
-func (c *directoryWitnessClient) GetCachedDirectory(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Directory, error) {
+func (c *directoryWitnessClient) GetCachedDirectory(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SiteRegistry, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Directory)
+	out := new(SiteRegistry)
 	err := c.cc.Invoke(ctx, DirectoryWitness_GetCachedDirectory_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func (c *directoryWitnessClient) GetCachedDirectory(ctx context.Context, in *Emp
 //
 // DirectoryWitness is served by cores, gateways and stores.
 type DirectoryWitnessServer interface {
-	GetCachedDirectory(context.Context, *Empty) (*Directory, error)
+	GetCachedDirectory(context.Context, *Empty) (*SiteRegistry, error)
 	mustEmbedUnimplementedDirectoryWitnessServer()
 }
 
@@ -66,7 +66,7 @@ type DirectoryWitnessServer interface {
 // pointer dereference when methods are called.
 type UnimplementedDirectoryWitnessServer struct{}
 
-func (UnimplementedDirectoryWitnessServer) GetCachedDirectory(context.Context, *Empty) (*Directory, error) {
+func (UnimplementedDirectoryWitnessServer) GetCachedDirectory(context.Context, *Empty) (*SiteRegistry, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCachedDirectory not implemented")
 }
 func (UnimplementedDirectoryWitnessServer) mustEmbedUnimplementedDirectoryWitnessServer() {}

@@ -974,7 +974,7 @@ var File_fedstore_v1_suspension_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/suspension.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x19fedstore/v1/sharing.proto\"\xa2\x02\n" +
+	"\x1cfedstore/v1/suspension.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1ffedstore/v1/site_registry.proto\x1a\x19fedstore/v1/sharing.proto\"\xa2\x02\n" +
 	"\x11SuspensionCommand\x12*\n" +
 	"\x05actor\x18\x01 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12D\n" +
 	"\fconfirm_site\x18\x02 \x01(\v2\x1f.fedstore.v1.ConfirmSiteRequestH\x00R\vconfirmSite\x12G\n" +
@@ -1154,7 +1154,7 @@ func file_fedstore_v1_suspension_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
-	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_site_registry_proto_init()
 	file_fedstore_v1_sharing_proto_init()
 	file_fedstore_v1_suspension_proto_msgTypes[0].OneofWrappers = []any{
 		(*SuspensionCommand_ConfirmSite)(nil),

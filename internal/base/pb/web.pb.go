@@ -258,8 +258,8 @@ type NodeReport struct {
 	Warnings    []*Warning `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Set by a store.
 	Maintenance *MaintenanceTimes `protobuf:"bytes,5,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
-	// Of the newest directory that the node has seen, which is a log index of its history.
-	DirectoryVersion uint64 `protobuf:"varint,20,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	// Of the newest registry that the node has seen, which is a log index of its history.
+	RegistryVersion uint64 `protobuf:"varint,20,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
 	// Of a store or gateway, by Raft group: the log index of the last command that it has seen since its start.
 	CommittedIndexes []uint64 `protobuf:"varint,21,rep,packed,name=committed_indexes,json=committedIndexes,proto3" json:"committed_indexes,omitempty"`
 	// A log index of the last undone restore that the node had followed, or 0.
@@ -335,9 +335,9 @@ func (x *NodeReport) GetMaintenance() *MaintenanceTimes {
 	return nil
 }
 
-func (x *NodeReport) GetDirectoryVersion() uint64 {
+func (x *NodeReport) GetRegistryVersion() uint64 {
 	if x != nil {
-		return x.DirectoryVersion
+		return x.RegistryVersion
 	}
 	return 0
 }
@@ -384,7 +384,7 @@ const file_fedstore_v1_web_proto_rawDesc = "" +
 	"\bendpoint\x18\x01 \x01(\v2\x18.fedstore.v1.WebEndpointR\bendpoint\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\x94\x03\n" +
+	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\x92\x03\n" +
 	"\n" +
 	"NodeReport\x12\x1d\n" +
 	"\n" +
@@ -392,8 +392,8 @@ const file_fedstore_v1_web_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x02 \x01(\x04R\rreceivedBytes\x12!\n" +
 	"\fstaleness_ns\x18\x03 \x01(\x03R\vstalenessNs\x120\n" +
 	"\bwarnings\x18\x04 \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x12?\n" +
-	"\vmaintenance\x18\x05 \x01(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12+\n" +
-	"\x11directory_version\x18\x14 \x01(\x04R\x10directoryVersion\x12+\n" +
+	"\vmaintenance\x18\x05 \x01(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12)\n" +
+	"\x10registry_version\x18\x14 \x01(\x04R\x0fregistryVersion\x12+\n" +
 	"\x11committed_indexes\x18\x15 \x03(\x04R\x10committedIndexes\x12'\n" +
 	"\x0fabandoned_index\x18\x16 \x01(\x04R\x0eabandonedIndex\x12'\n" +
 	"\x0fcommitted_terms\x18\x17 \x03(\x04R\x0ecommittedTerms2\xe2\x01\n" +

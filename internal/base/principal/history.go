@@ -37,10 +37,10 @@ func (id HistoryID) Encode() []byte {
 	return id[:]
 }
 
-// FindHistory returns the history that has accessIndex, among that of directory and the restored ranges of its
+// FindHistory returns the history that has accessIndex, among that of registry and the restored ranges of its
 // ancestors. These ranges are disjoint.
-func FindHistory(directory *pb.Directory, accessIndex uint64) (_ HistoryID, found bool) {
-	history := directory.GetHistory()
+func FindHistory(registry *pb.SiteRegistry, accessIndex uint64) (_ HistoryID, found bool) {
+	history := registry.GetHistory()
 	if accessIndex >= history.GetFirstIndex() {
 		return DecodeHistoryID(history.GetId()), true
 	}
@@ -52,13 +52,13 @@ func FindHistory(directory *pb.Directory, accessIndex uint64) (_ HistoryID, foun
 	return HistoryID{}, false
 }
 
-// VerifyHistory returns errcode.Denied unless the history of directory contains the log entry that authorized the
+// VerifyHistory returns errcode.Denied unless the history of registry contains the log entry that authorized the
 // credentials of principal.
-func VerifyHistory(directory *pb.Directory, principal Principal) error {
-	id, isValid := FindHistory(directory, principal.Generation)
+func VerifyHistory(registry *pb.SiteRegistry, principal Principal) error {
+	id, isValid := FindHistory(registry, principal.Generation)
 	if isValid && id != principal.History {
 		// An agent before federation version 4 omits the history of the reader that it names to a core.
-		isValid = principal.History == HistoryID{} && !raftgroup.IsUndoneIndex(principal.Generation, directory)
+		isValid = principal.History == HistoryID{} && !raftgroup.IsUndoneIndex(principal.Generation, registry)
 	}
 	if isValid || principal.Generation == AuthorityGeneration {
 		return nil
@@ -67,9 +67,9 @@ func VerifyHistory(directory *pb.Directory, principal Principal) error {
 		principal, revocationHints[principal.Role])
 }
 
-// VerifyCredentials is VerifyHistory and VerifyNotRevoked. site is that of principal in directory.
-func VerifyCredentials(directory *pb.Directory, site *pb.Site, principal Principal) error {
-	return cmp.Or(VerifyNotRevoked(site, ClearUndoneGeneration(principal, directory)), VerifyHistory(directory, principal))
+// VerifyCredentials is VerifyHistory and VerifyNotRevoked. site is that of principal in registry.
+func VerifyCredentials(registry *pb.SiteRegistry, site *pb.Site, principal Principal) error {
+	return cmp.Or(VerifyNotRevoked(site, ClearUndoneGeneration(principal, registry)), VerifyHistory(registry, principal))
 }
 
 // VerifySiteConfirmed returns errcode.Denied for a user, agent or administrator of a suspended site.

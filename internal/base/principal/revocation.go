@@ -29,10 +29,10 @@ func VerifyNotRevoked(site *pb.Site, principal Principal) error {
 }
 
 // ClearUndoneGeneration gives principal generation 0, which every revocation covers, if its credentials were issued
-// in a history that directory does not continue: after a restore that was undone. VerifyHistory makes this
+// in a history that registry does not continue: after a restore that was undone. VerifyHistory makes this
 // unnecessary for the restores from federation version 4 on.
-func ClearUndoneGeneration(principal Principal, directory *pb.Directory) Principal {
-	if principal.Generation != AuthorityGeneration && raftgroup.IsUndoneIndex(principal.Generation, directory) {
+func ClearUndoneGeneration(principal Principal, registry *pb.SiteRegistry) Principal {
+	if principal.Generation != AuthorityGeneration && raftgroup.IsUndoneIndex(principal.Generation, registry) {
 		principal.Generation = 0
 	}
 	return principal

@@ -12,9 +12,9 @@ import (
 func TestRevocationCoversTheGenerationsOfAnUndoneRestore(t *testing.T) {
 	const restoreIndex = 1 << 41
 	site := &pb.Site{Revocations: []*pb.CredentialRevocation{{Role: string(RoleUser), Name: "alice", MinGeneration: 50}}}
-	verifyGeneration := func(generation, directoryVersion uint64) error {
+	verifyGeneration := func(generation, registryVersion uint64) error {
 		user := Principal{Role: RoleUser, Name: "alice", Generation: generation}
-		return VerifyNotRevoked(site, ClearUndoneGeneration(user, &pb.Directory{Version: directoryVersion}))
+		return VerifyNotRevoked(site, ClearUndoneGeneration(user, &pb.SiteRegistry{Version: registryVersion}))
 	}
 	require.Error(t, verifyGeneration(restoreIndex, 50))
 	require.NoError(t, verifyGeneration(60, 50))
@@ -24,13 +24,13 @@ func TestRevocationCoversTheGenerationsOfAnUndoneRestore(t *testing.T) {
 
 func TestLaterRestoreKeepsUndoneGenerationsCleared(t *testing.T) {
 	const restoreIndex = 1 << 41
-	directory := &pb.Directory{
+	registry := &pb.SiteRegistry{
 		Version: restoreIndex, SkippedIndexes: []*pb.SkippedIndexes{{KnownIndex: 50, RestoreIndex: restoreIndex}},
 	}
 	for generation, expected := range map[uint64]uint64{
 		60: 60, restoreIndex - 1<<35: 0, restoreIndex: restoreIndex, restoreIndex + 1<<35: 0,
 	} {
-		require.Equal(t, expected, ClearUndoneGeneration(Principal{Generation: generation}, directory).Generation)
+		require.Equal(t, expected, ClearUndoneGeneration(Principal{Generation: generation}, registry).Generation)
 	}
 }
 
@@ -39,7 +39,7 @@ func TestCredentialsAreValidOnlyInTheRestoredPartOfTheirHistory(t *testing.T) {
 	const parentIndex, currentIndex = 1 << 41, 1 << 42
 	var original HistoryID
 	parent, current, undone := NewHistoryID(), NewHistoryID(), NewHistoryID()
-	directory := &pb.Directory{Version: currentIndex, History: &pb.History{
+	registry := &pb.SiteRegistry{Version: currentIndex, History: &pb.History{
 		Id: current.Encode(), FirstIndex: currentIndex, Ancestors: []*pb.AncestorHistory{
 			{RestoredIndex: 50}, {Id: parent.Encode(), FirstIndex: parentIndex, RestoredIndex: parentIndex + 50},
 		},
@@ -63,7 +63,7 @@ func TestCredentialsAreValidOnlyInTheRestoredPartOfTheirHistory(t *testing.T) {
 		{Generation: currentIndex + 1}:     true,
 		{Generation: currentIndex + 1<<35}: false,
 	} {
-		require.Equal(t, isValid, VerifyCredentials(directory, nil, credentials) == nil, "%#v", credentials)
+		require.Equal(t, isValid, VerifyCredentials(registry, nil, credentials) == nil, "%#v", credentials)
 	}
-	require.Error(t, VerifyHistory(&pb.Directory{Version: 50}, Principal{History: undone, Generation: parentIndex}))
+	require.Error(t, VerifyHistory(&pb.SiteRegistry{Version: 50}, Principal{History: undone, Generation: parentIndex}))
 }

@@ -246,7 +246,7 @@ func (s session) addDisk(ctx context.Context, path, configPath, storeName string
 // assignDisk labels the disk at path for storeName. Only with node, that store's configuration, does it
 // take over a disk with fragments. It first refuses a disk that the store could not use.
 func (s session) assignDisk(ctx context.Context, path, storeName string, node *config.Node) (uint64, error) {
-	owner := disk.GetDiskOwner(s.Trust.GetDirectory(), &config.Node{Site: s.Principal.Site, Name: storeName})
+	owner := disk.GetDiskOwner(s.Trust.GetRegistry(), &config.Node{Site: s.Principal.Site, Name: storeName})
 	if node == nil {
 		return disk.AssignDisk(path, owner, nil)
 	}

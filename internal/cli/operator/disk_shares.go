@@ -28,11 +28,11 @@ const nodeAnswerTimeout = 10 * time.Second
 func (s session) waitForResealing(ctx context.Context, diskID uint64, store *pb.StorageStore) error {
 	callCtx, cancel := s.WithTimeout(ctx)
 	defer cancel()
-	directory, err := pb.NewMembershipClient(s.Core).GetDirectory(callCtx, &pb.GetDirectoryRequest{})
+	registry, err := pb.NewMembershipClient(s.Core).GetDirectory(callCtx, &pb.GetDirectoryRequest{})
 	if err != nil {
 		return err
 	}
-	site := membership.FindSite(directory, s.Principal.Site)
+	site := membership.FindSite(registry, s.Principal.Site)
 	storeTarget := transport.GetStoreTarget(&pb.Group{Site: s.Principal.Site, Store: store.Name, StoreAddress: store.Address})
 	return waitWhileNodesReseal(ctx, func() error {
 		for _, target := range append([]transport.Target{storeTarget, transport.GetCoreTarget(site)}, transport.GetGatewayTargets(site)...) {

@@ -30,8 +30,8 @@ func (*removalCore) ChangeDisk(context.Context, *pb.ChangeDiskCommand) (*pb.Empt
 	return &pb.Empty{}, nil
 }
 
-func (c *removalCore) GetDirectory(context.Context, *pb.GetDirectoryRequest) (*pb.Directory, error) {
-	return c.federation.Trust.GetDirectory(), nil
+func (c *removalCore) GetDirectory(context.Context, *pb.GetDirectoryRequest) (*pb.SiteRegistry, error) {
+	return c.federation.Trust.GetRegistry(), nil
 }
 
 func startRemovalCore(federation *transporttest.Federation, store *pb.StorageStore) session {

@@ -70,18 +70,18 @@ func (l *accessLog) transferProject(owner string) {
 	l.applyCommand("study", &pb.SharingCommand{Command: &pb.SharingCommand_TransferName{TransferName: owner}})
 }
 
-func (l *accessLog) getDirectory() *pb.Directory {
-	directory, err := membership.GetDirectory(l.state)
+func (l *accessLog) getRegistry() *pb.SiteRegistry {
+	registry, err := membership.GetRegistry(l.state)
 	require.NoError(l.t, err)
-	return directory
+	return registry
 }
 
 // restoreLog returns the history that a restore starts at firstIndex from l while the nodes follow continued, and the
 // changes that it merges.
 func (l *accessLog) restoreLog(continued *accessLog, firstIndex uint64) (*accessLog, []string) {
-	directory := continued.getDirectory()
-	runtime := &node.Runtime{Config: &config.Node{Site: "a"}, Trust: identity.NewTrust(directory)}
-	r := &restoration{core: stoppedCore{Runtime: runtime}, witnesses: []*witness{{directory: directory}}}
+	registry := continued.getRegistry()
+	runtime := &node.Runtime{Config: &config.Node{Site: "a"}, Trust: identity.NewTrust(registry)}
+	r := &restoration{core: stoppedCore{Runtime: runtime}, reports: []*survivorReport{{registry: registry}}}
 	restored := &accessLog{l.t, l.state.Clone(), firstIndex}
 	groups := restoredGroups{{Reader: l.state, Applied: &pb.RaftAppliedState{Index: l.index}}}
 	require.NoError(l.t, r.adaptAccess(restored.state, kv.LogEntry{Index: firstIndex, Version: version.V4}, groups))

@@ -39,7 +39,7 @@ func (s session) backUp(ctx context.Context, request *pb.BackUpRequest, path str
 	if _, err := os.Lstat(path); err == nil {
 		return errcode.New(errcode.Invalid, "%q exists; a backup never replaces a file", path)
 	}
-	header := backup.NewHeader(s.profile.Trust.GetDirectory(), s.profile.Principal.Site)
+	header := backup.NewHeader(s.profile.Trust.GetRegistry(), s.profile.Principal.Site)
 	header.IsConfirmed = !request.AllowStale
 	var states []*pb.RaftAppliedState
 	size, err := backup.WriteFile(path, header, func(send func(*pb.RaftSnapshotChunk) error) error {

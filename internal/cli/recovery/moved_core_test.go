@@ -21,8 +21,8 @@ type stubCore struct {
 	federation *transporttest.Federation
 }
 
-func (c stubCore) GetDirectory(context.Context, *pb.GetDirectoryRequest) (*pb.Directory, error) {
-	return c.federation.Trust.GetDirectory(), nil
+func (c stubCore) GetDirectory(context.Context, *pb.GetDirectoryRequest) (*pb.SiteRegistry, error) {
+	return c.federation.Trust.GetRegistry(), nil
 }
 
 func (stubCore) GetReplicaStatus(context.Context, *pb.ReplicaStatusRequest) (*pb.ReplicaStatus, error) {
@@ -37,7 +37,7 @@ func TestIdleProfileFindsItsMovedCore(t *testing.T) {
 		pb.RegisterReplicaAdministrationServer(server, stubCore{})
 		server.Start()
 	}
-	outdated, directory := proto.CloneOf(federation.Trust.GetDirectory()), t.TempDir()
+	outdated, directory := proto.CloneOf(federation.Trust.GetRegistry()), t.TempDir()
 	outdated.Version, outdated.Sites[0].CoreAddress = 0, outdated.Sites[1].CoreAddress
 	admin := federation.NewCredentials(principal.Principal{Site: "north", Role: principal.RoleAdmin, Name: "admin"})
 	require.NoError(t, profile.Create(directory, profile.Settings{}, admin, outdated))

@@ -40,8 +40,8 @@ func newOfflineCommand(environment *command.Environment, subcommand *cobra.Comma
 			return err
 		}
 		defer runtime.Close()
-		replica := core.NewReplicaConfig(runtime.Trust.GetSite(configuration.Site), runtime.Trust.GetDirectory().GetIndexShardCount(), configuration.StateDirectories, logger)
-		replica.SpareDirectories = configuration.ListOwnSpares(runtime.Trust.GetDirectory().GetFederationId())
+		replica := core.NewReplicaConfig(runtime.Trust.GetSite(configuration.Site), runtime.Trust.GetRegistry().GetIndexShardCount(), configuration.StateDirectories, logger)
+		replica.SpareDirectories = configuration.ListOwnSpares(runtime.Trust.GetRegistry().GetFederationId())
 		if err := requireResponsiveDisks(slices.Concat(configuration.StateDirectories, replica.SpareDirectories)); err != nil {
 			return err
 		}

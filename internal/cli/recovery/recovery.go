@@ -24,8 +24,8 @@ import (
 // neverConfirmedStaleness is exceeded only by a state that has not been confirmed since the start.
 const neverConfirmedStaleness = 364 * 24 * time.Hour
 
-// directoryRefreshTimeout exceeds several failovers between cores.
-const directoryRefreshTimeout = 10 * time.Second
+// registryRefreshTimeout exceeds several failovers between cores.
+const registryRefreshTimeout = 10 * time.Second
 
 // AddCommands adds the commands to root.
 func AddCommands(root *cobra.Command, environment *command.Environment) {
@@ -49,9 +49,9 @@ func runSession(environment *command.Environment, body func(context.Context, ses
 			return err
 		}
 		defer opened.Close()
-		ctx, cancel := context.WithTimeout(subcommand.Context(), min(directoryRefreshTimeout, environment.Timeout/2))
+		ctx, cancel := context.WithTimeout(subcommand.Context(), min(registryRefreshTimeout, environment.Timeout/2))
 		defer cancel()
-		_ = opened.Core.RefreshDirectory(ctx) // If no core answers, the cached address may still be right.
+		_ = opened.Core.RefreshRegistry(ctx) // If no core answers, the cached address may still be right.
 		connection, err := opened.Dialer.GetConnection(transport.GetCoreTarget(opened.Trust.GetSite(opened.Principal.Site)), "")
 		if err != nil {
 			return err

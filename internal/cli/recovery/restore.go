@@ -71,24 +71,24 @@ The federation is then suspended until administrators and owners run 'restore co
 
 // restoreMetadata restores the history of the backup or reset replica at path.
 func (s stoppedCore) restoreMetadata(ctx context.Context, path string, options restoreOptions) (*restoreResult, error) {
-	witnesses := s.collectWitnesses(ctx)
-	chosen, err := s.openChosenSource(ctx, path, witnesses)
-	if err := cmp.Or(ctx.Err(), err, requireNoMajority(witnesses)); err != nil {
+	reports := s.collectSurvivorReports(ctx)
+	chosen, err := s.openChosenSource(ctx, path, reports)
+	if err := cmp.Or(ctx.Err(), err, requireNoMajority(reports)); err != nil {
 		return nil, err
 	}
 	for {
 		r := &restoration{
-			ctx: ctx, core: s, options: options, witnesses: witnesses, chosen: chosen,
-			selected: selectSources(chosen, listSources(witnesses)),
+			ctx: ctx, core: s, options: options, reports: reports, chosen: chosen,
+			selected: selectSources(chosen, listSources(reports)),
 			result:   restoreResult{Sources: map[string]string{}, MergedChanges: []string{}, IncompleteProjects: []string{}},
 		}
 		if options.isSourceOnly {
 			r.selected = selectSources(chosen, nil)
 		}
-		if err := r.checkHistory(s.Trust.GetDirectory()); err != nil {
+		if err := r.checkHistory(s.Trust.GetRegistry()); err != nil {
 			return nil, err
 		}
-		err := consensus.Restore(s.replica, max(options.afterIndex, getUsedIndex(witnesses)), r)
+		err := consensus.Restore(s.replica, max(options.afterIndex, getUsedIndex(reports)), r)
 		// Each further attempt has one source less.
 		hasFailed := func(selected *source) bool { return selected != chosen && selected.failure != nil }
 		if ctx.Err() != nil || !slices.ContainsFunc(r.selected, hasFailed) {

@@ -20,30 +20,30 @@ import (
 const maxLiveStaleness = 5 * time.Second
 
 // requireNoMajority fails if another site's core confirms its state with a majority.
-func requireNoMajority(witnesses []*witness) error {
+func requireNoMajority(reports []*survivorReport) error {
 	isStale := func(group *pb.ReplicaGroupStatus) bool { return time.Duration(group.StalenessNs) > maxLiveStaleness }
-	for _, w := range witnesses {
-		if w.status != nil && !slices.ContainsFunc(w.status.Groups, isStale) {
+	for _, report := range reports {
+		if report.status != nil && !slices.ContainsFunc(report.status.Groups, isStale) {
 			return errcode.New(errcode.Conflict, "the federation still has a majority, as site %q reports; "+
-				"an empty core catches up from it without a restore", w.site)
+				"an empty core catches up from it without a restore", report.site)
 		}
 	}
 	return nil
 }
 
-// checkHistory refuses a source whose history newest, the newest directory, does not continue. Its log indexes can
-// exceed those of every witness, which then seems to know nothing later.
-func (r *restoration) checkHistory(newest *pb.Directory) error {
+// checkHistory refuses a source whose history newest, the newest registry, does not continue. Its log indexes can
+// exceed those of every survivor, which then seems to know nothing later.
+func (r *restoration) checkHistory(newest *pb.SiteRegistry) error {
 	sourceIndex := r.chosen.states[raftgroup.Access].Index
 	if r.options.allowsDataLoss || !raftgroup.IsUndoneIndex(sourceIndex, newest) {
 		return nil
 	}
 	const remedy = "restore a backup of the history that the federation has continued, or discard the copies and " +
 		"other changes of that history with --allow-data-loss"
-	for _, w := range r.witnesses {
-		if raftgroup.IsSameHistory(w.abandonedIndex, sourceIndex) {
+	for _, report := range r.reports {
+		if raftgroup.IsSameHistory(report.abandonedIndex, sourceIndex) {
 			return errcode.New(errcode.Conflict,
-				"the backup was not restored: it follows a restore that was undone, as site %q reports; %s", w.site, remedy)
+				"the backup was not restored: it follows a restore that was undone, as site %q reports; %s", report.site, remedy)
 		}
 	}
 	return errcode.New(errcode.Conflict,
@@ -57,14 +57,14 @@ func (o restoreOptions) expectsAnswer(site *pb.Site) bool {
 
 // listSilentSites returns the sites that are neither lost nor ignored, and have not answered in full. A gateway
 // answers for its stopped core only if no majority can have later entries, or those may be discarded.
-func listSilentSites(directory *pb.Directory, witnesses []*witness, options restoreOptions) (sites []string) {
-	acceptsGateways := options.allowsDataLoss || !mayMissMajority(witnesses, directory.GetVoters())
+func listSilentSites(registry *pb.SiteRegistry, reports []*survivorReport, options restoreOptions) (sites []string) {
+	acceptsGateways := options.allowsDataLoss || !mayMissMajority(reports, registry.GetVoters())
 	hasAnswered, hasFailed := map[string]bool{}, map[string]bool{}
-	for _, w := range witnesses {
-		hasAnswered[w.site] = hasAnswered[w.site] || w.isCore || acceptsGateways
-		hasFailed[w.site] = hasFailed[w.site] || w.failure != nil
+	for _, report := range reports {
+		hasAnswered[report.site] = hasAnswered[report.site] || report.isCore || acceptsGateways
+		hasFailed[report.site] = hasFailed[report.site] || report.failure != nil
 	}
-	for _, site := range directory.GetSites() {
+	for _, site := range registry.GetSites() {
 		if options.expectsAnswer(site) && (!hasAnswered[site.Name] || hasFailed[site.Name]) {
 			sites = append(sites, site.Name)
 		}
@@ -72,42 +72,42 @@ func listSilentSites(directory *pb.Directory, witnesses []*witness, options rest
 	return sites
 }
 
-// getKnownIndex returns a log index of the newest history that a witness has followed.
-func getKnownIndex(witnesses []*witness) (index uint64) {
-	for _, w := range witnesses {
-		index = max(index, w.directoryVersion)
+// getKnownIndex returns a log index of the newest history that a survivor has followed.
+func getKnownIndex(reports []*survivorReport) (index uint64) {
+	for _, report := range reports {
+		index = max(index, report.registryVersion)
 	}
 	return index
 }
 
 // getUsedIndex is getKnownIndex, but also counts the restores that were undone. The generations of their credentials
 // must lie among the indexes that the new history skips.
-func getUsedIndex(witnesses []*witness) uint64 {
-	index := getKnownIndex(witnesses)
-	for _, w := range witnesses {
-		index = max(index, w.abandonedIndex)
+func getUsedIndex(reports []*survivorReport) uint64 {
+	index := getKnownIndex(reports)
+	for _, report := range reports {
+		index = max(index, report.abandonedIndex)
 	}
 	return index
 }
 
-// mayMissMajority reports whether a majority of voters may have committed entries of which no witness knows. A voter's
+// mayMissMajority reports whether a majority of voters may have committed entries of which no survivor knows. A voter's
 // entries are known from its replica, or from a gateway that has watched its core and has not restarted since.
-func mayMissMajority(witnesses []*witness, voters []string) bool {
-	knownIndex := getKnownIndex(witnesses)
+func mayMissMajority(reports []*survivorReport, voters []string) bool {
+	knownIndex := getKnownIndex(reports)
 	isUnknown := func(index uint64) bool { return index == 0 || !raftgroup.IsSameHistory(index, knownIndex) }
 	unknownVoters := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool {
-		return slices.ContainsFunc(witnesses, func(w *witness) bool {
-			return w.site == voter &&
-				(w.replica != nil && w.directoryVersion == knownIndex ||
-					!w.wasPaused && !slices.ContainsFunc(w.committedIndexes[:], isUnknown))
+		return slices.ContainsFunc(reports, func(report *survivorReport) bool {
+			return report.site == voter &&
+				(report.replica != nil && report.registryVersion == knownIndex ||
+					!report.wasPaused && !slices.ContainsFunc(report.committedIndexes[:], isUnknown))
 		})
 	})
 	return 2*len(unknownVoters) > len(voters)
 }
 
 // listLaterSources describes the sources that are ahead of indexes.
-func listLaterSources(witnesses []*witness, indexes backup.Indexes) (descriptions []string) {
-	for _, other := range listSources(witnesses) {
+func listLaterSources(reports []*survivorReport, indexes backup.Indexes) (descriptions []string) {
+	for _, other := range listSources(reports) {
 		switch {
 		case !other.isAheadOf(indexes):
 		case other.failure != nil:
@@ -121,14 +121,14 @@ func listLaterSources(witnesses []*witness, indexes backup.Indexes) (description
 	return descriptions
 }
 
-// listLaterWitnesses returns the sorted sites that have seen a command after indexes, in a history that newest continues.
-func listLaterWitnesses(witnesses []*witness, indexes backup.Indexes, newest *pb.Directory) (sites []string) {
-	for _, w := range witnesses {
-		seen := w.committedIndexes
-		seen[raftgroup.Access] = max(seen[raftgroup.Access], w.directoryVersion)
+// listLaterSites returns the sorted sites that have seen a command after indexes, in a history that newest continues.
+func listLaterSites(reports []*survivorReport, indexes backup.Indexes, newest *pb.SiteRegistry) (sites []string) {
+	for _, report := range reports {
+		seen := report.committedIndexes
+		seen[raftgroup.Access] = max(seen[raftgroup.Access], report.registryVersion)
 		for group, index := range seen {
 			if index > indexes[group] && raftgroup.IsSameHistory(index, newest.GetVersion()) {
-				sites = append(sites, w.site)
+				sites = append(sites, report.site)
 			}
 		}
 	}
@@ -136,9 +136,9 @@ func listLaterWitnesses(witnesses []*witness, indexes backup.Indexes, newest *pb
 	return slices.Compact(sites)
 }
 
-// checkWitnesses returns the reasons for which the witnesses refuse a restored state with indexes.
-func (r *restoration) checkWitnesses(indexes backup.Indexes, newest *pb.Directory) (reasons []string) {
-	sources, sites := listLaterSources(r.witnesses, indexes), listLaterWitnesses(r.witnesses, indexes, newest)
+// checkSurvivorReports returns the reasons for which the survivors refuse a restored state with indexes.
+func (r *restoration) checkSurvivorReports(indexes backup.Indexes, newest *pb.SiteRegistry) (reasons []string) {
+	sources, sites := listLaterSources(r.reports, indexes), listLaterSites(r.reports, indexes, newest)
 	switch {
 	case r.options.allowsDataLoss:
 	case len(sources) > 0:
@@ -148,13 +148,13 @@ func (r *restoration) checkWitnesses(indexes backup.Indexes, newest *pb.Director
 		reasons = append(reasons, fmt.Sprintf("later metadata was seen at %s, and no readable replica or backup has it: "+
 			"start every surviving core, or discard it with --allow-data-loss", strings.Join(sites, ", ")))
 	}
-	for _, w := range r.witnesses {
-		if errors.Is(w.failure, errEarlierRelease) && r.options.expectsAnswer(membership.FindSite(newest, w.site)) {
+	for _, report := range r.reports {
+		if errors.Is(report.failure, errEarlierRelease) && r.options.expectsAnswer(membership.FindSite(newest, report.site)) {
 			reasons = append(reasons, fmt.Sprintf("the core of %s runs a release without federation version %d: upgrade it",
-				w.site, version.Supported))
+				report.site, version.Supported))
 		}
 	}
-	if sites := listSilentSites(newest, r.witnesses, r.options); len(sites) > 0 {
+	if sites := listSilentSites(newest, r.reports, r.options); len(sites) > 0 {
 		reasons = append(reasons, fmt.Sprintf("sites that may have later metadata do not answer: start their nodes, "+
 			"or pass --without-site %s if they are gone for good", strings.Join(sites, ",")))
 	}
@@ -164,7 +164,7 @@ func (r *restoration) checkWitnesses(indexes backup.Indexes, newest *pb.Director
 // checkSelection names every reason for a refusal at once. state is the adapted durability group.
 func (r *restoration) checkSelection(state kv.Reader, groups restoredGroups, inventories storeInventories) error {
 	indexes := backup.Indexes{groups[raftgroup.Access].Applied.Index, groups[raftgroup.Durability].Applied.Index}
-	reasons := r.checkWitnesses(indexes, r.core.Trust.GetDirectory())
+	reasons := r.checkSurvivorReports(indexes, r.core.Trust.GetRegistry())
 	incomplete, err := groups.listIncompleteProjects()
 	if err != nil {
 		return err

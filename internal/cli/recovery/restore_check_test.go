@@ -50,19 +50,19 @@ func TestOfflineCommandsRefuseOnlyAHungDisk(t *testing.T) {
 
 func TestBackupOfAnUndoneRestoreIsRefused(t *testing.T) {
 	const undoneIndex, restoreIndex = 1 << 40, 1 << 42
-	afterRestore := &pb.Directory{
+	afterRestore := &pb.SiteRegistry{
 		Version: restoreIndex, SkippedIndexes: []*pb.SkippedIndexes{{KnownIndex: 50, RestoreIndex: restoreIndex}},
 	}
-	for _, directory := range []*pb.Directory{{Version: 50}, afterRestore} {
+	for _, registry := range []*pb.SiteRegistry{{Version: 50}, afterRestore} {
 		state := &pb.RaftAppliedState{Index: 60}
-		r := &restoration{witnesses: []*witness{{site: "a"}}, chosen: &source{states: []*pb.RaftAppliedState{state}}}
-		require.NoError(t, r.checkHistory(directory))
+		r := &restoration{reports: []*survivorReport{{site: "a"}}, chosen: &source{states: []*pb.RaftAppliedState{state}}}
+		require.NoError(t, r.checkHistory(registry))
 		state.Index = undoneIndex + 5
-		require.ErrorContains(t, r.checkHistory(directory), "no surviving node follows")
-		r.witnesses[0].abandonedIndex = undoneIndex
-		require.ErrorContains(t, r.checkHistory(directory), "was undone")
+		require.ErrorContains(t, r.checkHistory(registry), "no surviving node follows")
+		r.reports[0].abandonedIndex = undoneIndex
+		require.ErrorContains(t, r.checkHistory(registry), "was undone")
 		r.options.allowsDataLoss = true
-		require.NoError(t, r.checkHistory(directory), "it may be the only backup of a confirmed copy")
+		require.NoError(t, r.checkHistory(registry), "it may be the only backup of a confirmed copy")
 	}
 }
 
@@ -73,28 +73,28 @@ func TestRefusalAsksToUpgradeARunningStoreOfAnEarlierRelease(t *testing.T) {
 	require.Contains(t, reasons[1], "upgrade s@a,")
 }
 
-func newReplicaWitness(site string) *witness {
-	return &witness{site: site, directoryVersion: 5, isCore: true, replica: &replica{}}
+func newReplicaReport(site string) *survivorReport {
+	return &survivorReport{site: site, registryVersion: 5, isCore: true, replica: &replica{}}
 }
 
-// getRefusal returns why witnesses, and a replica of site a, refuse a state with the indexes 7 and 9.
-func getRefusal(voters []string, witnesses ...*witness) string {
-	directory := &pb.Directory{Version: 5, Voters: voters}
+// getRefusal returns why survivors, and a replica of site a, refuse a state with the indexes 7 and 9.
+func getRefusal(voters []string, reports ...*survivorReport) string {
+	registry := &pb.SiteRegistry{Version: 5, Voters: voters}
 	for _, name := range voters {
-		directory.Sites = append(directory.Sites, &pb.Site{Name: name})
+		registry.Sites = append(registry.Sites, &pb.Site{Name: name})
 	}
-	r := &restoration{witnesses: append(witnesses, newReplicaWitness("a"))}
-	return strings.Join(r.checkWitnesses(backup.Indexes{7, 9}, directory), "; ")
+	r := &restoration{reports: append(reports, newReplicaReport("a"))}
+	return strings.Join(r.checkSurvivorReports(backup.Indexes{7, 9}, registry), "; ")
 }
 
 func TestStateThatLacksAnEntryWhichANodeHasSeenIsRefused(t *testing.T) {
 	voters := []string{"a"}
-	require.Empty(t, getRefusal(voters, &witness{site: "b", directoryVersion: 5, committedIndexes: backup.Indexes{7, 9}}))
-	require.Empty(t, getRefusal(voters, &witness{site: "b", committedIndexes: backup.Indexes{1 << 40}}), "an undone restore")
-	for _, gateway := range []*witness{
+	require.Empty(t, getRefusal(voters, &survivorReport{site: "b", registryVersion: 5, committedIndexes: backup.Indexes{7, 9}}))
+	require.Empty(t, getRefusal(voters, &survivorReport{site: "b", committedIndexes: backup.Indexes{1 << 40}}), "an undone restore")
+	for _, gateway := range []*survivorReport{
 		{site: "b", committedIndexes: backup.Indexes{8, 9}},
 		{site: "b", committedIndexes: backup.Indexes{7, 10}, wasPaused: true},
-		{site: "b", directoryVersion: 8},
+		{site: "b", registryVersion: 8},
 	} {
 		require.Contains(t, getRefusal(voters, gateway), "later metadata was seen at b,")
 	}
@@ -102,28 +102,28 @@ func TestStateThatLacksAnEntryWhichANodeHasSeenIsRefused(t *testing.T) {
 
 func TestLaterSourceThatIsNotSelectedIsNamed(t *testing.T) {
 	later := &source{description: "the running core of b", states: []*pb.RaftAppliedState{{Index: 7}, {Index: 9}}}
-	require.Empty(t, getRefusal(nil, &witness{sources: []*source{later}}))
+	require.Empty(t, getRefusal(nil, &survivorReport{sources: []*source{later}}))
 	later.states[1].Index++
-	require.Contains(t, getRefusal(nil, &witness{sources: []*source{later}}), "later metadata is in the running core of b:")
+	require.Contains(t, getRefusal(nil, &survivorReport{sources: []*source{later}}), "later metadata is in the running core of b:")
 }
 
 func TestCoreOfAnEarlierReleaseMustBeUpgraded(t *testing.T) {
-	require.Contains(t, getRefusal([]string{"a", "b"}, &witness{site: "b", isCore: true, failure: errEarlierRelease}), "upgrade it")
+	require.Contains(t, getRefusal([]string{"a", "b"}, &survivorReport{site: "b", isCore: true, failure: errEarlierRelease}), "upgrade it")
 }
 
 func TestGatewaysAnswerForStoppedCoresOnlyIfEveryMajorityHasAWitness(t *testing.T) {
 	voters, current := []string{"a", "b", "c", "d", "e"}, backup.Indexes{7, 9}
-	for other, isAccepted := range map[*witness]bool{
+	for other, isAccepted := range map[*survivorReport]bool{
 		{site: "a", committedIndexes: current}:                  false,
 		{site: "learner", committedIndexes: current}:            false,
 		{site: "c", committedIndexes: current, wasPaused: true}: false,
 		{site: "c", committedIndexes: current}:                  true,
-		newReplicaWitness("c"):                                  true,
+		newReplicaReport("c"):                                   true,
 	} {
 		// The gateways without indexes have restarted.
-		refusal := getRefusal(voters, other, &witness{site: "b", committedIndexes: current},
-			&witness{site: "c"}, &witness{site: "d"}, &witness{site: "e"})
+		refusal := getRefusal(voters, other, &survivorReport{site: "b", committedIndexes: current},
+			&survivorReport{site: "c"}, &survivorReport{site: "d"}, &survivorReport{site: "e"})
 		require.Equal(t, isAccepted, refusal == "", "%+v: %s", other, refusal)
 	}
-	require.Contains(t, getRefusal(voters[:3], newReplicaWitness("b")), "--without-site c ")
+	require.Contains(t, getRefusal(voters[:3], newReplicaReport("b")), "--without-site c ")
 }

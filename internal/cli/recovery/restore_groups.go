@@ -24,15 +24,15 @@ import (
 
 // restoration is one attempt of `core restore`. It implements consensus.Restorer.
 type restoration struct {
-	ctx       context.Context
-	core      stoppedCore
-	options   restoreOptions
-	witnesses []*witness
-	chosen    *source
+	ctx     context.Context
+	core    stoppedCore
+	options restoreOptions
+	reports []*survivorReport
+	chosen  *source
 	// selected is indexed by raftgroup.ID.
 	selected []*source
-	// directory is that of the adapted access group.
-	directory *pb.Directory
+	// registry is that of the adapted access group.
+	registry *pb.SiteRegistry
 	// stores has the address of each store that was asked for its stripes.
 	stores []*pb.Group
 	result restoreResult
@@ -75,35 +75,35 @@ func (r *restoration) AdaptGroup(group raftgroup.ID, tx kv.Writer, entry kv.LogE
 	}
 }
 
-// listSurvivors omits the witnesses that follow a restore which newest, the newest directory, has undone.
-func listSurvivors(witnesses []*witness, newest *pb.Directory) (survivors []membership.Survivor) {
-	for _, w := range witnesses {
+// listSurvivors omits the survivors that follow a restore which newest, the newest registry, has undone.
+func listSurvivors(reports []*survivorReport, newest *pb.SiteRegistry) (survivors []membership.Survivor) {
+	for _, report := range reports {
 		switch {
-		case w.directory.GetFederationId() != newest.FederationId || raftgroup.IsUndoneIndex(w.directory.GetVersion(), newest):
-		case w.replica == nil:
-			survivors = append(survivors, membership.Survivor{Directory: w.directory})
+		case report.registry.GetFederationId() != newest.FederationId || raftgroup.IsUndoneIndex(report.registry.GetVersion(), newest):
+		case report.replica == nil:
+			survivors = append(survivors, membership.Survivor{Registry: report.registry})
 		default:
-			survivors = append(survivors, membership.Survivor{Directory: w.directory, State: w.replica.access})
+			survivors = append(survivors, membership.Survivor{Registry: report.registry, State: report.replica.access})
 		}
 	}
-	slices.SortStableFunc(survivors, func(a, b membership.Survivor) int { return cmp.Compare(b.Directory.Version, a.Directory.Version) })
+	slices.SortStableFunc(survivors, func(a, b membership.Survivor) int { return cmp.Compare(b.Registry.Version, a.Registry.Version) })
 	return survivors
 }
 
 func (r *restoration) mergeSurvivors(tx kv.Writer, entry kv.LogEntry, groups restoredGroups) error {
-	sourceDirectory, err := membership.GetDirectory(groups[raftgroup.Access])
+	sourceRegistry, err := membership.GetRegistry(groups[raftgroup.Access])
 	if err != nil {
 		return err
 	}
-	survivors := listSurvivors(r.witnesses, r.core.Trust.GetDirectory())
-	siteChanges, err := membership.MergeSurvivors(tx, entry, sourceDirectory, survivors)
+	survivors := listSurvivors(r.reports, r.core.Trust.GetRegistry())
+	siteChanges, err := membership.MergeSurvivors(tx, entry, sourceRegistry, survivors)
 	if err != nil {
 		return err
 	}
-	merger := &sharing.NameMerger{Tx: tx, Entry: entry, Source: sourceDirectory}
+	merger := &sharing.NameMerger{Tx: tx, Entry: entry, Source: sourceRegistry}
 	merger.ContainsProject = func(otherState kv.Reader, other, restored *pb.Project) (bool, error) {
-		index := slices.IndexFunc(r.witnesses, func(w *witness) bool { return w.replica != nil && otherState == w.replica.access })
-		return r.witnesses[index].replica.containsProject(r.ctx, other, groups, restored)
+		index := slices.IndexFunc(r.reports, func(report *survivorReport) bool { return report.replica != nil && otherState == report.replica.access })
+		return r.reports[index].replica.containsProject(r.ctx, other, groups, restored)
 	}
 	nameChanges, err := merger.MergeSurvivors(survivors)
 	r.result.MergedChanges = append(r.result.MergedChanges, slices.Concat(siteChanges, nameChanges)...)
@@ -114,15 +114,15 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry, groups restor
 	if err := r.mergeSurvivors(tx, entry, groups); err != nil {
 		return err
 	}
-	restoredIndex, knownIndex := groups[raftgroup.Access].Applied.Index, max(r.options.afterIndex, getKnownIndex(r.witnesses))
+	restoredIndex, knownIndex := groups[raftgroup.Access].Applied.Index, max(r.options.afterIndex, getKnownIndex(r.reports))
 	err := errors.Join(
-		membership.RecordSkippedIndexes(tx, entry, restoredIndex, knownIndex, r.core.Trust.GetDirectory()),
+		membership.RecordSkippedIndexes(tx, entry, restoredIndex, knownIndex, r.core.Trust.GetRegistry()),
 		sharing.PrepareRestore(tx, entry),
 		membership.PrepareRestore(tx, entry, r.core.Config.Site),
 		keyepoch.PrepareRestore(tx, entry),
 		membership.BeginHistory(tx, entry, principal.NewHistoryID(), restoredIndex))
 	if err == nil {
-		r.directory, err = membership.GetDirectory(tx)
+		r.registry, err = membership.GetRegistry(tx)
 	}
 	return err
 }
@@ -133,7 +133,7 @@ func (r *restoration) adaptDurability(tx kv.Writer, entry kv.LogEntry, groups re
 		return err
 	}
 	// The backup predates the record of its own export.
-	export, err := contentstate.NewExportCommand(tx, entry.Index, r.core.Trust.GetDirectory().GetRetentionPeriodNs())
+	export, err := contentstate.NewExportCommand(tx, entry.Index, r.core.Trust.GetRegistry().GetRetentionPeriodNs())
 	if err == nil {
 		_, err = durability.ApplyCommands(tx, entry, export)
 	}
@@ -145,7 +145,7 @@ func (r *restoration) adaptDurability(tx kv.Writer, entry kv.LogEntry, groups re
 		return err
 	}
 	r.stores = stores
-	if err := r.core.recoverTargets(r.ctx, tx, entry, stores, inventories, r.directory); err != nil {
+	if err := r.core.recoverTargets(r.ctx, tx, entry, stores, inventories, r.registry); err != nil {
 		return err
 	}
 	return cmp.Or(r.ctx.Err(), r.checkSelection(tx, groups, inventories))

@@ -49,7 +49,7 @@ func compactToLaterSites(t *testing.T) (backup *kv.Memory, sources []*pb.Stripe,
 	}
 	require.NoError(t, driver.EndSession(1))
 	backup = state.Clone()
-	for _, site := range driver.Directory.Sites {
+	for _, site := range driver.Registry.Sites {
 		site.PledgeBytes = 0
 	}
 	require.NoError(t, driver.AddSites(4, 2))
@@ -75,9 +75,9 @@ func TestRestoreTakesATargetAtLaterSitesOnlyForUndecodableSources(t *testing.T) 
 	holder.StoreAddress = server.Target.Address
 	server.Start()
 	core := federation.NewServer(principal.Principal{Site: "site01", Role: principal.RoleCore, Name: "core"})
-	directory := &pb.Directory{}
+	registry := &pb.SiteRegistry{}
 	for _, group := range sources[0].Groups {
-		directory.Sites = append(directory.Sites, &pb.Site{Name: group.Site})
+		registry.Sites = append(registry.Sites, &pb.Site{Name: group.Site})
 	}
 
 	for sourceHolderCount, isTargetExpected := range map[int]bool{1: true, 3: false} {
@@ -96,7 +96,7 @@ func TestRestoreTakesATargetAtLaterSitesOnlyForUndecodableSources(t *testing.T) 
 		state, entry := backup.Clone(), kv.LogEntry{Version: version.V3, Index: 1 << 40}
 		require.NoError(t, recovery.PrepareRestore(state, entry, target.Id-1))
 		require.NoError(t, stoppedCore{Runtime: core.Runtime}.
-			recoverTargets(t.Context(), state, entry, slices.Concat(sources[0].Groups, target.Groups), inventories, directory))
+			recoverTargets(t.Context(), state, entry, slices.Concat(sources[0].Groups, target.Groups), inventories, registry))
 		recovered, err := stripestate.GetStripe(state, target.Id)
 		require.NoError(t, err)
 		require.Equal(t, isTargetExpected, recovered != nil, "%d stores have the sources", sourceHolderCount)

@@ -44,7 +44,7 @@ func TestChangeOfAnUndoneHistoryHidesNoneOfTheContinuedOne(t *testing.T) {
 	require.Empty(t, changes)
 }
 
-func TestUncommittedEntriesHideNoChangeOfACachedDirectory(t *testing.T) {
+func TestUncommittedEntriesHideNoChangeOfACachedRegistry(t *testing.T) {
 	for _, uncommittedCount := range []int{0, 2, 8} {
 		current := newAccessLog(t)
 		deposed := current.cloneLog()

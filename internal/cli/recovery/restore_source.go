@@ -93,20 +93,20 @@ func listRemoteSources(ctx context.Context, site string, client pb.ReplicaWitnes
 }
 
 // openChosenSource returns the backup file at path, or the replica that `core reset` has moved there.
-func (s stoppedCore) openChosenSource(ctx context.Context, path string, witnesses []*witness) (*source, error) {
+func (s stoppedCore) openChosenSource(ctx context.Context, path string, reports []*survivorReport) (*source, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		w, err := s.readResetReplica(ctx, path, witnesses)
+		report, err := s.readResetReplica(ctx, path, reports)
 		if err != nil {
 			return nil, errcode.New(errcode.Invalid, "%q is no intact replica that 'fedstore core reset' has moved aside: %v",
 				path, err)
 		}
-		return w.sources[0], nil
+		return report.sources[0], nil
 	}
 	summary, err := backup.ReadSummary(path)
 	if err != nil {
 		return nil, err
 	}
-	if expected, actual := s.Trust.GetDirectory().GetFederationId(), summary.Header.GetFederationId(); expected != actual {
+	if expected, actual := s.Trust.GetRegistry().GetFederationId(), summary.Header.GetFederationId(); expected != actual {
 		return nil, errcode.New(errcode.Invalid, "%q is a backup of federation %q, but this core belongs to %q",
 			path, actual, expected)
 	}
@@ -116,9 +116,9 @@ func (s stoppedCore) openChosenSource(ctx context.Context, path string, witnesse
 	return newFileSource(summary), nil
 }
 
-func listSources(witnesses []*witness) (sources []*source) {
-	for _, w := range witnesses {
-		sources = append(sources, w.sources...)
+func listSources(reports []*survivorReport) (sources []*source) {
+	for _, report := range reports {
+		sources = append(sources, report.sources...)
 	}
 	return sources
 }

@@ -17,7 +17,7 @@ import (
 // recoverTargets finds the files that compactions have moved out of the backup's stripes.
 func (s stoppedCore) recoverTargets(
 	ctx context.Context, tx kv.Writer, entry kv.LogEntry, stores []*pb.Group, inventories storeInventories,
-	restoredDirectory *pb.Directory,
+	restoredRegistry *pb.SiteRegistry,
 ) error {
 	// sourceHolderCounts has the stripes that may be deleted, with 0 for those that have too few holders to decode.
 	sourceHolderCounts := map[uint64]uint32{}
@@ -43,7 +43,7 @@ func (s stoppedCore) recoverTargets(
 	if err != nil {
 		return err
 	}
-	recovery.Sites = s.Trust.GetDirectory().GetSites()
+	recovery.Sites = s.Trust.GetRegistry().GetSites()
 	// The newest goes first, because the deletion of an older target with the same bytes may have begun.
 	for _, stripeID := range slices.Backward(slices.Sorted(maps.Keys(holdersByTarget))) {
 		manifest := s.findManifestCopy(ctx, stripeID, holdersByTarget[stripeID])
@@ -58,7 +58,7 @@ func (s stoppedCore) recoverTargets(
 		if len(inventories.listDeletingStores(manifest.Stripe)) > 0 {
 			continue
 		}
-		readable := inventories.selectMembers(restoredDirectory)
+		readable := inventories.selectMembers(restoredRegistry)
 		replacesSource := func(sourceID uint64) bool {
 			return readable.isTargetBetter(manifest.Stripe, sourceHolderCounts[sourceID])
 		}
@@ -69,12 +69,12 @@ func (s stoppedCore) recoverTargets(
 	return recovery.ReplaceBlobs()
 }
 
-// selectMembers omits the stores of the sites that directory lacks or has lost, which are not read.
-func (inventories storeInventories) selectMembers(directory *pb.Directory) storeInventories {
+// selectMembers omits the stores of the sites that registry lacks or has lost, which are not read.
+func (inventories storeInventories) selectMembers(registry *pb.SiteRegistry) storeInventories {
 	members := maps.Clone(inventories)
 	maps.DeleteFunc(members, func(address string, _ *pb.StoredStripes) bool {
 		_, site, _ := strings.Cut(address, "@")
-		member := membership.FindSite(directory, site)
+		member := membership.FindSite(registry, site)
 		return member == nil || member.State == pb.SiteState_SITE_STATE_LOST
 	})
 	return members

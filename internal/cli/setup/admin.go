@@ -42,7 +42,7 @@ func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			federation := trust.GetDirectory()
+			federation := trust.GetRegistry()
 			if revokesOthers {
 				ctx, cancel := environment.WithTimeout(subcommand.Context())
 				defer cancel()
@@ -82,18 +82,18 @@ func issueAdminCredentials(
 	return authority.IssueCredentials(admin, identity.CertificateLifetime)
 }
 
-// createAdminProfile issues credentials that no revocation in directory covers.
-func createAdminProfile(profileDirectory string, settings profile.Settings, site string, authority *identity.Authority, directory *pb.Directory) error {
-	credentials, err := issueAdminCredentials(site, authority, directory.GetVersion(), directory.GetHistory())
+// createAdminProfile issues credentials that no revocation in registry covers.
+func createAdminProfile(profileDirectory string, settings profile.Settings, site string, authority *identity.Authority, registry *pb.SiteRegistry) error {
+	credentials, err := issueAdminCredentials(site, authority, registry.GetVersion(), registry.GetHistory())
 	if err != nil {
 		return err
 	}
-	return profile.Create(profileDirectory, settings, credentials, directory)
+	return profile.Create(profileDirectory, settings, credentials, registry)
 }
 
 // openTemporaryAdmin returns a profile of the highest generation, which stays in memory.
 func openTemporaryAdmin(
-	gateway *config.Node, authority *identity.Authority, directory *pb.Directory,
+	gateway *config.Node, authority *identity.Authority, registry *pb.SiteRegistry,
 ) (*profile.Profile, error) {
 	proxy, err := transport.ParseProxy(gateway.Proxy, gateway.NoProxy)
 	if err != nil {
@@ -104,13 +104,13 @@ func openTemporaryAdmin(
 	if err != nil {
 		return nil, err
 	}
-	return profile.New(credentials, identity.NewTrust(directory), proxy), nil
+	return profile.New(credentials, identity.NewTrust(registry), proxy), nil
 }
 
-// revokeAdmins returns the directory that holds the revocation. Its own credentials outlive that, so a
+// revokeAdmins returns the registry that holds the revocation. Its own credentials outlive that, so a
 // retry is not refused by the first attempt.
-func revokeAdmins(ctx context.Context, gateway *config.Node, authority *identity.Authority, directory *pb.Directory) (*pb.Directory, error) {
-	admin, err := openTemporaryAdmin(gateway, authority, directory)
+func revokeAdmins(ctx context.Context, gateway *config.Node, authority *identity.Authority, registry *pb.SiteRegistry) (*pb.SiteRegistry, error) {
+	admin, err := openTemporaryAdmin(gateway, authority, registry)
 	if err != nil {
 		return nil, err
 	}

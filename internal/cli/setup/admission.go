@@ -127,7 +127,7 @@ func joinFederation(ctx context.Context, machine host.Host, plan *installation, 
 	gatewayState := plan.gateway.OpenState()
 	authority, err := identity.LoadAuthority(gatewayState, token.Name)
 	isNewAuthority := err != nil
-	if trust, err := identity.LoadTrust(gatewayState); isNewAuthority || err == nil && trust.GetDirectory().FederationId != token.Issuer.FederationId {
+	if trust, err := identity.LoadTrust(gatewayState); isNewAuthority || err == nil && trust.GetRegistry().FederationId != token.Issuer.FederationId {
 		if err := plan.requireEmptyState(); err != nil {
 			return nil, err
 		}
@@ -147,13 +147,13 @@ func joinFederation(ctx context.Context, machine host.Host, plan *installation, 
 		return nil, err
 	}
 	// A refused request leaves the disks unlabelled, so that they can join under another name.
-	if err := labelDisks(response.Directory, plan.store, nil); err != nil {
+	if err := labelDisks(response.Registry, plan.store, nil); err != nil {
 		return nil, err
 	}
 	if err := plan.saveAuthority(authority); err != nil { // Now also on a labelled disk.
 		return nil, err
 	}
-	return response.Admission, plan.writeFiles(authority, response.Directory)
+	return response.Admission, plan.writeFiles(authority, response.Registry)
 }
 
 func newRequestsCommand(environment *command.Environment) *cobra.Command {
@@ -164,7 +164,7 @@ func newRequestsCommand(environment *command.Environment) *cobra.Command {
 		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, _ []string) error {
 			response, err := pb.NewMembershipClient(admin.Core).ListAdmissions(ctx, &pb.Empty{})
 			for _, admission := range response.GetAdmissions() {
-				if err := printRequest(environment, admin.Trust.GetDirectory(), admission); err != nil {
+				if err := printRequest(environment, admin.Trust.GetRegistry(), admission); err != nil {
 					return err
 				}
 			}

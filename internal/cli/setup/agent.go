@@ -42,7 +42,7 @@ func newAgentEnrollCommand(environment *command.Environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := completeEnrollment(configPath, agent, credentials, response.Directory); err != nil {
+			if err := completeEnrollment(configPath, agent, credentials, response.Registry); err != nil {
 				return err
 			}
 			if err := user.SelectAgent(agent.Name, credentials.GetPublicKey()); err != nil {

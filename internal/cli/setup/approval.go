@@ -43,7 +43,7 @@ var changeTexts = map[membership.ChangeKind]struct{ subject, outcome string }{
 }
 
 // printRequest prints a request to join, or the approvals of a change.
-func printRequest(environment *command.Environment, directory *pb.Directory, request *pb.SiteAdmission) error {
+func printRequest(environment *command.Environment, registry *pb.SiteRegistry, request *pb.SiteAdmission) error {
 	change, isChange := membership.ParseChange(request.RequestId)
 	if !isChange {
 		return environment.PrintResult(newAdmissionOutput(request), formatAdmission(request))
@@ -51,7 +51,7 @@ func printRequest(environment *command.Environment, directory *pb.Directory, req
 	output := changeOutput{
 		Site: change.Site, Kind: change.Kind, RequestID: request.RequestId, Approvals: request.Approvals,
 		ApprovalCount: len(request.Approvals), RequiredCount: request.RequiredApprovalCount,
-		Expelled: membership.FindSite(directory, change.Site).GetExpelled(),
+		Expelled: membership.FindSite(registry, change.Site).GetExpelled(),
 	}
 	outcome := "An administrator of another site approves it with: fedstore site approve " + request.RequestId
 	if output.Expelled {
@@ -73,13 +73,13 @@ func approveRequest(ctx context.Context, environment *command.Environment, admin
 		ctx, cancel := context.WithTimeout(ctx, expulsionTimeout)
 		defer cancel()
 		for range timing.Repeat(ctx, expulsionPollInterval, timing.Immediately, timing.FixedDelay) {
-			_ = admin.Core.RefreshDirectory(ctx) // The approval stands, and the output says if it is pending.
+			_ = admin.Core.RefreshRegistry(ctx) // The approval stands, and the output says if it is pending.
 			if admin.Trust.GetSite(change.Site).GetExpelled() {
 				break
 			}
 		}
 	}
-	return printRequest(environment, admin.Trust.GetDirectory(), request)
+	return printRequest(environment, admin.Trust.GetRegistry(), request)
 }
 
 func newExpelCommand(environment *command.Environment) *cobra.Command {

@@ -90,7 +90,7 @@ func installAuthority(ctx context.Context, environment *command.Environment, nod
 	if len(candidates) == 0 {
 		return errcode.New(errcode.Invalid, "site %s has no new authority; run this without --install first", node.Site)
 	}
-	authority, directory, err := findApprovedAuthority(ctx, node, state, candidates)
+	authority, registry, err := findApprovedAuthority(ctx, node, state, candidates)
 	if err != nil {
 		return err
 	}
@@ -109,19 +109,19 @@ func installAuthority(ctx context.Context, environment *command.Environment, nod
 		}
 		localState := local.OpenState()
 		// The thief of a disk may know the sealing key. A node without state has none.
-		if local != node && local.CanSealState(directory) {
+		if local != node && local.CanSealState(registry) {
 			if _, err := localState.Seal(true); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("replace the sealing key of the %s: %w", local.GetPrincipal(), err)
 			}
 		}
-		if err := errors.Join(credentials.Save(localState), identity.SaveDirectory(localState, directory)); err != nil {
+		if err := errors.Join(credentials.Save(localState), identity.SaveRegistry(localState, registry)); err != nil {
 			return err
 		}
 		certified = append(certified, local.GetPrincipal().String())
 	}
 	profileDirectory := profile.ResolveDirectory(environment.ProfileDirectory)
 	settings := profile.Settings{Proxy: node.Proxy, NoProxy: node.NoProxy}
-	if err := createAdminProfile(profileDirectory, settings, node.Site, authority, directory); err != nil {
+	if err := createAdminProfile(profileDirectory, settings, node.Site, authority, registry); err != nil {
 		return err
 	}
 	if err := identity.RemoveNextAuthorities(state, len(candidates)); err != nil {
@@ -145,23 +145,23 @@ func replaceGatewaySecrets(state *statedir.Store, authority *identity.Authority)
 	return authority.Save(state)
 }
 
-// newerCandidateTimeout bounds the question whether a candidate has replaced the one in the cached directory.
+// newerCandidateTimeout bounds the question whether a candidate has replaced the one in the cached registry.
 const newerCandidateTimeout = 5 * time.Second
 
-func isAuthorityListed(directory *pb.Directory, site string, authority *identity.Authority) bool {
-	return bytes.Equal(membership.FindSite(directory, site).GetCaCertificate(), authority.GetCertificate().Raw)
+func isAuthorityListed(registry *pb.SiteRegistry, site string, authority *identity.Authority) bool {
+	return bytes.Equal(membership.FindSite(registry, site).GetCaCertificate(), authority.GetCertificate().Raw)
 }
 
-// findApprovedAuthority returns the newest of candidates that a directory lists, and that directory.
+// findApprovedAuthority returns the newest of candidates that a registry lists, and that registry.
 func findApprovedAuthority(
 	ctx context.Context, node *config.Node, state *statedir.Store, candidates []*identity.Authority,
-) (_ *identity.Authority, directory *pb.Directory, _ error) {
+) (_ *identity.Authority, registry *pb.SiteRegistry, _ error) {
 	trust, err := identity.LoadTrust(state)
 	if err != nil {
 		return nil, nil, err
 	}
 	cachedIndex := slices.IndexFunc(candidates, func(candidate *identity.Authority) bool {
-		return isAuthorityListed(trust.GetDirectory(), node.Site, candidate)
+		return isAuthorityListed(trust.GetRegistry(), node.Site, candidate)
 	})
 	if cachedIndex >= 0 { // No core answers if the site is the only one.
 		var cancel context.CancelFunc
@@ -169,23 +169,23 @@ func findApprovedAuthority(
 		defer cancel()
 	}
 	for _, candidate := range slices.Backward(candidates[cachedIndex+1:]) {
-		directory, err = fetchApprovedDirectory(ctx, node, trust, candidate)
+		registry, err = fetchApprovedRegistry(ctx, node, trust, candidate)
 		if err == nil {
-			return candidate, directory, nil
+			return candidate, registry, nil
 		}
 	}
 	if cachedIndex >= 0 {
-		return candidates[cachedIndex], trust.GetDirectory(), nil
+		return candidates[cachedIndex], trust.GetRegistry(), nil
 	}
 	return nil, nil, err
 }
 
-// fetchApprovedDirectory asks a core for a directory that lists authority.
-func fetchApprovedDirectory(
+// fetchApprovedRegistry asks a core for a registry that lists authority.
+func fetchApprovedRegistry(
 	ctx context.Context, node *config.Node, trust *identity.Trust, authority *identity.Authority,
-) (*pb.Directory, error) {
+) (*pb.SiteRegistry, error) {
 	// The site's own core may have been cut off before it learned of the replacement.
-	routes := proto.CloneOf(trust.GetDirectory())
+	routes := proto.CloneOf(trust.GetRegistry())
 	if own := membership.FindSite(routes, node.Site); own != nil && len(routes.Sites) > 1 {
 		own.CoreAddress = ""
 	}
@@ -194,12 +194,12 @@ func fetchApprovedDirectory(
 		return nil, err
 	}
 	defer admin.Close()
-	directory, err := pb.NewMembershipClient(admin.Core).GetDirectory(ctx, &pb.GetDirectoryRequest{})
-	if errcode.Get(err) == errcode.Denied || err == nil && !isAuthorityListed(directory, node.Site, authority) {
+	registry, err := pb.NewMembershipClient(admin.Core).GetDirectory(ctx, &pb.GetDirectoryRequest{})
+	if errcode.Get(err) == errcode.Denied || err == nil && !isAuthorityListed(registry, node.Site, authority) {
 		return nil, errcode.New(errcode.Denied,
 			"the new authority of site %s is not approved yet; see 'fedstore site requests'", node.Site)
 	}
-	return directory, err
+	return registry, err
 }
 
 // listStoppedNodes returns the site's nodes whose configuration is beside that of gatewayNode. It fails

@@ -32,7 +32,7 @@ func TestInstalledAuthorityReplacesEverySealingKey(t *testing.T) {
 		trust, err := identity.LoadTrust(state)
 		require.NoError(t, err)
 		trust.GetSite("site1").CaCertificate = change.Certificate
-		require.NoError(t, identity.SaveDirectory(state, trust.GetDirectory()))
+		require.NoError(t, identity.SaveRegistry(state, trust.GetRegistry()))
 		_, err = state.Seal(false)
 		require.NoError(t, err)
 		paths, _ := filepath.Glob(filepath.Join(node.StateDirectories[0], "state", ".share-*"))

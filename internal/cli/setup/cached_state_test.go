@@ -25,7 +25,7 @@ func issueTestCredentials(t *testing.T, role principal.Role) *identity.Credentia
 func TestReplacedProfileKeepsPositionsOnlyInItsFederation(t *testing.T) {
 	directory, credentials := t.TempDir(), issueTestCredentials(t, principal.RoleUser)
 	createProfile := func(federationID string) {
-		federation := &pb.Directory{FederationId: federationID}
+		federation := &pb.SiteRegistry{FederationId: federationID}
 		require.NoError(t, profile.Create(directory, profile.Settings{}, credentials, federation))
 	}
 	positionsPath := filepath.Join(directory, profile.PositionsDirectory)

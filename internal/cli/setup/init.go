@@ -42,7 +42,7 @@ func newInitCommand(environment *command.Environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			founding := &pb.Directory{
+			founding := &pb.SiteRegistry{
 				FederationId: strings.ToLower(rand.Text()), Sites: []*pb.Site{plan.site}, IndexShardCount: shardCount,
 				RepairGracePeriodNs: int64(gracePeriod), RetentionPeriodNs: int64(retentionPeriod),
 			}
@@ -74,7 +74,7 @@ func eraseLabels(store *config.Node, federationID string) (err error) {
 }
 
 // initializeSite can be repeated after a failure or an interruption.
-func initializeSite(plan *installation, founding *pb.Directory) error {
+func initializeSite(plan *installation, founding *pb.SiteRegistry) error {
 	isComplete, err := plan.recoverInit(founding)
 	if err != nil {
 		return err
@@ -90,27 +90,27 @@ func initializeSite(plan *installation, founding *pb.Directory) error {
 	return plan.removePendingInit()
 }
 
-func newCreationCommand(founding *pb.Directory) *pb.MembershipCommand {
+func newCreationCommand(founding *pb.SiteRegistry) *pb.MembershipCommand {
 	return &pb.MembershipCommand{Command: &pb.MembershipCommand_CreateFederation{CreateFederation: founding}}
 }
 
-// previewDirectory validates founding in a trial run, and returns the directory to cache. Its version is 0, so
+// previewRegistry validates founding in a trial run, and returns the registry to cache. Its version is 0, so
 // the replica's own replaces it.
-func previewDirectory(founding *pb.Directory) (*pb.Directory, error) {
+func previewRegistry(founding *pb.SiteRegistry) (*pb.SiteRegistry, error) {
 	trial, entry := kv.NewMemory(), kv.LogEntry{TimeNanos: time.Now().UnixNano(), Version: version.Supported}
 	if _, err := membership.Apply(trial, entry, newCreationCommand(proto.CloneOf(founding))); err != nil {
 		return nil, err
 	}
-	return membership.GetDirectory(trial)
+	return membership.GetRegistry(trial)
 }
 
-func createFederation(plan *installation, founding *pb.Directory) error {
+func createFederation(plan *installation, founding *pb.SiteRegistry) error {
 	authority, err := identity.NewAuthority(plan.site.Name)
 	if err != nil {
 		return err
 	}
 	plan.site.CaCertificate = authority.GetCertificate().Raw
-	directory, err := previewDirectory(founding)
+	registry, err := previewRegistry(founding)
 	if err != nil {
 		return err
 	}
@@ -121,13 +121,13 @@ func createFederation(plan *installation, founding *pb.Directory) error {
 	if err := plan.savePendingInit(founding, false); err != nil {
 		return err
 	}
-	if err := labelDisks(directory, plan.store, nil); err != nil {
+	if err := labelDisks(registry, plan.store, nil); err != nil {
 		return err
 	}
 	if err := plan.saveAuthority(authority); err != nil {
 		return err
 	}
-	replica := core.NewReplicaConfig(directory.Sites[0], directory.IndexShardCount, plan.core.StateDirectories, slog.New(slog.DiscardHandler))
+	replica := core.NewReplicaConfig(registry.Sites[0], registry.IndexShardCount, plan.core.StateDirectories, slog.New(slog.DiscardHandler))
 	for _, path := range replica.Directories {
 		if err := os.MkdirAll(path, 0o700); err != nil {
 			return err
@@ -139,5 +139,5 @@ func createFederation(plan *installation, founding *pb.Directory) error {
 	if err := plan.savePendingInit(founding, true); err != nil {
 		return err
 	}
-	return plan.writeFiles(authority, directory)
+	return plan.writeFiles(authority, registry)
 }

@@ -155,11 +155,11 @@ func (i *installation) eraseState() (err error) {
 }
 
 // labelDisks assigns its disks to a store. Those among siteDisks may come from another store, with their fragments.
-func labelDisks(directory *pb.Directory, node *config.Node, siteDisks map[uint64]bool) error {
+func labelDisks(registry *pb.SiteRegistry, node *config.Node, siteDisks map[uint64]bool) error {
 	var group errgroup.Group
 	for _, path := range node.Disks {
 		group.Go(func() error {
-			_, err := disk.AssignDisk(path, disk.GetDiskOwner(directory, node), siteDisks)
+			_, err := disk.AssignDisk(path, disk.GetDiskOwner(registry, node), siteDisks)
 			return err
 		})
 	}
@@ -177,7 +177,7 @@ func (i *installation) saveAuthority(authority *identity.Authority) error {
 }
 
 // writeFiles creates the nodes and then the administrator's profile, which completes the site.
-func (i *installation) writeFiles(authority *identity.Authority, directory *pb.Directory) error {
+func (i *installation) writeFiles(authority *identity.Authority, registry *pb.SiteRegistry) error {
 	var group errgroup.Group
 	for _, node := range i.getNodes() {
 		group.Go(func() error {
@@ -189,22 +189,22 @@ func (i *installation) writeFiles(authority *identity.Authority, directory *pb.D
 			if err != nil {
 				return err
 			}
-			return installNode(i.getConfigPath(node), node, credentials, directory)
+			return installNode(i.getConfigPath(node), node, credentials, registry)
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return createAdminProfile(i.profileDirectory, i.flags.proxy.getSettings(), i.site.Name, authority, directory)
+	return createAdminProfile(i.profileDirectory, i.flags.proxy.getSettings(), i.site.Name, authority, registry)
 }
 
 // installNode writes a node's state and configuration. Every state directory must work.
-func installNode(configPath string, node *config.Node, credentials *identity.Credentials, directory *pb.Directory) error {
+func installNode(configPath string, node *config.Node, credentials *identity.Credentials, registry *pb.SiteRegistry) error {
 	if err := os.MkdirAll(filepath.Dir(configPath), 0o755); err != nil {
 		return err
 	}
 	state := node.OpenState()
-	if err := errors.Join(credentials.Save(state), identity.SaveDirectory(state, directory), node.Save(configPath)); err != nil {
+	if err := errors.Join(credentials.Save(state), identity.SaveRegistry(state, registry), node.Save(configPath)); err != nil {
 		return fmt.Errorf("install the %s: %w", node.Role, err)
 	}
 	_, err := state.Repair()

@@ -82,7 +82,7 @@ func createUserProfile(ctx context.Context, environment *command.Environment, di
 	return credentials.GetPrincipal(), state.Remove(pendingKeyFile)
 }
 
-func certifyUserKey(ctx context.Context, environment *command.Environment, token *enrollment.Token, key ed25519.PrivateKey, proxy transport.Proxy) (*identity.Credentials, *pb.Directory, error) {
+func certifyUserKey(ctx context.Context, environment *command.Environment, token *enrollment.Token, key ed25519.PrivateKey, proxy transport.Proxy) (*identity.Credentials, *pb.SiteRegistry, error) {
 	if token.Kind == enrollment.SiteFile {
 		return enrollment.SignIn(ctx, token, key, proxy, environment.Timeout, func(prompt *pb.SignInPrompt) {
 			environment.PrintMessage("To sign in, open %s and enter or confirm the code %s", prompt.VerificationUrl, prompt.UserCode)

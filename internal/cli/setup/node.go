@@ -77,7 +77,7 @@ func (f *siteFlags) planFurtherNode(configPath string, subject principal.Princip
 	return node, errors.Join(f.prepareDisks("--metadata-disk", f.metadataDisks), f.prepareDisks("--disk", f.disks))
 }
 
-// addNode installs node. A store registers itself when it starts; a gateway is added to the directory.
+// addNode installs node. A store registers itself when it starts; a gateway is added to the registry.
 func addNode(ctx context.Context, admin *profile.Profile, configPath string, node *config.Node, replace bool) error {
 	credentials, response, err := enrollNode(ctx, admin, node, replace)
 	if err != nil {
@@ -89,12 +89,12 @@ func addNode(ctx context.Context, admin *profile.Profile, configPath string, nod
 			return err
 		}
 		siteDisks := placement.ListDiskIDs(placement.NewTable(table.Sites).GetSite(node.Site))
-		if err := labelDisks(response.Directory, node, siteDisks); err != nil {
+		if err := labelDisks(response.Registry, node, siteDisks); err != nil {
 			return err
 		}
-		return completeEnrollment(configPath, node, credentials, response.Directory)
+		return completeEnrollment(configPath, node, credentials, response.Registry)
 	}
-	site := membership.FindSite(response.Directory, node.Site)
+	site := membership.FindSite(response.Registry, node.Site)
 	authority, err := identity.ParseAuthority(node.Site, response.AuthoritySeed, site.GetCaCertificate())
 	if err == nil {
 		err = saveFurtherAuthority(node, authority)
@@ -102,15 +102,15 @@ func addNode(ctx context.Context, admin *profile.Profile, configPath string, nod
 	if err != nil {
 		return err
 	}
-	directory := response.Directory
+	registry := response.Registry
 	if !slices.Contains(site.GatewayAddresses, node.AdvertiseAddress) {
 		request := &pb.UpdateSiteRequest{Site: node.Site, GatewayAddresses: append(slices.Clone(site.GatewayAddresses), node.AdvertiseAddress)}
 		request.IsAddingGateway = true
-		if directory, err = pb.NewMembershipClient(admin.Core).UpdateSite(ctx, request); err != nil {
+		if registry, err = pb.NewMembershipClient(admin.Core).UpdateSite(ctx, request); err != nil {
 			return err
 		}
 	}
-	return completeEnrollment(configPath, node, credentials, directory)
+	return completeEnrollment(configPath, node, credentials, registry)
 }
 
 // saveFurtherAuthority gives authority to a further gateway, which may have served under an earlier one.

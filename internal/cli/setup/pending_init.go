@@ -22,7 +22,7 @@ const pendingInitFile = "pending-init.json"
 // pendingInit lets a repeated init distinguish the state of an interrupted one from that of a site in use.
 type pendingInit struct {
 	Disks []string `json:"disks"`
-	// Founding is the encoded pb.Directory that creates the federation.
+	// Founding is the encoded pb.SiteRegistry that creates the federation.
 	Founding []byte `json:"founding"`
 	// HasReplica is set before any node gets credentials. From then on nodes may have run, so nothing is erased.
 	HasReplica bool `json:"has_replica"`
@@ -36,7 +36,7 @@ func (i *installation) listDisks() []string {
 	return slices.Concat(i.flags.metadataDisks, i.flags.disks)
 }
 
-func (i *installation) savePendingInit(founding *pb.Directory, hasReplica bool) error {
+func (i *installation) savePendingInit(founding *pb.SiteRegistry, hasReplica bool) error {
 	encoded, err := proto.Marshal(founding)
 	if err == nil {
 		encoded, err = json.Marshal(pendingInit{Disks: i.listDisks(), Founding: encoded, HasReplica: hasReplica})
@@ -53,13 +53,13 @@ func (i *installation) removePendingInit() error {
 
 // recoverInit undoes an interrupted init of the same disks, or completes it if it has created its replica. In that
 // case it sets the federation ID of founding.
-func (i *installation) recoverInit(founding *pb.Directory) (isComplete bool, _ error) {
+func (i *installation) recoverInit(founding *pb.SiteRegistry) (isComplete bool, _ error) {
 	encoded, err := os.ReadFile(i.getPendingInitPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
 	var pending pendingInit
-	earlier := &pb.Directory{}
+	earlier := &pb.SiteRegistry{}
 	if err == nil {
 		err = json.Unmarshal(encoded, &pending)
 	}
@@ -83,14 +83,14 @@ func (i *installation) recoverInit(founding *pb.Directory) (isComplete bool, _ e
 		return false, errcode.New(errcode.Conflict,
 			"%q holds an interrupted init with other arguments; repeat that command, or erase its disks", i.flags.metadataDisks[0])
 	}
-	directory, err := previewDirectory(founding)
+	registry, err := previewRegistry(founding)
 	if err != nil {
 		return false, err
 	}
 	if trust, err := identity.LoadTrust(i.core.OpenState()); err == nil {
-		directory = trust.GetDirectory()
+		registry = trust.GetRegistry()
 	}
-	return true, i.writeFiles(authority, directory)
+	return true, i.writeFiles(authority, registry)
 }
 
 // hasCredentials reports whether any directory may hold the credentials of a node.

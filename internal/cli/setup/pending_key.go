@@ -29,8 +29,8 @@ func loadPendingKey(state *statedir.Store) (ed25519.PrivateKey, error) {
 func enrollNode(
 	ctx context.Context, owner *profile.Profile, node *config.Node, replace bool,
 ) (_ *identity.Credentials, _ *pb.EnrollmentResponse, err error) {
-	// The cached directory may list a gateway that has been revoked since.
-	if err := owner.Core.RefreshDirectory(ctx); err != nil {
+	// The cached registry may list a gateway that has been revoked since.
+	if err := owner.Core.RefreshRegistry(ctx); err != nil {
 		return nil, nil, err
 	}
 	key := identity.NewKey()
@@ -44,9 +44,9 @@ func enrollNode(
 
 // completeEnrollment is installNode after enrollNode.
 func completeEnrollment(
-	configPath string, node *config.Node, credentials *identity.Credentials, directory *pb.Directory,
+	configPath string, node *config.Node, credentials *identity.Credentials, registry *pb.SiteRegistry,
 ) error {
-	if err := installNode(configPath, node, credentials, directory); err != nil {
+	if err := installNode(configPath, node, credentials, registry); err != nil {
 		return err
 	}
 	return node.OpenState().Remove(pendingKeyFile)

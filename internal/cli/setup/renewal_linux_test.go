@@ -80,12 +80,12 @@ func TestExpiredProfileFindsAMovedGateway(t *testing.T) {
 	state := statedir.New(h.getPath("bob"))
 	trust, err := identity.LoadTrust(state)
 	require.NoError(t, err)
-	outdated := trust.GetDirectory()
+	outdated := trust.GetRegistry()
 	outdated.Version, outdated.Sites[0].GatewayAddresses = 0, []string{h.subnet + "1:7499"}
-	require.NoError(t, identity.SaveDirectory(state, outdated))
+	require.NoError(t, identity.SaveRegistry(state, outdated))
 	h.expireCertificate("bob")
 	h.runCommand(0, "bob", "ls")
 
-	require.NoError(t, identity.SaveDirectory(state, outdated))
+	require.NoError(t, identity.SaveRegistry(state, outdated))
 	h.runCommand(0, "bob", "s3", "credentials")
 }

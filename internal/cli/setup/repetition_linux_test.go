@@ -68,6 +68,6 @@ func TestEarlierAuthorityRequestIsInstalledWithoutACore(t *testing.T) {
 	trust, err := identity.LoadTrust(state)
 	require.NoError(t, err)
 	trust.GetSite("site1").CaCertificate = change.Certificate
-	require.NoError(t, identity.SaveDirectory(state, trust.GetDirectory()))
+	require.NoError(t, identity.SaveRegistry(state, trust.GetRegistry()))
 	h.runCommand(0, "admin1", append(replace, "--install", "--timeout", "20s")...)
 }

@@ -83,7 +83,7 @@ func (r *restoreCommand) openProfile() (*profile.Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return openTemporaryAdmin(gateway, authority, trust.GetDirectory())
+	return openTemporaryAdmin(gateway, authority, trust.GetRegistry())
 }
 
 func (r *restoreCommand) runCommand(ctx context.Context, selected []string) error {

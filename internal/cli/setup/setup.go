@@ -112,14 +112,14 @@ func registerLifetimeFlag(subcommand *cobra.Command, lifetime *time.Duration) {
 // newToken returns a token that the site of client issues to name.
 func newToken(ctx context.Context, client *profile.Profile, kind enrollment.TokenKind, name string) (*enrollment.Token, error) {
 	// The token carries the site's addresses, which may have changed.
-	if err := client.Core.RefreshDirectory(ctx); err != nil {
+	if err := client.Core.RefreshRegistry(ctx); err != nil {
 		return nil, err
 	}
 	site, err := client.Trust.WaitForSite(ctx, client.Principal.Site)
 	if err != nil {
 		return nil, err
 	}
-	return enrollment.NewToken(kind, name, client.Trust.GetDirectory().GetFederationId(), site), nil
+	return enrollment.NewToken(kind, name, client.Trust.GetRegistry().GetFederationId(), site), nil
 }
 
 // printToken writes only the token on standard output, so that it can be redirected to a file.

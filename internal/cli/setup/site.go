@@ -43,7 +43,7 @@ type siteClient struct {
 	admin *profile.Profile
 }
 
-// redirectOwnCore uses address for the core of the profile's site, once that core answers there. The cached directory
+// redirectOwnCore uses address for the core of the profile's site, once that core answers there. The cached registry
 // may lack every site that has kept its address.
 func (c siteClient) redirectOwnCore(ctx context.Context, address string) {
 	site := c.admin.Principal.Site
@@ -57,7 +57,7 @@ func (c siteClient) redirectOwnCore(ctx context.Context, address string) {
 }
 
 // newSiteCommand returns a command that changes the site in its argument and prints the result.
-func newSiteCommand(environment *command.Environment, usage, summary string, change func(ctx context.Context, core siteClient, site string) (*pb.Directory, error)) *cobra.Command {
+func newSiteCommand(environment *command.Environment, usage, summary string, change func(ctx context.Context, core siteClient, site string) (*pb.SiteRegistry, error)) *cobra.Command {
 	return &cobra.Command{
 		Use:   usage,
 		Short: summary,
@@ -66,12 +66,12 @@ func newSiteCommand(environment *command.Environment, usage, summary string, cha
 			if err := principal.ValidateName("site", arguments[0]); err != nil {
 				return err
 			}
-			directory, err := change(ctx, siteClient{pb.NewMembershipClient(admin.Core), admin}, arguments[0])
+			registry, err := change(ctx, siteClient{pb.NewMembershipClient(admin.Core), admin}, arguments[0])
 			if err != nil {
 				return err
 			}
-			admin.Trust.Update(directory)
-			return printSite(environment, membership.FindSite(directory, arguments[0]))
+			admin.Trust.Update(registry)
+			return printSite(environment, membership.FindSite(registry, arguments[0]))
 		}),
 	}
 }
@@ -106,7 +106,7 @@ func newSiteSetCommand(environment *command.Environment) *cobra.Command {
 		request        pb.UpdateSiteRequest
 	)
 	subcommand = newSiteCommand(environment, "set SITE", "Change your site's pledge, link rate or addresses, or pause or limit its background work",
-		func(ctx context.Context, core siteClient, site string) (*pb.Directory, error) {
+		func(ctx context.Context, core siteClient, site string) (*pb.SiteRegistry, error) {
 			update, err := maintenance.getUpdate(subcommand.Flags())
 			if err != nil {
 				return nil, err
@@ -147,7 +147,7 @@ func newAwayCommand(environment *command.Environment) *cobra.Command {
 	var duration time.Duration
 	var start time.Time
 	subcommand := newSiteCommand(environment, "away SITE", "Announce an absence of your site, during which its fragments are not rebuilt",
-		func(ctx context.Context, core siteClient, site string) (*pb.Directory, error) {
+		func(ctx context.Context, core siteClient, site string) (*pb.SiteRegistry, error) {
 			request := &pb.BookAbsenceRequest{Site: site, DurationNs: int64(duration)}
 			if !start.IsZero() {
 				if request.StartNs = start.UnixNano(); request.StartNs <= 0 || !time.Unix(0, request.StartNs).Equal(start) {
@@ -164,14 +164,14 @@ func newAwayCommand(environment *command.Environment) *cobra.Command {
 
 func newResumeCommand(environment *command.Environment) *cobra.Command {
 	return newSiteCommand(environment, "resume SITE", "End your site's absence, cancel its leaving, or bring it back after it was declared lost",
-		func(ctx context.Context, core siteClient, site string) (*pb.Directory, error) {
+		func(ctx context.Context, core siteClient, site string) (*pb.SiteRegistry, error) {
 			return core.ResumeSite(ctx, &pb.SiteRequest{Site: site})
 		})
 }
 
 func newDeclareLostCommand(environment *command.Environment) *cobra.Command {
 	return newSiteCommand(environment, "declare-lost SITE", "Skip the grace period of an unreachable site, and rebuild its fragments now",
-		func(ctx context.Context, core siteClient, site string) (*pb.Directory, error) {
+		func(ctx context.Context, core siteClient, site string) (*pb.SiteRegistry, error) {
 			return core.DeclareSiteLost(ctx, &pb.SiteRequest{Site: site})
 		})
 }

@@ -115,8 +115,8 @@ func callGateway[Response any](ctx context.Context, environment *command.Environ
 	defer opened.Close()
 	ctx, cancel := environment.WithTimeout(ctx)
 	defer cancel()
-	// The cached directory may list a gateway that has been revoked since.
-	if err := opened.Core.RefreshDirectory(ctx); err != nil {
+	// The cached registry may list a gateway that has been revoked since.
+	if err := opened.Core.RefreshRegistry(ctx); err != nil {
 		return nil, err
 	}
 	return enrollment.CallGateway(ctx, opened.Dialer, opened.Trust, opened.Principal.Site, pb.NewWebAccessClient,

@@ -23,12 +23,12 @@ import (
 )
 
 const (
-	labelName     = "MIRROR"
-	stagingName   = "MIRROR.staging"
-	witnessName   = "MIRROR.witness"
-	lockName      = "MIRROR.lock"
-	formatVersion = 1
-	maxLabelSize  = 4 << 10
+	labelName         = "MIRROR"
+	stagingName       = "MIRROR.staging"
+	highWaterMarkName = "MIRROR.witness"
+	lockName          = "MIRROR.lock"
+	formatVersion     = 1
+	maxLabelSize      = 4 << 10
 	// stampInterval is the age from which a copy of one member is recognized as stale.
 	stampInterval = 30 * time.Second
 )
@@ -87,10 +87,10 @@ type FS struct {
 	label      label
 
 	// Only Open and Check use these.
-	spares              []string
-	failedAt            map[string]time.Time // of the last failed rebuild, by root
-	degradedAt          time.Time            // since when members are missing
-	witnessedGeneration int64
+	spares           []string
+	failedAt         map[string]time.Time // of the last failed rebuild, by root
+	degradedAt       time.Time            // since when members are missing
+	markedGeneration int64
 }
 
 func (f *FS) readLabel(root string) (label, error) { return f.readLabelFile(root, labelName) }

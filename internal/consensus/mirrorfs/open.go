@@ -44,7 +44,7 @@ func Open(options Options) (*FS, error) {
 	f := &FS{base: options.Base, roots: options.Roots, spares: options.Spares, isSpareUsable: options.IsSpareUsable, logger: options.Logger}
 	f.listSpares, f.checkRoot = options.ListSpares, options.CheckRoot
 	f.guardDisks()
-	f.generationOnSpares = f.readWitnesses()
+	f.generationOnSpares = f.readHighWaterMarks()
 	candidates, err := f.lockCandidates()
 	f.supersedingStamp = minConfirmedStamp
 	if err == nil && candidates[0].label.Stamp >= minConfirmedStamp &&

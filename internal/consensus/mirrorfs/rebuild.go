@@ -86,7 +86,7 @@ func (f *FS) Check() error {
 	if err := errors.Join(f.retireSpare(outgoing), f.renewStamp(stampInterval)); err != nil {
 		return err
 	}
-	f.writeWitnesses()
+	f.writeHighWaterMarks()
 	return nil
 }
 
@@ -97,7 +97,7 @@ func (f *FS) addNewSpares() {
 	for _, spare := range f.listSpares() {
 		if !slices.Contains(f.spares, spare) && !slices.Contains(f.roots, spare) && f.isSpareUsable(spare) {
 			f.addGuard(spare)
-			f.spares, f.witnessedGeneration = append(slices.Clone(f.spares), spare), 0
+			f.spares, f.markedGeneration = append(slices.Clone(f.spares), spare), 0
 		}
 	}
 }
@@ -150,21 +150,21 @@ func (f *FS) retireSpare(outgoing []string) error {
 	return members[i].lock.Close()
 }
 
-// readWitnesses returns the latest generation that a spare has recorded.
-func (f *FS) readWitnesses() (generation int64) {
+// readHighWaterMarks returns the latest generation that a spare has recorded.
+func (f *FS) readHighWaterMarks() (generation int64) {
 	for _, spare := range f.spares {
-		witness, _ := f.readLabelFile(spare, witnessName) // a spare may be absent or new
-		generation = max(generation, witness.Generation)
+		mark, _ := f.readLabelFile(spare, highWaterMarkName) // a spare may be absent or new
+		generation = max(generation, mark.Generation)
 	}
 	return generation
 }
 
-// writeWitnesses records the generation on every usable spare, and empties those that are not members.
-func (f *FS) writeWitnesses() {
+// writeHighWaterMarks records the generation on every usable spare, and empties those that are not members.
+func (f *FS) writeHighWaterMarks() {
 	f.labelMutex.Lock()
 	current := f.label
 	f.labelMutex.Unlock()
-	if current.Generation == f.witnessedGeneration || current.Stamp < f.supersedingStamp {
+	if current.Generation == f.markedGeneration || current.Stamp < f.supersedingStamp {
 		return
 	}
 	for _, spare := range f.spares {
@@ -175,11 +175,11 @@ func (f *FS) writeWitnesses() {
 			}
 		}
 		if err == nil {
-			err = f.writeLabelFile(spare, witnessName, current)
+			err = f.writeLabelFile(spare, highWaterMarkName, current)
 		}
 		if err != nil {
 			f.logger.Debug("a spare disk did not record the mirror", "directory", spare, "error", err)
 		}
 	}
-	f.witnessedGeneration = current.Generation
+	f.markedGeneration = current.Generation
 }

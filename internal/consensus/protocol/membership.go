@@ -105,13 +105,13 @@ func (r *Replica) isCurrentMember(raftID uint64) bool {
 	return p != nil && (p.boot == nil || p.boot.GetRaftId() == raftID)
 }
 
-// convergeMembership proposes the next step towards the directory: the target voters, and a
+// convergeMembership proposes the next step towards the registry: the target voters, and a
 // learner at every other site.
 func (g *group) convergeMembership() {
 	status := g.raft.BasicStatus()
 	// An applied entry of this term shows that no change of an earlier leader is pending.
 	if status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None || g.applied.GetTerm() != status.GetTerm() ||
-		g.applied.GetIndex() < g.leadership.changeIndex || !g.isDirectoryCurrent() {
+		g.applied.GetIndex() < g.leadership.changeIndex || !g.isRegistryCurrent() {
 		return
 	}
 	if len(g.getVoterSet().GetOutgoingVoters()) > 0 {
@@ -123,11 +123,11 @@ func (g *group) convergeMembership() {
 	}
 }
 
-// isDirectoryCurrent reports whether the directory is as new as the one behind the last change.
+// isRegistryCurrent reports whether the registry is as new as the one behind the last change.
 // Following an older one would undo that change, and one of a later history would block all further changes.
-func (g *group) isDirectoryCurrent() bool {
-	return len(g.replica.targetVoters) > 0 && g.replica.directoryVersion >= g.applied.GetMembership().GetDirectoryVersion() &&
-		!raftgroup.IsLaterHistory(g.replica.directoryVersion, g.applied.GetIndex())
+func (g *group) isRegistryCurrent() bool {
+	return len(g.replica.targetVoters) > 0 && g.replica.registryVersion >= g.applied.GetMembership().GetRegistryVersion() &&
+		!raftgroup.IsLaterHistory(g.replica.registryVersion, g.applied.GetIndex())
 }
 
 // chooseVoters returns the target voters that are ready. Other current voters fill in for those
@@ -253,7 +253,7 @@ func (g *group) changeLearner() {
 
 // proposeMembership appends change, whose result is next.
 func (g *group) proposeMembership(change *raftpb.ConfChangeV2, next *pb.RaftMembership) {
-	next.DirectoryVersion = g.replica.directoryVersion
+	next.RegistryVersion = g.replica.registryVersion
 	var err error
 	if change.Context, err = proto.Marshal(next); err != nil {
 		panic(err) // the message has no field that can be invalid

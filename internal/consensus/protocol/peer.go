@@ -41,7 +41,7 @@ type peer struct {
 	// unsentTicks is the time since the last control envelope to the peer.
 	unsentTicks int
 	mirrorCount uint32
-	// isLowBandwidth states that the directory declares its link far slower than most.
+	// isLowBandwidth states that the registry declares its link far slower than most.
 	isLowBandwidth  bool
 	hasOtherLineage bool
 	// hasLaterLineage states that the other lineage is above this replica's.
@@ -72,15 +72,15 @@ func (r *Replica) tickPeer(p *peer) {
 	p.isControlDue = p.isControlDue || p.unsentTicks >= period
 }
 
-// SetDirectory sets the peers and the target voters.
-func (r *Replica) SetDirectory(directory *pb.Directory) {
+// SetRegistry sets the peers and the target voters.
+func (r *Replica) SetRegistry(registry *pb.SiteRegistry) {
 	var peers []*peer
-	r.targetVoters, r.leavingSiteIDs, r.directoryVersion = nil, nil, directory.GetVersion()
-	lowBandwidthRate := getLowBandwidthRate(directory)
-	for _, site := range directory.GetSites() {
+	r.targetVoters, r.leavingSiteIDs, r.registryVersion = nil, nil, registry.GetVersion()
+	lowBandwidthRate := getLowBandwidthRate(registry)
+	for _, site := range registry.GetSites() {
 		isLowBandwidth := site.GetLinkBytesPerSecond() != 0 && site.GetLinkBytesPerSecond() < lowBandwidthRate
 		isLost := site.GetState() == pb.SiteState_SITE_STATE_LOST
-		if !isLost && slices.Contains(directory.GetVoters(), site.GetName()) {
+		if !isLost && slices.Contains(registry.GetVoters(), site.GetName()) {
 			r.targetVoters = append(r.targetVoters, site.GetId())
 		}
 		if site.GetLeaving() {
@@ -105,9 +105,9 @@ func (r *Replica) SetDirectory(directory *pb.Directory) {
 }
 
 // getLowBandwidthRate returns a quarter of the median of the declared link rates.
-func getLowBandwidthRate(directory *pb.Directory) uint64 {
+func getLowBandwidthRate(registry *pb.SiteRegistry) uint64 {
 	var rates []uint64
-	for _, site := range directory.GetSites() {
+	for _, site := range registry.GetSites() {
 		if rate := site.GetLinkBytesPerSecond(); rate != 0 && site.GetState() != pb.SiteState_SITE_STATE_LOST {
 			rates = append(rates, rate)
 		}

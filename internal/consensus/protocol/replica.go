@@ -71,11 +71,11 @@ type Replica struct {
 	// bootTable is immutable and is replaced on a change. It includes boot.
 	bootTable, durableBootTable *pb.CoreBootTable
 	peers                       []*peer // sites that are not lost, by ascending site ID
-	directoryVersion            uint64
+	registryVersion             uint64
 	targetVoters                []uint32
 	leavingSiteIDs              []uint32
 	hasDirectory                bool // SetDirectory has been called
-	isLost                      bool // the directory lists this site as lost
+	isLost                      bool // the registry lists this site as lost
 	isLowBandwidth              bool
 	isDiverged                  bool
 	congestedUntilTick          uint64

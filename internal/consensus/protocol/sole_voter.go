@@ -10,8 +10,8 @@ import (
 )
 
 // A replica whose disk shows it as the only voter has no other voters to ask, but the disk may
-// predate their promotion. So it asks every site in its directory, and leaves the sites that its
-// directory lacks the time to report a rollback.
+// predate their promotion. So it asks every site in its registry, and leaves the sites that its
+// registry lacks the time to report a rollback.
 const (
 	// rollbackReportTicks covers the longest delays of a peer's reconnection and stream retry.
 	rollbackReportTicks = 80
@@ -52,7 +52,7 @@ func (g *group) canResumeAsSoleVoter(set *pb.RaftVoterSet) bool {
 			return false
 		}
 	}
-	// The directory of a backup lists sites that may be gone, and none of them has the new history.
+	// The registry of a backup lists sites that may be gone, and none of them has the new history.
 	if isFirstBoot && r.getLineage() != toLineage(0) {
 		return true
 	}

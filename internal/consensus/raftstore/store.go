@@ -62,7 +62,7 @@ var (
 	identityKey  = []byte("\xff\xffidentity")   // format version (4 bytes), Raft ID (8 bytes)
 	mismatchKey  = []byte("\xff\xffmismatches") // pb.ReplicaMismatches
 	bootTableKey = []byte("\xff\xffboots")
-	rollbackKey  = []byte("\xff\xffrollback") // pb.Directory
+	rollbackKey  = []byte("\xff\xffrollback") // pb.SiteRegistry
 )
 
 func makePrefix(group uint32, kind byte) []byte { return []byte{byte(group >> 8), byte(group), kind} }
@@ -268,10 +268,10 @@ func (s *Store) LoadBootTable() (*pb.CoreBootTable, error) {
 	return getMessage[pb.CoreBootTable](s.log, bootTableKey)
 }
 
-// SaveRollback durably marks the store as an old copy that must not be used. directory is that of
+// SaveRollback durably marks the store as an old copy that must not be used. registry is that of
 // the sites that reported it.
-func (s *Store) SaveRollback(directory *pb.Directory) error {
-	return s.saveMessage(rollbackKey, directory)
+func (s *Store) SaveRollback(registry *pb.SiteRegistry) error {
+	return s.saveMessage(rollbackKey, registry)
 }
 
 func (s *Store) saveMessage(key []byte, message proto.Message) error {
@@ -291,9 +291,9 @@ func (s *Store) LoadMismatches() ([]*pb.ReplicaMismatch, error) {
 	return saved.GetMismatches(), err
 }
 
-// LoadRollback returns the directory of SaveRollback, or nil.
-func (s *Store) LoadRollback() (*pb.Directory, error) {
-	return getMessage[pb.Directory](s.log, rollbackKey)
+// LoadRollback returns the registry of SaveRollback, or nil.
+func (s *Store) LoadRollback() (*pb.SiteRegistry, error) {
+	return getMessage[pb.SiteRegistry](s.log, rollbackKey)
 }
 
 // LoadGroup returns what is stored for group.

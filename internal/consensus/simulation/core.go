@@ -31,7 +31,7 @@ type core struct {
 	statuses []protocol.Status
 	// electedTerms has each group's last term with a leader before this boot; 0 for a new Raft ID.
 	electedTerms []uint64
-	// targetVoterCount is that of the directory that the replica has.
+	// targetVoterCount is that of the registry that the replica has.
 	targetVoterCount int
 	// smallVoterSetIndexes has, by group, the last logged voter set below minVotersForWipe, or 0.
 	smallVoterSetIndexes map[uint32]uint64
@@ -79,7 +79,7 @@ func (w *World) StartSite(siteID uint32) {
 		w.Failf("start site %d: %v", siteID, err)
 	}
 	s.core = c
-	c.runEvent(c.setDirectory)
+	c.runEvent(c.setRegistry)
 }
 
 // scheduleEvent runs event after delay, or after the pause that covers that time, unless the core

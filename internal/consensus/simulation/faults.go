@@ -93,26 +93,26 @@ func (w *World) WipeDisk(siteID uint32) {
 	w.damaged.disk, w.damaged.backup = newDisk(len(w.options.Machines)), nil
 }
 
-// SetVoters publishes a directory with other target voters, which reaches each core within a second.
+// SetVoters publishes a registry with other target voters, which reaches each core within a second.
 func (w *World) SetVoters(siteIDs ...uint32) {
 	w.Counts["fault: voters changed"]++
-	w.directory = proto.CloneOf(w.directory)
-	w.directory.Version++
-	w.directory.Voters = nil
+	w.registry = proto.CloneOf(w.registry)
+	w.registry.Version++
+	w.registry.Voters = nil
 	for _, id := range siteIDs {
-		w.directory.Voters = append(w.directory.Voters, formatSite(id))
+		w.registry.Voters = append(w.registry.Voters, formatSite(id))
 	}
 	for _, s := range w.sites {
 		if c := s.core; c != nil {
-			c.scheduleEvent(w.DrawDuration(time.Second), c.setDirectory)
+			c.scheduleEvent(w.DrawDuration(time.Second), c.setRegistry)
 		}
 	}
 }
 
-// MarkLeaving lists siteID as leaving in the directory that the next SetVoters publishes.
+// MarkLeaving lists siteID as leaving in the registry that the next SetVoters publishes.
 func (w *World) MarkLeaving(siteID uint32) {
-	w.directory = proto.CloneOf(w.directory)
-	for _, site := range w.directory.Sites {
+	w.registry = proto.CloneOf(w.registry)
+	for _, site := range w.registry.Sites {
 		site.Leaving = site.Leaving || site.Id == siteID
 	}
 }
@@ -125,7 +125,7 @@ func (w *World) isRepaired() bool {
 	return w.damaged == nil
 }
 
-// hasSmallVoterSetInFlight reports whether an earlier directory can still take the voters below
+// hasSmallVoterSetInFlight reports whether an earlier registry can still take the voters below
 // minVotersForWipe, because a core follows it or has logged its change.
 func (w *World) hasSmallVoterSetInFlight() bool {
 	return slices.ContainsFunc(w.sites, func(s *site) bool {
@@ -135,9 +135,9 @@ func (w *World) hasSmallVoterSetInFlight() bool {
 	})
 }
 
-func (c *core) setDirectory() {
-	c.targetVoterCount = len(c.world.directory.GetVoters())
-	c.replica.SetDirectory(c.world.directory)
+func (c *core) setRegistry() {
+	c.targetVoterCount = len(c.world.registry.GetVoters())
+	c.replica.SetRegistry(c.world.registry)
 }
 
 // recordSmallVoterSets updates smallVoterSetIndexes from a state of group's log.
@@ -209,7 +209,7 @@ func (w *World) InjectFault() {
 	case kind >= 10 && kind < 15 && w.getSite(siteID).backup != nil && isRepaired && len(w.sites) >= 3:
 		w.RestoreDisk(siteID)
 		w.scheduleRestart(siteID)
-	case kind == 15 && isRepaired && w.HasConverged() && len(w.directory.GetVoters()) >= minVotersForWipe && !w.hasSmallVoterSetInFlight():
+	case kind == 15 && isRepaired && w.HasConverged() && len(w.registry.GetVoters()) >= minVotersForWipe && !w.hasSmallVoterSetInFlight():
 		if s := w.getSite(siteID); s.backup != nil && w.Random.IntN(2) == 0 {
 			w.RestoreDisk(siteID)
 			s.disk.raftID, s.backup = 0, nil // the site's other disks reveal it, so it takes a new Raft ID

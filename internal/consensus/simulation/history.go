@@ -113,13 +113,13 @@ func (w *World) checkSession(key entryKey) {
 }
 
 // HasConverged reports whether every site runs, has recovered, knows a leader and has applied the
-// membership that the directory asks for.
+// membership that the registry asks for.
 func (w *World) HasConverged() bool {
 	var voters, learners []uint64
 	for _, s := range w.sites {
 		if s.core == nil {
 			return false
-		} else if slices.Contains(w.directory.GetVoters(), formatSite(s.id)) {
+		} else if slices.Contains(w.registry.GetVoters(), formatSite(s.id)) {
 			voters = append(voters, s.disk.raftID)
 		} else {
 			learners = append(learners, s.disk.raftID)

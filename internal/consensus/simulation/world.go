@@ -78,7 +78,7 @@ type World struct {
 	events     eventQueue
 	eventCount uint64
 	sites      []*site
-	directory  *pb.Directory
+	registry   *pb.SiteRegistry
 	network    network
 	history    history
 	// damaged is the site whose disk was replaced by an old or empty one, until it has caught up.
@@ -97,7 +97,7 @@ func NewWorld(t testing.TB, options Options) *World {
 	}
 	w := &World{
 		Random: rand.New(rand.NewPCG(options.Seed, 0)), Counts: map[string]int{}, t: t, options: options,
-		logger: slog.New(slog.DiscardHandler), now: time.Second, directory: &pb.Directory{Version: 1},
+		logger: slog.New(slog.DiscardHandler), now: time.Second, registry: &pb.SiteRegistry{Version: 1},
 		network: network{cuts: map[route]bool{}, arrivals: map[laneRoute]time.Duration{}, uplinks: map[uint32]*uplink{}},
 		history: newHistory(len(options.Machines)),
 	}
@@ -111,9 +111,9 @@ func NewWorld(t testing.TB, options Options) *World {
 	}
 	for id := uint32(1); int(id) <= options.SiteCount; id++ {
 		w.sites = append(w.sites, &site{id: id, disk: newDisk(len(options.Machines))})
-		w.directory.Sites = append(w.directory.Sites, &pb.Site{Name: formatSite(id), Id: id})
+		w.registry.Sites = append(w.registry.Sites, &pb.Site{Name: formatSite(id), Id: id})
 		if int(id) <= options.VoterCount {
-			w.directory.Voters = append(w.directory.Voters, formatSite(id))
+			w.registry.Voters = append(w.registry.Voters, formatSite(id))
 		}
 	}
 	first := w.sites[0].disk
@@ -215,7 +215,7 @@ func (w *World) RunUntil(description string, timeout time.Duration, condition fu
 	start := w.now
 	for !condition() {
 		if w.now-start >= timeout {
-			w.Failf("waited %v for %s; the voters should be %v; statuses:\n%s", timeout, description, w.directory.GetVoters(), w.describeStatuses())
+			w.Failf("waited %v for %s; the voters should be %v; statuses:\n%s", timeout, description, w.registry.GetVoters(), w.describeStatuses())
 		}
 		w.RunFor(5 * time.Millisecond)
 	}

@@ -37,8 +37,8 @@ func NewLearnerFixture(t *testing.T) *learnerFixture {
 	for _, site := range siteNames {
 		cores = append(cores, federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"}))
 	}
-	directory := proto.CloneOf(federation.Trust.GetDirectory())
-	directory.Voters = siteNames[:1]
+	registry := proto.CloneOf(federation.Trust.GetRegistry())
+	registry.Voters = siteNames[:1]
 	var servers []*Catalog
 	for i, core := range cores {
 		config := consensus.Config{
@@ -59,7 +59,7 @@ func NewLearnerFixture(t *testing.T) *learnerFixture {
 		replica, err := consensus.Open(config)
 		require.NoError(t, err)
 		replica.Register(core.Server)
-		replica.SetDirectory(directory)
+		replica.SetRegistry(registry)
 		servers = append(servers, NewCatalog(core.Runtime, replica))
 		core.Start(replica.Run, servers[i].maintenance)
 		t.Cleanup(func() {

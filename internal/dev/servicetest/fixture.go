@@ -146,9 +146,9 @@ func (f *Fixture) NewReport(site string) *pb.ReportStoreRequest {
 
 // ActivateSupportedVersion returns a driver of the durability group once that has version.Supported.
 func (f *Fixture) ActivateSupportedVersion() *durabilitytest.Driver {
-	directory, err := membership.GetDirectory(f.Replica.GetReader(raftgroup.Access))
+	registry, err := membership.GetRegistry(f.Replica.GetReader(raftgroup.Access))
 	require.NoError(f.T, err)
-	activation := &pb.ActivateVersionCommand{ExpectedDirectoryVersion: directory.Version}
+	activation := &pb.ActivateVersionCommand{ExpectedRegistryVersion: registry.Version}
 	require.NoError(f.T, f.Replica.EndRollback())
 	require.NoError(f.T, f.Replica.Activate(f.GetContext(),
 		&pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{ActivateVersion: activation}}))

@@ -49,16 +49,16 @@ type Federation struct {
 func NewFederation(t testing.TB, siteNames ...string) *Federation {
 	t.Helper()
 	f := &Federation{t: t, authorities: make(map[string]*identity.Authority), hubs: make(map[string]*relay.Hub)}
-	directory := &pb.Directory{FederationId: "test", Version: 1, IndexShardCount: 1, Voters: siteNames[:min(len(siteNames), 7)]}
+	registry := &pb.SiteRegistry{FederationId: "test", Version: 1, IndexShardCount: 1, Voters: siteNames[:min(len(siteNames), 7)]}
 	for i, name := range siteNames {
 		authority, err := identity.NewAuthority(name)
 		require.NoError(t, err)
 		f.authorities[name] = authority
-		directory.Sites = append(directory.Sites, &pb.Site{
+		registry.Sites = append(registry.Sites, &pb.Site{
 			Name: name, Id: uint32(i + 1), CaCertificate: authority.GetCertificate().Raw, Regions: []string{Region}, PledgeBytes: 1 << 40,
 		})
 	}
-	f.Trust = identity.NewTrust(directory)
+	f.Trust = identity.NewTrust(registry)
 	return f
 }
 
@@ -68,21 +68,21 @@ func (f *Federation) GetAuthority(site string) *identity.Authority {
 	return f.authorities[site]
 }
 
-// GetSite returns the current directory entry of a site.
+// GetSite returns the current registry entry of a site.
 func (f *Federation) GetSite(name string) *pb.Site { return f.Trust.GetSite(name) }
 
-// UpdateSite publishes a new version of the directory in which change has modified a site.
+// UpdateSite publishes a new version of the registry in which change has modified a site.
 func (f *Federation) UpdateSite(name string, change func(*pb.Site)) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	directory := proto.CloneOf(f.Trust.GetDirectory())
-	directory.Version++
-	for _, site := range directory.Sites {
+	registry := proto.CloneOf(f.Trust.GetRegistry())
+	registry.Version++
+	for _, site := range registry.Sites {
 		if site.Name == name {
 			change(site)
 		}
 	}
-	f.Trust.Update(directory)
+	f.Trust.Update(registry)
 }
 
 // NewCredentials issues a new key and certificate to principal.
@@ -116,7 +116,7 @@ type Server struct {
 	stop       func()
 }
 
-// NewServer creates the server of subject. The address of a core replaces that in the directory,
+// NewServer creates the server of subject. The address of a core replaces that in the registry,
 // and the address of a gateway is added to it. An agent serves through the real relay of its
 // site's first gateway, which is started now if the site has none.
 func (f *Federation) NewServer(subject principal.Principal) *Server {

@@ -161,7 +161,7 @@ func (n *Node) sealIfStopped(configPath string, state *statedir.Store) error {
 	if err != nil {
 		return err
 	}
-	if trust, err := identity.LoadTrust(state); err != nil || !node.CanSealState(trust.GetDirectory()) {
+	if trust, err := identity.LoadTrust(state); err != nil || !node.CanSealState(trust.GetRegistry()) {
 		return nil
 	}
 	listener, err := n.Host.Listen(node.ListenAddress) // The port excludes the node from its state.

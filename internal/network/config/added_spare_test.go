@@ -101,7 +101,7 @@ func createSealedGateway(t *testing.T) *config.Node {
 	}
 	require.NoError(t, gateway.Save(gateway.Path))
 	state := gateway.OpenState()
-	require.NoError(t, identity.SaveDirectory(state, &pb.Directory{FederationId: "a", FederationVersion: version.V2}))
+	require.NoError(t, identity.SaveRegistry(state, &pb.SiteRegistry{FederationId: "a", FederationVersion: version.V2}))
 	require.NoError(t, state.Write("authority", []byte("secret")))
 	shareCount, err := state.Seal(false)
 	require.NoError(t, err)

@@ -150,9 +150,9 @@ func (n *Node) OpenState() *statedir.Store {
 	return state
 }
 
-// CanSealState reports whether directory rules out a return of the node to a release that needs whole keys.
-func (n *Node) CanSealState(directory *pb.Directory) bool {
-	active := version.Decode(directory.GetFederationVersion())
+// CanSealState reports whether registry rules out a return of the node to a release that needs whole keys.
+func (n *Node) CanSealState(registry *pb.SiteRegistry) bool {
+	active := version.Decode(registry.GetFederationVersion())
 	return n.Role == principal.RoleGateway && active >= version.V2 || n.Role.IsSiteNode() && active >= version.V3
 }
 

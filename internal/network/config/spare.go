@@ -33,7 +33,7 @@ func readFederationID(directory string) string {
 	if err != nil {
 		return ""
 	}
-	return trust.GetDirectory().GetFederationId()
+	return trust.GetRegistry().GetFederationId()
 }
 
 func (n *Node) readSpareOwner(spare string) spareOwner {

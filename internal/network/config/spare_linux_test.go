@@ -17,7 +17,7 @@ import (
 func TestFederationIsFoundWhileTheFirstStateDirectoryHangs(t *testing.T) {
 	t.Parallel()
 	node := &Node{StateDirectories: []string{t.TempDir(), t.TempDir()}}
-	require.NoError(t, identity.SaveDirectory(statedir.New(node.StateDirectories...), &pb.Directory{FederationId: "a"}))
+	require.NoError(t, identity.SaveRegistry(statedir.New(node.StateDirectories...), &pb.SiteRegistry{FederationId: "a"}))
 	paths, err := filepath.Glob(filepath.Join(node.StateDirectories[0], "*", statedir.PublicName))
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(paths[0]))

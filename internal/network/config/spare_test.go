@@ -16,7 +16,7 @@ func TestStateDirectoriesOfTwoFederationsAreLeftUnchanged(t *testing.T) {
 	node, federations := &Node{StateDirectories: []string{t.TempDir(), t.TempDir()}}, []string{"own", "foreign"}
 	state := node.OpenState()
 	for i, directory := range node.StateDirectories {
-		require.NoError(t, identity.SaveDirectory(statedir.New(directory), &pb.Directory{FederationId: federations[i]}))
+		require.NoError(t, identity.SaveRegistry(statedir.New(directory), &pb.SiteRegistry{FederationId: federations[i]}))
 	}
 	_, readErr := state.Read(statedir.PublicName)
 	_, repairErr := state.Repair()
@@ -33,7 +33,7 @@ func TestStateDirectoryOfAnotherSiteIsRefused(t *testing.T) {
 	t.Parallel()
 	node := &Node{Site: "own", StateDirectories: []string{t.TempDir(), t.TempDir()}}
 	other := &Node{Site: "other", StateDirectories: node.StateDirectories[1:]}
-	require.NoError(t, identity.SaveDirectory(node.OpenState(), &pb.Directory{FederationId: "id"}))
+	require.NoError(t, identity.SaveRegistry(node.OpenState(), &pb.SiteRegistry{FederationId: "id"}))
 	require.NoError(t, other.RecordSite("id"))
 	require.NoError(t, node.RecordSite("id"))
 

@@ -45,9 +45,9 @@ type Connection struct {
 	endpoints  map[transport.Target]*endpoint // guarded by routeMutex
 }
 
-// routeTable is the cores of one directory in order of preference. It is immutable.
+// routeTable is the cores of one registry in order of preference. It is immutable.
 type routeTable struct {
-	directory *pb.Directory
+	registry  *pb.SiteRegistry
 	endpoints []*endpoint
 }
 
@@ -90,11 +90,11 @@ func (c *Connection) DeclareWrites(getIndex func() uint64) { c.getAcknowledgedIn
 // getEndpoints orders the cores: the own site, then the sites that are up, then the rest. Each
 // site starts after its own position, which spreads the clients of failed sites.
 func (c *Connection) getEndpoints() []*endpoint {
-	directory := c.trust.GetDirectory()
-	if routes := c.routes.Load(); routes != nil && routes.directory == directory {
+	registry := c.trust.GetRegistry()
+	if routes := c.routes.Load(); routes != nil && routes.registry == registry {
 		return routes.endpoints
 	}
-	sites := directory.GetSites()
+	sites := registry.GetSites()
 	ownIndex := max(0, slices.IndexFunc(sites, func(site *pb.Site) bool { return site.GetName() == c.site }))
 	var preferred, remaining []*endpoint
 	c.routeMutex.Lock()
@@ -113,7 +113,7 @@ func (c *Connection) getEndpoints() []*endpoint {
 			remaining = append(remaining, c.endpoints[target])
 		}
 	}
-	routes := &routeTable{directory: directory, endpoints: append(preferred, remaining...)}
+	routes := &routeTable{registry: registry, endpoints: append(preferred, remaining...)}
 	c.routes.Store(routes)
 	return routes.endpoints
 }
@@ -187,7 +187,7 @@ func (f *failover) recordFailure(ctx context.Context, attempt *attempt, err erro
 		err = errcode.New(errcode.Unavailable, "%s", transport.GetRPCMessage(err))
 		attempt.endpoint.recordFailure()
 	}
-	// Every core refuses such a node, except for the directory, whose watch asks again by itself.
+	// Every core refuses such a node, except for the registry, whose watch asks again by itself.
 	if err := f.connection.dialer.VerifyNotLost(); err != nil {
 		return false, err
 	}

@@ -58,7 +58,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{Federation: transporttest.NewFederation(t, "site01", "site02", "site03"), cores: make(map[string]*fakeCore)}
-	for _, site := range f.Trust.GetDirectory().Sites {
+	for _, site := range f.Trust.GetRegistry().Sites {
 		core := &fakeCore{site: site.Name, server: f.NewServer(principal.Principal{Site: site.Name, Role: principal.RoleCore, Name: "core"})}
 		pb.RegisterMembershipServer(core.server, core)
 		core.server.Start()

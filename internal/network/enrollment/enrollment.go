@@ -19,8 +19,8 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
-// maxDirectoryDelay exceeds one failover between cores.
-const maxDirectoryDelay = 4 * time.Second
+// maxRegistryDelay exceeds one failover between cores.
+const maxRegistryDelay = 4 * time.Second
 
 // JoinSite asks the site that issued token to admit candidate. It can be repeated.
 func JoinSite(ctx context.Context, token *Token, candidate *pb.Site, proxy transport.Proxy) (*pb.JoinSiteResponse, error) {
@@ -31,7 +31,7 @@ func JoinSite(ctx context.Context, token *Token, candidate *pb.Site, proxy trans
 }
 
 // EnrollUser redeems token for a certificate of key. It can be repeated with the same key.
-func EnrollUser(ctx context.Context, token *Token, key ed25519.PrivateKey, proxy transport.Proxy) (*identity.Credentials, *pb.Directory, error) {
+func EnrollUser(ctx context.Context, token *Token, key ed25519.PrivateKey, proxy transport.Proxy) (*identity.Credentials, *pb.SiteRegistry, error) {
 	trust := identity.NewTrust(token.Issuer)
 	dialer := transport.NewDialer(nil, trust, proxy)
 	defer dialer.Close()
@@ -52,13 +52,13 @@ func EnrollUser(ctx context.Context, token *Token, key ed25519.PrivateKey, proxy
 		return nil, nil, err
 	}
 	credentials, err := identity.NewCredentials(key, response.Certificate)
-	return credentials, response.Directory, err
+	return credentials, response.Registry, err
 }
 
 // SignIn has key certified for the user who authenticates at the identity provider of the site in
 // siteFile. It passes the provider's prompt to showPrompt, and then waits for the user, however
 // long that takes. connectTimeout bounds the time before the prompt.
-func SignIn(ctx context.Context, siteFile *Token, key ed25519.PrivateKey, proxy transport.Proxy, connectTimeout time.Duration, showPrompt func(*pb.SignInPrompt)) (*identity.Credentials, *pb.Directory, error) {
+func SignIn(ctx context.Context, siteFile *Token, key ed25519.PrivateKey, proxy transport.Proxy, connectTimeout time.Duration, showPrompt func(*pb.SignInPrompt)) (*identity.Credentials, *pb.SiteRegistry, error) {
 	trust := identity.NewTrust(siteFile.Issuer)
 	dialer := transport.NewDialer(nil, trust, proxy)
 	defer dialer.Close()
@@ -85,7 +85,7 @@ func SignIn(ctx context.Context, siteFile *Token, key ed25519.PrivateKey, proxy 
 		return nil, nil, err
 	}
 	credentials, err := identity.NewCredentials(key, response.Certificate)
-	return credentials, response.Directory, err
+	return credentials, response.Registry, err
 }
 
 // EnrollNode has key certified as node. dialer acts for the user who will own
@@ -97,7 +97,7 @@ func EnrollNode(
 	publicKey := key.Public().(ed25519.PublicKey)
 	request := &pb.EnrollNodeRequest{
 		Role: string(node.Role), Name: node.Name, PublicKey: publicKey, Replace: replace,
-		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(trust.GetDirectory().FederationId, node, publicKey)),
+		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(trust.GetRegistry().FederationId, node, publicKey)),
 	}
 	ctx = commandorder.BeginCommand(ctx)
 	response, err := CallGateway(ctx, dialer, trust, node.Site, pb.NewEnrollmentClient,
@@ -125,7 +125,7 @@ func RenewCertificate(ctx context.Context, credentials *identity.Credentials, st
 	} else {
 		dialer := transport.NewDialer(credentials, trust, proxy)
 		defer dialer.Close()
-		defer startDirectoryRefresh(ctx, coreclient.New(dialer, trust, principal.Site))()
+		defer startRegistryRefresh(ctx, coreclient.New(dialer, trust, principal.Site))()
 		response, err := CallGateway(ctx, dialer, trust, principal.Site, pb.NewEnrollmentClient,
 			func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
 				return client.RenewCertificate(ctx, &pb.Empty{})
@@ -134,7 +134,7 @@ func RenewCertificate(ctx context.Context, credentials *identity.Credentials, st
 			return err
 		}
 		certificate = response.Certificate
-		trust.Update(response.Directory)
+		trust.Update(response.Registry)
 	}
 	if err := credentials.SetCertificate(certificate); err != nil {
 		return err
@@ -142,10 +142,10 @@ func RenewCertificate(ctx context.Context, credentials *identity.Credentials, st
 	return credentials.Save(state)
 }
 
-// startDirectoryRefresh asks a core which gateways have moved or were revoked. It returns with the answer, or after
-// maxDirectoryDelay or half the time that ctx has left; the request then continues until stop.
-func startDirectoryRefresh(ctx context.Context, core *coreclient.Connection) (stop func()) {
-	delay := maxDirectoryDelay
+// startRegistryRefresh asks a core which gateways have moved or were revoked. It returns with the answer, or after
+// maxRegistryDelay or half the time that ctx has left; the request then continues until stop.
+func startRegistryRefresh(ctx context.Context, core *coreclient.Connection) (stop func()) {
+	delay := maxRegistryDelay
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		delay = min(delay, time.Until(deadline)/2)
 	}
@@ -153,7 +153,7 @@ func startDirectoryRefresh(ctx context.Context, core *coreclient.Connection) (st
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		_ = core.RefreshDirectory(ctx) // The cores may be waiting for their own renewals.
+		_ = core.RefreshRegistry(ctx) // The cores may be waiting for their own renewals.
 	}()
 	select {
 	case <-done:

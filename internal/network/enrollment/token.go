@@ -34,15 +34,15 @@ type Token struct {
 	Kind TokenKind
 	// Name is the invited site or the user.
 	Name string
-	// Issuer is a directory that has only the issuing site.
-	Issuer *pb.Directory
+	// Issuer is a registry that has only the issuing site.
+	Issuer *pb.SiteRegistry
 	key    ed25519.PrivateKey
 }
 
 // NewToken generates a token that issuer, a site of the federation, gives to name.
 func NewToken(kind TokenKind, name, federationID string, issuer *pb.Site) *Token {
 	site := &pb.Site{Name: issuer.Name, CaCertificate: issuer.CaCertificate, CoreAddress: issuer.CoreAddress, GatewayAddresses: issuer.GatewayAddresses}
-	return &Token{Kind: kind, Name: name, Issuer: &pb.Directory{FederationId: federationID, Sites: []*pb.Site{site}}, key: identity.NewKey()}
+	return &Token{Kind: kind, Name: name, Issuer: &pb.SiteRegistry{FederationId: federationID, Sites: []*pb.Site{site}}, key: identity.NewKey()}
 }
 
 // GetPublicKey returns the half of the token that the core stores.

@@ -1,6 +1,6 @@
 // Package identity issues and verifies the certificates of users and nodes.
 //
-// Each site has one certificate authority, registered in the directory. A certificate names a
+// Each site has one certificate authority, registered in the registry. A certificate names a
 // Principal and is valid only if the authority of that principal's site signed it, so a site
 // cannot speak for another. All keys are Ed25519.
 package identity

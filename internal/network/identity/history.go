@@ -12,7 +12,7 @@ import (
 // abandonedIndexFile holds a log index of the last history that AbandonHistory has left.
 const abandonedIndexFile = "abandoned-history"
 
-// ObserveLogIndex states that the process relies on logIndex, whose history the directory may not have reached.
+// ObserveLogIndex states that the process relies on logIndex, whose history the registry may not have reached.
 func (t *Trust) ObserveLogIndex(logIndex uint64) {
 	if raftgroup.IsLaterHistory(logIndex, t.observedIndex.Load()) {
 		t.observedIndex.Store(logIndex)
@@ -21,25 +21,25 @@ func (t *Trust) ObserveLogIndex(logIndex uint64) {
 
 // GetHistoryIndex returns a log index of the latest history on which the process relies.
 func (t *Trust) GetHistoryIndex() uint64 {
-	return max(t.observedIndex.Load(), t.GetDirectory().GetVersion())
+	return max(t.observedIndex.Load(), t.GetRegistry().GetVersion())
 }
 
 // HasAbandonedHistory reports whether AbandonHistory has had an effect.
 func (t *Trust) HasAbandonedHistory() bool { return t.hasAbandonedHistory.Load() }
 
-// AbandonHistory installs and caches directory, which may be nil, if a restore separates it from GetHistoryIndex.
+// AbandonHistory installs and caches registry, which may be nil, if a restore separates it from GetHistoryIndex.
 // The caller has confirmed that this restore was undone.
-func (t *Trust) AbandonHistory(directory *pb.Directory) (err error) {
+func (t *Trust) AbandonHistory(registry *pb.SiteRegistry) (err error) {
 	t.updateMutex.Lock()
 	defer t.updateMutex.Unlock()
 	current, historyIndex := t.snapshot.Load(), t.GetHistoryIndex()
-	if directory == nil || directory.FederationId != current.directory.GetFederationId() ||
-		!raftgroup.IsLaterHistory(historyIndex, directory.Version) {
+	if registry == nil || registry.FederationId != current.registry.GetFederationId() ||
+		!raftgroup.IsLaterHistory(historyIndex, registry.Version) {
 		return nil
 	}
-	if cachedVersion := current.directory.GetVersion(); cachedVersion > directory.Version &&
-		raftgroup.IsSameHistory(cachedVersion, directory.Version) {
-		directory = current.directory
+	if cachedVersion := current.registry.GetVersion(); cachedVersion > registry.Version &&
+		raftgroup.IsSameHistory(cachedVersion, registry.Version) {
+		registry = current.registry
 	}
 	// The files come first, because the change restarts the node.
 	if t.state != nil {
@@ -47,30 +47,30 @@ func (t *Trust) AbandonHistory(directory *pb.Directory) (err error) {
 		defer t.saveMutex.Unlock()
 		err = errors.Join(
 			t.state.Write(abandonedIndexFile, binary.BigEndian.AppendUint64(nil, historyIndex)),
-			SaveDirectory(t.state, directory))
+			SaveRegistry(t.state, registry))
 	}
 	t.observedIndex.Store(0)
 	t.abandonedIndex.Store(historyIndex)
 	t.hasAbandonedHistory.Store(true)
-	t.snapshot.Store(newTrustSnapshot(directory))
+	t.snapshot.Store(newTrustSnapshot(registry))
 	close(current.replaced)
 	return err
 }
 
-// VerifyNotRevoked returns errcode.Denied if the directory shows that a revocation or a restore has ended the
+// VerifyNotRevoked returns errcode.Denied if the registry shows that a revocation or a restore has ended the
 // credentials of subject. It may precede their history, of which only a core can tell whether it was undone.
 func (t *Trust) VerifyNotRevoked(subject principal.Principal) error {
 	snapshot := t.snapshot.Load()
-	directory, site := snapshot.directory, snapshot.sites[subject.Site]
-	if subject.Generation > directory.GetVersion() {
-		return principal.VerifyNotRevoked(site, principal.ClearUndoneGeneration(subject, directory))
+	registry, site := snapshot.registry, snapshot.sites[subject.Site]
+	if subject.Generation > registry.GetVersion() {
+		return principal.VerifyNotRevoked(site, principal.ClearUndoneGeneration(subject, registry))
 	}
-	return principal.VerifyCredentials(directory, site, subject)
+	return principal.VerifyCredentials(registry, site, subject)
 }
 
 // IsAbandoned reports whether logIndex is of the history that AbandonHistory has left.
 func (t *Trust) IsAbandoned(logIndex uint64) bool {
-	return raftgroup.IsLaterHistory(logIndex, t.GetDirectory().GetVersion()) &&
+	return raftgroup.IsLaterHistory(logIndex, t.GetRegistry().GetVersion()) &&
 		raftgroup.IsSameHistory(logIndex, t.GetAbandonedIndex())
 }
 

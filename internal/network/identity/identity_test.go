@@ -31,7 +31,7 @@ func issueCredentials(t testing.TB, authority *Authority, principal principal.Pr
 func TestAuthoritySpeaksOnlyForItsSite(t *testing.T) {
 	north, northSite := newSite(t, "north")
 	south, southSite := newSite(t, "south")
-	trust := NewTrust(&pb.Directory{Sites: []*pb.Site{northSite, southSite}})
+	trust := NewTrust(&pb.SiteRegistry{Sites: []*pb.Site{northSite, southSite}})
 	require.NoError(t, trust.Verify(t.Context(), issueCredentials(t, north, alice).GetCertificate()))
 
 	_, err := south.IssueCredentials(alice, time.Hour)
@@ -79,22 +79,22 @@ func TestKeysSurviveRestart(t *testing.T) {
 	require.ErrorContains(t, actual.SetCertificate(renamed), "expected user alice@north")
 }
 
-func TestTrustAcceptsOnlyNewerDirectories(t *testing.T) {
+func TestTrustAcceptsOnlyNewerRegistries(t *testing.T) {
 	state := statedir.New(t.TempDir())
-	require.NoError(t, SaveDirectory(state, &pb.Directory{FederationId: "a", Version: 5}))
+	require.NoError(t, SaveRegistry(state, &pb.SiteRegistry{FederationId: "a", Version: 5}))
 	trust, err := LoadTrust(state)
 	require.NoError(t, err)
 	changed := trust.GetChangeSignal()
-	trust.Update(&pb.Directory{FederationId: "a", Version: 4})
-	trust.Update(&pb.Directory{FederationId: "b", Version: 9})
-	require.EqualValues(t, 5, trust.GetDirectory().Version)
+	trust.Update(&pb.SiteRegistry{FederationId: "a", Version: 4})
+	trust.Update(&pb.SiteRegistry{FederationId: "b", Version: 9})
+	require.EqualValues(t, 5, trust.GetRegistry().Version)
 
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err = trust.WaitForSite(cancelled, "north")
 	require.Equal(t, errcode.Unavailable, errcode.Get(err))
 
-	trust.Update(&pb.Directory{FederationId: "a", Version: 6, Sites: []*pb.Site{{Name: "north"}}})
+	trust.Update(&pb.SiteRegistry{FederationId: "a", Version: 6, Sites: []*pb.Site{{Name: "north"}}})
 	<-changed
 	reloaded, err := LoadTrust(state)
 	require.NoError(t, err)
@@ -126,7 +126,7 @@ func FuzzParseCertificate(f *testing.F) {
 
 func TestWrongClockIssuesNothingAndVerifiesByTheVotersTime(t *testing.T) {
 	north, northSite := newSite(t, "north")
-	trust := NewTrust(&pb.Directory{Sites: []*pb.Site{northSite}})
+	trust := NewTrust(&pb.SiteRegistry{Sites: []*pb.Site{northSite}})
 	north.SetClock(&trust.Clock)
 	certificate := issueCredentials(t, north, alice).GetCertificate()
 	for _, offset := range []time.Duration{2 * CertificateLifetime, -2 * CertificateLifetime} {

@@ -19,13 +19,13 @@ import (
 )
 
 const (
-	directoryFile = statedir.PublicName
-	// unknownSiteTimeout is how long WaitForSite waits. A directory change reaches every node in a
+	registryFile = statedir.PublicName
+	// unknownSiteTimeout is how long WaitForSite waits. A registry change reaches every node in a
 	// few round trips.
 	unknownSiteTimeout = 2 * time.Second
 )
 
-// Trust holds the newest known directory and verifies certificates against it. It is safe for
+// Trust holds the newest known registry and verifies certificates against it. It is safe for
 // concurrent use, and reads take no lock.
 type Trust struct {
 	// Clock decides whether a certificate is valid now.
@@ -33,7 +33,7 @@ type Trust struct {
 	// ignoresTime makes Verify accept a certificate outside its validity period.
 	ignoresTime bool
 
-	state    *statedir.Store // nil keeps the directory in memory only
+	state    *statedir.Store // nil keeps the registry in memory only
 	snapshot atomic.Pointer[trustSnapshot]
 	// observedIndex is from ObserveLogIndex, and hasAbandonedHistory from AbandonHistory.
 	observedIndex       atomic.Uint64
@@ -47,87 +47,87 @@ type Trust struct {
 
 // trustSnapshot is immutable.
 type trustSnapshot struct {
-	directory *pb.Directory
-	sites     map[string]*pb.Site
-	replaced  chan struct{}
+	registry *pb.SiteRegistry
+	sites    map[string]*pb.Site
+	replaced chan struct{}
 }
 
-func newTrustSnapshot(directory *pb.Directory) *trustSnapshot {
-	snapshot := &trustSnapshot{directory: directory, sites: make(map[string]*pb.Site), replaced: make(chan struct{})}
-	for _, site := range directory.GetSites() {
+func newTrustSnapshot(registry *pb.SiteRegistry) *trustSnapshot {
+	snapshot := &trustSnapshot{registry: registry, sites: make(map[string]*pb.Site), replaced: make(chan struct{})}
+	for _, site := range registry.GetSites() {
 		snapshot.sites[site.GetName()] = site
 	}
 	return snapshot
 }
 
-// NewTrust returns a Trust that starts from directory and is not cached on disk.
-func NewTrust(directory *pb.Directory) *Trust {
+// NewTrust returns a Trust that starts from registry and is not cached on disk.
+func NewTrust(registry *pb.SiteRegistry) *Trust {
 	trust := &Trust{}
-	trust.snapshot.Store(newTrustSnapshot(directory))
+	trust.snapshot.Store(newTrustSnapshot(registry))
 	return trust
 }
 
 // NewTrustIgnoringTime is NewTrust for a node that asks for the time, and so cannot check validity periods.
-func NewTrustIgnoringTime(directory *pb.Directory) *Trust {
-	trust := NewTrust(directory)
+func NewTrustIgnoringTime(registry *pb.SiteRegistry) *Trust {
+	trust := NewTrust(registry)
 	trust.ignoresTime = true
 	return trust
 }
 
-// LoadTrust starts from the directory cached in state, and caches updates there.
+// LoadTrust starts from the registry cached in state, and caches updates there.
 func LoadTrust(state *statedir.Store) (*Trust, error) {
-	data, err := state.Read(directoryFile)
+	data, err := state.Read(registryFile)
 	if err != nil {
 		return nil, err
 	}
-	directory := &pb.Directory{}
-	if err := proto.Unmarshal(data, directory); err != nil {
-		return nil, fmt.Errorf("decode the cached directory: %w", err)
+	registry := &pb.SiteRegistry{}
+	if err := proto.Unmarshal(data, registry); err != nil {
+		return nil, fmt.Errorf("decode the cached site registry: %w", err)
 	}
-	trust := NewTrust(directory)
+	trust := NewTrust(registry)
 	trust.state = state
 	trust.loadAbandonedIndex()
 	return trust, nil
 }
 
-// SaveDirectory writes the cache that LoadTrust reads.
-func SaveDirectory(state *statedir.Store, directory *pb.Directory) error {
-	data, err := proto.Marshal(directory)
+// SaveRegistry writes the cache that LoadTrust reads.
+func SaveRegistry(state *statedir.Store, registry *pb.SiteRegistry) error {
+	data, err := proto.Marshal(registry)
 	if err != nil {
-		return fmt.Errorf("encode the directory: %w", err)
+		return fmt.Errorf("encode the site registry: %w", err)
 	}
-	return state.Write(directoryFile, data)
+	return state.Write(registryFile, data)
 }
 
-// GetDirectory returns the current directory, which the caller must not modify.
-func (t *Trust) GetDirectory() *pb.Directory { return t.snapshot.Load().directory }
+// GetRegistry returns the current registry, which the caller must not modify.
+func (t *Trust) GetRegistry() *pb.SiteRegistry { return t.snapshot.Load().registry }
 
 // GetSite returns the site with name, or nil.
 func (t *Trust) GetSite(name string) *pb.Site { return t.snapshot.Load().sites[name] }
 
-// GetChangeSignal returns a channel that the next update closes. Call it before GetDirectory, so
+// GetChangeSignal returns a channel that the next update closes. Call it before GetRegistry, so
 // that no update is missed.
 func (t *Trust) GetChangeSignal() <-chan struct{} { return t.snapshot.Load().replaced }
 
-// Update installs directory if it is a newer version for the same federation, and then caches it.
-// The caller must not modify directory afterwards. A cache that cannot be written only delays the
-// next start, which fetches the directory again, so that is not an error.
-func (t *Trust) Update(directory *pb.Directory) {
+// Update installs registry if it is a newer version for the same federation, and then caches it.
+// The caller must not modify registry afterwards. A cache that cannot be written only delays the
+// next start, which fetches the registry again, so that is not an error.
+func (t *Trust) Update(registry *pb.SiteRegistry) {
 	t.updateMutex.Lock()
 	current := t.snapshot.Load()
-	// The directory that an agent cached before its upgrade can differ in the federation version alone.
-	order := cmp.Or(cmp.Compare(directory.GetVersion(), current.directory.GetVersion()),
-		cmp.Compare(directory.GetFederationVersion(), current.directory.GetFederationVersion()))
-	isNewer := order > 0 && directory.GetFederationId() == current.directory.GetFederationId()
+	// The registry that an agent cached before its upgrade can differ in the federation version alone.
+	order := cmp.Or(cmp.Compare(registry.GetVersion(), current.registry.GetVersion()),
+		cmp.Compare(registry.GetFederationVersion(), current.registry.GetFederationVersion()))
+	isNewer := order > 0 && registry.GetFederationId() == current.registry.GetFederationId()
 	if isNewer {
-		t.snapshot.Store(newTrustSnapshot(directory))
+		t.snapshot.Store(newTrustSnapshot(registry))
 		close(current.replaced)
 	}
 	t.updateMutex.Unlock()
 	if isNewer && t.state != nil {
 		t.saveMutex.Lock()
 		defer t.saveMutex.Unlock()
-		_ = SaveDirectory(t.state, t.GetDirectory())
+		_ = SaveRegistry(t.state, t.GetRegistry())
 	}
 }
 
@@ -147,7 +147,7 @@ func (t *Trust) WaitForSite(ctx context.Context, name string) (*pb.Site, error) 
 		select {
 		case <-snapshot.replaced:
 		case <-ctx.Done():
-			return nil, errcode.New(errcode.Unavailable, "site %q is not in directory version %d; it may still be waiting for approval", name, snapshot.directory.GetVersion())
+			return nil, errcode.New(errcode.Unavailable, "site %q is not in site registry version %d; it may still be waiting for approval", name, snapshot.registry.GetVersion())
 		}
 	}
 }
@@ -168,7 +168,7 @@ func (t *Trust) Verify(ctx context.Context, certificate *Certificate) error {
 	}
 	if err := certificate.VerifyTime(t.Clock.GetTime()); err != nil && !t.ignoresTime {
 		// Without the voters' time, which version 1 does not supply, the fault may be this machine's.
-		if t.Clock.reference.Load() == nil && version.Decode(t.GetDirectory().GetFederationVersion()) >= version.V2 {
+		if t.Clock.reference.Load() == nil && version.Decode(t.GetRegistry().GetFederationVersion()) >= version.V2 {
 			return errcode.New(errcode.Unavailable, "%s, by a clock that the voters have not confirmed", err.Error())
 		}
 		return err

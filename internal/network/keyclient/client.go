@@ -242,7 +242,7 @@ func isSuccessor(epoch, previous *pb.KeyEpoch) bool {
 func (c *Client) connectToHolder(site *pb.Site) (pb.KeyHolderClient, error) {
 	targets := transport.GetGatewayTargets(site)
 	if len(targets) == 0 {
-		return nil, errcode.New(errcode.Unavailable, "the directory lists no gateway for the site")
+		return nil, errcode.New(errcode.Unavailable, "the site registry lists no gateway for the site")
 	}
 	connection, err := c.dialer.GetConnection(targets[0], "")
 	return pb.NewKeyHolderClient(connection), err

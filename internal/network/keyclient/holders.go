@@ -20,7 +20,7 @@ const (
 // candidate is a holder in one epoch.
 type candidate struct {
 	shareIndex uint32
-	// site has only a name if the directory lacks it.
+	// site has only a name if the registry lacks it.
 	site *pb.Site
 	// health has the number of calls in progress as its load.
 	health  *peerhealth.Peer
@@ -29,7 +29,7 @@ type candidate struct {
 
 // listCandidates returns the holders of epoch in random order, which spreads readers over them.
 func (c *Client) listCandidates(epoch *pb.KeyEpoch) []*candidate {
-	sites := c.trust.GetDirectory().GetSites()
+	sites := c.trust.GetRegistry().GetSites()
 	var candidates []*candidate
 	for _, holder := range epoch.GetHolders() {
 		name := holder.GetSite()

@@ -40,7 +40,7 @@ func SortCandidates[Candidate any](candidates []Candidate, getRank func(Candidat
 	return order
 }
 
-// Table holds peers by name or address. It evicts none, so its keys must come from the site directory.
+// Table holds peers by name or address. It evicts none, so its keys must come from the site registry.
 type Table struct {
 	mutex sync.Mutex // guards peers
 	peers map[string]*Peer

@@ -15,7 +15,7 @@ const PositionsDirectory = "positions-v1"
 // removeForeignPositions removes the log positions in directory, unless its profile is of federationID.
 func removeForeignPositions(directory, federationID string) error {
 	previous, err := identity.LoadTrust(statedir.New(directory))
-	if err == nil && previous.GetDirectory().GetFederationId() == federationID {
+	if err == nil && previous.GetRegistry().GetFederationId() == federationID {
 		return nil
 	}
 	return os.RemoveAll(filepath.Join(directory, PositionsDirectory))

@@ -1,7 +1,7 @@
 // Package profile opens the identity of a user or administrator on a client machine.
 //
 // A profile directory holds profile.toml, the private key with its certificate, and a cache of the
-// federation's directory. Any number of processes may use it at once, and it may be read-only.
+// federation's registry. Any number of processes may use it at once, and it may be read-only.
 package profile
 
 import (
@@ -75,7 +75,7 @@ func Exists(directory string) bool {
 }
 
 // Create writes a profile to directory. The settings are written last and complete it.
-func Create(directory string, settings Settings, credentials *identity.Credentials, federation *pb.Directory) error {
+func Create(directory string, settings Settings, credentials *identity.Credentials, federation *pb.SiteRegistry) error {
 	directory = ResolveDirectory(directory)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("create profile: %w", err)
@@ -84,7 +84,7 @@ func Create(directory string, settings Settings, credentials *identity.Credentia
 		return err
 	}
 	state := statedir.New(directory)
-	if err := errors.Join(credentials.Save(state), identity.SaveDirectory(state, federation)); err != nil {
+	if err := errors.Join(credentials.Save(state), identity.SaveRegistry(state, federation)); err != nil {
 		return err
 	}
 	return SaveSettings(directory, settings)
@@ -134,7 +134,7 @@ func OpenOnHost(machine host.Host, directory string) (*Profile, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	profile.cancel = cancel
-	profile.background.Go(func() { profile.Core.WatchDirectory(ctx) })
+	profile.background.Go(func() { profile.Core.WatchRegistry(ctx) })
 	profile.background.Go(func() { profile.keepCertificateCurrent(ctx) })
 	return profile, nil
 }

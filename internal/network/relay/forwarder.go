@@ -42,7 +42,7 @@ func NewForwarder(trust *identity.Trust, proxy transport.Proxy, core pb.StorageM
 }
 
 func (f *forwarder) dialNode(ctx context.Context, address string) (net.Conn, error) {
-	isNode := slices.ContainsFunc(f.trust.GetDirectory().GetSites(), func(site *pb.Site) bool {
+	isNode := slices.ContainsFunc(f.trust.GetRegistry().GetSites(), func(site *pb.Site) bool {
 		return site.GetCoreAddress() == address || slices.Contains(site.GetGatewayAddresses(), address)
 	})
 	if !isNode {

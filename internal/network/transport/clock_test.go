@@ -15,9 +15,9 @@ import (
 // A core that restarts with a wrong clock must send a user to the next core, and not deny access.
 func TestOnlyAConfirmedClockDeniesACertificate(t *testing.T) {
 	federation := transporttest.NewFederation(t, "site01", "site02")
-	directory := proto.CloneOf(federation.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, version.V2
-	federation.Trust.Update(directory)
+	registry := proto.CloneOf(federation.Trust.GetRegistry())
+	registry.Version, registry.FederationVersion = registry.Version+1, version.V2
+	federation.Trust.Update(registry)
 	credentials, err := federation.GetAuthority(alice.Site).IssueCredentials(alice, -100*time.Hour)
 	require.NoError(t, err)
 

@@ -70,7 +70,7 @@ type Dialer struct {
 	mutex          sync.RWMutex
 	rpcConnections map[laneKey]*grpc.ClientConn
 	bulkPools      map[poolKey]*http.Transport
-	// redirects holds, by site, where to connect in place of a core's address in the directory.
+	// redirects holds, by site, where to connect in place of a core's address in the registry.
 	redirects map[string]redirect
 
 	// routes holds the *route to the core of each site, by name.

@@ -67,7 +67,7 @@ func (d *Dialer) canUseMultipath(target Target) bool {
 		return false
 	}
 	return d.credentials != nil && d.credentials.GetPrincipal().Site != target.Peer.Site &&
-		d.trust.GetDirectory().GetFederationVersion() >= version.V4 && getConnectionCapacity() >= minMultipathCapacity
+		d.trust.GetRegistry().GetFederationVersion() >= version.V4 && getConnectionCapacity() >= minMultipathCapacity
 }
 
 // dialStream is dialTLS for a stream of a multipath session. It returns a connection of its own where there can be no session.

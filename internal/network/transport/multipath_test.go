@@ -27,9 +27,9 @@ const largeSize = 3 << 20
 
 func newMultipathFederation(t *testing.T) *transporttest.Federation {
 	federation := transporttest.NewFederation(t, "site01", "site02")
-	directory := proto.CloneOf(federation.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, version.V4
-	federation.Trust.Update(directory)
+	registry := proto.CloneOf(federation.Trust.GetRegistry())
+	registry.Version, registry.FederationVersion = registry.Version+1, version.V4
+	federation.Trust.Update(registry)
 	return federation
 }
 
@@ -111,17 +111,17 @@ func TestOnlySiteNodesMakeCallsInASession(t *testing.T) {
 	}
 }
 
-// A core that returns with an old directory needs the snapshots of a site that has joined meanwhile.
+// A core that returns with an old registry needs the snapshots of a site that has joined meanwhile.
 func TestCallsInASessionStartToWorkOnceTheServerKnowsTheSite(t *testing.T) {
 	federation := newMultipathFederation(t)
 	server := startEchoServer(federation, storeNode, nil)
-	currentDirectory := proto.CloneOf(federation.Trust.GetDirectory())
+	currentRegistry := proto.CloneOf(federation.Trust.GetRegistry())
 	credentials := federation.NewCredentials(principal.Principal{Site: "site02", Role: principal.RoleStore, Name: "store"})
-	dialer := transport.NewDialer(credentials, identity.NewTrust(proto.CloneOf(currentDirectory)), transport.Proxy{})
+	dialer := transport.NewDialer(credentials, identity.NewTrust(proto.CloneOf(currentRegistry)), transport.Proxy{})
 	defer dialer.Close()
-	oldDirectory := proto.CloneOf(currentDirectory)
-	oldDirectory.Version, oldDirectory.Sites = oldDirectory.Version+1, oldDirectory.Sites[:1]
-	federation.Trust.Update(oldDirectory)
+	oldRegistry := proto.CloneOf(currentRegistry)
+	oldRegistry.Version, oldRegistry.Sites = oldRegistry.Version+1, oldRegistry.Sites[:1]
+	federation.Trust.Update(oldRegistry)
 	connection, err := dialer.GetMultipathConnection(server.Target, "")
 	require.NoError(t, err)
 	callServer := func() error {
@@ -130,8 +130,8 @@ func TestCallsInASessionStartToWorkOnceTheServerKnowsTheSite(t *testing.T) {
 	}
 	require.Error(t, callServer())
 
-	currentDirectory.Version += 2
-	federation.Trust.Update(currentDirectory)
+	currentRegistry.Version += 2
+	federation.Trust.Update(currentRegistry)
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoError(t, callServer()) }, 30*time.Second, 10*time.Millisecond)
 }
 

@@ -11,10 +11,10 @@ import (
 // RedirectVariable names the environment variable whose value nodes and profiles pass to SetRedirects.
 const RedirectVariable = "FEDSTORE_CORE_ADDRESSES"
 
-// redirect applies only to recordedAddress, so a change of the directory ends it.
+// redirect applies only to recordedAddress, so a change of the registry ends it.
 type redirect struct{ recordedAddress, actualAddress string }
 
-// SetRedirect makes new connections to the core of site use address, until the directory records another.
+// SetRedirect makes new connections to the core of site use address, until the registry records another.
 func (d *Dialer) SetRedirect(site, address string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

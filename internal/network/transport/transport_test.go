@@ -51,8 +51,8 @@ func (whoService) GetPublisher(ctx context.Context, _ *pb.Empty) (*pb.Publisher,
 	return &pb.Publisher{Owner: caller.GetAddress()}, err
 }
 
-func (whoService) ReturnSite(context.Context, *pb.Empty) (*pb.Directory, error) {
-	return &pb.Directory{}, nil
+func (whoService) ReturnSite(context.Context, *pb.Empty) (*pb.SiteRegistry, error) {
+	return &pb.SiteRegistry{}, nil
 }
 
 func startEchoServer(federation *transporttest.Federation, principal principal.Principal, register func(*transporttest.Server)) *transporttest.Server {

@@ -16,7 +16,7 @@ import (
 
 // A tunnel carries one connection between two cores through a third core, which sees only TLS records.
 // After the handshake with the third core, the caller sends the target's site ID in four bytes. That core
-// answers with tunnelOpened once it has connected to the target's address in its directory.
+// answers with tunnelOpened once it has connected to the target's address in its registry.
 const tunnelOpened = 1
 
 // dialTunnel returns a byte stream to the core of targetSite, through that of relaySite.
@@ -76,7 +76,7 @@ func (s *Server) dialTunnelTarget(ctx context.Context, source io.Reader) (net.Co
 	if err := binary.Read(source, binary.BigEndian, &siteID); err != nil {
 		return nil, err
 	}
-	for _, site := range s.trust.GetDirectory().GetSites() {
+	for _, site := range s.trust.GetRegistry().GetSites() {
 		if site.GetId() == siteID && site.GetState() != pb.SiteState_SITE_STATE_LOST &&
 			site.GetName() != s.credentials.GetPrincipal().Site {
 			return s.tunnelDialer.proxy.Dial(ctx, s.tunnelDialer.ResolveTarget(GetCoreTarget(site)).Address)

@@ -15,7 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
-func TestTunnelsJoinOnlyTheCoresOfTheDirectory(t *testing.T) {
+func TestTunnelsJoinOnlyTheCoresOfTheRegistry(t *testing.T) {
 	const source, relay, target = "site01", "site02", "site03"
 	federation := transporttest.NewFederation(t, source, relay, target)
 	getCore := func(site string) principal.Principal {

@@ -52,7 +52,7 @@ func GetCallerVersion(ctx context.Context) uint32 { return getCaller(ctx).shared
 // verifyVersion refuses every caller below version.Minimum. The nodes of a site, and the administrators of
 // a lost site, must also support the active version.
 func (c *caller) verifyVersion(subject principal.Principal) error {
-	activeVersion := version.Decode(c.trust.GetDirectory().GetFederationVersion())
+	activeVersion := version.Decode(c.trust.GetRegistry().GetFederationVersion())
 	isLost := c.trust.GetSite(subject.Site).GetState() == pb.SiteState_SITE_STATE_LOST
 	switch {
 	case c.sharedVersion < version.Minimum:

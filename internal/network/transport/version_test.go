@@ -27,9 +27,9 @@ func TestDeclaredVersionsEndWithTheUndeclaredProtocols(t *testing.T) {
 
 func TestOlderCallersAfterActivation(t *testing.T) {
 	sites := []*pb.Site{{Name: "up"}, {Name: "lost", State: pb.SiteState_SITE_STATE_LOST}}
-	obsolete := identity.NewTrust(&pb.Directory{Sites: sites, FederationVersion: version.V2})
-	before := identity.NewTrust(&pb.Directory{Sites: sites, FederationVersion: version.V3})
-	after := identity.NewTrust(&pb.Directory{Sites: sites, FederationVersion: version.V4})
+	obsolete := identity.NewTrust(&pb.SiteRegistry{Sites: sites, FederationVersion: version.V2})
+	before := identity.NewTrust(&pb.SiteRegistry{Sites: sites, FederationVersion: version.V3})
+	after := identity.NewTrust(&pb.SiteRegistry{Sites: sites, FederationVersion: version.V4})
 	for subject, expectedCode := range map[principal.Principal]errcode.Code{
 		{Site: "up", Role: principal.RoleCore}:    errcode.Unavailable,
 		{Site: "up", Role: principal.RoleGateway}: errcode.Unavailable,
@@ -50,13 +50,13 @@ func TestOlderCallersAfterActivation(t *testing.T) {
 }
 
 func TestAgentServesNodesAfterALaterActivation(t *testing.T) {
-	directory := &pb.Directory{Version: 1, FederationVersion: version.Supported + 1}
+	registry := &pb.SiteRegistry{Version: 1, FederationVersion: version.Supported + 1}
 	core := principal.Principal{Site: "up", Role: principal.RoleCore}
-	current := &caller{trust: identity.NewTrust(directory), sharedVersion: version.Supported}
+	current := &caller{trust: identity.NewTrust(registry), sharedVersion: version.Supported}
 	require.NoError(t, current.verifyVersion(core))
 
-	// An agent of 6960906 caches each directory with version 2.
-	trust := identity.NewTrust(&pb.Directory{Version: 1, FederationVersion: version.V2})
-	trust.Update(directory)
-	require.Equal(t, version.Supported+1, trust.GetDirectory().GetFederationVersion(), "after the agent's upgrade")
+	// An agent of 6960906 caches each registry with version 2.
+	trust := identity.NewTrust(&pb.SiteRegistry{Version: 1, FederationVersion: version.V2})
+	trust.Update(registry)
+	require.Equal(t, version.Supported+1, trust.GetRegistry().GetFederationVersion(), "after the agent's upgrade")
 }

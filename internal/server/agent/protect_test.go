@@ -67,12 +67,12 @@ func TestProtectDoesNotWaitForTheUploadOfARepeatedStage(t *testing.T) {
 
 func (f *fixture) activateVersion() {
 	t := f.t
-	stored, err := membership.GetDirectory(f.replica.GetReader(raftgroup.Access))
+	stored, err := membership.GetRegistry(f.replica.GetReader(raftgroup.Access))
 	require.NoError(t, err)
 	require.NoError(t, f.replica.Activate(t.Context(), &pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{
-		ActivateVersion: &pb.ActivateVersionCommand{ExpectedDirectoryVersion: stored.Version},
+		ActivateVersion: &pb.ActivateVersionCommand{ExpectedRegistryVersion: stored.Version},
 	}}))
-	directory := proto.CloneOf(f.federation.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, version.Supported
-	f.federation.Trust.Update(directory)
+	registry := proto.CloneOf(f.federation.Trust.GetRegistry())
+	registry.Version, registry.FederationVersion = registry.Version+1, version.Supported
+	f.federation.Trust.Update(registry)
 }

@@ -53,8 +53,8 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := NewReplicaConfig(site, runtime.Trust.GetDirectory().GetIndexShardCount(), runtime.Config.StateDirectories, runtime.Logger)
-	federationID := runtime.Trust.GetDirectory().GetFederationId()
+	config := NewReplicaConfig(site, runtime.Trust.GetRegistry().GetIndexShardCount(), runtime.Config.StateDirectories, runtime.Logger)
+	federationID := runtime.Trust.GetRegistry().GetFederationId()
 	config.Dialer, config.SpareDirectories = runtime.Dialer, runtime.Config.ListOwnSpares(federationID)
 	config.ListSpareDirectories = runtime.Config.ListCurrentSpares
 	config.CanWriteSpare = func(spare string) bool { return runtime.Config.CanWriteSpare(federationID, spare) }
@@ -134,25 +134,25 @@ func isServedByDissenter(fullMethodName string) bool {
 }
 
 // openReplica is consensus.Open, except that it replaces a replica that other sites have reported
-// as rolled back by an empty one, and adopts their directory.
+// as rolled back by an empty one, and adopts their registry.
 func openReplica(runtime *node.Runtime, config consensus.Config) (*consensus.Node, error) {
 	replica, err := consensus.Open(config)
 	rollback, isRollback := errors.AsType[*consensus.RollbackError](err)
 	if !isRollback {
 		return replica, err
 	}
-	if err := identity.SaveDirectory(runtime.State, rollback.Directory); err != nil {
+	if err := identity.SaveRegistry(runtime.State, rollback.Registry); err != nil {
 		return nil, err
 	}
-	federation.ReplaceAdmissionRecord(runtime, rollback.Directory)
+	federation.ReplaceAdmissionRecord(runtime, rollback.Registry)
 	paths, err := consensus.Reset(config)
 	if err != nil {
 		return nil, err
 	}
 	runtime.Logger.Warn("moved the rolled-back metadata aside; copying it from the other sites", "paths", paths)
-	runtime.Trust.Update(rollback.Directory)
-	if !proto.Equal(runtime.Trust.GetDirectory(), rollback.Directory) {
-		return nil, errors.New("the cached directory was of the rolled-back metadata and has been replaced; start the core again")
+	runtime.Trust.Update(rollback.Registry)
+	if !proto.Equal(runtime.Trust.GetRegistry(), rollback.Registry) {
+		return nil, errors.New("the cached site registry was of the rolled-back metadata and has been replaced; start the core again")
 	}
 	return consensus.Open(config)
 }

@@ -32,7 +32,7 @@ type accountRenewal struct {
 // canStoreSessions reports whether the log keeps each account's newest refresh token. A certificate has only the token
 // of its own last renewal.
 func (e *enrollment) canStoreSessions() bool {
-	return version.Decode(e.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.V3
+	return version.Decode(e.runtime.Trust.GetRegistry().GetFederationVersion()) >= version.V3
 }
 
 // confirmAccount fails unless the user for whom certificate acts, if any, may keep access. It returns the refresh

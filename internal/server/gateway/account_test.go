@@ -16,20 +16,20 @@ import (
 	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
-// stubCore answers for every user with user, and with directory unless the caller is waiting for a change.
+// stubCore answers for every user with user, and with registry unless the caller is waiting for a change.
 type stubCore struct {
 	pb.UnimplementedMembershipServer
-	user      *pb.User
-	directory *pb.Directory
+	user     *pb.User
+	registry *pb.SiteRegistry
 }
 
 func (c *stubCore) GetUser(context.Context, *pb.GetUserRequest) (*pb.User, error) { return c.user, nil }
 
-func (c *stubCore) GetDirectory(ctx context.Context, request *pb.GetDirectoryRequest) (*pb.Directory, error) {
+func (c *stubCore) GetDirectory(ctx context.Context, request *pb.GetDirectoryRequest) (*pb.SiteRegistry, error) {
 	if request.AfterVersion != 0 {
 		<-ctx.Done()
 	}
-	return c.directory, ctx.Err()
+	return c.registry, ctx.Err()
 }
 
 func startCore(federation *transporttest.Federation, core *stubCore) {
@@ -50,12 +50,12 @@ func TestGatewayWithoutProviderRenewsNoBoundUser(t *testing.T) {
 
 func TestIdleProfileRefusesARevokedGateway(t *testing.T) {
 	federation, _ := startGateway(t)
-	current := proto.CloneOf(federation.Trust.GetDirectory())
+	current := proto.CloneOf(federation.Trust.GetRegistry())
 	current.Version += 100
 	current.Sites[0].Revocations = []*pb.CredentialRevocation{{Role: "gateway", Name: "gateway", MinGeneration: 1}}
-	startCore(federation, &stubCore{user: &pb.User{}, directory: current})
+	startCore(federation, &stubCore{user: &pb.User{}, registry: current})
 	directory, credentials := t.TempDir(), federation.NewCredentials(alice)
-	require.NoError(t, profile.Create(directory, profile.Settings{}, credentials, federation.Trust.GetDirectory()))
+	require.NoError(t, profile.Create(directory, profile.Settings{}, credentials, federation.Trust.GetRegistry()))
 	var output bytes.Buffer
 	arguments := []string{"--profile", directory, "console", "--timeout", "3s"}
 	require.Equal(t, 4, cli.Run(t.Context(), arguments, &output, &output), "%s", &output)

@@ -137,7 +137,7 @@ func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.Enr
 }
 
 func (e *enrollment) verifyKeyProof(principal principal.Principal, key ed25519.PublicKey, signature []byte) error {
-	proof := identity.EncodeKeyProof(e.runtime.Trust.GetDirectory().FederationId, principal, key)
+	proof := identity.EncodeKeyProof(e.runtime.Trust.GetRegistry().FederationId, principal, key)
 	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, proof, signature) {
 		return errcode.New(errcode.Denied, "the request does not prove possession of the key for %s", principal)
 	}
@@ -158,5 +158,5 @@ func (e *enrollment) issueSessionCertificate(
 		return nil, err
 	}
 	e.runtime.Logger.Info("certificate issued", "principal", subject.String())
-	return &pb.EnrollmentResponse{Certificate: certificate, Directory: e.runtime.Trust.GetDirectory()}, nil
+	return &pb.EnrollmentResponse{Certificate: certificate, Registry: e.runtime.Trust.GetRegistry()}, nil
 }

@@ -41,7 +41,7 @@ func TestEnrollmentRequiresKeyPossessionAndOwnSite(t *testing.T) {
 	federation, target := startGateway(t)
 	key, otherKey := identity.NewKey(), identity.NewKey().Public().(ed25519.PublicKey)
 	publicKey, agent := key.Public().(ed25519.PublicKey), principal.Principal{Site: "site01", Role: principal.RoleAgent, Name: "lab"}
-	signature := ed25519.Sign(key, identity.EncodeKeyProof(federation.Trust.GetDirectory().FederationId, agent, publicKey))
+	signature := ed25519.Sign(key, identity.EncodeKeyProof(federation.Trust.GetRegistry().FederationId, agent, publicKey))
 
 	alice := newClient(t, federation, target, federation.NewCredentials(principal.Principal{Site: "site01", Role: principal.RoleUser, Name: "alice"}))
 	for _, request := range []*pb.EnrollNodeRequest{

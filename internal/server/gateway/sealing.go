@@ -22,7 +22,7 @@ func newSealingService(runtime *node.Runtime) node.Service {
 	runtime.AddWarnings(func() []*pb.Warning { return *warnings.Load() })
 	return func(ctx context.Context) error {
 		for range timing.Repeat(ctx, sealingInterval, timing.Immediately, timing.FixedDelay) {
-			if runtime.Config.CanSealState(runtime.Trust.GetDirectory()) {
+			if runtime.Config.CanSealState(runtime.Trust.GetRegistry()) {
 				current := listSealingWarnings(runtime.State.Seal(false))
 				warnings.Store(&current)
 			}

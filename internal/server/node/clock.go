@@ -16,11 +16,11 @@ const clockQueryTimeout = 1500 * time.Millisecond
 
 // synchronizeClock gives the node's clock the voters' time, and reports whether any core knew it.
 func (r *Runtime) synchronizeClock(ctx context.Context) bool {
-	directory := r.Trust.GetDirectory()
-	dialer := transport.NewDialer(nil, identity.NewTrustIgnoringTime(directory), r.Dialer.GetProxy())
+	registry := r.Trust.GetRegistry()
+	dialer := transport.NewDialer(nil, identity.NewTrustIgnoringTime(registry), r.Dialer.GetProxy())
 	defer dialer.Close()
 	for _, isOwnSite := range []bool{true, false} {
-		sites := slices.DeleteFunc(slices.Clone(directory.GetSites()), func(site *pb.Site) bool {
+		sites := slices.DeleteFunc(slices.Clone(registry.GetSites()), func(site *pb.Site) bool {
 			return site.GetState() == pb.SiteState_SITE_STATE_LOST || (site.GetName() == r.Principal.Site) != isOwnSite
 		})
 		if reading := queryVoterTime(ctx, dialer, sites); reading != nil {

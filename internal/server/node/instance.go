@@ -115,7 +115,7 @@ func (c *claimant) GetInstance(ctx context.Context, _ *pb.Empty) (*pb.Instance, 
 }
 
 func (c *claimant) isEpochRequired() bool {
-	return version.Decode(c.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.V2
+	return version.Decode(c.runtime.Trust.GetRegistry().GetFederationVersion()) >= version.V2
 }
 
 // waitForEpoch returns 0 while the federation's version has no epochs.
@@ -151,7 +151,7 @@ func (c *claimant) waitUntilRoleMayStart(ctx context.Context) bool {
 // runClaims claims the epoch until ctx ends. The holder's claim changes nothing.
 func (c *claimant) runClaims(ctx context.Context) {
 	for wasFailing := false; ctx.Err() == nil; {
-		directoryChanged := c.runtime.Trust.GetChangeSignal()
+		registryChanged := c.runtime.Trust.GetChangeSignal()
 		if c.isEpochRequired() {
 			err := c.claimEpoch(ctx)
 			if err != nil && !wasFailing && ctx.Err() == nil {
@@ -160,11 +160,11 @@ func (c *claimant) runClaims(ctx context.Context) {
 			wasFailing = err != nil
 		}
 		if c.epoch.Load() != 0 {
-			directoryChanged = nil
+			registryChanged = nil
 		}
 		select {
 		case <-ctx.Done():
-		case <-directoryChanged:
+		case <-registryChanged:
 		case <-time.After(claimInterval):
 		}
 	}

@@ -137,7 +137,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	samples.AddGauge("node_info", "The node's identity and build.", 1,
 		"site", c.Principal.Site, "role", string(c.Principal.Role), "name", c.Principal.Name, "version", version.GetBuild().Version)
 	samples.AddGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(c.Credentials.GetCertificate().NotAfter.Unix()))
-	samples.AddGauge("directory_version", "Version of the node's directory of sites.", float64(c.Trust.GetDirectory().GetVersion()))
+	samples.AddGauge("directory_version", "Version of the node's site registry.", float64(c.Trust.GetRegistry().GetVersion()))
 	samples.AddCounter("sent_bytes_total", "Bytes sent to other nodes and clients.", c.Server.Traffic.SentBytes.Load()+c.Dialer.Traffic.SentBytes.Load())
 	samples.AddCounter("received_bytes_total", "Bytes received from other nodes and clients.", c.Server.Traffic.ReceivedBytes.Load()+c.Dialer.Traffic.ReceivedBytes.Load())
 

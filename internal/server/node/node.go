@@ -53,16 +53,16 @@ type Runtime struct {
 	servingMutex sync.RWMutex
 	// stateFailure is the error of the last repair of State.
 	stateFailure atomic.Pointer[error]
-	// commandIndexes has the last command of the access and the durability group that witnessLog has seen.
+	// commandIndexes has the last command of the access and the durability group that trackHighWaterMark has seen.
 	commandIndexes [2]atomic.Uint64
-	// commandEntries has the first entry that witnessLog has seen at or after each of commandIndexes.
+	// commandEntries has the first entry that trackHighWaterMark has seen at or after each of commandIndexes.
 	commandEntries [2]atomic.Pointer[pb.CommittedEntries_Entry]
 	pauses         pauseCounter
-	// watchedPauseCount is the number of pauses before the last request of witnessLog that the site's core has answered.
+	// watchedPauseCount is the number of pauses before the last request of trackHighWaterMark that the site's core has answered.
 	watchedPauseCount atomic.Uint64
 }
 
-// Open loads the node's credentials and cached directory. It opens no connection.
+// Open loads the node's credentials and cached registry. It opens no connection.
 func Open(configuration *config.Node, logger *slog.Logger) (*Runtime, error) {
 	state := configuration.OpenState()
 	credentials, err := identity.LoadCredentials(state)

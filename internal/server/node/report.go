@@ -22,11 +22,11 @@ type directoryWitness struct {
 	runtime *Runtime
 }
 
-func (w directoryWitness) GetCachedDirectory(ctx context.Context, _ *pb.Empty) (*pb.Directory, error) {
+func (w directoryWitness) GetCachedDirectory(ctx context.Context, _ *pb.Empty) (*pb.SiteRegistry, error) {
 	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
 		return nil, err
 	}
-	return w.runtime.Trust.GetDirectory(), nil
+	return w.runtime.Trust.GetRegistry(), nil
 }
 
 type reporter struct {
@@ -45,7 +45,7 @@ func (r reporter) GetNodeReport(ctx context.Context, _ *pb.Empty) (*pb.NodeRepor
 		ReceivedBytes: inbound.ReceivedBytes.Load() + outbound.ReceivedBytes.Load(),
 		Warnings:      r.runtime.ListWarnings(),
 
-		DirectoryVersion: r.runtime.Trust.GetDirectory().GetVersion(),
+		RegistryVersion:  r.runtime.Trust.GetRegistry().GetVersion(),
 		AbandonedIndex:   r.runtime.Trust.GetAbandonedIndex(),
 		CommittedTerms:   r.runtime.getCommandTerms(),
 		CommittedIndexes: r.runtime.getCommandIndexes(),

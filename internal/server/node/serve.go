@@ -79,17 +79,17 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) (result erro
 		_ = timing.Sleep(ctx, validityPollInterval)
 	}
 
-	// Once a core runs, its replica is the source of its directory.
+	// Once a core runs, its replica is the source of its registry.
 	watchContext, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	// This connection does not wait for an instance epoch.
 	core := r.Core.WithLane("")
-	background.Go(func() { core.WatchDirectory(watchContext) })
+	background.Go(func() { core.WatchRegistry(watchContext) })
 	if !r.waitForAdmission(ctx) {
 		return nil
 	}
 	if r.Principal.Role == principal.RoleStore || r.Principal.Role == principal.RoleGateway {
-		background.Go(func() { r.witnessLog(ctx, core.WithLane("")) })
+		background.Go(func() { r.trackHighWaterMark(ctx, core.WithLane("")) })
 	}
 	if r.Principal.Role == principal.RoleCore {
 		stopWatching()
@@ -145,7 +145,7 @@ func (r *Runtime) watchHistory(ctx context.Context, stop context.CancelCauseFunc
 	}
 }
 
-// waitForAdmission reports whether the node's site is in the directory before ctx ends.
+// waitForAdmission reports whether the node's site is in the registry before ctx ends.
 func (r *Runtime) waitForAdmission(ctx context.Context) bool {
 	if r.Trust.GetSite(r.Principal.Site) == nil {
 		r.Logger.Info("waiting for the site to be admitted")
@@ -177,9 +177,9 @@ func (r *Runtime) repairMirrors(ctx context.Context) {
 			r.State.SetSpares(current.SpareDirectories)
 		}
 		copyCount, err := r.State.Repair()
-		err = cmp.Or(err, r.Config.RecordSite(r.Trust.GetDirectory().GetFederationId()))
+		err = cmp.Or(err, r.Config.RecordSite(r.Trust.GetRegistry().GetFederationId()))
 		// A gateway seals in a service of its own, which has its own warnings.
-		if r.Principal.Role != principal.RoleGateway && r.Config.CanSealState(r.Trust.GetDirectory()) {
+		if r.Principal.Role != principal.RoleGateway && r.Config.CanSealState(r.Trust.GetRegistry()) {
 			_, sealingError := r.State.Seal(false)
 			err = cmp.Or(err, sealingError)
 		}

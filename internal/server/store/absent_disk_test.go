@@ -50,7 +50,7 @@ func TestReturningDiskEndsTheDamageThatItsAbsenceCaused(t *testing.T) {
 	requests := make(chan *pb.AdoptGroupRequest, 1)
 	f := &maintenanceFixture{fixture: startFixture(t, func(s *server) func(context.Context) error {
 		s.views.Repair = adoptionRecorder{s.views.Repair, requests}
-		s.views.Trust = identity.NewTrust(&pb.Directory{FederationVersion: 2})
+		s.views.Trust = identity.NewTrust(&pb.SiteRegistry{FederationVersion: 2})
 		return s.runWithoutMaintenance
 	})}
 	f.core.Update(func(state *storetest.State) { state.ListsStoreGroups = true })

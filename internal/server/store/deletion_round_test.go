@@ -13,9 +13,9 @@ import (
 
 func TestDeletionOfAKeptFragmentStaysQueued(t *testing.T) {
 	f := newFixture(t)
-	directory := proto.CloneOf(f.federation.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, version.V3
-	f.federation.Trust.Update(directory)
+	registry := proto.CloneOf(f.federation.Trust.GetRegistry())
+	registry.Version, registry.FederationVersion = registry.Version+1, version.V3
+	f.federation.Trust.Update(registry)
 
 	moved, stream := f.reserveStripe(5000)
 	acknowledgement, err := f.uploadGroup(moved, 0, stream)

@@ -79,9 +79,9 @@ func startFixture(t *testing.T, prepare func(*server) func(context.Context) erro
 }
 
 func (f *fixture) activateVersion(federationVersion uint32) {
-	directory := proto.CloneOf(f.server.views.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, federationVersion
-	f.server.views.Trust.Update(directory)
+	registry := proto.CloneOf(f.server.views.Trust.GetRegistry())
+	registry.Version, registry.FederationVersion = registry.Version+1, federationVersion
+	f.server.views.Trust.Update(registry)
 }
 
 func (f *fixture) waitUntil(condition func(*storetest.State) bool) {

@@ -53,7 +53,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 }
 
 func newServer(runtime *node.Runtime, files disk.FileSystem) (*server, error) {
-	owner := disk.GetDiskOwner(runtime.Trust.GetDirectory(), runtime.Config)
+	owner := disk.GetDiskOwner(runtime.Trust.GetRegistry(), runtime.Config)
 	disks, views := disk.NewSet(files, owner, runtime.Config.AllowSharedDevice, runtime.Logger), fragment.NewViewSource(runtime)
 	if err := disks.OpenDisks(runtime.Config.Disks); err != nil {
 		return nil, err

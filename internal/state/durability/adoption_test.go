@@ -69,7 +69,7 @@ func TestAdoptionRespectsTheRegion(t *testing.T) {
 	stripe, err := f.SaveFiles(newFile("file", 100))
 	require.NoError(t, err)
 	f.setSiteState(stripe.Groups[0].Site, pb.SiteState_SITE_STATE_LOST)
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		if !slices.ContainsFunc(stripe.Groups, func(group *pb.Group) bool { return group.Site == site.Name }) {
 			site.Regions = []string{"elsewhere"}
 			require.NoError(t, f.SyncSites())

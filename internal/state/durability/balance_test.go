@@ -29,17 +29,17 @@ func reserveAtEverySite(t *testing.T, f *fixture, unseenCount int, hasAlternativ
 	var tables []*keyspace.SiteTable
 	var stripes []*pb.Stripe
 	groupCounts := map[string]int{}
-	for i, siteIndex := range f.Random.Perm(len(f.Directory.Sites)) {
+	for i, siteIndex := range f.Random.Perm(len(f.Registry.Sites)) {
 		for len(tables) <= i+unseenCount {
 			tables = append(tables, f.loadTable())
 		}
-		command := newLargeReservation(t, tables[i], f, f.Directory.Sites[siteIndex].Name)
+		command := newLargeReservation(t, tables[i], f, f.Registry.Sites[siteIndex].Name)
 		if !hasAlternatives {
 			command.GetReserveStripes().Alternatives = nil
 		}
 		stripes = append(stripes, f.requireApplied(command).Stripes[0])
 		for _, group := range stripes[i].Groups {
-			require.NotEqual(t, f.Directory.Sites[siteIndex].Name, group.Site)
+			require.NotEqual(t, f.Registry.Sites[siteIndex].Name, group.Site)
 			groupCounts[group.Site]++
 		}
 	}

@@ -39,7 +39,7 @@ func TestOneCompactionAtATimeUsesTheRepairRoom(t *testing.T) {
 		f.deleteCopies(released)
 	}
 	for i, site := range f.loadTable().Sites {
-		f.Directory.Sites[i].PledgeBytes = site.UsedBytes + 3<<20
+		f.Registry.Sites[i].PledgeBytes = site.UsedBytes + 3<<20
 	}
 	require.NoError(t, f.SyncSites())
 	request := newCompactionRequest()

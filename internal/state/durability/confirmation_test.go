@@ -30,7 +30,7 @@ func newConfirmationFixture(t *testing.T) *confirmationFixture {
 		return durability.Apply(f.state, f.getNextEntry(command))
 	})
 	require.NoError(t, f.AddSites(6, 4))
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		f.reportStore(site.Name, restartStore)
 	}
 	var err error
@@ -125,7 +125,7 @@ func TestReconciliationBeforeTheLastReturnConfirmsNothing(t *testing.T) {
 
 func TestUnconfirmedDisksTakeNewStripesWithFullMargin(t *testing.T) {
 	f := newConfirmationFixture(t)
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		f.reportStore(site.Name, restartStore)
 	}
 	_, err := f.SaveFiles(newFile("new", 100))

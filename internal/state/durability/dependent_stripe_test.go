@@ -13,7 +13,7 @@ func TestStripeDependsOnASiteUntilItsRecoveryIsRuledOut(t *testing.T) {
 	f := newConfirmationFixture(t)
 	groups := f.stripe.Groups
 	findStripe := func() uint64 {
-		stripeID, err := stripestate.FindDependentStripe(f.state, f.loadTable(), f.Directory, groups[2].Site)
+		stripeID, err := stripestate.FindDependentStripe(f.state, f.loadTable(), f.Registry, groups[2].Site)
 		require.NoError(t, err)
 		return stripeID
 	}
@@ -23,7 +23,7 @@ func TestStripeDependsOnASiteUntilItsRecoveryIsRuledOut(t *testing.T) {
 		f.setSiteState(group.Site, pb.SiteState_SITE_STATE_LOST)
 		require.Equal(t, f.stripe.Id, findStripe(), "a lost site may return")
 	}
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		site.Retired = site.State == pb.SiteState_SITE_STATE_LOST
 	}
 	require.Zero(t, findStripe())

@@ -24,7 +24,7 @@ func TestCommitRefusesAcknowledgementOfEarlierInstance(t *testing.T) {
 		update := &pb.StorageStore{Name: known.Name, Address: known.Address, Disks: known.Disks, InstanceEpoch: epoch}
 		require.NoError(t, f.UpdateStore(site, update))
 	}
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		reportEpoch(site.Name, 1)
 	}
 	stripe, commit := f.reserveFiles(newFile("a", 1))

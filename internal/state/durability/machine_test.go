@@ -111,7 +111,7 @@ func (f *fixture) commitExtent(file *pb.FileVersion, firstBlock, blockCount uint
 }
 
 func (f *fixture) setSiteState(siteName string, state pb.SiteState) {
-	f.Directory.Sites[slices.IndexFunc(f.Directory.Sites, func(site *pb.Site) bool { return site.Name == siteName })].State = state
+	f.Registry.Sites[slices.IndexFunc(f.Registry.Sites, func(site *pb.Site) bool { return site.Name == siteName })].State = state
 	require.NoError(f.t, f.SyncSites())
 }
 
@@ -243,7 +243,7 @@ func TestSessionEndReleasesWhatNoSavedFileUses(t *testing.T) {
 	require.NoError(t, err)
 	f.requireRejected(reservation, errcode.Conflict, "ended or expired")
 	deletionCount := 0
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		deletionCount += len(f.listDeletions(site.Name))
 	}
 	require.Equal(t, 4*4*2, deletionCount)
@@ -329,7 +329,7 @@ func TestCommitRejectsBadItems(t *testing.T) {
 
 func TestStalePlanIsValidatedAgainstTheCommittedTable(t *testing.T) {
 	f := newFixture(t, 5, 2)
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		site.PledgeBytes = 10 << 20
 	}
 	require.NoError(t, f.SyncSites())

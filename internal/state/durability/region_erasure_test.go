@@ -80,7 +80,7 @@ func TestNarrowingWaitsForTheDeletionsOfVersion1(t *testing.T) {
 	f.requireApplied(contentstate.NewSummarizeCommand())
 
 	require.Contains(t, f.requireStep("m", confirmStep), outsideSite)
-	for _, site := range f.Directory.Sites[4:] {
+	for _, site := range f.Registry.Sites[4:] {
 		_, err := f.ConfirmDeletions(site.Name)
 		require.NoError(t, err)
 	}

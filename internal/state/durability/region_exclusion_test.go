@@ -20,7 +20,7 @@ const outerRegion = "union"
 // joinInnerRegion saves "d/north/a" in narrowRegion, confirms outerRegion for outerPath, and adds a site that is not in
 // outerRegion. It returns the command that moves a group of the file to that site.
 func (f blobFixture) joinInnerRegion(outerPath string) *pb.DurabilityCommand {
-	for _, site := range f.Directory.Sites[:5] {
+	for _, site := range f.Registry.Sites[:5] {
 		site.Regions = append(site.Regions, outerRegion)
 	}
 	require.NoError(f.t, f.SyncSites())
@@ -36,7 +36,7 @@ func (f blobFixture) joinInnerRegion(outerPath string) *pb.DurabilityCommand {
 	}
 
 	site := &pb.Site{Id: 7, Name: "site07", Regions: []string{wideRegion, narrowRegion}, PledgeBytes: 1 << 40}
-	f.Directory.Sites = append(f.Directory.Sites, site)
+	f.Registry.Sites = append(f.Registry.Sites, site)
 	f.setSiteState(stripe.Groups[0].Site, pb.SiteState_SITE_STATE_LOST)
 	store := &pb.StorageStore{Name: durabilitytest.StoreName, Disks: []*pb.StorageDisk{{Id: 1}, {Id: 2}}}
 	require.NoError(f.t, f.UpdateStore(site.Name, store))
@@ -52,7 +52,7 @@ func TestJoinPreservesTheContainmentsOfACollection(t *testing.T) {
 		_, err := f.Execute(f.joinInnerRegion(outerPath))
 		require.ErrorContains(t, err, "outside its region", outerPath)
 		require.False(t, f.loadTable().IsInside(collectionID+1, narrowRegion, outerRegion), "others may use the site")
-		for _, site := range f.Directory.Sites {
+		for _, site := range f.Registry.Sites {
 			f.setSiteState(site.Name, pb.SiteState_SITE_STATE_UP)
 		}
 		resolved, err := f.loadRules().ResolveRegion(wideRegion, []byte("d/north/a"), nil)
@@ -82,7 +82,7 @@ func TestJoinPreservesTheContainmentInACollectionRegionWithoutStripes(t *testing
 		reservation := f.planUpload(narrowRegion, file)
 		reservation.GetReserveStripes().Stripes[0].CollectionRegion = wideRegion
 		require.NoError(t, f.commitFiles(f.requireApplied(reservation).Stripes[0], file))
-		f.Directory.Sites = append(f.Directory.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{narrowRegion}})
+		f.Registry.Sites = append(f.Registry.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{narrowRegion}})
 		require.NoError(t, f.SyncSites())
 
 		if joinVersion < version.V3 {
@@ -102,7 +102,7 @@ func TestJoinPreservesTheContainmentInACollectionRegionWithoutStripes(t *testing
 // joinRegionWithoutStripes adds a site that is only in outerRegion, which has a rule of the collection but no stripe.
 func joinRegionWithoutStripes(t *testing.T, joinVersion uint32) *regionFixture {
 	f := newRegionFixture(t, joinVersion)
-	for _, site := range f.Directory.Sites[:5] {
+	for _, site := range f.Registry.Sites[:5] {
 		site.Regions = append(site.Regions, outerRegion)
 	}
 	require.NoError(t, f.SyncSites())
@@ -120,7 +120,7 @@ func joinRegionWithoutStripes(t *testing.T, joinVersion uint32) *regionFixture {
 		}
 	}
 
-	f.Directory.Sites = append(f.Directory.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{outerRegion}})
+	f.Registry.Sites = append(f.Registry.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{outerRegion}})
 	require.NoError(t, f.SyncSites())
 	return f
 }
@@ -162,12 +162,12 @@ func TestRestoreRecoversATargetInAnInnerRegionAtAnUnknownSite(t *testing.T) {
 	f.requireStep("other", confirmStep)
 	backup := f.state.Clone()
 	site := &pb.Site{Id: 7, Name: "site07", Regions: []string{wideRegion, narrowRegion}, PledgeBytes: 1 << 60}
-	f.Directory.Sites = append(f.Directory.Sites, site)
+	f.Registry.Sites = append(f.Registry.Sites, site)
 	require.NoError(t, f.SyncSites())
 	require.NoError(t, f.UpdateStore(site.Name, &pb.StorageStore{Name: durabilitytest.StoreName, Disks: []*pb.StorageDisk{
 		{Id: 1, CapacityBytes: 1 << 56}, {Id: 2, CapacityBytes: 1 << 56},
 	}}))
-	f.Directory.Sites[0].PledgeBytes = 0
+	f.Registry.Sites[0].PledgeBytes = 0
 	require.NoError(t, f.SyncSites())
 	f.requireRefusal("d", durabilitytest.ErrNeedsCompaction.Error())
 	require.Equal(t, 1, f.runCompaction(newNarrowingRequest("d")))

@@ -129,7 +129,7 @@ func TestNarrowingWaitsForEachSiteThatIsNotExpelled(t *testing.T) {
 		_, err := f.ConfirmDeletions(sites[0])
 		require.NoError(t, err)
 	}
-	f.Directory.Sites = slices.DeleteFunc(f.Directory.Sites, func(site *pb.Site) bool { return site.Name == sites[0] })
+	f.Registry.Sites = slices.DeleteFunc(f.Registry.Sites, func(site *pb.Site) bool { return site.Name == sites[0] })
 	require.NoError(t, f.SyncSites())
 	require.Equal(t, sites, f.requireStep("d", confirmStep), "a lost site keeps its disks")
 	unconfirmedSites, err := f.RunNarrowing(collectionID, "d", confirmStep, sites[0])
@@ -251,7 +251,7 @@ func (m *narrowingModel) runStep() {
 		}
 		m.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: update}})
 	default:
-		site := m.Directory.Sites[m.Random.IntN(len(m.Directory.Sites))].Name
+		site := m.Registry.Sites[m.Random.IntN(len(m.Registry.Sites))].Name
 		deletions, err := m.ConfirmDeletions(site)
 		require.NoError(m.t, err)
 		for _, deletion := range deletions {
@@ -277,7 +277,7 @@ func TestNoWiderStripeHoldsAConfirmedPath(t *testing.T) {
 			}
 		}
 		// The records of a deleted stripe end with its last confirmation.
-		for _, site := range m.Directory.Sites {
+		for _, site := range m.Registry.Sites {
 			_, err := m.ConfirmDeletions(site.Name)
 			require.NoError(t, err)
 		}

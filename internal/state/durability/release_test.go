@@ -70,7 +70,7 @@ func TestRestoreDeletesNothingThatTheLostHistoryMayHaveSaved(t *testing.T) {
 	require.Empty(t, f.listViolations())
 	require.Zero(t, f.getCopy(released).DeleteAfterNs, "the lost entries may have cancelled the release")
 	f.requireRejected(commit, errcode.Conflict, "ended or expired")
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		require.Empty(t, f.listDeletions(site.Name))
 	}
 	next, err := f.SaveFiles(newFile("next", 1))

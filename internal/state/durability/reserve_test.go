@@ -20,7 +20,7 @@ func TestConcurrentReservationsKeepRoomAtLegalSites(t *testing.T) {
 	for logVersion, expected := range map[uint32]errcode.Code{version.V1: errcode.OK, version.V2: errcode.Placement} {
 		f := newFixture(t, 6, 4)
 		for i, pledgeMiB := range []uint64{100, 100, 100, 100, 25, 25} {
-			f.Directory.Sites[i].PledgeBytes = pledgeMiB << 20
+			f.Registry.Sites[i].PledgeBytes = pledgeMiB << 20
 		}
 		require.NoError(t, f.SyncSites())
 		command, err := f.PlanReservation(f.state, sessionID, collectionID, 14<<20)

@@ -15,7 +15,7 @@ func TestJoinPreservesTheContainmentOfARestoredRuleWithoutStripes(t *testing.T) 
 		f := newRegionFixture(t, version.V4)
 		require.NoError(t, recovery.RecordCollectionRegions(f.state, collections))
 		f.requireStep("patients", pb.NarrowingStep_NARROWING_STEP_BEGIN)
-		f.Directory.Sites = append(f.Directory.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{narrowRegion}})
+		f.Registry.Sites = append(f.Registry.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{narrowRegion}})
 		require.NoError(t, f.SyncSites())
 		require.Equal(t, collections != nil, f.loadTable().IsInside(collectionID, narrowRegion, wideRegion))
 	}

@@ -19,9 +19,9 @@ func TestGroupAtASiteThatIsReadmittedOutsideItsRegionIsRebuiltElsewhere(t *testi
 	sourceIDs := []uint64{f.saveBlobs(wideRegion, file), f.saveBlobs(wideRegion, newFile("b", 20))}
 	backup := f.state.Clone()
 	require.NoError(t, f.AddSites(1, 2))
-	pledgeBytes := f.Directory.Sites[0].PledgeBytes
+	pledgeBytes := f.Registry.Sites[0].PledgeBytes
 	setPledges := func(bytes uint64) {
-		for _, site := range f.Directory.Sites[3:6] {
+		for _, site := range f.Registry.Sites[3:6] {
 			site.PledgeBytes = bytes
 		}
 		require.NoError(t, f.SyncSites())
@@ -32,7 +32,7 @@ func TestGroupAtASiteThatIsReadmittedOutsideItsRegionIsRebuiltElsewhere(t *testi
 	f.restoreWithTargets(backup, sourceIDs...)
 	f.confirmAllDisks()
 
-	f.Directory.Sites[6].Regions = []string{"coast"}
+	f.Registry.Sites[6].Regions = []string{"coast"}
 	setPledges(pledgeBytes)
 	require.NoError(t, f.UpdateStore(laterSite, laterStore))
 

@@ -35,7 +35,7 @@ func TestRestoredRuleOutlastsACancelledNarrowing(t *testing.T) {
 	const otherRegion = "summit"
 	for _, region := range []string{narrowRegion, otherRegion} {
 		f := blobFixture{newRegionFixture(t, version.V3)}
-		for _, site := range f.Directory.Sites[:4] {
+		for _, site := range f.Registry.Sites[:4] {
 			site.Regions = append(site.Regions, otherRegion)
 		}
 		require.NoError(t, f.SyncSites())

@@ -12,7 +12,7 @@ import (
 func TestRepeatedPublishReplacesARestoredRuleOfAnUnrelatedRegion(t *testing.T) {
 	f := newRegionFixture(t, version.V3)
 	f.requireStep("", confirmStep)
-	f.Directory.Sites = append(f.Directory.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{"south"}})
+	f.Registry.Sites = append(f.Registry.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{"south"}})
 	require.NoError(t, f.SyncSites())
 	request := &pb.NarrowRegionRequest{Step: confirmStep, Paths: [][]byte{nil}, Region: "south", IsForPublish: true}
 	for range 2 {

@@ -14,7 +14,7 @@ func TestNarrowingWaitsForARecoveredSiteOnlyOnceItIsAdmitted(t *testing.T) {
 	sourceIDs := []uint64{f.saveBlobs(wideRegion, file), f.saveBlobs(wideRegion, newFile("b", 20))}
 	backup := f.state.Clone()
 	require.NoError(t, f.AddSites(2, 2))
-	for _, site := range f.Directory.Sites[2:6] {
+	for _, site := range f.Registry.Sites[2:6] {
 		site.PledgeBytes = 0
 	}
 	require.NoError(t, f.SyncSites())

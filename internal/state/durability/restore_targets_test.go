@@ -158,7 +158,7 @@ func TestRestoreRecoversATargetAtLaterSitesAndStores(t *testing.T) {
 	backup := f.state.Clone()
 	// Only site01, with a later store, site02 and two later sites have room for the target.
 	require.NoError(t, f.AddSites(2, 2))
-	for _, site := range f.Directory.Sites[2:6] {
+	for _, site := range f.Registry.Sites[2:6] {
 		site.PledgeBytes = 0
 	}
 	require.NoError(t, f.SyncSites())
@@ -190,7 +190,7 @@ func TestRestoreRecoversATargetAtLaterSitesAndStores(t *testing.T) {
 	require.Equal(t, targetIDs, f.listStripeIDs(file))
 	require.ElementsMatch(t, []string{"site01", "site07", "site08"}, listUnreadableSites())
 	// The new admissions follow in another order.
-	f.Directory.Sites[6].Id, f.Directory.Sites[7].Id = 8, 7
+	f.Registry.Sites[6].Id, f.Registry.Sites[7].Id = 8, 7
 	require.NoError(t, f.SyncSites())
 	for site, store := range laterStores {
 		require.NoError(t, f.UpdateStore(site, store))

@@ -15,7 +15,7 @@ import (
 )
 
 func (f blobFixture) confirmAllDeletions() {
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		_, err := f.ConfirmDeletions(site.Name)
 		require.NoError(f.t, err)
 	}
@@ -128,7 +128,7 @@ func TestNarrowingWaitsForTheFragmentsThatARestorePreserves(t *testing.T) {
 
 	f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ApproveRelease{ApproveRelease: approval}})
 	for i, site := range f.loadTable().Sites {
-		require.Len(t, f.requireStep("m", confirmStep), len(f.Directory.Sites)-i)
+		require.Len(t, f.requireStep("m", confirmStep), len(f.Registry.Sites)-i)
 		for _, disk := range site.Stores[0].Disks {
 			disk.AttachmentId = 1
 		}

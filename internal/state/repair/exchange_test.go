@@ -94,7 +94,7 @@ func TestStripeStaysDegradedWhileTwoSitesAreRestrictedToOneGroup(t *testing.T) {
 func TestExchangeFreesASiteWhosePledgeIsFull(t *testing.T) {
 	f, former := newRestrictedFixture(t)
 	freed := f.loadTable().GetSite(f.getGroup(0).Site)
-	f.Directory.Sites[freed.Id-1].PledgeBytes = freed.UsedBytes
+	f.Registry.Sites[freed.Id-1].PledgeBytes = freed.UsedBytes
 	f.setHolderState(f.getGroup(4), lost)
 	require.Len(t, f.repairAll(), 1)
 	require.Equal(t, former.Site, f.getGroup(0).Site)
@@ -126,7 +126,7 @@ func TestKeptFragmentDoesNotBlockAnExchange(t *testing.T) {
 	retiredIndex := slices.IndexFunc(stripe.RetiredGroups, func(retired *pb.GroupPlacement) bool { return retired.GroupIndex == 1 })
 	kept, freedSite := stripe.RetiredGroups[retiredIndex].Group, f.getGroup(0).Site
 	// The site of kept is no target, and confirms no deletion while group 1 is unavailable.
-	f.Directory.Sites[f.loadTable().GetSite(kept.Site).Id-1].PledgeBytes = 1
+	f.Registry.Sites[f.loadTable().GetSite(kept.Site).Id-1].PledgeBytes = 1
 	f.setHolderState(kept, pb.SiteState_SITE_STATE_UP)
 	f.setHolderState(f.getGroup(1), lost)
 	require.Len(t, f.repairAll(), 1)

@@ -38,12 +38,12 @@ func newFullSizeFixture(t testing.TB, siteCount int, diskBytes uint64) *timedFix
 }
 
 func (f *timedFixture) addFullSizeSite(diskBytes uint64) {
-	id := len(f.Directory.Sites) + 1
+	id := len(f.Registry.Sites) + 1
 	site := &pb.Site{
 		Id: uint32(id), Name: fmt.Sprintf("site%02d", id), Regions: []string{durabilitytest.Region},
 		PledgeBytes: fullDiskCount * diskBytes, LinkBytesPerSecond: linkBytesPerSecond,
 	}
-	f.Directory.Sites = append(f.Directory.Sites, site)
+	f.Registry.Sites = append(f.Registry.Sites, site)
 	require.NoError(f.t, f.SyncSites())
 	f.addDisks(site.Name, fullDiskCount, diskBytes)
 }
@@ -90,7 +90,7 @@ func (f *timedFixture) saveFullStripes(ownerSite string, stripeCount int) []*pb.
 // saveRuns saves runCount runs of stripes, each of a random one of the first ownerCount sites.
 func (f *timedFixture) saveRuns(runCount, runLength, ownerCount int) {
 	for range runCount {
-		f.saveFullStripes(f.Directory.Sites[f.Random.IntN(ownerCount)].Name, runLength)
+		f.saveFullStripes(f.Registry.Sites[f.Random.IntN(ownerCount)].Name, runLength)
 	}
 }
 
@@ -194,7 +194,7 @@ func (f *timedFixture) runModelledLinks(duration time.Duration) (finished []task
 			running = append(running, transfers[key])
 		}
 		selectDecodeSources(running)
-		advanceTransfers(running, float64(placement.GetMaxRepairRate(f.Directory.Sites[0]))*step.Seconds())
+		advanceTransfers(running, float64(placement.GetMaxRepairRate(f.Registry.Sites[0]))*step.Seconds())
 		finishedCount := len(finished)
 		for _, transfer := range running {
 			if transfer.remainingBytes < 1 {
@@ -252,7 +252,7 @@ func BenchmarkCountsWithFailedDisks(b *testing.B) {
 		b.Run(fmt.Sprint("stripes=", stripeCount), func(b *testing.B) {
 			f := newFullSizeFixture(b, 14, 20e12)
 			f.saveRuns(stripeCount/50, 50, 13)
-			for _, site := range f.Directory.Sites {
+			for _, site := range f.Registry.Sites {
 				f.failDisks(site.Name, 1)
 			}
 			start := time.Now()

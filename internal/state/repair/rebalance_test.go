@@ -35,7 +35,7 @@ func (f *timedFixture) runUntilIdle() (finished []task, duration time.Duration) 
 			continue
 		}
 		f.finishTasks(tasks, true)
-		for _, site := range f.Directory.Sites {
+		for _, site := range f.Registry.Sites {
 			_, err := f.ConfirmDeletions(site.Name)
 			require.NoError(f.t, err)
 		}
@@ -113,7 +113,7 @@ func TestRebalancingKeepsToTheRegion(t *testing.T) {
 	t.Parallel()
 	f := newHalfFullFixture(t, 14)
 	f.addFullSizeSite(smallDiskBytes)
-	f.Directory.Sites[14].Regions = []string{"elsewhere"}
+	f.Registry.Sites[14].Regions = []string{"elsewhere"}
 	require.NoError(t, f.SyncSites())
 	f.runUntilIdle()
 	require.Zero(t, f.loadTable().GetSite("site15").UsedBytes)
@@ -148,7 +148,7 @@ func TestEmptyDiskAndSiteGetAtMostTwiceTheWritesOfTheirPeers(t *testing.T) {
 func TestPausedSiteTakesOnlyRepairsWithoutMargin(t *testing.T) {
 	t.Parallel()
 	f := newHalfFullFixture(t, 14)
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		f.settings[site.Name] = &pb.MaintenanceSettings{RepairPauseEndNs: int64(f.now + 10*time.Hour)}
 	}
 	f.failDisks("site03", 1)

@@ -40,7 +40,7 @@ func newRemovedDiskFixture(t *testing.T, spareCount int) (f *timedFixture, site 
 	f.removeDetachedDisk(former)
 	f.setHolderState(former, lost)
 	f.requireRepaired()
-	f.Directory.Sites[f.loadTable().GetSite(former.Site).Id-1].PledgeBytes = 1 << 40 // It is the emptiest target.
+	f.Registry.Sites[f.loadTable().GetSite(former.Site).Id-1].PledgeBytes = 1 << 40 // It is the emptiest target.
 	f.setHolderState(former, up)
 	f.runRepairs(1)
 	return f, former.Site

@@ -31,7 +31,7 @@ func TestRepairKeepsToARegionThatIsRepeatedAfterARestore(t *testing.T) {
 			require.NoError(t, err)
 		}
 		// Only sites outside the narrow region have room.
-		for _, site := range f.Directory.Sites[:narrowSiteCount] {
+		for _, site := range f.Registry.Sites[:narrowSiteCount] {
 			site.PledgeBytes = f.loadTable().GetSite(site.Name).UsedBytes
 		}
 		lostSite := f.getGroup(0).Site
@@ -44,8 +44,8 @@ func TestRepairKeepsToARegionThatIsRepeatedAfterARestore(t *testing.T) {
 func TestGroupOutsideItsRegionMovesOnceATargetHasRoom(t *testing.T) {
 	f := newTimedFixture(t, version.V3, slices.Repeat([]int{4}, 9)...)
 	require.Equal(t, 1, f.saveStripes(durabilitytest.Region, 1))
-	holder, pledgeBytes := f.getGroup(0).Site, f.Directory.Sites[0].PledgeBytes
-	for _, site := range f.Directory.Sites {
+	holder, pledgeBytes := f.getGroup(0).Site, f.Registry.Sites[0].PledgeBytes
+	for _, site := range f.Registry.Sites {
 		site.PledgeBytes = f.loadTable().GetSite(site.Name).UsedBytes
 		if site.Name == holder {
 			site.Regions = []string{"coast"}
@@ -56,7 +56,7 @@ func TestGroupOutsideItsRegionMovesOnceATargetHasRoom(t *testing.T) {
 	require.Equal(t, holder, f.getGroup(0).Site)
 	require.False(t, f.getGroup(0).Damaged)
 
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		site.PledgeBytes = pledgeBytes
 	}
 	require.NoError(t, f.SyncSites())
@@ -69,13 +69,13 @@ func TestGroupOutsideItsRegionMovesOnceATargetHasRoom(t *testing.T) {
 // The planner prefers every partner to the owner's site, also one that a pending rule excludes.
 func TestRepairUsesTheOwnersSiteIfARestoredRuleExcludesEveryFreePartner(t *testing.T) {
 	f := newTimedFixture(t, version.V3, slices.Repeat([]int{4}, 9)...)
-	owner, pledgeBytes := f.Directory.Sites[0], f.Directory.Sites[0].PledgeBytes
+	owner, pledgeBytes := f.Registry.Sites[0], f.Registry.Sites[0].PledgeBytes
 	owner.PledgeBytes = 1 // It gets no group of the new stripe.
 	require.NoError(t, f.SyncSites())
 	require.Equal(t, 1, f.saveStripes(durabilitytest.Region, 1))
 	owner.PledgeBytes = pledgeBytes
 	narrowSites := []string{"site01", f.getGroup(1).Site, f.getGroup(2).Site, f.getGroup(3).Site}
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		if slices.Contains(narrowSites, site.Name) {
 			site.Regions = append(site.Regions, durabilitytest.NarrowRegion)
 		}

@@ -29,7 +29,7 @@ func getFixedSize() uint64 { return 4 << 20 }
 // fillRegion saves stripes on sites with pledges in MiB, until one is refused or there are maxCount.
 func fillRegion(t *testing.T, pledges []uint64, maxCount int, getSize func() uint64) (f *fixture, count int) {
 	f = newFixture(t, 0)
-	for i, site := range f.Directory.Sites {
+	for i, site := range f.Registry.Sites {
 		site.PledgeBytes = pledges[i] << 20
 	}
 	require.NoError(t, f.SyncSites())
@@ -190,7 +190,7 @@ func TestEvictionsOfMixedSizesTerminate(t *testing.T) {
 			f, count := fillRegion(t, pledges, math.MaxInt, func() uint64 { return 1 << (19 + random.IntN(8)) })
 			// Admission leaves enough room, so the pledges fall afterwards.
 			for i, site := range f.loadTable().Sites {
-				f.Directory.Sites[i].PledgeBytes -= (site.PledgeBytes - site.UsedBytes) / 3
+				f.Registry.Sites[i].PledgeBytes -= (site.PledgeBytes - site.UsedBytes) / 3
 			}
 			f.setState(1, lost)
 			f.setState(2, lost)
@@ -210,7 +210,7 @@ func TestEvictionsMakeRoomOnFullDisks(t *testing.T) {
 			disk.CapacityBytes = site.PledgeBytes / 10
 		}
 		require.NoError(t, f.UpdateStore(site.Name, site.Stores[0]))
-		f.Directory.Sites[site.Id-1].PledgeBytes = 1 << 40
+		f.Registry.Sites[site.Id-1].PledgeBytes = 1 << 40
 	}
 	require.NoError(t, f.SyncSites())
 	require.Positive(t, countMethods(f.repairUntilIdle())[copyMethod])

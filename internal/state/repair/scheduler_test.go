@@ -44,7 +44,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, stripeCount int) *fixture {
 	f := &fixture{Driver: durabilitytest.NewMemoryDriver(kv.NewMemory()), t: t, scheduler: repair.NewScheduler(rand.New(rand.NewPCG(1, 2))), isPublished: true}
-	f.Directory.RepairGracePeriodNs, f.now = int64(gracePeriod), 100*gracePeriod
+	f.Registry.RepairGracePeriodNs, f.now = int64(gracePeriod), 100*gracePeriod
 	require.NoError(t, f.AddSites(14, 10))
 	for i := range stripeCount {
 		_, err := f.SaveFiles(&pb.FileVersion{CollectionId: 1, Path: fmt.Append(nil, i), Hash: make([]byte, 32), Size: 1020 << 20})
@@ -54,7 +54,7 @@ func newFixture(t *testing.T, stripeCount int) *fixture {
 }
 
 func (f *fixture) setState(siteNumber int, state pb.SiteState) {
-	site := f.Directory.Sites[siteNumber-1]
+	site := f.Registry.Sites[siteNumber-1]
 	site.State, site.StateSinceNs = state, int64(f.now)
 	require.NoError(f.t, f.SyncSites())
 }
@@ -213,7 +213,7 @@ func TestFailedAndOrphanedRepairsAreScheduledAgain(t *testing.T) {
 	f.setState(14, lost)
 	f.finishTasks(f.runPass(0), false)
 	stranded := f.runPass(time.Minute)[0]
-	f.setState(slices.IndexFunc(f.Directory.Sites, func(site *pb.Site) bool { return site.Name == stranded.Group.Site })+1, pb.SiteState_SITE_STATE_AWAY)
+	f.setState(slices.IndexFunc(f.Registry.Sites, func(site *pb.Site) bool { return site.Name == stranded.Group.Site })+1, pb.SiteState_SITE_STATE_AWAY)
 	f.scheduler = repair.NewScheduler(rand.New(rand.NewPCG(3, 4))) // a new leader
 	for _, task := range f.runPass(0) {
 		require.NotEqual(t, stranded.Group.Site, task.Group.Site)
@@ -226,7 +226,7 @@ func TestOutdatedRepairCommandsChangeNothing(t *testing.T) {
 	f := newFixture(t, 1)
 	stripe, err := stripestate.GetStripe(f.Reader, 1)
 	require.NoError(t, err)
-	f.setState(slices.IndexFunc(f.Directory.Sites, func(site *pb.Site) bool { return site.Name == stripe.Groups[0].Site })+1, lost)
+	f.setState(slices.IndexFunc(f.Registry.Sites, func(site *pb.Site) bool { return site.Name == stripe.Groups[0].Site })+1, lost)
 	tasks := f.runPass(0)
 	forged := []task{tasks[0]}
 	forged[0].GroupPlacement = &pb.GroupPlacement{LogIndex: tasks[0].LogIndex, Group: stripe.Groups[0]}
@@ -283,7 +283,7 @@ func TestOnePassGivesNoTargetMoreThanItsShare(t *testing.T) {
 func TestBudgetOfTheLeaderPacesOnlyLocalRepairs(t *testing.T) {
 	const local = pb.RepairMethod_REPAIR_METHOD_LOCAL
 	f := newFixture(t, 200)
-	f.Directory.Sites[1].RepairBytesPerSecond = 1000
+	f.Registry.Sites[1].RepairBytesPerSecond = 1000
 	f.setFirstDiskFailed(f.getGroup(0), true)
 	f.setHolderState(f.getGroup(1), lost)
 	tasks := f.runPass(0)

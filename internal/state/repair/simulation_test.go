@@ -38,11 +38,11 @@ func simulateFailures(t *testing.T, seed uint64) *timedFixture {
 	random := rand.New(rand.NewPCG(seed, 2))
 	f := newRandomFixture(t, random)
 	// An empty store that fails every repair is added after the writes, so it is no part of their reserve.
-	f.addStore(f.Directory.Sites[random.IntN(len(f.Directory.Sites))].Name, "failing", 10)
+	f.addStore(f.Registry.Sites[random.IntN(len(f.Registry.Sites))].Name, "failing", 10)
 	f.isFailing = func(target *pb.Group) bool { return target.Store == "failing" }
 	var flappingNumbers []int
-	for _, siteIndex := range random.Perm(len(f.Directory.Sites))[:2] {
-		switch name := f.Directory.Sites[siteIndex].Name; random.IntN(4) {
+	for _, siteIndex := range random.Perm(len(f.Registry.Sites))[:2] {
+		switch name := f.Registry.Sites[siteIndex].Name; random.IntN(4) {
 		case 0:
 			f.setState(siteIndex+1, lost)
 		case 1:
@@ -78,7 +78,7 @@ func newRandomFixture(t *testing.T, random *rand.Rand) *timedFixture {
 	}
 	f := newTimedFixture(t, version.V3, diskCounts...)
 	f.isPublished = random.IntN(2) == 0
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		site.PledgeBytes = uint64(16+random.IntN(16)) << 20
 		if random.IntN(4) == 0 {
 			f.addStore(site.Name, "store2", 2+random.IntN(9))

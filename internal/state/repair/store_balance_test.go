@@ -54,13 +54,13 @@ func TestEmptyStoreGetsAtMostTwiceTheWritesOfItsPeers(t *testing.T) {
 	t.Parallel()
 	const peerCount = 3
 	f := newFullSizeFixture(t, 12, smallDiskBytes)
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		for number := 1; number < peerCount; number++ {
 			f.addSmallStore(site.Name, fmt.Sprint("store", number), fullDiskCount)
 		}
 	}
 	f.saveRuns(24, 15, 12)
-	for _, site := range f.Directory.Sites {
+	for _, site := range f.Registry.Sites {
 		f.addSmallStore(site.Name, "added", fullDiskCount)
 	}
 	counts := map[bool]float64{}

@@ -45,10 +45,10 @@ func newTimedFixture(t testing.TB, federationVersion uint32, diskCounts ...int) 
 		f.entry.TimeNanos, f.entry.Command = int64(f.now), command
 		return durability.Apply(f.state, f.entry)
 	})
-	f.Directory.RepairGracePeriodNs = int64(gracePeriod)
+	f.Registry.RepairGracePeriodNs = int64(gracePeriod)
 	for i, diskCount := range diskCounts {
 		name := fmt.Sprintf("site%02d", i+1)
-		f.Directory.Sites = append(f.Directory.Sites,
+		f.Registry.Sites = append(f.Registry.Sites,
 			&pb.Site{Id: uint32(i + 1), Name: name, Regions: []string{durabilitytest.Region}, PledgeBytes: 32 << 20})
 		require.NoError(t, f.SyncSites())
 		f.addStore(name, durabilitytest.StoreName, diskCount)
@@ -78,7 +78,7 @@ func (f *timedFixture) declareStoreLost(site string) {
 
 // addNarrowRegion puts the first siteCount sites in durabilitytest.NarrowRegion.
 func (f *timedFixture) addNarrowRegion(siteCount int) {
-	for _, site := range f.Directory.Sites[:siteCount] {
+	for _, site := range f.Registry.Sites[:siteCount] {
 		site.Regions = append(site.Regions, durabilitytest.NarrowRegion)
 	}
 	require.NoError(f.t, f.SyncSites())
@@ -167,7 +167,7 @@ func TestFailedRepairGoesToAnotherTarget(t *testing.T) {
 	f, group := newOneStripeFixture(t)
 	f.setHolderState(group, lost)
 	failingSite := f.runPass(0)[0].Group.Site
-	f.Directory.Sites[f.loadTable().GetSite(failingSite).Id-1].PledgeBytes = 1 << 40
+	f.Registry.Sites[f.loadTable().GetSite(failingSite).Id-1].PledgeBytes = 1 << 40
 	require.NoError(t, f.SyncSites())
 	f.isFailing = func(target *pb.Group) bool { return target.Site == failingSite }
 	f.requireRepaired()
@@ -223,7 +223,7 @@ func (f *timedFixture) emptyStore(t *testing.T, group *pb.Group) {
 func TestGroupOfAnEmptiedStoreLeavesASiteWithoutFreePledge(t *testing.T) {
 	f, group := newOneStripeFixture(t)
 	site := f.loadTable().GetSite(group.Site)
-	f.Directory.Sites[site.Id-1].PledgeBytes = site.UsedBytes
+	f.Registry.Sites[site.Id-1].PledgeBytes = site.UsedBytes
 	f.setHolderState(group, up)
 	f.emptyStore(t, group)
 	f.runRepairs(2)
@@ -243,7 +243,7 @@ func TestRebuildInPlaceNeedsNoFreePledge(t *testing.T) {
 	for _, state := range []pb.SiteState{up, pb.SiteState_SITE_STATE_DRAINING} {
 		f, group := newFourSiteFixture(t, 4)
 		site := f.loadTable().GetSite(group.Site)
-		f.Directory.Sites[site.Id-1].PledgeBytes = site.UsedBytes
+		f.Registry.Sites[site.Id-1].PledgeBytes = site.UsedBytes
 		f.setHolderState(group, state)
 		f.addStore(group.Site, group.Store, 4) // replaces all disks
 		f.requireRepaired()

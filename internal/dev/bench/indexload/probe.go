@@ -48,7 +48,7 @@ type probeSet struct {
 func (l *Load) startProbes(ctx context.Context, busyShard uint32) (stopProbes func() Result, _ error) {
 	stopCtx, stop := context.WithCancel(ctx)
 	probes := &probeSet{stopCtx: stopCtx, recorders: map[string][]*traffic.Recorder{}}
-	for i, site := range l.allSites[0].profile.Trust.GetDirectory().GetSites() {
+	for i, site := range l.allSites[0].profile.Trust.GetRegistry().GetSites() {
 		host, owner := l.allSites[0], l.allSites[i%len(l.allSites)]
 		hostIndex := slices.IndexFunc(l.allSites, func(candidate *siteLoad) bool { return candidate.name == site.Name })
 		if hostIndex >= 0 {

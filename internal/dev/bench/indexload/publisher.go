@@ -86,7 +86,7 @@ func (p *syntheticPublisher) enrollAgent(ctx context.Context) (err error) {
 }
 
 // connectAgent does what an agent does when it starts: it connects to its gateways, follows the
-// directory and begins an epoch. Once the publisher is in use, it requires p.sendMutex.
+// registry and begins an epoch. Once the publisher is in use, it requires p.sendMutex.
 func (p *syntheticPublisher) connectAgent(ctx context.Context) (pb.PublishingClient, error) {
 	user := p.owner.profile
 	dialer := transport.NewDialer(p.credentials, user.Trust, user.Dialer.GetProxy())
@@ -95,7 +95,7 @@ func (p *syntheticPublisher) connectAgent(ctx context.Context) (pb.PublishingCli
 	p.disconnect = disconnect
 	context.AfterFunc(connectionCtx, func() { _, _ = listener.Close(), dialer.Close() })
 	core := coreclient.New(dialer, user.Trust, p.owner.name)
-	go core.WatchDirectory(connectionCtx)
+	go core.WatchRegistry(connectionCtx)
 	service := pb.NewPublishingClient(core)
 	session, _, err := publisher.Begin(ctx, service)
 	if err != nil {

@@ -89,9 +89,9 @@ func RunMetadataOnly(ctx context.Context, directory string, stripeCount int, rep
 		return result, err
 	}
 	// The largest pledge gives the last site a group of every stripe. No budget limits the repair.
-	lostSite := run.driver.Directory.Sites[metadataSiteCount-1]
+	lostSite := run.driver.Registry.Sites[metadataSiteCount-1]
 	lostSite.PledgeBytes *= 8
-	for _, site := range run.driver.Directory.Sites {
+	for _, site := range run.driver.Registry.Sites {
 		site.RepairBytesPerSecond = 1 << 50
 	}
 	if err := run.driver.SyncSites(); err != nil {
@@ -124,7 +124,7 @@ func (r *metadataRun) repairSite(ctx context.Context, lostSite *pb.Site) (result
 	loops.Go(func() error { return r.runScheduler(loopContext) })
 	repairCounts := make([]int, metadataSiteCount-1)
 	for i := range repairCounts {
-		loops.Go(func() error { return r.runStore(loopContext, r.driver.Directory.Sites[i].Name, &repairCounts[i]) })
+		loops.Go(func() error { return r.runStore(loopContext, r.driver.Registry.Sites[i].Name, &repairCounts[i]) })
 	}
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for counts.Degraded > 0 && err == nil && loopContext.Err() == nil {

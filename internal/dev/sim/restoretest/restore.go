@@ -99,14 +99,14 @@ func requireDataLossCauses(t testing.TB, refusal string, causes []string) {
 // mayReplicaBeStale reports whether a core has no reset replica with every entry, or most voters are in goneSites.
 func mayReplicaBeStale(t testing.TB, federation *simtest.Federation, configuration *config.Node, goneSites []string) bool {
 	t.Helper()
-	// The refused restore has cached the newest directory of the surviving nodes.
-	directory := loadTrust(t, configuration).GetDirectory()
-	survivingVoters := slices.DeleteFunc(slices.Clone(directory.Voters), func(voter string) bool {
+	// The refused restore has cached the newest registry of the surviving nodes.
+	registry := loadTrust(t, configuration).GetRegistry()
+	survivingVoters := slices.DeleteFunc(slices.Clone(registry.Voters), func(voter string) bool {
 		return slices.Contains(goneSites, voter)
 	})
 	hasReplica := len(consensus.ListResetReplicas(newReplicaConfig(t, configuration))) > 0
-	return !hasReplica || 2*len(survivingVoters) < len(directory.Voters) ||
-		directory.Version > readResetDirectoryVersion(t, configuration) || isOtherReplicaAhead(t, federation, configuration)
+	return !hasReplica || 2*len(survivingVoters) < len(registry.Voters) ||
+		registry.Version > readResetRegistryVersion(t, configuration) || isOtherReplicaAhead(t, federation, configuration)
 }
 
 func loadTrust(t testing.TB, configuration *config.Node) *identity.Trust {
@@ -116,8 +116,8 @@ func loadTrust(t testing.TB, configuration *config.Node) *identity.Trust {
 	return trust
 }
 
-// readResetDirectoryVersion returns the highest directory version in the reset replicas of a core.
-func readResetDirectoryVersion(t testing.TB, configuration *config.Node) (directoryVersion uint64) {
+// readResetRegistryVersion returns the highest registry version in the reset replicas of a core.
+func readResetRegistryVersion(t testing.TB, configuration *config.Node) (registryVersion uint64) {
 	t.Helper()
 	replica := newReplicaConfig(t, configuration)
 	roots := consensus.ListResetReplicas(replica)
@@ -125,19 +125,19 @@ func readResetDirectoryVersion(t testing.TB, configuration *config.Node) (direct
 	for _, root := range roots {
 		reset := &consensus.ResetReplica{Root: root, Machines: replica.Machines}
 		err := reset.ReadGroup(raftgroup.Access, func(state kv.Reader, _ *pb.RaftAppliedState) error {
-			directory, err := membership.GetDirectory(state)
-			directoryVersion = max(directoryVersion, directory.GetVersion())
+			registry, err := membership.GetRegistry(state)
+			registryVersion = max(registryVersion, registry.GetVersion())
 			return err
 		})
 		require.NoError(t, err, root)
 	}
-	return directoryVersion
+	return registryVersion
 }
 
 func newReplicaConfig(t testing.TB, configuration *config.Node) consensus.Config {
 	t.Helper()
 	trust := loadTrust(t, configuration)
-	return core.NewReplicaConfig(trust.GetSite(configuration.Site), trust.GetDirectory().GetIndexShardCount(),
+	return core.NewReplicaConfig(trust.GetSite(configuration.Site), trust.GetRegistry().GetIndexShardCount(),
 		configuration.StateDirectories, slog.New(slog.DiscardHandler))
 }
 

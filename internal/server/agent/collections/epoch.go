@@ -119,7 +119,7 @@ func (r *Registry) resumeCache(current *Epoch, response *pb.BeginEpochResponse) 
 }
 
 func (r *Registry) NewCheckpoint(current *Epoch, epochNumber, sequence uint64) statcache.Checkpoint {
-	name := r.Runtime.Trust.GetDirectory().GetFederationId() + "/" + r.Runtime.Principal.GetAddress()
+	name := r.Runtime.Trust.GetRegistry().GetFederationId() + "/" + r.Runtime.Principal.GetAddress()
 	checkpoint := statcache.Checkpoint{Publisher: name, Epoch: epochNumber, Sequence: sequence}
 	if current.parent != nil {
 		checkpoint.Shard = &current.shard

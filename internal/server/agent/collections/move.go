@@ -61,19 +61,19 @@ func (r *Registry) readLostOptions(ctx context.Context, name string) (*pb.Collec
 	if err := r.ReadRecord(registrationsFileName, record); err != nil || record.Registrations[name] == nil {
 		return nil, err
 	}
-	if err := r.Runtime.Core.RefreshDirectory(ctx); err != nil {
+	if err := r.Runtime.Core.RefreshRegistry(ctx); err != nil {
 		return nil, errcode.FromRPC(err)
 	}
-	known, directory := record.Registrations[name], r.Runtime.Trust.GetDirectory()
-	if raftgroup.IsSameHistory(known.LogIndex, directory.GetVersion()) || hasMovedAway(directory, known.Collection) {
+	known, registry := record.Registrations[name], r.Runtime.Trust.GetRegistry()
+	if raftgroup.IsSameHistory(known.LogIndex, registry.GetVersion()) || hasMovedAway(registry, known.Collection) {
 		return nil, nil
 	}
 	return known.Collection, nil
 }
 
-// hasMovedAway reports whether directory lists a later move of recorded.
-func hasMovedAway(directory *pb.Directory, recorded *pb.Collection) bool {
-	return slices.ContainsFunc(directory.GetNameChanges(), func(change *pb.NameChange) bool {
+// hasMovedAway reports whether registry lists a later move of recorded.
+func hasMovedAway(registry *pb.SiteRegistry, recorded *pb.Collection) bool {
+	return slices.ContainsFunc(registry.GetNameChanges(), func(change *pb.NameChange) bool {
 		return change.NameId == recorded.GetId() && change.MoveCount > recorded.GetMoveCount()
 	})
 }
@@ -81,7 +81,7 @@ func hasMovedAway(directory *pb.Directory, recorded *pb.Collection) bool {
 // CheckMove applies checkMoveTarget, unless request confirms deletions, or the collection has no entries or is there already.
 func (r *Registry) CheckMove(ctx context.Context, request *pb.PublishRequest, root string) error {
 	// A core of an earlier release would ignore Moves, and replace the exclusions.
-	if active := version.Decode(r.Runtime.Trust.GetDirectory().GetFederationVersion()); active < version.V4 {
+	if active := version.Decode(r.Runtime.Trust.GetRegistry().GetFederationVersion()); active < version.V4 {
 		return errcode.New(errcode.Unavailable, "--move needs federation version %d, but version %d is active", version.V4, active)
 	}
 	lookup := &pb.GetNameRequest{Name: request.Name, Consistency: &pb.Consistency{Linearizable: true}}

@@ -102,7 +102,7 @@ func NewRegistry(runtime *node.Runtime, cache *statcache.Cache) *Registry {
 
 // RunUntilStopped begins the first epoch and then starts loops. Once ctx has ended, it waits for all background work.
 func (r *Registry) RunUntilStopped(ctx context.Context, loops ...func(context.Context)) {
-	directoryVersion := r.Runtime.Trust.GetDirectory().GetVersion()
+	registryVersion := r.Runtime.Trust.GetRegistry().GetVersion()
 	if _, err := r.GetEpoch(ctx); err != nil && ctx.Err() == nil {
 		r.Runtime.Logger.Error("cannot publish; retrying", "error", err)
 		r.StartBackground(r.waitForFirstEpoch)
@@ -110,7 +110,7 @@ func (r *Registry) RunUntilStopped(ctx context.Context, loops ...func(context.Co
 	for _, loop := range loops {
 		r.StartBackground(loop)
 	}
-	r.watchRestores(ctx, directoryVersion)
+	r.watchRestores(ctx, registryVersion)
 	r.backgroundMutex.Lock()
 	r.stop()
 	r.backgroundMutex.Unlock()

@@ -24,7 +24,7 @@ const registrationsFileName = "registrations"
 // watchRestores begins a new epoch after each restore, which an idle session would not notice.
 func (r *Registry) watchRestores(ctx context.Context, lastVersion uint64) {
 	for ctx.Err() == nil {
-		changed, version := r.Runtime.Trust.GetChangeSignal(), r.Runtime.Trust.GetDirectory().GetVersion()
+		changed, version := r.Runtime.Trust.GetChangeSignal(), r.Runtime.Trust.GetRegistry().GetVersion()
 		if raftgroup.IsLaterHistory(version, lastVersion) {
 			r.replaceEpoch(ctx)
 		}
@@ -100,17 +100,17 @@ func (r *Registry) recordRegistrations(logIndex uint64, collections ...*pb.Colle
 }
 
 func (r *Registry) IsRegionInside(inner, outer string) bool {
-	return region.IsInside(r.Runtime.Trust.GetDirectory().GetSites(), inner, outer)
+	return region.IsInside(r.Runtime.Trust.GetRegistry().GetSites(), inner, outer)
 }
 
 func (r *Registry) IsRegionNarrower(inner, outer string) bool {
-	return region.IsNarrower(r.Runtime.Trust.GetDirectory().GetSites(), inner, outer)
+	return region.IsNarrower(r.Runtime.Trust.GetRegistry().GetSites(), inner, outer)
 }
 
 // repeatRegistrations registers again the collections and options that a restore has lost, and updates the
 // collections of response. It reports whether there was a restore.
 func (r *Registry) repeatRegistrations(ctx context.Context, response *pb.BeginEpochResponse) (isRestored bool, _ error) {
-	logIndex := cmp.Or(response.AccessIndex, max(response.Epoch, r.Runtime.Trust.GetDirectory().GetVersion()))
+	logIndex := cmp.Or(response.AccessIndex, max(response.Epoch, r.Runtime.Trust.GetRegistry().GetVersion()))
 	record := &pb.AgentRegistrations{}
 	if err := r.ReadRecord(registrationsFileName, record); err != nil {
 		return false, err
@@ -198,16 +198,16 @@ func (r *Registry) FindLostCollection(name string) *pb.Collection {
 	return lost
 }
 
-// applyNameChanges records in known the changes that the directory lists for its ID, which the history of logIndex
+// applyNameChanges records in known the changes that the registry lists for its ID, which the history of logIndex
 // does not have at this agent. A moved collection has no owner, as in markMovedCollections.
 func (r *Registry) applyNameChanges(ctx context.Context, known *pb.AgentRegistrations_Registration, logIndex uint64) error {
-	if raftgroup.IsLaterHistory(logIndex, r.Runtime.Trust.GetDirectory().GetVersion()) {
-		if err := r.Runtime.Core.RefreshDirectory(ctx); err != nil {
+	if raftgroup.IsLaterHistory(logIndex, r.Runtime.Trust.GetRegistry().GetVersion()) {
+		if err := r.Runtime.Core.RefreshRegistry(ctx); err != nil {
 			return errcode.FromRPC(err)
 		}
 	}
 	collection := known.Collection
-	for _, change := range r.Runtime.Trust.GetDirectory().GetNameChanges() {
+	for _, change := range r.Runtime.Trust.GetRegistry().GetNameChanges() {
 		switch {
 		case change.NameId != collection.GetId():
 		case change.NewOwner != "":
@@ -216,7 +216,7 @@ func (r *Registry) applyNameChanges(ctx context.Context, known *pb.AgentRegistra
 			collection.Unpublished, collection.Incarnation = true, change.Incarnation
 		}
 	}
-	if hasMovedAway(r.Runtime.Trust.GetDirectory(), collection) {
+	if hasMovedAway(r.Runtime.Trust.GetRegistry(), collection) {
 		collection.Owner, collection.Unpublished = "", true
 	}
 	r.recordRegistrations(known.LogIndex, collection)

@@ -105,7 +105,7 @@ func TestAmbiguousRemovalKeepsAddedExclusions(t *testing.T) {
 	}
 }
 
-func TestLostCollectionIsRegisteredAgainUnlessTheDirectoryListsALaterChange(t *testing.T) {
+func TestLostCollectionIsRegisteredAgainUnlessTheRegistryListsALaterChange(t *testing.T) {
 	const owner, collectionID = "owner@site01", 7
 	for name, test := range map[string]struct {
 		change       *pb.NameChange
@@ -120,13 +120,13 @@ func TestLostCollectionIsRegisteredAgainUnlessTheDirectoryListsALaterChange(t *t
 		runtime, core := transporttest.NewFederation(t, site).NewServer(agentPrincipal).Runtime, &restoredPublishingClient{}
 		r := &Registry{Runtime: runtime, Publishing: core}
 		r.recordRegistrations(9, &pb.Collection{Id: collectionID, Name: collectionName, Owner: owner, Incarnation: 1})
-		// The agent's record outlasts the directory's entry.
+		// The agent's record outlasts the registry's entry.
 		for i, changes := range [][]*pb.NameChange{{test.change}, nil} {
-			directory := proto.CloneOf(runtime.Trust.GetDirectory())
-			directory.Version, directory.NameChanges = 1<<40+uint64(i), changes
-			runtime.Trust.Update(directory)
+			registry := proto.CloneOf(runtime.Trust.GetRegistry())
+			registry.Version, registry.NameChanges = 1<<40+uint64(i), changes
+			runtime.Trust.Update(registry)
 			_, err := r.repeatRegistrations(t.Context(),
-				&pb.BeginEpochResponse{Publisher: &pb.Publisher{Owner: owner}, AccessIndex: directory.Version})
+				&pb.BeginEpochResponse{Publisher: &pb.Publisher{Owner: owner}, AccessIndex: registry.Version})
 			require.NoError(t, err, name)
 			require.Equal(t, test.isRegistered, core.collection != nil, name)
 		}
@@ -152,9 +152,9 @@ func TestPublishKeepsTheOptionsOfALostUnpublishedCollection(t *testing.T) {
 		runtime, core := transporttest.NewFederation(t, site).NewServer(agentPrincipal).Runtime, &refusingPublishingClient{}
 		r := &Registry{Runtime: runtime, Publishing: core, collections: inMemory}
 		r.recordRegistrations(9, lost)
-		directory := proto.CloneOf(runtime.Trust.GetDirectory())
-		directory.Version = 1 << 40
-		runtime.Trust.Update(directory)
+		registry := proto.CloneOf(runtime.Trust.GetRegistry())
+		registry.Version = 1 << 40
+		runtime.Trust.Update(registry)
 		_, err := r.repeatRegistrations(t.Context(), &pb.BeginEpochResponse{AccessIndex: 1 << 40})
 		require.NoError(t, err)
 		_, _, err = r.RegisterCollection(t.Context(), &pb.PublishRequest{Name: collectionName}, "/data", nil)

@@ -39,10 +39,10 @@ func (r *Registry) WaitForHistory(ctx context.Context, firstIndex uint64) error 
 		return err
 	}
 	// firstIndex is the caller's claim, and must not end an epoch of the current history.
-	if err := r.Runtime.Core.RefreshDirectory(ctx); err != nil {
+	if err := r.Runtime.Core.RefreshRegistry(ctx); err != nil {
 		return errcode.FromRPC(err)
 	}
-	if raftgroup.IsSameHistory(r.Runtime.Trust.GetDirectory().GetVersion(), firstIndex) {
+	if raftgroup.IsSameHistory(r.Runtime.Trust.GetRegistry().GetVersion(), firstIndex) {
 		r.replaceEpoch(ctx)
 		if _, err := r.GetEpoch(ctx); err != nil {
 			return err

@@ -113,7 +113,7 @@ func (f failureFilter) recordResult(collectionID uint64, err error) (isNewFailur
 // RunCompactions compacts what is due, one collection at a time, until ctx ends.
 func (c *Service) RunCompactions(ctx context.Context) {
 	failures := failureFilter{}
-	for timing.Sleep(ctx, compactiontime.GetPollInterval(c.registry.Runtime.Trust.GetDirectory())) == nil {
+	for timing.Sleep(ctx, compactiontime.GetPollInterval(c.registry.Runtime.Trust.GetRegistry())) == nil {
 		for _, collection := range slices.DeleteFunc(c.registry.ListCollections(), c.registry.IsTransferred) {
 			err := c.getLock(collection.Name).runAutomatic(ctx, func(ctx context.Context) error {
 				return protect.Compact(ctx, protect.Compaction{

@@ -156,7 +156,7 @@ func (r *Runner) checkProjectVersion(ctx context.Context, options *pb.JobOptions
 	info, err := protect.CallCore(ctx, r.registry.Catalog.GetName, &pb.GetNameRequest{Name: options.Name, Consistency: &pb.Consistency{Linearizable: true}})
 	hasOtherCollection := slices.ContainsFunc(info.GetCollections(), func(other *pb.Collection) bool { return other.Id != options.CollectionId })
 	if current := info.GetProject().GetItemVersion(); err == nil && hasOtherCollection && current != options.GetProjectItemVersion() {
-		return errcode.New(errcode.Corrupt, "project %q changed from version %d to %d during the job, so no version is known to be "+
+		return errcode.New(errcode.VersionChanged, "project %q changed from version %d to %d during the job, so no version is known to be "+
 			"saved whole: run protect again", options.Name, options.GetProjectItemVersion(), current)
 	}
 	return err

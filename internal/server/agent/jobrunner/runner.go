@@ -149,7 +149,7 @@ func getRefusalDelay(err error) time.Duration {
 }
 
 func (r *Runner) listJobs(ctx context.Context) (statuses []*pb.JobStatus, _ error) {
-	if version.Decode(r.runtime.Trust.GetDirectory().GetFederationVersion()) < version.V4 {
+	if version.Decode(r.runtime.Trust.GetRegistry().GetFederationVersion()) < version.V4 {
 		return nil, nil
 	}
 	if !r.registry.HasOwner() {

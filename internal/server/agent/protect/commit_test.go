@@ -13,9 +13,9 @@ import (
 )
 
 func (f *fixture) activateVersion4() {
-	directory := proto.CloneOf(f.runtime.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, version.V4
-	f.runtime.Trust.Update(directory)
+	registry := proto.CloneOf(f.runtime.Trust.GetRegistry())
+	registry.Version, registry.FederationVersion = registry.Version+1, version.V4
+	f.runtime.Trust.Update(registry)
 }
 
 func TestRootThatOvertakesItsPartIsCommittedAgainWithoutAnUpload(t *testing.T) {

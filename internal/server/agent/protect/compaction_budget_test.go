@@ -38,9 +38,9 @@ func TestCompactionAcquiresBandwidthFromThePartnersCore(t *testing.T) {
 		pb.RegisterRepairServer(core, recorder)
 		core.Start()
 	}
-	directory := proto.CloneOf(federation.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion = directory.Version+1, version.V3
-	federation.Trust.Update(directory)
+	registry := proto.CloneOf(federation.Trust.GetRegistry())
+	registry.Version, registry.FederationVersion = registry.Version+1, version.V3
+	federation.Trust.Update(registry)
 	agent := federation.NewServer(principal.Principal{Site: "owner", Role: principal.RoleAgent, Name: "agent"})
 
 	const readBytes, writtenBytes = 1000, bandwidth.PieceSize + 1

@@ -8,7 +8,7 @@ import (
 
 // hasVersion4 reports whether every key holder and core knows pb.Extent.label_salt and key tables.
 func hasVersion4(runtime *node.Runtime) bool {
-	return version.Decode(runtime.Trust.GetDirectory().GetFederationVersion()) >= version.V4
+	return version.Decode(runtime.Trust.GetRegistry().GetFederationVersion()) >= version.V4
 }
 
 // addLabelSalts requires records of format 1, none of which has been sealed.

@@ -145,7 +145,7 @@ func (j *protectJob) runJob(ctx context.Context) error {
 }
 
 func (s *Service) isVersionActive(required uint32) bool {
-	return version.Decode(s.runtime.Trust.GetDirectory().GetFederationVersion()) >= required
+	return version.Decode(s.runtime.Trust.GetRegistry().GetFederationVersion()) >= required
 }
 
 // visitTargets reports progress for each call of visit, and returns the first error. It ends early if that is

@@ -93,7 +93,7 @@ func (s *service) RecordExport(ctx context.Context, position *pb.Position) (*pb.
 	logIndex := min(position.Index, s.replica.GetAppliedIndex(raftgroup.Durability))
 	activeVersion := s.replica.GetVersion(raftgroup.Durability)
 	command, err := contentstate.NewExportCommand(s.replica.GetReader(raftgroup.Durability), logIndex,
-		s.runtime.Trust.GetDirectory().GetRetentionPeriodNs())
+		s.runtime.Trust.GetRegistry().GetRetentionPeriodNs())
 	if err != nil {
 		return &pb.Empty{}, err
 	}

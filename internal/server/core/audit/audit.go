@@ -45,7 +45,7 @@ type batch struct {
 type Log struct {
 	mirror      *mirrorlog.Log
 	inventory   *inventory
-	witnesses   *locallog.Witnesses
+	marks       *locallog.HighWaterMarks
 	logger      *slog.Logger
 	retractions *mirrorlog.Log
 	hidden      hiddenRecords
@@ -154,7 +154,7 @@ func (l *Log) storeBatch(records *batch) error {
 	if err := records.writeOnce(); err != nil {
 		return err
 	}
-	return l.witnesses.ReportAppend()
+	return l.marks.ReportAppend()
 }
 
 // writeBatch stores the pending batch, which accepts records until the previous one is durable.

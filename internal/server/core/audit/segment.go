@@ -69,7 +69,7 @@ func appendRecord(destination []byte, record *pb.AuditRecord) ([]byte, error) {
 // Scan calls visit for each record from sinceNanos on, oldest first. If records are missing or damaged
 // on every disk, Scan visits the others and then returns errcode.Corrupt, or errcode.Unavailable if it cannot know.
 func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
-	damageErr := l.witnesses.LoadAllSizes()
+	damageErr := l.marks.LoadAllSizes()
 	segments := l.listSegments()
 	expiredCount := l.countExpiredSegments(segments)
 	retractions, closeFilter := l.newRetractionFilter()

@@ -37,10 +37,10 @@ const (
 type Source func(send func(*pb.RaftSnapshotChunk) error) error
 
 // NewHeader returns the header of a backup that site starts now.
-func NewHeader(directory *pb.Directory, site string) *pb.BackupHeader {
+func NewHeader(registry *pb.SiteRegistry, site string) *pb.BackupHeader {
 	return &pb.BackupHeader{
-		FormatVersion: backupFormatVersion, FederationId: directory.GetFederationId(), Site: site,
-		TimeNs: time.Now().UnixNano(), GroupCount: raftgroup.GetIndexID(directory.GetIndexShardCount()),
+		FormatVersion: backupFormatVersion, FederationId: registry.GetFederationId(), Site: site,
+		TimeNs: time.Now().UnixNano(), GroupCount: raftgroup.GetIndexID(registry.GetIndexShardCount()),
 	}
 }
 

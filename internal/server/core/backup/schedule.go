@@ -74,7 +74,7 @@ func NewSchedule(runtime *node.Runtime, replica *consensus.Node) *Schedule {
 
 // getArchive omits the disks of another federation or site, whose backups must be neither counted nor removed.
 func (s *Schedule) getArchive() archive {
-	federationID := s.runtime.Trust.GetDirectory().GetFederationId()
+	federationID := s.runtime.Trust.GetRegistry().GetFederationId()
 	return archive{s.runtime.Config.ListOwnStateDirectories(federationID), vfs.Default.GetDiskUsage}
 }
 
@@ -158,7 +158,7 @@ func (s *Schedule) recordResult(failure error) {
 
 // takeBackup refuses state that is stale or has diverged, which would displace better backups.
 func (s *Schedule) takeBackup(ctx context.Context, mayBeIncrement bool) (path string, err error) {
-	header := NewHeader(s.runtime.Trust.GetDirectory(), s.runtime.Principal.Site)
+	header := NewHeader(s.runtime.Trust.GetRegistry(), s.runtime.Principal.Site)
 	if err := s.replica.CheckNotDissenting(); err != nil {
 		return "", err
 	}
@@ -187,7 +187,7 @@ func (s *Schedule) writeBackup(ctx context.Context, header *pb.BackupHeader, may
 		}
 	}
 	if base := s.base; mayBeIncrement && base != nil && base.sizeBytes >= minBaseBytes &&
-		s.runtime.Trust.GetDirectory().GetFederationVersion() >= version.V4 {
+		s.runtime.Trust.GetRegistry().GetFederationVersion() >= version.V4 {
 		source := func(send func(*pb.RaftSnapshotChunk) error) error {
 			return s.replica.BackUpIncrement(base.states, send)
 		}

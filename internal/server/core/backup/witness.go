@@ -46,7 +46,7 @@ func (w witness) GetNewestBackup(ctx context.Context, _ *pb.Empty) (*pb.Archived
 	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
 		return nil, err
 	}
-	newest := FindNewestBackup(w.stateDirectories, w.trust.GetDirectory())
+	newest := FindNewestBackup(w.stateDirectories, w.trust.GetRegistry())
 	if newest == nil {
 		return &pb.ArchivedBackup{}, nil
 	}
@@ -62,7 +62,7 @@ func (w witness) ListRestoreSources(ctx context.Context, _ *pb.Empty) (*pb.Resto
 	}
 	states, err := w.replica.ListAppliedStates()
 	sources := &pb.RestoreSources{ReplicaStates: states, HasMismatch: len(w.replica.GetMismatches()) > 0}
-	if newest := FindNewestBackup(w.stateDirectories, w.trust.GetDirectory()); newest != nil {
+	if newest := FindNewestBackup(w.stateDirectories, w.trust.GetRegistry()); newest != nil {
 		sources.BackupPath, sources.BackupStates = []byte(newest.Path), newest.States
 	}
 	return sources, err
@@ -82,12 +82,12 @@ func (w witness) ReadSourceGroup(request *pb.SourceGroupRequest, stream pb.Repli
 	return SendGroup(path, request.Group, stream.Send)
 }
 
-// FindNewestBackup returns the newest intact one of a core's own backups whose history directory continues, or nil.
-func FindNewestBackup(stateDirectories []string, directory *pb.Directory) *Summary {
+// FindNewestBackup returns the newest intact one of a core's own backups whose history registry continues, or nil.
+func FindNewestBackup(stateDirectories []string, registry *pb.SiteRegistry) *Summary {
 	for _, path := range slices.Backward(archive{stateDirectories: stateDirectories}.listPaths()) {
 		summary, err := ReadSummary(path)
-		if err == nil && summary.Header.GetFederationId() == directory.GetFederationId() &&
-			!raftgroup.IsUndoneIndex(summary.States[raftgroup.Access].GetIndex(), directory) {
+		if err == nil && summary.Header.GetFederationId() == registry.GetFederationId() &&
+			!raftgroup.IsUndoneIndex(summary.States[raftgroup.Access].GetIndex(), registry) {
 			return summary
 		}
 	}

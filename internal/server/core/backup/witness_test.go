@@ -23,17 +23,17 @@ func TestNewestBackupIsNotOfAnUndoneRestore(t *testing.T) {
 		require.NoError(t, err)
 	}
 	for _, index := range indexes {
-		require.Equal(t, index, FindNewestBackup(a.stateDirectories, &pb.Directory{Version: index}).States[0].Index)
+		require.Equal(t, index, FindNewestBackup(a.stateDirectories, &pb.SiteRegistry{Version: index}).States[0].Index)
 	}
 }
 
 func TestNewestBackupIsNotOfAnotherFederation(t *testing.T) {
 	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
 	a := archive{[]string{t.TempDir()}, func(string) (vfs.DiskUsage, error) { return usage, nil }}
-	own, foreign := &pb.Directory{FederationId: "own", Version: 50}, &pb.Directory{FederationId: "foreign", Version: 90}
-	for _, directory := range []*pb.Directory{own, foreign} {
-		chunk := &pb.RaftSnapshotChunk{IsLast: true, Header: &pb.RaftSnapshotHeader{State: &pb.RaftAppliedState{Index: directory.Version}}}
-		_, err := a.addFile(NewHeader(directory, "north"), func(send func(*pb.RaftSnapshotChunk) error) error {
+	own, foreign := &pb.SiteRegistry{FederationId: "own", Version: 50}, &pb.SiteRegistry{FederationId: "foreign", Version: 90}
+	for _, registry := range []*pb.SiteRegistry{own, foreign} {
+		chunk := &pb.RaftSnapshotChunk{IsLast: true, Header: &pb.RaftSnapshotHeader{State: &pb.RaftAppliedState{Index: registry.Version}}}
+		_, err := a.addFile(NewHeader(registry, "north"), func(send func(*pb.RaftSnapshotChunk) error) error {
 			return errors.Join(send(chunk), send(chunk))
 		})
 		require.NoError(t, err)

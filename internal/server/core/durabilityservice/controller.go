@@ -25,7 +25,7 @@ const (
 	// maxObservationGap is the longest pause of this core, or lag of its replica, after which it
 	// still trusts the silence that it observed.
 	maxObservationGap = 5 * time.Second
-	// leaderSyncTimeout is how long other cores leave a new directory to the durability leader.
+	// leaderSyncTimeout is how long other cores leave a new registry to the durability leader.
 	leaderSyncTimeout = 5 * time.Second
 )
 
@@ -40,9 +40,9 @@ type controller struct {
 	// expulsionIndex is that of the latest approved expulsion, which this core first saw at expulsionSeenAt.
 	expulsionIndex  uint64
 	expulsionSeenAt time.Time
-	// directoryVersion is the result of getAwaitedVersion at directorySeenAt.
-	directoryVersion uint64
-	directorySeenAt  time.Time
+	// registryVersion is the result of getAwaitedVersion at registrySeenAt.
+	registryVersion uint64
+	registrySeenAt  time.Time
 	// lastDepartureCheck is the time of the last check by completeOverdueDepartures.
 	lastDepartureCheck time.Time
 }
@@ -59,14 +59,14 @@ func (c *controller) runLoop(ctx context.Context) {
 	ticker := time.NewTicker(controlInterval)
 	defer ticker.Stop()
 	for {
-		directoryChanged := c.trust.GetChangeSignal()
+		registryChanged := c.trust.GetChangeSignal()
 		if err := c.runPass(ctx, time.Now()); err != nil && ctx.Err() == nil {
 			c.logger.Warn("durability controller pass failed", "error", err)
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-directoryChanged:
+		case <-registryChanged:
 		case <-ticker.C:
 		}
 	}
@@ -79,7 +79,7 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 		c.observingSince, c.renewals = now, nil
 	}
 	c.lastPass = now
-	if index := membership.GetLastExpulsionIndex(c.trust.GetDirectory()); index != c.expulsionIndex {
+	if index := membership.GetLastExpulsionIndex(c.trust.GetRegistry()); index != c.expulsionIndex {
 		c.expulsionIndex, c.expulsionSeenAt = index, now
 	}
 	c.repair.ChargeConsensusTraffic(now)
@@ -92,7 +92,7 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	c.observeDirectory(c.trust.GetDirectory(), header.DirectoryVersion, now)
+	c.observeRegistry(c.trust.GetRegistry(), header.RegistryVersion, now)
 	err = errors.Join(c.markSilentStores(ctx, state.Table, now), c.repair.AddRateSample(state, now))
 	if c.replica.GetActiveVersion() < version.Minimum {
 		return errors.Join(err, c.replica.SyncSites(ctx))
@@ -100,9 +100,9 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 	if !c.replica.IsLeader(raftgroup.Durability) {
 		c.renewals = nil
 		c.expulsionWarnings.Store(nil)
-		// A leader without a link to the access leader never sees the directory change.
+		// A leader without a link to the access leader never sees the registry change.
 		isCurrent := c.replica.GetStaleness(raftgroup.Durability) <= maxObservationGap
-		if isCurrent && now.Sub(c.directorySeenAt) > leaderSyncTimeout {
+		if isCurrent && now.Sub(c.registrySeenAt) > leaderSyncTimeout {
 			err = errors.Join(err, c.replica.SyncSites(ctx), c.completeOverdueDepartures(ctx, state, now))
 		}
 		return err
@@ -112,7 +112,7 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 }
 
 // completeOverdueDepartures stands in for a leader whose replica of some group is stale behind a broken link. The
-// log rejects the second of two departures that were checked against one directory.
+// log rejects the second of two departures that were checked against one registry.
 func (c *controller) completeOverdueDepartures(ctx context.Context, state local.Snapshot, now time.Time) error {
 	if now.Sub(c.lastDepartureCheck) < leaderSyncTimeout {
 		return nil
@@ -127,27 +127,27 @@ func (c *controller) completeOverdueDepartures(ctx context.Context, state local.
 	return errors.Join(c.completeLeaves(ctx, state), c.completeExpulsions(ctx, state))
 }
 
-// observeDirectory restarts the wait for the leader only once durability has the last awaited directory, so that frequent
+// observeRegistry restarts the wait for the leader only once durability has the last awaited registry, so that frequent
 // changes cannot extend it.
-func (c *controller) observeDirectory(directory *pb.Directory, syncedVersion uint64, now time.Time) {
-	if version := getAwaitedVersion(directory); version != c.directoryVersion && syncedVersion >= c.directoryVersion {
-		c.directoryVersion, c.directorySeenAt = version, now
+func (c *controller) observeRegistry(registry *pb.SiteRegistry, syncedVersion uint64, now time.Time) {
+	if version := getAwaitedVersion(registry); version != c.registryVersion && syncedVersion >= c.registryVersion {
+		c.registryVersion, c.registrySeenAt = version, now
 	}
 }
 
-// getAwaitedVersion returns the version of directory whose change restarts the wait for the leader. During a departure
+// getAwaitedVersion returns the version of registry whose change restarts the wait for the leader. During a departure
 // only the topology counts, so that no site can extend the wait.
-func getAwaitedVersion(directory *pb.Directory) uint64 {
-	for _, site := range directory.GetSites() {
+func getAwaitedVersion(registry *pb.SiteRegistry) uint64 {
+	for _, site := range registry.GetSites() {
 		if site.Leaving && !membership.HasLeft(site) {
-			return membership.GetTopologyVersion(directory)
+			return membership.GetTopologyVersion(registry)
 		}
 	}
-	return directory.GetVersion()
+	return registry.GetVersion()
 }
 
 // markSilentStores marks the stores of this core's site down when their heartbeats stop. The
-// directory covers the case that the core is down too.
+// registry covers the case that the core is down too.
 func (c *controller) markSilentStores(ctx context.Context, table *keyspace.SiteTable, now time.Time) error {
 	if now.Sub(c.observingSince) < health.StoreTimeout {
 		return nil

@@ -9,14 +9,14 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
-func TestFrequentDirectoryChangesDoNotExtendTheWaitForTheLeader(t *testing.T) {
+func TestFrequentRegistryChangesDoNotExtendTheWaitForTheLeader(t *testing.T) {
 	c, start := &controller{}, time.Now()
 	for step := range uint64(10) {
-		c.observeDirectory(&pb.Directory{Version: 2 + step}, 1, start.Add(time.Duration(step)*time.Second))
+		c.observeRegistry(&pb.SiteRegistry{Version: 2 + step}, 1, start.Add(time.Duration(step)*time.Second))
 	}
-	require.Equal(t, start, c.directorySeenAt)
+	require.Equal(t, start, c.registrySeenAt)
 
 	later := start.Add(time.Minute)
-	c.observeDirectory(&pb.Directory{Version: 12}, 11, later)
-	require.Equal(t, later, c.directorySeenAt)
+	c.observeRegistry(&pb.SiteRegistry{Version: 12}, 11, later)
+	require.Equal(t, later, c.registrySeenAt)
 }

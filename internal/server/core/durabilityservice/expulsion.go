@@ -25,7 +25,7 @@ const failureDetectionDelay = health.StoreTimeout + maxObservationGap
 func (c *controller) completeExpulsions(ctx context.Context, state local.Snapshot) error {
 	var warnings []*pb.Warning
 	defer func() { c.expulsionWarnings.Store(&warnings) }()
-	for _, site := range c.trust.GetDirectory().GetSites() {
+	for _, site := range c.trust.GetRegistry().GetSites() {
 		if site.ExpulsionIndex == 0 || site.Expelled {
 			continue
 		}
@@ -46,8 +46,8 @@ func (c *controller) completeExpulsions(ctx context.Context, state local.Snapsho
 // findExpulsionBlocker describes what depends on site, or returns "".
 func (c *controller) findExpulsionBlocker(state local.Snapshot, site *pb.Site) (string, error) {
 	header, err := keyspace.GetHeader(state)
-	if err != nil || header.DirectoryVersion < membership.GetTopologyVersion(c.trust.GetDirectory()) {
-		return "the durability group lacks the latest directory", err
+	if err != nil || header.RegistryVersion < membership.GetTopologyVersion(c.trust.GetRegistry()) {
+		return "the durability group lacks the latest site registry", err
 	}
 	keys, evidence, err := c.keyMonitor.GetKeys()
 	if err != nil {
@@ -64,7 +64,7 @@ func (c *controller) findExpulsionBlocker(state local.Snapshot, site *pb.Site) (
 				int(key.Threshold)+requiredMargin, key.KeyId), nil
 		}
 	}
-	blocker := cmp.Or(c.checkKeyHolders(c.trust.GetDirectory(), site.Name), c.checkVoteHandedOver(site.Name))
+	blocker := cmp.Or(c.checkKeyHolders(c.trust.GetRegistry(), site.Name), c.checkVoteHandedOver(site.Name))
 	if blocker != nil {
 		return fmt.Sprint(blocker), nil
 	}
@@ -79,7 +79,7 @@ func (c *controller) findExpulsionBlocker(state local.Snapshot, site *pb.Site) (
 	if state.Table.GetSite(site.Name).GetUsedBytes() > 0 && time.Since(c.expulsionSeenAt) < failureDetectionDelay {
 		return "a site or store that failed just before the approval may not be known as failed yet", nil
 	}
-	stripeID, err := stripestate.FindDependentStripe(state, state.Table, c.trust.GetDirectory(), site.Name)
+	stripeID, err := stripestate.FindDependentStripe(state, state.Table, c.trust.GetRegistry(), site.Name)
 	if stripeID != 0 {
 		return fmt.Sprintf("stripe %d is unreadable without it until repair has finished, "+
 			"or the sites, stores and disks that will not return are declared lost or removed", stripeID), err

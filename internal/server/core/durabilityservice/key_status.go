@@ -68,7 +68,7 @@ func (s *service) checkStoredKeys(state local.Snapshot) error {
 		if err != nil {
 			return err
 		}
-		spareCount := len(keyepoch.ListRemainingHolders(key, s.trust.GetDirectory())) - int(key.Threshold)
+		spareCount := len(keyepoch.ListRemainingHolders(key, s.trust.GetRegistry())) - int(key.Threshold)
 		err = keyservice.CheckMargin(key, evidence, max(0, min(spareCount, keyepoch.ToleratedLossCount)))
 		if err != nil && usage.StripeCount > 0 {
 			return err

@@ -20,11 +20,11 @@ import (
 // completeLeaves retires a leaving site that holds no fragment, vote or key share. The table
 // shows it as draining or lost, so no later entry places a group there.
 func (c *controller) completeLeaves(ctx context.Context, state local.Snapshot) error {
-	directory := c.trust.GetDirectory()
-	for _, site := range directory.GetSites() {
+	registry := c.trust.GetRegistry()
+	for _, site := range registry.GetSites() {
 		// checkLeave is last because it calls other cores. `status` gives its error to the site's administrator.
 		if site.Leaving && !membership.HasLeft(site) && isDrained(state.Table.GetSite(site.Name)) &&
-			c.checkKeyHolders(directory, site.Name) == nil && c.checkLeave(ctx, state, site.Name) == nil {
+			c.checkKeyHolders(registry, site.Name) == nil && c.checkLeave(ctx, state, site.Name) == nil {
 			return c.completeLeave(ctx, state, site.Name) // state is outdated for any other site.
 		}
 	}
@@ -36,7 +36,7 @@ func isDrained(site *pb.StorageSite) bool {
 		(site.GetState() == pb.SiteState_SITE_STATE_DRAINING || site.GetState() == pb.SiteState_SITE_STATE_LOST)
 }
 
-// completeLeave has no effect if the directory has changed since state. It waits for the local replica, so that
+// completeLeave has no effect if the registry has changed since state. It waits for the local replica, so that
 // the next pass sees the site as lost.
 func (c *controller) completeLeave(ctx context.Context, state local.Snapshot, site string) error {
 	header, err := keyspace.GetHeader(state)
@@ -46,7 +46,7 @@ func (c *controller) completeLeave(ctx context.Context, state local.Snapshot, si
 	command := &pb.MembershipCommand{
 		ActorSite: c.site, Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site}},
 	}
-	command.CheckedDirectoryVersion = header.DirectoryVersion
+	command.CheckedRegistryVersion = header.RegistryVersion
 	proposal := consensus.Proposal{Group: raftgroup.Access, Message: membership.WrapCommand(command)}
 	outcome, err := c.replica.Propose(ctx, proposal)
 	if err != nil {
@@ -57,30 +57,30 @@ func (c *controller) completeLeave(ctx context.Context, state local.Snapshot, si
 
 // checkLeave returns an error while the disks of leavingSite, which is drained, must be kept.
 func (s *service) checkLeave(ctx context.Context, state local.Snapshot, leavingSite string) error {
-	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
+	registry, err := membership.GetRegistry(s.replica.GetReader(raftgroup.Access))
 	if err != nil {
 		return err
 	}
 	keys, evidence, err := s.keyMonitor.GetKeys()
-	err = cmp.Or(err, membership.CheckRemainingSites(directory, leavingSite), stripestate.CheckRestoreReleased(state))
+	err = cmp.Or(err, membership.CheckRemainingSites(registry, leavingSite), stripestate.CheckRestoreReleased(state))
 	if err != nil {
 		return err
 	}
 	// No narrowing waits for an expelled site, which must not be able to delay its expulsion.
-	if membership.FindSite(directory, leavingSite).GetExpulsionIndex() == 0 {
+	if membership.FindSite(registry, leavingSite).GetExpulsionIndex() == 0 {
 		if err := checkDeletionsConfirmed(state, state.Table.GetSite(leavingSite)); err != nil {
 			return err
 		}
 	}
 	err = s.health.CheckMovedGroupsWereRead(ctx, state.Table, leavingSite)
-	if hasCheckedDeparture(s.trust.GetDirectory(), leavingSite) {
+	if hasCheckedDeparture(s.trust.GetRegistry(), leavingSite) {
 		// This core may have no link to a group's leader or to a key holder.
-		return cmp.Or(err, s.checkKeyHolders(directory, leavingSite))
+		return cmp.Or(err, s.checkKeyHolders(registry, leavingSite))
 	}
-	err = cmp.Or(err, s.checkKeyHolders(directory, leavingSite),
-		checkRemainingVoters(directory, s.replica.GetGroupStatuses(), leavingSite), s.checkVoteHandedOver(leavingSite))
+	err = cmp.Or(err, s.checkKeyHolders(registry, leavingSite),
+		checkRemainingVoters(registry, s.replica.GetGroupStatuses(), leavingSite), s.checkVoteHandedOver(leavingSite))
 	for _, key := range keys {
-		if err == nil && !evidence.PermitsErasure(key, directory) {
+		if err == nil && !evidence.PermitsErasure(key, registry) {
 			err = errcode.New(errcode.Unavailable, "only %q of the holders of federation key %d prove their shares",
 				evidence.ListHolders(key), key.KeyId)
 		}
@@ -90,20 +90,20 @@ func (s *service) checkLeave(ctx context.Context, state local.Snapshot, leavingS
 
 // hasCheckedDeparture reports whether a core has passed checkLeave for siteName and recorded its departure. In
 // an expulsion, a lost site counts as departed without that.
-func hasCheckedDeparture(directory *pb.Directory, siteName string) bool {
-	site := membership.FindSite(directory, siteName)
+func hasCheckedDeparture(registry *pb.SiteRegistry, siteName string) bool {
+	site := membership.FindSite(registry, siteName)
 	return membership.HasLeft(site) && site.ExpulsionIndex == 0
 }
 
 // checkKeyHolders returns the error with which the access group would reject the departure of site.
-func (s *service) checkKeyHolders(directory *pb.Directory, site string) error {
+func (s *service) checkKeyHolders(registry *pb.SiteRegistry, site string) error {
 	view := s.replica.OpenView(raftgroup.Access)
 	defer view.Close()
 	keyState, err := keyepoch.GetState(view)
 	if err != nil {
 		return err
 	}
-	return keyepoch.CheckDeparture(keyState, directory, site)
+	return keyepoch.CheckDeparture(keyState, registry, site)
 }
 
 // checkVoteHandedOver fails while site may be a voter of any group. A restarted voter could wait for its answer.
@@ -118,12 +118,12 @@ func (s *service) checkVoteHandedOver(site string) error {
 
 // checkRemainingVoters fails if the target voters, or those of any group, are too few without leavingSite to keep a
 // majority after two site losses. A site can be up without a vote, if a leader cannot reach it.
-func checkRemainingVoters(directory *pb.Directory, groups []consensus.GroupStatus, leavingSite string) error {
-	voterSets := [][]string{directory.Voters}
+func checkRemainingVoters(registry *pb.SiteRegistry, groups []consensus.GroupStatus, leavingSite string) error {
+	voterSets := [][]string{registry.Voters}
 	for _, group := range groups {
 		voterSets = append(voterSets, group.Voters)
 	}
-	requiredCount := membership.GetMinRemainingCount(directory)
+	requiredCount := membership.GetMinRemainingCount(registry)
 	for _, voters := range voterSets {
 		if remaining := keyepoch.RemoveSites(voters, []string{leavingSite}); len(remaining) < requiredCount {
 			return errcode.New(errcode.Unavailable, "only %q would vote without %s, and the metadata needs %d voters to survive "+

@@ -48,12 +48,12 @@ func TestOnlyACheckedDepartureOverridesLocalVotersAndProofs(t *testing.T) {
 		"declared lost and expelled": {isRetired: true, expulsionIndex: 1, isBlocked: true},
 		"departed":                   {isRetired: true},
 	} {
-		directory := proto.CloneOf(f.trust.GetDirectory())
-		directory.Version++
-		site := directory.Sites[0]
+		registry := proto.CloneOf(f.trust.GetRegistry())
+		registry.Version++
+		site := registry.Sites[0]
 		site.Leaving, site.Retired, site.IsLeavePending = true, scenario.isRetired, scenario.isLeavePending
 		site.ExpulsionIndex = scenario.expulsionIndex
-		f.trust.Update(directory)
+		f.trust.Update(registry)
 		require.Equal(t, scenario.isBlocked, f.checkLeave(f.GetContext(), state, site.Name) != nil, name)
 	}
 }
@@ -61,12 +61,12 @@ func TestOnlyACheckedDepartureOverridesLocalVotersAndProofs(t *testing.T) {
 func TestLeaveWaitsForFiveOtherVoters(t *testing.T) {
 	sites := []string{"site01", "site02", "site03", "site04", "site05", "site06"}
 	sixVoters := []consensus.GroupStatus{{Voters: sites}}
-	require.NoError(t, checkRemainingVoters(&pb.Directory{Sites: make([]*pb.Site, 4)}, nil, "site01"))
-	directory := &pb.Directory{Sites: make([]*pb.Site, 6), Voters: sites}
-	require.NoError(t, checkRemainingVoters(directory, sixVoters, "site01"))
-	require.Error(t, checkRemainingVoters(directory, append(sixVoters, consensus.GroupStatus{Voters: sites[:5]}), "site01"))
-	directory.Voters = sites[:5]
-	require.Error(t, checkRemainingVoters(directory, sixVoters, "site01"))
+	require.NoError(t, checkRemainingVoters(&pb.SiteRegistry{Sites: make([]*pb.Site, 4)}, nil, "site01"))
+	registry := &pb.SiteRegistry{Sites: make([]*pb.Site, 6), Voters: sites}
+	require.NoError(t, checkRemainingVoters(registry, sixVoters, "site01"))
+	require.Error(t, checkRemainingVoters(registry, append(sixVoters, consensus.GroupStatus{Voters: sites[:5]}), "site01"))
+	registry.Voters = sites[:5]
+	require.Error(t, checkRemainingVoters(registry, sixVoters, "site01"))
 
 	f := newFixture(t) // Its only voter is site01.
 	f.KeyEpoch = thresholdtest.Generate(t, 2, sites[:5]...).Epoch

@@ -18,12 +18,12 @@ func TestNarrowingWaitsForNoDeletionAtARecoveredSite(t *testing.T) {
 	f := newFixture(t)
 	driver := f.ActivateSupportedVersion()
 	require.NoError(t, f.replica.ProposeAndApply(f.GetContext(), contentstate.NewSummarizeCommand()))
-	driver.Directory = proto.CloneOf(f.trust.GetDirectory())
-	driver.Directory.Version = math.MaxUint32
-	for _, site := range driver.Directory.Sites[3:] {
+	driver.Registry = proto.CloneOf(f.trust.GetRegistry())
+	driver.Registry.Version = math.MaxUint32
+	for _, site := range driver.Registry.Sites[3:] {
 		site.PledgeBytes = 0
 	}
-	driver.Directory.Sites = append(driver.Directory.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{"north", "valley"}},
+	driver.Registry.Sites = append(driver.Registry.Sites, &pb.Site{Id: 7, Name: "site07", Regions: []string{"north", "valley"}},
 		&pb.Site{Id: math.MaxUint32, Name: "recovered", Regions: []string{"valley"}, PledgeBytes: 1 << 40})
 	require.NoError(t, driver.SyncSites())
 	require.NoError(t, driver.UpdateStore("recovered", &pb.StorageStore{Name: durabilitytest.StoreName, Disks: []*pb.StorageDisk{

@@ -62,16 +62,16 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 	if err != nil {
 		return nil, err
 	}
-	// A core without a link to the durability leader has newer states in its directory.
-	directory := s.trust.GetDirectory()
-	status.Restore = s.getRestoreRelease(header, callers.NewApprovalRule(directory))
+	// A core without a link to the durability leader has newer states in its registry.
+	registry := s.trust.GetRegistry()
+	status.Restore = s.getRestoreRelease(header, callers.NewApprovalRule(registry))
 	for _, site := range state.Table.Sites {
 		siteStatus := getSiteStatus(site)
 		siteStatus.UsableBytes = state.Table.GetUsableBytes(site)
-		listed := membership.FindSite(directory, site.Name)
+		listed := membership.FindSite(registry, site.Name)
 		siteStatus.MaintenanceSettings = listed.GetMaintenance()
 		siteStatus.RegenerationSeconds, siteStatus.DecodeSeconds = state.Table.EstimateLossRepair(site)
-		if listed != nil && directory.GetVersion() > header.DirectoryVersion {
+		if listed != nil && registry.GetVersion() > header.RegistryVersion {
 			siteStatus.State = listed.State
 		}
 		status.Sites = append(status.Sites, siteStatus)

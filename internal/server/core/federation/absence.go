@@ -11,7 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// isSiteSilent asks the voters whether they reach site, which the directory does not show while it is away.
+// isSiteSilent asks the voters whether they reach site, which the registry does not show while it is away.
 func (s *service) isSiteSilent(ctx context.Context, site *pb.Site) bool {
 	ownSite, voters := s.runtime.Principal.Site, s.replica.GetStatus(raftgroup.Access).Voters
 	ownReport := s.reach.getReport(ownSite)

@@ -48,7 +48,7 @@ func (s *service) checkNewAddresses(ctx context.Context, site *pb.Site, request 
 func (s *service) checkAddressFromSites(ctx context.Context, check *pb.CheckAddressRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout+siteProbeTimeout)
 	defer cancel()
-	sites := s.runtime.Trust.GetDirectory().Sites
+	sites := s.runtime.Trust.GetRegistry().Sites
 	responses := make([]*pb.CheckAddressResponse, len(sites))
 	var ownResponse *pb.CheckAddressResponse
 	var calls sync.WaitGroup

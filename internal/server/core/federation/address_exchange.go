@@ -14,7 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
-// Only a majority can change an address in the directory, and wrong addresses can end the majority. So
+// Only a majority can change an address in the registry, and wrong addresses can end the majority. So
 // a core that misses a peer, or is not at its recorded address, exchanges addresses with every core that
 // it can still call. A core uses one in place of the recorded address once the right certificate answers there.
 
@@ -30,10 +30,10 @@ func (s *service) isAnswering(site string) bool {
 	return slices.Contains(s.reach.getReport(s.runtime.Principal.Site).GetReachedSites(), site)
 }
 
-// listKnownAddresses returns this core's configured address, and those in use that the directory lacks.
+// listKnownAddresses returns this core's configured address, and those in use that the registry lacks.
 func (s *service) listKnownAddresses() *pb.CoreAddresses {
 	addresses := map[string]string{}
-	for _, site := range s.runtime.Trust.GetDirectory().Sites {
+	for _, site := range s.runtime.Trust.GetRegistry().Sites {
 		if address := s.getCurrentTarget(site).Address; address != site.CoreAddress {
 			addresses[site.Name] = address
 		}
@@ -80,7 +80,7 @@ func (s *service) ExchangeAddresses(ctx context.Context, request *pb.CoreAddress
 func (s *service) runAddressExchanges(ctx context.Context) {
 	for range timing.Repeat(ctx, exchangeInterval, timing.FixedDelay) {
 		ownSite := s.runtime.Trust.GetSite(s.runtime.Principal.Site)
-		peers := slices.DeleteFunc(slices.Clone(s.runtime.Trust.GetDirectory().Sites), func(site *pb.Site) bool {
+		peers := slices.DeleteFunc(slices.Clone(s.runtime.Trust.GetRegistry().Sites), func(site *pb.Site) bool {
 			return site.Name == ownSite.GetName() || site.State == pb.SiteState_SITE_STATE_LOST
 		})
 		isMissing := func(site *pb.Site) bool { return !s.isAnswering(site.Name) }
@@ -109,7 +109,7 @@ func (s *service) exchangeAddresses(ctx context.Context, site *pb.Site) {
 
 // listAddressWarnings names the cores that this one reaches only at another address than the recorded one.
 func (s *service) listAddressWarnings() (warnings []*pb.Warning) {
-	for _, site := range s.runtime.Trust.GetDirectory().Sites {
+	for _, site := range s.runtime.Trust.GetRegistry().Sites {
 		address := s.getCurrentTarget(site).Address
 		if address != site.CoreAddress && site.Name != s.runtime.Principal.Site {
 			message := fmt.Sprintf("the core of %s is at %s, not at %s; "+

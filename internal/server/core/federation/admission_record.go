@@ -21,18 +21,18 @@ const (
 	admissionRecordTimeout = 2 * time.Second
 )
 
-// admissionRecord keeps the directory of the last admission outside the metadata disks: on the system
+// admissionRecord keeps the registry of the last admission outside the metadata disks: on the system
 // disk, and on every spare. A core that was once the only voter, and whose metadata goes back to that
 // time, then still knows the other sites, and waits for them instead of serving alone.
 type admissionRecord struct {
 	runtime *node.Runtime
-	// peerIDs are the other sites that were not lost in the last directory.
+	// peerIDs are the other sites that were not lost in the last registry.
 	peerIDs []uint32
 }
 
 // visitCopies calls visit concurrently with each copy whose disk is mounted.
 func (a *admissionRecord) visitCopies(visit func(parent string, store *statedir.Store)) {
-	config, federationID := a.runtime.Config, a.runtime.Trust.GetDirectory().GetFederationId()
+	config, federationID := a.runtime.Config, a.runtime.Trust.GetRegistry().GetFederationId()
 	spares := config.ListCurrentSpares()
 	parents := slices.Clone(spares)
 	if config.Path != "" {
@@ -58,27 +58,27 @@ func (a *admissionRecord) visitCopies(visit func(parent string, store *statedir.
 	<-ctx.Done()
 }
 
-// restoreDirectory gives the node the recorded directory if that is newer than its cached one.
-func (a *admissionRecord) restoreDirectory() {
+// restoreRegistry gives the node the recorded registry if that is newer than its cached one.
+func (a *admissionRecord) restoreRegistry() {
 	a.visitCopies(func(_ string, store *statedir.Store) {
 		// The other copies stand in for one that is absent or damaged.
 		recorded, err := identity.LoadTrust(store)
-		if err == nil && !a.runtime.Trust.IsAbandoned(recorded.GetDirectory().GetVersion()) {
-			a.runtime.Trust.Update(recorded.GetDirectory())
+		if err == nil && !a.runtime.Trust.IsAbandoned(recorded.GetRegistry().GetVersion()) {
+			a.runtime.Trust.Update(recorded.GetRegistry())
 		}
 	})
 }
 
-// ReplaceAdmissionRecord records directory in place of that of a discarded replica.
-func ReplaceAdmissionRecord(runtime *node.Runtime, directory *pb.Directory) {
-	(&admissionRecord{runtime: runtime}).recordDirectory(directory)
+// ReplaceAdmissionRecord records registry in place of that of a discarded replica.
+func ReplaceAdmissionRecord(runtime *node.Runtime, registry *pb.SiteRegistry) {
+	(&admissionRecord{runtime: runtime}).recordRegistry(registry)
 }
 
-// recordDirectory writes directory if a site has joined or returned since the last call.
-func (a *admissionRecord) recordDirectory(directory *pb.Directory) {
+// recordRegistry writes registry if a site has joined or returned since the last call.
+func (a *admissionRecord) recordRegistry(registry *pb.SiteRegistry) {
 	previousIDs := a.peerIDs
 	a.peerIDs = nil
-	for _, site := range directory.GetSites() {
+	for _, site := range registry.GetSites() {
 		if site.Name != a.runtime.Principal.Site && site.State != pb.SiteState_SITE_STATE_LOST {
 			a.peerIDs = append(a.peerIDs, site.Id)
 		}
@@ -88,10 +88,10 @@ func (a *admissionRecord) recordDirectory(directory *pb.Directory) {
 	}
 	config := a.runtime.Config
 	a.visitCopies(func(parent string, store *statedir.Store) {
-		if slices.Contains(config.ListCurrentSpares(), parent) && !config.CanWriteSpare(directory.GetFederationId(), parent) {
+		if slices.Contains(config.ListCurrentSpares(), parent) && !config.CanWriteSpare(registry.GetFederationId(), parent) {
 			return
 		}
-		if err := cmp.Or(statedir.CreateDirectory(parent), identity.SaveDirectory(store, directory)); err != nil {
+		if err := cmp.Or(statedir.CreateDirectory(parent), identity.SaveRegistry(store, registry)); err != nil {
 			a.runtime.Logger.Warn("cannot record the admitted sites outside the metadata disks",
 				"directory", parent, "error", err)
 		}

@@ -25,7 +25,7 @@ func (s *instanceService) ListAgents(_ *pb.Empty, stream grpc.ServerStreamingSer
 	if err != nil {
 		return err
 	}
-	directory, err := membership.GetDirectory(state)
+	registry, err := membership.GetRegistry(state)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (s *instanceService) ListAgents(_ *pb.Empty, stream grpc.ServerStreamingSer
 		agent.Generation = record.Generation
 		if err := stream.Send(&pb.EnrolledAgent{
 			Name: agent.Name, Owner: publisher.Owner, Host: record.Holder.GetHost(),
-			IsRevoked: principal.VerifyNotRevoked(membership.FindSite(directory, agent.Site), agent) != nil,
+			IsRevoked: principal.VerifyNotRevoked(membership.FindSite(registry, agent.Site), agent) != nil,
 		}); err != nil {
 			return err
 		}

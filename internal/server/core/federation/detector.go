@@ -114,22 +114,22 @@ func (o observation) planState(site *pb.Site, gracePeriod time.Duration) pb.Site
 	}
 }
 
-// planVoters returns the voter set that directory should have. It keeps every voter that works,
+// planVoters returns the voter set that registry should have. It keeps every voter that works,
 // and fills the set with the nearest sites that are up. A voter that is away or has been silent
 // stays only while no site can replace it; a leaving site votes only while too few others do.
-func (o observation) planVoters(directory *pb.Directory) []string {
+func (o observation) planVoters(registry *pb.SiteRegistry) []string {
 	var voters, candidates, absentVoters, absentLeavingVoters []string
 	awayCount := 0
-	for _, site := range directory.Sites {
+	for _, site := range registry.Sites {
 		isUp := site.State == pb.SiteState_SITE_STATE_UP
 		switch {
 		case site.Leaving:
 			isAbsent := site.State == pb.SiteState_SITE_STATE_AWAY ||
 				site.State == pb.SiteState_SITE_STATE_UNREACHABLE && !o.isBrieflySilent(site)
-			if isAbsent && site.ExpulsionIndex == 0 && slices.Contains(directory.Voters, site.Name) {
+			if isAbsent && site.ExpulsionIndex == 0 && slices.Contains(registry.Voters, site.Name) {
 				absentLeavingVoters = append(absentLeavingVoters, site.Name)
 			}
-		case !slices.Contains(directory.Voters, site.Name):
+		case !slices.Contains(registry.Voters, site.Name):
 			if isUp && o.canReplicateTo(site) {
 				candidates = append(candidates, site.Name)
 			}
@@ -144,28 +144,28 @@ func (o observation) planVoters(directory *pb.Directory) []string {
 	}
 	slices.SortStableFunc(candidates, func(a, b string) int { return cmp.Compare(o.peers[a].RoundTrip, o.peers[b].RoundTrip) })
 	// As in membership.CheckRemainingSites, an unreachable site does not count. It may never have started.
-	missingCount := membership.GetMinRemainingCount(directory) - len(voters) - len(candidates) - awayCount
-	candidates = append(candidates, o.selectLeavingVoters(directory, max(missingCount, 0))...)
+	missingCount := membership.GetMinRemainingCount(registry) - len(voters) - len(candidates) - awayCount
+	candidates = append(candidates, o.selectLeavingVoters(registry, max(missingCount, 0))...)
 	presentCount := len(voters) + len(candidates)
 	voters = slices.Concat(voters, candidates, absentVoters)
-	vacancyCount := max(membership.GetMinRemainingCount(directory)-len(voters), 0)
+	vacancyCount := max(membership.GetMinRemainingCount(registry)-len(voters), 0)
 	voters = append(voters, absentLeavingVoters[:min(len(absentLeavingVoters), vacancyCount)]...)
 	voters = voters[:min(len(voters), membership.MaxVoterCount)]
 	if 2*presentCount <= len(voters) {
-		return directory.Voters // The new set would have no working majority.
+		return registry.Voters // The new set would have no working majority.
 	}
 	return voters
 }
 
 // selectLeavingVoters returns up to maxCount working sites that are leaving and not being expelled. It prefers current
 // voters, so that the result does not depend on the leader.
-func (o observation) selectLeavingVoters(directory *pb.Directory, maxCount int) []string {
+func (o observation) selectLeavingVoters(registry *pb.SiteRegistry, maxCount int) []string {
 	var voters, candidates []string
-	for _, site := range directory.Sites {
+	for _, site := range registry.Sites {
 		isDraining := site.State == pb.SiteState_SITE_STATE_DRAINING
 		switch {
 		case !site.Leaving || site.ExpulsionIndex != 0:
-		case slices.Contains(directory.Voters, site.Name) && (isDraining || o.isBrieflySilent(site)):
+		case slices.Contains(registry.Voters, site.Name) && (isDraining || o.isBrieflySilent(site)):
 			voters = append(voters, site.Name)
 		case isDraining && o.canReplicateTo(site):
 			candidates = append(candidates, site.Name)
@@ -200,41 +200,41 @@ func (s *service) runDetector(ctx context.Context) {
 	}
 }
 
-// applyPlan proposes the changes that current calls for. Each is conditional on the directory that
+// applyPlan proposes the changes that current calls for. Each is conditional on the registry that
 // it was planned from, so a delayed one has no effect.
 func (s *service) applyPlan(ctx context.Context, current observation) error {
-	directory := s.runtime.Trust.GetDirectory()
-	for _, site := range directory.Sites {
-		if state := current.planState(site, time.Duration(directory.RepairGracePeriodNs)); state != site.State {
+	registry := s.runtime.Trust.GetRegistry()
+	for _, site := range registry.Sites {
+		if state := current.planState(site, time.Duration(registry.RepairGracePeriodNs)); state != site.State {
 			changed, err := s.proposeState(ctx, site, state)
 			if err != nil {
 				s.runtime.Logger.Debug("site state not changed", "peer", site.Name, "error", err)
 				continue
 			}
-			directory = changed
+			registry = changed
 		}
 		if time.Since(current.now) > maxObservationGap {
 			return nil // The observation is too old to act on.
 		}
 	}
-	voters := current.planVoters(directory)
-	if slices.Equal(slices.Sorted(slices.Values(voters)), slices.Sorted(slices.Values(directory.Voters))) {
+	voters := current.planVoters(registry)
+	if slices.Equal(slices.Sorted(slices.Values(voters)), slices.Sorted(slices.Values(registry.Voters))) {
 		return nil
 	}
-	command := &pb.SetVotersCommand{ExpectedVersion: directory.Version, Voters: voters}
-	_, err := proposeCommand(ctx, s, &pb.MembershipCommand{ActorSite: current.ownSite, Command: &pb.MembershipCommand_SetVoters{SetVoters: command}}, &pb.Directory{})
+	command := &pb.SetVotersCommand{ExpectedVersion: registry.Version, Voters: voters}
+	_, err := proposeCommand(ctx, s, &pb.MembershipCommand{ActorSite: current.ownSite, Command: &pb.MembershipCommand_SetVoters{SetVoters: command}}, &pb.SiteRegistry{})
 	if err == nil {
-		s.runtime.Logger.Info("target voter set changed", "from", directory.Voters, "to", voters)
+		s.runtime.Logger.Info("target voter set changed", "from", registry.Voters, "to", voters)
 	}
 	return err
 }
 
-func (s *service) proposeState(ctx context.Context, site *pb.Site, state pb.SiteState) (*pb.Directory, error) {
+func (s *service) proposeState(ctx context.Context, site *pb.Site, state pb.SiteState) (*pb.SiteRegistry, error) {
 	command := &pb.SetSiteStateCommand{Site: site.Name, ExpectedState: site.State, ExpectedSinceNs: site.StateSinceNs, State: state}
-	directory, err := proposeCommand(ctx, s, &pb.MembershipCommand{ActorSite: s.runtime.Principal.Site, Command: &pb.MembershipCommand_SetSiteState{SetSiteState: command}}, &pb.Directory{})
+	registry, err := proposeCommand(ctx, s, &pb.MembershipCommand{ActorSite: s.runtime.Principal.Site, Command: &pb.MembershipCommand_SetSiteState{SetSiteState: command}}, &pb.SiteRegistry{})
 	if err == nil {
 		s.runtime.Logger.Info("site state changed", "peer", site.Name, "from", membership.FormatState(site.State),
-			"to", membership.FormatState(membership.FindSite(directory, site.Name).GetState()))
+			"to", membership.FormatState(membership.FindSite(registry, site.Name).GetState()))
 	}
-	return directory, err
+	return registry, err
 }

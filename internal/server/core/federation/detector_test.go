@@ -136,7 +136,7 @@ func TestPlanVoters(t *testing.T) {
 		{"dds", "012", "012"},
 	} {
 		current := observation{now: testTime, unixNanos: testTime.UnixNano(), ownSite: "0", peers: make(map[string]consensus.PeerStatus), stateStarts: make(map[string]stateStart)}
-		directory := &pb.Directory{}
+		registry := &pb.SiteRegistry{}
 		for i, kind := range test.sites {
 			site := &pb.Site{Name: string(rune('0' + i)), Leaving: strings.ContainsRune("deABS", kind)}
 			kind = unicode.ToLower(kind)
@@ -151,15 +151,15 @@ func TestPlanVoters(t *testing.T) {
 			case 'c':
 				delete(current.peers, site.Name)
 			}
-			directory.Sites = append(directory.Sites, site)
+			registry.Sites = append(registry.Sites, site)
 		}
 		var expected []string
 		for _, name := range test.voters {
-			directory.Voters = append(directory.Voters, string(name))
+			registry.Voters = append(registry.Voters, string(name))
 		}
 		for _, name := range test.expected {
 			expected = append(expected, string(name))
 		}
-		require.ElementsMatch(t, expected, current.planVoters(directory), test.sites)
+		require.ElementsMatch(t, expected, current.planVoters(registry), test.sites)
 	}
 }

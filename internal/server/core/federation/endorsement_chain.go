@@ -20,13 +20,13 @@ const endorsementContext = "fedstore endorsement v1 "
 type endorsement struct {
 	message     *pb.Endorsement
 	signer      *identity.Certificate
-	authorities *pb.Directory
+	authorities *pb.SiteRegistry
 }
 
-// extractAuthorities keeps the sites from whose cores a core with directory would take a newer one.
-func extractAuthorities(directory *pb.Directory) *pb.Directory {
-	authorities := &pb.Directory{FederationId: directory.GetFederationId(), Version: directory.GetVersion()}
-	for _, site := range directory.GetSites() {
+// extractAuthorities keeps the sites from whose cores a core with registry would take a newer one.
+func extractAuthorities(registry *pb.SiteRegistry) *pb.SiteRegistry {
+	authorities := &pb.SiteRegistry{FederationId: registry.GetFederationId(), Version: registry.GetVersion()}
+	for _, site := range registry.GetSites() {
 		if site.State != pb.SiteState_SITE_STATE_LOST && site.ExpulsionIndex == 0 {
 			authorities.Sites = append(authorities.Sites, &pb.Site{Name: site.Name, CaCertificate: site.CaCertificate})
 		}
@@ -34,20 +34,20 @@ func extractAuthorities(directory *pb.Directory) *pb.Directory {
 	return authorities
 }
 
-func signEndorsement(credentials *identity.Credentials, directory *pb.Directory) (*pb.Endorsement, error) {
-	encoded, err := proto.Marshal(extractAuthorities(directory))
+func signEndorsement(credentials *identity.Credentials, registry *pb.SiteRegistry) (*pb.Endorsement, error) {
+	encoded, err := proto.Marshal(extractAuthorities(registry))
 	return &pb.Endorsement{
 		Authorities: encoded, CoreCertificate: credentials.GetCertificate().Raw,
 		Signature:     credentials.Sign(append([]byte(endorsementContext), encoded...)),
-		CaCertificate: membership.FindSite(directory, credentials.GetCertificate().Principal.Site).GetCaCertificate(),
+		CaCertificate: membership.FindSite(registry, credentials.GetCertificate().Principal.Site).GetCaCertificate(),
 	}, err
 }
 
 // parseEndorsements returns the intact messages of the federation and the history of known, oldest first. The versions
 // of an undone restore would exceed those of every later expulsion.
-func parseEndorsements(messages []*pb.Endorsement, known *pb.Directory) (endorsements []endorsement) {
+func parseEndorsements(messages []*pb.Endorsement, known *pb.SiteRegistry) (endorsements []endorsement) {
 	for _, message := range messages {
-		authorities := &pb.Directory{}
+		authorities := &pb.SiteRegistry{}
 		signer, err := identity.ParseCertificate(message.CoreCertificate)
 		if cmp.Or(err, proto.Unmarshal(message.Authorities, authorities)) == nil &&
 			authorities.FederationId == known.GetFederationId() && raftgroup.IsSameHistory(authorities.Version, known.GetVersion()) &&
@@ -72,7 +72,7 @@ func isCoreOfAny(certificate *identity.Certificate, sites []*pb.Site) bool {
 
 // isEndorsedCore reports whether messages lead from the sites that known trusts to the core with certificate. An
 // endorsement that is no newer than known does not count, since it may list an authority that has since been rejected.
-func isEndorsedCore(certificate *identity.Certificate, known *pb.Directory, messages []*pb.Endorsement) bool {
+func isEndorsedCore(certificate *identity.Certificate, known *pb.SiteRegistry, messages []*pb.Endorsement) bool {
 	trustedSites := extractAuthorities(known).Sites
 	for _, link := range parseEndorsements(messages, known) {
 		if link.authorities.Version > known.GetVersion() && isCoreOfAny(link.signer, trustedSites) {

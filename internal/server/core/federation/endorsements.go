@@ -53,14 +53,14 @@ func registerEndorsementService(runtime *node.Runtime, isReplicaStale func() boo
 }
 
 func (s *endorsementService) addEndorsements(messages []*pb.Endorsement) (hasChanged bool) {
-	directory := s.runtime.Trust.GetDirectory()
+	registry := s.runtime.Trust.GetRegistry()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, added := range parseEndorsements(messages, directory) {
+	for _, added := range parseEndorsements(messages, registry) {
 		site := &pb.Site{Name: added.signer.Principal.Site, CaCertificate: added.message.CaCertificate}
-		// A peer can name any number of authorities that the directory lacks.
-		isAllowed := hasAuthority(directory, site.CaCertificate) || len(s.newestByAuthority) < maxEndorsementCount/2
-		isNewer := added.authorities.Version > s.getAuthorities(site, directory).GetVersion()
+		// A peer can name any number of authorities that the registry lacks.
+		isAllowed := hasAuthority(registry, site.CaCertificate) || len(s.newestByAuthority) < maxEndorsementCount/2
+		isNewer := added.authorities.Version > s.getAuthorities(site, registry).GetVersion()
 		if isAllowed && isNewer && isCoreOfAny(added.signer, []*pb.Site{site}) {
 			s.newestByAuthority[string(site.CaCertificate)], hasChanged = added, true
 		}
@@ -68,14 +68,14 @@ func (s *endorsementService) addEndorsements(messages []*pb.Endorsement) (hasCha
 	return hasChanged
 }
 
-func hasAuthority(directory *pb.Directory, certificate []byte) bool {
-	return slices.ContainsFunc(directory.GetSites(), func(site *pb.Site) bool { return bytes.Equal(site.CaCertificate, certificate) })
+func hasAuthority(registry *pb.SiteRegistry, certificate []byte) bool {
+	return slices.ContainsFunc(registry.GetSites(), func(site *pb.Site) bool { return bytes.Equal(site.CaCertificate, certificate) })
 }
 
-// getAuthorities returns what site has last endorsed in the history of directory, or nil. It requires s.mutex.
-func (s *endorsementService) getAuthorities(site *pb.Site, directory *pb.Directory) *pb.Directory {
+// getAuthorities returns what site has last endorsed in the history of registry, or nil. It requires s.mutex.
+func (s *endorsementService) getAuthorities(site *pb.Site, registry *pb.SiteRegistry) *pb.SiteRegistry {
 	authorities := s.newestByAuthority[string(site.CaCertificate)].authorities
-	if !raftgroup.IsSameHistory(authorities.GetVersion(), directory.GetVersion()) {
+	if !raftgroup.IsSameHistory(authorities.GetVersion(), registry.GetVersion()) {
 		return nil
 	}
 	return authorities
@@ -90,7 +90,7 @@ func (s *endorsementService) listMessages() (messages []*pb.Endorsement) {
 	return messages
 }
 
-func (s *endorsementService) hasEndorsement(site *pb.Site, authorities *pb.Directory) bool {
+func (s *endorsementService) hasEndorsement(site *pb.Site, authorities *pb.SiteRegistry) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	newest := s.getAuthorities(site, authorities)
@@ -102,23 +102,23 @@ func (s *endorsementService) ListEndorsements(ctx context.Context, _ *pb.Empty) 
 	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
 		return nil, err
 	}
-	own, err := signEndorsement(s.runtime.Credentials, s.runtime.Trust.GetDirectory())
+	own, err := signEndorsement(s.runtime.Credentials, s.runtime.Trust.GetRegistry())
 	return &pb.EndorsementList{Endorsements: append(s.listMessages(), own)}, err
 }
 
-func (s *endorsementService) OfferDirectory(ctx context.Context, offer *pb.DirectoryOffer) (*pb.Empty, error) {
+func (s *endorsementService) OfferDirectory(ctx context.Context, offer *pb.RegistryOffer) (*pb.Empty, error) {
 	caller, err := transport.GetUnverifiedCertificate(ctx)
 	// followPeers decides what to take from a site that this core knows.
-	if err != nil || !s.isReplicaStale() || isCoreOfAny(caller, s.runtime.Trust.GetDirectory().GetSites()) {
+	if err != nil || !s.isReplicaStale() || isCoreOfAny(caller, s.runtime.Trust.GetRegistry().GetSites()) {
 		return &pb.Empty{}, err
 	}
-	if len(offer.Endorsements) > maxEndorsementCount || !isEndorsedCore(caller, s.runtime.Trust.GetDirectory(), offer.Endorsements) {
+	if len(offer.Endorsements) > maxEndorsementCount || !isEndorsedCore(caller, s.runtime.Trust.GetRegistry(), offer.Endorsements) {
 		return nil, errcode.New(errcode.Denied, "%s is not a core that a trusted site has endorsed", caller.Principal)
 	}
 	if err := caller.VerifyTime(s.runtime.Trust.Clock.GetTime()); err != nil {
 		return nil, err
 	}
-	s.runtime.Trust.Update(offer.Directory)
+	s.runtime.Trust.Update(offer.Registry)
 	return &pb.Empty{}, nil
 }
 
@@ -131,22 +131,22 @@ func (s *endorsementService) runPasses(ctx context.Context) {
 func (s *endorsementService) runPass(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, siteProbeTimeout)
 	defer cancel()
-	directory := s.runtime.Trust.GetDirectory()
-	if s.isReplicaStale() || !slices.ContainsFunc(directory.Sites, isAbsent) {
+	registry := s.runtime.Trust.GetRegistry()
+	if s.isReplicaStale() || !slices.ContainsFunc(registry.Sites, isAbsent) {
 		return
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	authorities := extractAuthorities(directory)
+	authorities := extractAuthorities(registry)
 	hasReplacedAuthority := slices.ContainsFunc(s.listMessages(), func(message *pb.Endorsement) bool {
-		return !hasAuthority(directory, message.CaCertificate)
+		return !hasAuthority(registry, message.CaCertificate)
 	})
-	hasEarlierMember := false // A site knows those that precede it in the directory.
-	for _, site := range directory.Sites {
+	hasEarlierMember := false // A site knows those that precede it in the registry.
+	for _, site := range registry.Sites {
 		switch {
 		case site.Name == s.runtime.Principal.Site:
 		case isAbsent(site) && (!hasEarlierMember || hasReplacedAuthority):
-			calls.Go(func() { s.offerDirectory(ctx, site, directory) })
+			calls.Go(func() { s.offerRegistry(ctx, site, registry) })
 		case isPresent(site) && !s.hasEndorsement(site, authorities):
 			calls.Go(func() { s.collectEndorsements(ctx, site) })
 		}
@@ -184,12 +184,12 @@ func (s *endorsementService) collectEndorsements(ctx context.Context, site *pb.S
 	}
 }
 
-// offerDirectory uses a dialer of its own, since a cached connection would keep dialing a site that is gone.
-func (s *endorsementService) offerDirectory(ctx context.Context, site *pb.Site, directory *pb.Directory) {
+// offerRegistry uses a dialer of its own, since a cached connection would keep dialing a site that is gone.
+func (s *endorsementService) offerRegistry(ctx context.Context, site *pb.Site, registry *pb.SiteRegistry) {
 	dialer := s.runtime.Dialer.Clone()
 	defer dialer.Close()
 	if connection, err := dialer.GetConnection(transport.GetCoreTarget(site), ""); err == nil {
-		offer := &pb.DirectoryOffer{Directory: directory, Endorsements: s.listMessages()}
+		offer := &pb.RegistryOffer{Registry: registry, Endorsements: s.listMessages()}
 		_, _ = pb.NewEndorsementsClient(connection).OfferDirectory(ctx, offer) // The next pass repeats it.
 	}
 }

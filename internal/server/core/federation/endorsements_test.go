@@ -18,12 +18,12 @@ func newCorePrincipal(site string) principal.Principal {
 	return principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"}
 }
 
-// selectSites returns the federation's directory at version, with only siteNames.
-func selectSites(federation *transporttest.Federation, version uint64, siteNames ...string) *pb.Directory {
-	directory := proto.CloneOf(federation.Trust.GetDirectory())
-	directory.Version = version
-	directory.Sites = slices.DeleteFunc(directory.Sites, func(site *pb.Site) bool { return !slices.Contains(siteNames, site.Name) })
-	return directory
+// selectSites returns the federation's registry at version, with only siteNames.
+func selectSites(federation *transporttest.Federation, version uint64, siteNames ...string) *pb.SiteRegistry {
+	registry := proto.CloneOf(federation.Trust.GetRegistry())
+	registry.Version = version
+	registry.Sites = slices.DeleteFunc(registry.Sites, func(site *pb.Site) bool { return !slices.Contains(siteNames, site.Name) })
+	return registry
 }
 
 func TestOnlyAChainFromATrustedCoreEndorsesACore(t *testing.T) {
@@ -47,11 +47,11 @@ func TestOnlyAChainFromATrustedCoreEndorsesACore(t *testing.T) {
 	require.False(t, isEndorsedCore(federation.NewCredentials(user).GetCertificate(), known, chain))
 	for name, message := range map[string]*pb.Endorsement{
 		"empty": {}, "first link only": first, "second link only": second, "tampered": tampered,
-		"not newer than the directory": signSites(federation, knownCore, 10, "last"),
-		"by a lost site":               signSites(federation, newCorePrincipal("expelled"), 11, "last"),
-		"of another history":           signSites(federation, knownCore, 1<<40, "last"),
-		"by a user":                    signSites(federation, user, 11, "last"),
-		"by another authority":         signSites(impostors, knownCore, 11, "last"),
+		"not newer than the site registry": signSites(federation, knownCore, 10, "last"),
+		"by a lost site":                   signSites(federation, newCorePrincipal("expelled"), 11, "last"),
+		"of another history":               signSites(federation, knownCore, 1<<40, "last"),
+		"by a user":                        signSites(federation, user, 11, "last"),
+		"by another authority":             signSites(impostors, knownCore, 11, "last"),
 	} {
 		require.False(t, isEndorsedCore(caller, known, []*pb.Endorsement{message}), name)
 	}
@@ -59,7 +59,7 @@ func TestOnlyAChainFromATrustedCoreEndorsesACore(t *testing.T) {
 	require.False(t, isEndorsedCore(caller, known, chain))
 }
 
-func TestAbsentSiteGetsTheDirectoryFromASiteThatItDoesNotKnow(t *testing.T) {
+func TestAbsentSiteGetsTheRegistryFromASiteThatItDoesNotKnow(t *testing.T) {
 	federation := transporttest.NewFederation(t, "founder", "absent", "later")
 	servers := map[string]*transporttest.Server{}
 	services := map[string]*endorsementService{}
@@ -72,7 +72,7 @@ func TestAbsentSiteGetsTheDirectoryFromASiteThatItDoesNotKnow(t *testing.T) {
 		servers[site].Start()
 	}
 	federation.UpdateSite("absent", func(site *pb.Site) { site.State = lost })
-	services["later"].offerDirectory(t.Context(), federation.GetSite("absent"), federation.Trust.GetDirectory())
+	services["later"].offerRegistry(t.Context(), federation.GetSite("absent"), federation.Trust.GetRegistry())
 	require.Nil(t, servers["absent"].Runtime.Trust.GetSite("later"), "no site has endorsed it")
 
 	require.Eventually(t, func() bool {
@@ -90,7 +90,7 @@ func TestAbsentSiteGetsTheDirectoryFromASiteThatItDoesNotKnow(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
-func TestAbsentSiteGetsTheDirectoryAfterEveryAuthorityIsReplaced(t *testing.T) {
+func TestAbsentSiteGetsTheRegistryAfterEveryAuthorityIsReplaced(t *testing.T) {
 	federation := transporttest.NewFederation(t, "first", "second", "absent")
 	otherAuthorities := transporttest.NewFederation(t, "first", "second")
 	servers := map[string]*transporttest.Server{}
@@ -117,7 +117,7 @@ func TestAbsentSiteGetsTheDirectoryAfterEveryAuthorityIsReplaced(t *testing.T) {
 	restarted := federation.NewServer(newCorePrincipal("first")).Runtime
 	restarted.State = servers["first"].Runtime.State
 	service := registerEndorsementService(restarted, func() bool { return false })
-	successor, err := signEndorsement(otherAuthorities.NewCredentials(newCorePrincipal("second")), federation.Trust.GetDirectory())
+	successor, err := signEndorsement(otherAuthorities.NewCredentials(newCorePrincipal("second")), federation.Trust.GetRegistry())
 	require.NoError(t, err)
 	require.True(t, service.addEndorsements([]*pb.Endorsement{successor}))
 	forged := proto.CloneOf(genuine)
@@ -126,6 +126,6 @@ func TestAbsentSiteGetsTheDirectoryAfterEveryAuthorityIsReplaced(t *testing.T) {
 	require.Len(t, service.listMessages(), 2)
 	require.Eventually(t, func() bool {
 		service.runPass(t.Context())
-		return servers["absent"].Runtime.Trust.GetDirectory().Version == federation.Trust.GetDirectory().Version
+		return servers["absent"].Runtime.Trust.GetRegistry().Version == federation.Trust.GetRegistry().Version
 	}, time.Minute, 10*time.Millisecond)
 }

@@ -18,5 +18,5 @@ func (s *service) authenticateIgnoringTime(ctx context.Context) (principal.Princ
 	if certificate == nil || certificate.VerifyTime(s.runtime.Trust.Clock.GetTime()) == nil {
 		return caller, err
 	}
-	return certificate.Principal, identity.NewTrustIgnoringTime(s.runtime.Trust.GetDirectory()).Verify(ctx, certificate)
+	return certificate.Principal, identity.NewTrustIgnoringTime(s.runtime.Trust.GetRegistry()).Verify(ctx, certificate)
 }

@@ -1,5 +1,5 @@
 // Package federation is the part of a core that manages the federation's sites and users. It serves
-// the Membership service, feeds the directory to the node and its replica, and, at the leader of the
+// the Membership service, feeds the registry to the node and its replica, and, at the leader of the
 // access group, turns the silence of sites into site states and voter changes. It also activates a
 // federation version once every site supports it.
 package federation
@@ -21,10 +21,10 @@ import (
 )
 
 const (
-	// maxDirectoryStaleness is the staleness of the access group past which a core asks other cores
-	// for the directory.
-	maxDirectoryStaleness = 3 * time.Second
-	// peerPollTimeout is how long it waits at one of them for a newer directory.
+	// maxRegistryStaleness is the staleness of the access group past which a core asks other cores
+	// for the registry.
+	maxRegistryStaleness = 3 * time.Second
+	// peerPollTimeout is how long it waits at one of them for a newer registry.
 	peerPollTimeout = 2 * time.Second
 )
 
@@ -46,7 +46,7 @@ type service struct {
 	sitesWithEarlierHistory atomic.Value
 }
 
-// New registers the Membership service and gives replica the cached directory. addReleases completes
+// New registers the Membership service and gives replica the cached registry. addReleases completes
 // a status with the sites' releases and warnings.
 func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() time.Time,
 ) (_ node.Service, addReleases func(*pb.FederationStatus)) {
@@ -66,11 +66,11 @@ func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() ti
 	runtime.Server.SetPublic(pb.Clock_GetVoterTime_FullMethodName)
 	runtime.AddWarnings(replica.ListReplicationWarnings)
 	s.admissions.runtime = runtime
-	s.admissions.restoreDirectory()
+	s.admissions.restoreRegistry()
 	s.endorsements = registerEndorsementService(runtime, func() bool {
-		return replica.GetStaleness(raftgroup.Access) >= maxDirectoryStaleness
+		return replica.GetStaleness(raftgroup.Access) >= maxRegistryStaleness
 	})
-	replica.SetDirectory(runtime.Trust.GetDirectory())
+	replica.SetRegistry(runtime.Trust.GetRegistry())
 	return s.runLoops, s.addReleases
 }
 
@@ -92,13 +92,13 @@ func (s *service) runLoops(ctx context.Context) error {
 	return s.followAccessState(ctx)
 }
 
-// followAccessState copies each applied directory to the node's Trust.
+// followAccessState copies each applied registry to the node's Trust.
 func (s *service) followAccessState(ctx context.Context) error {
 	for ctx.Err() == nil {
 		appliedIndex := s.replica.GetAppliedIndex(raftgroup.Access)
-		directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
+		registry, err := membership.GetRegistry(s.replica.GetReader(raftgroup.Access))
 		if err == nil {
-			s.runtime.Trust.Update(directory)
+			s.runtime.Trust.Update(registry)
 		} else if errcode.Get(err) != errcode.Unavailable {
 			return err
 		}
@@ -112,9 +112,9 @@ func (s *service) followAccessState(ctx context.Context) error {
 func (s *service) feedReplica(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := s.runtime.Trust.GetChangeSignal()
-		directory := s.runtime.Trust.GetDirectory()
-		s.admissions.recordDirectory(directory) // before the replica can make a new site a voter
-		s.replica.SetDirectory(directory)
+		registry := s.runtime.Trust.GetRegistry()
+		s.admissions.recordRegistry(registry) // before the replica can make a new site a voter
+		s.replica.SetRegistry(registry)
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -122,14 +122,14 @@ func (s *service) feedReplica(ctx context.Context) {
 	}
 }
 
-// followPeers fetches the directory from other cores while the local replica is stale. The replica
-// may be stale precisely because its directory is: the leader's site may have joined, or moved,
+// followPeers fetches the registry from other cores while the local replica is stale. The replica
+// may be stale precisely because its registry is: the leader's site may have joined, or moved,
 // while this core was down, or this site may have been lost.
 func (s *service) followPeers(ctx context.Context) {
 	for turn := 0; ctx.Err() == nil; turn++ {
-		directory := s.runtime.Trust.GetDirectory()
-		peer := directory.Sites[turn%len(directory.Sites)]
-		if s.replica.GetStaleness(raftgroup.Access) < maxDirectoryStaleness {
+		registry := s.runtime.Trust.GetRegistry()
+		peer := registry.Sites[turn%len(registry.Sites)]
+		if s.replica.GetStaleness(raftgroup.Access) < maxRegistryStaleness {
 			_ = timing.Sleep(ctx, detectorInterval)
 			continue
 		}
@@ -139,7 +139,7 @@ func (s *service) followPeers(ctx context.Context) {
 	}
 }
 
-// pollPeer waits for a newer directory at peer, or asks it to readmit this site if that is lost.
+// pollPeer waits for a newer registry at peer, or asks it to readmit this site if that is lost.
 func (s *service) pollPeer(ctx context.Context, peer *pb.Site) error {
 	ctx, cancel := context.WithTimeout(ctx, peerPollTimeout)
 	defer cancel()
@@ -148,16 +148,16 @@ func (s *service) pollPeer(ctx context.Context, peer *pb.Site) error {
 		return err
 	}
 	client, trust := pb.NewMembershipClient(connection), s.runtime.Trust
-	var directory *pb.Directory
+	var registry *pb.SiteRegistry
 	if own := trust.GetSite(s.runtime.Principal.Site); own.GetState() == pb.SiteState_SITE_STATE_LOST && !own.GetRetired() {
-		directory, err = client.ReturnSite(ctx, &pb.Empty{})
+		registry, err = client.ReturnSite(ctx, &pb.Empty{})
 	} else {
-		directory, err = client.GetDirectory(ctx, &pb.GetDirectoryRequest{AfterVersion: trust.GetDirectory().Version})
+		registry, err = client.GetDirectory(ctx, &pb.GetDirectoryRequest{AfterVersion: trust.GetRegistry().Version})
 	}
 	if err != nil {
 		return err
 	}
-	trust.Update(directory)
+	trust.Update(registry)
 	if trust.GetSite(s.runtime.Principal.Site).GetRetired() {
 		s.runtime.Logger.Warn("this site has left or was declared lost, so other sites refuse its nodes; run 'fedstore site resume' to return")
 	}

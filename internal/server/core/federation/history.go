@@ -15,34 +15,34 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
-// A restore that was a mistake is undone by resetting the cores that follow it. Its directory has a higher version
+// A restore that was a mistake is undone by resetting the cores that follow it. Its registry has a higher version
 // than any of the surviving history, so whoever has cached it must be told to go back.
 
-// findReplacementDirectory returns the applied directory if cachedVersion is of a later history, although a
+// findReplacementRegistry returns the applied registry if cachedVersion is of a later history, although a
 // majority confirms this core's history and no peer follows another. Otherwise it returns nil.
-func (s *service) findReplacementDirectory(cachedVersion uint64) *pb.Directory {
+func (s *service) findReplacementRegistry(cachedVersion uint64) *pb.SiteRegistry {
 	if !raftgroup.IsLaterHistory(cachedVersion, s.replica.GetAppliedIndex(raftgroup.Access)) ||
-		s.replica.GetStaleness(raftgroup.Access) >= maxDirectoryStaleness || s.replica.HasPeerWithOtherHistory() {
+		s.replica.GetStaleness(raftgroup.Access) >= maxRegistryStaleness || s.replica.HasPeerWithOtherHistory() {
 		return nil
 	}
-	directory, _ := membership.GetDirectory(s.replica.GetReader(raftgroup.Access)) // The caller asks again.
-	return directory
+	registry, _ := membership.GetRegistry(s.replica.GetReader(raftgroup.Access)) // The caller asks again.
+	return registry
 }
 
 // CheckHistory implements pb.HistoriesServer.
 func (s *service) CheckHistory(_ context.Context, request *pb.CheckHistoryRequest) (*pb.CheckHistoryResponse, error) {
-	return &pb.CheckHistoryResponse{Replacement: s.findReplacementDirectory(request.LogIndex)}, nil
+	return &pb.CheckHistoryResponse{Replacement: s.findReplacementRegistry(request.LogIndex)}, nil
 }
 
-// runHistoryChecks replaces this core's own cached directory, which restarts the node.
+// runHistoryChecks replaces this core's own cached registry, which restarts the node.
 func (s *service) runHistoryChecks(ctx context.Context) {
 	for range timing.Repeat(ctx, detectorInterval, timing.FixedDelay) {
-		replacement := s.findReplacementDirectory(s.runtime.Trust.GetDirectory().GetVersion())
+		replacement := s.findReplacementRegistry(s.runtime.Trust.GetRegistry().GetVersion())
 		if replacement == nil {
-			replacement = s.findDirectoryOfLostSites(ctx)
+			replacement = s.findRegistryOfLostSites(ctx)
 		}
 		if err := s.runtime.Trust.AbandonHistory(replacement); err != nil {
-			s.runtime.Logger.Warn("cannot replace the directory of an undone restore", "error", err)
+			s.runtime.Logger.Warn("cannot replace the site registry of an undone restore", "error", err)
 		}
 	}
 }
@@ -52,10 +52,10 @@ const lostSiteProbeInterval = 5 * time.Second
 // minLostSiteCount sites must report the surviving history, because a single one may be stolen or have recovered alone.
 const minLostSiteCount = 2
 
-// findDirectoryOfLostSites is for an empty core whose cached directory counts the surviving history's sites as lost,
+// findRegistryOfLostSites is for an empty core whose cached registry counts the surviving history's sites as lost,
 // so that it cannot catch up. It returns nil while any other site may still have a replica of the cached history.
-func (s *service) findDirectoryOfLostSites(ctx context.Context) (replacement *pb.Directory) {
-	cached := s.runtime.Trust.GetDirectory()
+func (s *service) findRegistryOfLostSites(ctx context.Context) (replacement *pb.SiteRegistry) {
+	cached := s.runtime.Trust.GetRegistry()
 	if !raftgroup.IsLaterHistory(cached.GetVersion(), 0) || s.replica.GetAppliedIndex(raftgroup.Access) != 0 {
 		return nil
 	}
@@ -66,27 +66,27 @@ func (s *service) findDirectoryOfLostSites(ctx context.Context) (replacement *pb
 		}
 	}
 	// Only a core with a majority answers ReturnSite.
-	directories := s.askLostSites(ctx, func(ctx context.Context, peer pb.MembershipClient) (*pb.Directory, error) {
+	registries := s.askLostSites(ctx, func(ctx context.Context, peer pb.MembershipClient) (*pb.SiteRegistry, error) {
 		return peer.ReturnSite(ctx, &pb.Empty{})
 	})
-	if len(directories) < min(minLostSiteCount, len(cached.Sites)-1) {
+	if len(registries) < min(minLostSiteCount, len(cached.Sites)-1) {
 		return nil
 	}
-	for _, directory := range directories {
-		if directory.Version > replacement.GetVersion() {
-			replacement = directory
+	for _, registry := range registries {
+		if registry.Version > replacement.GetVersion() {
+			replacement = registry
 		}
 	}
 	return replacement
 }
 
-// askLostSites returns, by site, the answers of lost sites that are of an earlier history than the cached directory.
+// askLostSites returns, by site, the answers of lost sites that are of an earlier history than the cached registry.
 func (s *service) askLostSites(
-	ctx context.Context, getDirectory func(context.Context, pb.MembershipClient) (*pb.Directory, error),
-) map[string]*pb.Directory {
+	ctx context.Context, getRegistry func(context.Context, pb.MembershipClient) (*pb.SiteRegistry, error),
+) map[string]*pb.SiteRegistry {
 	ctx, cancel := context.WithTimeout(ctx, peerPollTimeout)
 	defer cancel()
-	cached, directories := s.runtime.Trust.GetDirectory(), map[string]*pb.Directory{}
+	cached, registries := s.runtime.Trust.GetRegistry(), map[string]*pb.SiteRegistry{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, site := range cached.Sites {
@@ -98,25 +98,25 @@ func (s *service) askLostSites(
 			if err != nil {
 				return
 			}
-			directory, err := getDirectory(ctx, pb.NewMembershipClient(connection))
-			if err == nil && raftgroup.IsLaterHistory(cached.Version, directory.Version) {
+			registry, err := getRegistry(ctx, pb.NewMembershipClient(connection))
+			if err == nil && raftgroup.IsLaterHistory(cached.Version, registry.Version) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				directories[site.Name] = directory
+				registries[site.Name] = registry
 			}
 		})
 	}
 	calls.Wait()
-	return directories
+	return registries
 }
 
 // runLostSiteProbes finds the lost sites that still follow an earlier history, since no Raft message reaches them.
 func (s *service) runLostSiteProbes(ctx context.Context) {
 	for range timing.Repeat(ctx, lostSiteProbeInterval, timing.FixedDelay) {
-		directories := s.askLostSites(ctx, func(ctx context.Context, peer pb.MembershipClient) (*pb.Directory, error) {
+		registries := s.askLostSites(ctx, func(ctx context.Context, peer pb.MembershipClient) (*pb.SiteRegistry, error) {
 			return peer.GetDirectory(ctx, &pb.GetDirectoryRequest{})
 		})
-		s.sitesWithEarlierHistory.Store(strings.Join(slices.Sorted(maps.Keys(directories)), ", "))
+		s.sitesWithEarlierHistory.Store(strings.Join(slices.Sorted(maps.Keys(registries)), ", "))
 	}
 }
 
@@ -142,6 +142,6 @@ func (s *service) hasLeftHistory(ctx context.Context, site *pb.Site, cachedVersi
 		return raftgroup.IsLaterHistory(cachedVersion, status.Groups[raftgroup.Access].AppliedIndex)
 	}
 	// The surviving history may count this site as lost, which leaves only the public calls.
-	directory, err := pb.NewMembershipClient(connection).GetDirectory(ctx, &pb.GetDirectoryRequest{})
-	return err == nil && raftgroup.IsLaterHistory(cachedVersion, directory.Version)
+	registry, err := pb.NewMembershipClient(connection).GetDirectory(ctx, &pb.GetDirectoryRequest{})
+	return err == nil && raftgroup.IsLaterHistory(cachedVersion, registry.Version)
 }

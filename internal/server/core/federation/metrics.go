@@ -25,8 +25,8 @@ func (s *service) checkHealth() error {
 }
 
 func (s *service) collectMetrics(_ context.Context, samples node.Samples) error {
-	directory := s.runtime.Trust.GetDirectory()
-	for group := range raftgroup.GetIndexID(directory.IndexShardCount) {
+	registry := s.runtime.Trust.GetRegistry()
+	for group := range raftgroup.GetIndexID(registry.IndexShardCount) {
 		status, labels := s.replica.GetStatus(group), []string{"group", raftgroup.Format(group)}
 		samples.AddFlag("raft_has_leader", "1 if the core knows the group's leader.", status.Leader != "", labels...)
 		samples.AddFlag("raft_is_leader", "1 if the core leads the group.", s.replica.IsLeader(group), labels...)
@@ -41,7 +41,7 @@ func (s *service) collectMetrics(_ context.Context, samples node.Samples) error 
 	for site, peer := range s.replica.GetPeers() {
 		samples.AddGauge("peer_round_trip_seconds", "Round trip to another site's core.", peer.RoundTrip.Seconds(), "peer", site)
 	}
-	for _, site := range directory.Sites {
+	for _, site := range registry.Sites {
 		samples.AddFlag("site_retired", "1 if a site has left or was declared lost.", site.Retired, "peer", site.Name)
 		samples.AddGauge("site_state", "1 for each site's current state.", 1, "peer", site.Name, "state", membership.FormatState(site.State))
 	}

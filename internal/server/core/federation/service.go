@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// directoryPollTimeout ends a GetDirectory call that sees no change.
-	directoryPollTimeout = time.Minute
+	// registryPollTimeout ends a GetDirectory call that sees no change.
+	registryPollTimeout = time.Minute
 	// consensusTimeout bounds one proposal or linearizable read. The caller then tries another core.
 	consensusTimeout = 5 * time.Second
 	// maxCommandSize bounds a membership command in bytes; the largest valid one is under 16 KiB.
@@ -91,26 +91,26 @@ func (s *service) getCurrentSiteTable(ctx context.Context) (*keyspace.SiteTable,
 	return keyspace.LoadSiteTable(state)
 }
 
-func (s *service) getCurrentDirectory(ctx context.Context) (*pb.Directory, error) {
+func (s *service) getCurrentRegistry(ctx context.Context) (*pb.SiteRegistry, error) {
 	state, err := s.getCurrentState(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return membership.GetDirectory(state)
+	return membership.GetRegistry(state)
 }
 
-func (s *service) GetDirectory(ctx context.Context, request *pb.GetDirectoryRequest) (*pb.Directory, error) {
+func (s *service) GetDirectory(ctx context.Context, request *pb.GetDirectoryRequest) (*pb.SiteRegistry, error) {
 	caller, err := s.authenticateIgnoringTime(ctx) // A renewal needs the current addresses of the gateways.
 	if err != nil {
 		return nil, err
 	}
 	s.recordLostCore(ctx, caller)
-	ctx, cancel := context.WithTimeout(ctx, directoryPollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, registryPollTimeout)
 	defer cancel()
 	for {
 		changed := s.runtime.Trust.GetChangeSignal()
-		if directory := s.runtime.Trust.GetDirectory(); directory.Version > request.AfterVersion || ctx.Err() != nil {
-			return directory, nil
+		if registry := s.runtime.Trust.GetRegistry(); registry.Version > request.AfterVersion || ctx.Err() != nil {
+			return registry, nil
 		}
 		select {
 		case <-changed:
@@ -155,7 +155,7 @@ func (s *service) JoinSite(ctx context.Context, request *pb.JoinSiteRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	proof := principal.EncodeJoinProof(s.runtime.Trust.GetDirectory().FederationId, candidate)
+	proof := principal.EncodeJoinProof(s.runtime.Trust.GetRegistry().FederationId, candidate)
 	if err := membership.VerifyTokenSignature(admission.GetToken(), proof, request.TokenSignature); err != nil {
 		return nil, err
 	}
@@ -163,8 +163,8 @@ func (s *service) JoinSite(ctx context.Context, request *pb.JoinSiteRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
-	return &pb.JoinSiteResponse{Admission: admission, Directory: directory}, err
+	registry, err := membership.GetRegistry(s.replica.GetReader(raftgroup.Access))
+	return &pb.JoinSiteResponse{Admission: admission, Registry: registry}, err
 }
 
 func validateAddresses(addresses []string) error {
@@ -176,7 +176,7 @@ func validateAddresses(addresses []string) error {
 	return nil
 }
 
-func (s *service) ReturnSite(ctx context.Context, _ *pb.Empty) (*pb.Directory, error) {
+func (s *service) ReturnSite(ctx context.Context, _ *pb.Empty) (*pb.SiteRegistry, error) {
 	caller, err := transport.AuthenticatePeer(ctx)
 	if err != nil {
 		return nil, err
@@ -185,13 +185,13 @@ func (s *service) ReturnSite(ctx context.Context, _ *pb.Empty) (*pb.Directory, e
 		return nil, errcode.New(errcode.Denied, "%s is refused: only a core can report the return of its site", caller)
 	}
 	s.recordLostCore(ctx, caller)
-	directory, err := s.getCurrentDirectory(ctx)
-	site := membership.FindSite(directory, caller.Site)
+	registry, err := s.getCurrentRegistry(ctx)
+	site := membership.FindSite(registry, caller.Site)
 	if site.GetState() != pb.SiteState_SITE_STATE_LOST || site.GetRetired() {
-		return directory, err
+		return registry, err
 	}
 	// The state machine checks this too. An old core asks many times a second, which must not fill the log.
-	if declared, active := transport.GetCallerVersion(ctx), directory.FederationVersion; declared < active {
+	if declared, active := transport.GetCallerVersion(ctx), registry.FederationVersion; declared < active {
 		return nil, version.NewUpgradeError(errcode.Conflict, site.Name, declared, active)
 	}
 	if err := s.checkTarget(ctx, s.getCurrentTarget(site)); err != nil {
@@ -230,7 +230,7 @@ func (s *service) ListAdmissions(ctx context.Context, _ *pb.Empty) (*pb.ListAdmi
 }
 
 // DeclareSiteLost gives the failure detector time to notice a site that has only just gone silent.
-func (s *service) DeclareSiteLost(ctx context.Context, request *pb.SiteRequest) (*pb.Directory, error) {
+func (s *service) DeclareSiteLost(ctx context.Context, request *pb.SiteRequest) (*pb.SiteRegistry, error) {
 	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
 		return nil, err
 	}
@@ -252,10 +252,10 @@ func (s *service) DeclareSiteLost(ctx context.Context, request *pb.SiteRequest) 
 			break
 		}
 	}
-	return proposeAs(ctx, s, principal.RoleAdmin, command, &pb.Directory{})
+	return proposeAs(ctx, s, principal.RoleAdmin, command, &pb.SiteRegistry{})
 }
 
-func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest) (*pb.Directory, error) {
+func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest) (*pb.SiteRegistry, error) {
 	admin, err := transport.RequirePeer(ctx, principal.RoleAdmin)
 	if err != nil {
 		return nil, err
@@ -268,34 +268,34 @@ func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest)
 		return nil, err
 	}
 	if len(addresses) > 0 && request.Site == admin.Site { // Apply refuses a change of another site.
-		directory, err := s.getCurrentDirectory(ctx)
+		registry, err := s.getCurrentRegistry(ctx)
 		if err == nil {
-			err = s.checkNewAddresses(ctx, membership.FindSite(directory, admin.Site), request)
+			err = s.checkNewAddresses(ctx, membership.FindSite(registry, admin.Site), request)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	request.IsAddingGateway = false
-	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_UpdateSite{UpdateSite: request}}, &pb.Directory{})
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_UpdateSite{UpdateSite: request}}, &pb.SiteRegistry{})
 }
 
-func (s *service) BookAbsence(ctx context.Context, request *pb.BookAbsenceRequest) (*pb.Directory, error) {
+func (s *service) BookAbsence(ctx context.Context, request *pb.BookAbsenceRequest) (*pb.SiteRegistry, error) {
 	command := &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{BookAbsence: request}}
 	table, err := s.getCurrentSiteTable(ctx)
 	if err != nil {
 		return nil, err
 	}
 	command.UnrepairedSites = listUnrepairedSites(table.Sites, table.GetSite(request.Site))
-	return proposeAs(ctx, s, principal.RoleAdmin, command, &pb.Directory{})
+	return proposeAs(ctx, s, principal.RoleAdmin, command, &pb.SiteRegistry{})
 }
 
-func (s *service) ResumeSite(ctx context.Context, request *pb.SiteRequest) (*pb.Directory, error) {
-	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_ResumeSite{ResumeSite: request}}, &pb.Directory{})
+func (s *service) ResumeSite(ctx context.Context, request *pb.SiteRequest) (*pb.SiteRegistry, error) {
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_ResumeSite{ResumeSite: request}}, &pb.SiteRegistry{})
 }
 
-func (s *service) LeaveSite(ctx context.Context, request *pb.SiteRequest) (*pb.Directory, error) {
-	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_LeaveSite{LeaveSite: request}}, &pb.Directory{})
+func (s *service) LeaveSite(ctx context.Context, request *pb.SiteRequest) (*pb.SiteRegistry, error) {
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_LeaveSite{LeaveSite: request}}, &pb.SiteRegistry{})
 }
 
 func (s *service) AddUser(ctx context.Context, request *pb.AddUserRequest) (*pb.User, error) {
@@ -306,13 +306,13 @@ func (s *service) SetUserDisabled(ctx context.Context, request *pb.SetUserDisabl
 	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_SetUserDisabled{SetUserDisabled: request}}, &pb.User{})
 }
 
-func (s *service) RevokeCredentials(ctx context.Context, request *pb.RevokeCredentialsRequest) (*pb.Directory, error) {
+func (s *service) RevokeCredentials(ctx context.Context, request *pb.RevokeCredentialsRequest) (*pb.SiteRegistry, error) {
 	if request.NodeRole != "" {
 		if err := s.checkNodeRevocation(ctx, request); err != nil {
 			return nil, err
 		}
 	}
-	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_RevokeCredentials{RevokeCredentials: request}}, &pb.Directory{})
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_RevokeCredentials{RevokeCredentials: request}}, &pb.SiteRegistry{})
 }
 
 // checkNodeRevocation refuses a mistyped name, whose revocation would leave the intended node valid.
@@ -382,7 +382,7 @@ func (s *service) RedeemToken(ctx context.Context, request *pb.RedeemTokenReques
 	if err != nil {
 		return nil, err
 	}
-	proof := principal.EncodeLoginProof(s.runtime.Trust.GetDirectory().FederationId, request.Name+"@"+gateway.Site, request.PublicKey)
+	proof := principal.EncodeLoginProof(s.runtime.Trust.GetRegistry().FederationId, request.Name+"@"+gateway.Site, request.PublicKey)
 	if err := membership.VerifyTokenSignature(token, proof, request.TokenSignature); err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ func TestCoreWithAStaleReplicaListsItsNodes(t *testing.T) {
 	require.NoError(t, err)
 	defer replica.Close()
 	runtime := &node.Runtime{
-		Principal: principal.Principal{Site: site.Name}, Trust: identity.NewTrust(&pb.Directory{Sites: []*pb.Site{site}}),
+		Principal: principal.Principal{Site: site.Name}, Trust: identity.NewTrust(&pb.SiteRegistry{Sites: []*pb.Site{site}}),
 	}
 	targets, err := (&service{replica: replica, runtime: runtime}).listOwnNodes()
 	require.NoError(t, err)

@@ -22,7 +22,7 @@ const (
 )
 
 func (s *service) getActiveVersion() uint32 {
-	return min(s.replica.GetActiveVersion(), version.Decode(s.runtime.Trust.GetDirectory().GetFederationVersion()))
+	return min(s.replica.GetActiveVersion(), version.Decode(s.runtime.Trust.GetRegistry().GetFederationVersion()))
 }
 
 func (s *service) runUpgrades(ctx context.Context) {
@@ -41,8 +41,8 @@ func (s *service) runUpgrades(ctx context.Context) {
 // runUpgradePass probes the sites that are not lost. If all their nodes support version.Supported, it
 // ends this core's rollback. If all their cores have done that, the leader activates the version.
 func (s *service) runUpgradePass(ctx context.Context) error {
-	directory := s.runtime.Trust.GetDirectory()
-	sites := slices.DeleteFunc(slices.Clone(directory.Sites), func(site *pb.Site) bool {
+	registry := s.runtime.Trust.GetRegistry()
+	sites := slices.DeleteFunc(slices.Clone(registry.Sites), func(site *pb.Site) bool {
 		return site.State == pb.SiteState_SITE_STATE_LOST
 	})
 	releases := make([]*pb.SiteRelease, len(sites))
@@ -71,8 +71,8 @@ func (s *service) runUpgradePass(ctx context.Context) error {
 	s.releases.blockers = blockers
 	s.releases.mutex.Unlock()
 
-	// A stale directory may lack a site that still runs the previous release.
-	isCurrent := s.replica.GetStaleness(raftgroup.Access) < maxDirectoryStaleness && s.runtime.Trust.GetDirectory() == directory
+	// A stale registry may lack a site that still runs the previous release.
+	isCurrent := s.replica.GetStaleness(raftgroup.Access) < maxRegistryStaleness && s.runtime.Trust.GetRegistry() == registry
 	if !isPending || isBlocked || !isCurrent {
 		return nil
 	}
@@ -86,7 +86,7 @@ func (s *service) runUpgradePass(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
 	defer cancel()
-	activation := &pb.ActivateVersionCommand{ExpectedDirectoryVersion: directory.Version}
+	activation := &pb.ActivateVersionCommand{ExpectedRegistryVersion: registry.Version}
 	return s.replica.Activate(ctx, &pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{ActivateVersion: activation}})
 }
 

@@ -58,12 +58,12 @@ func GetStatus(replica *consensus.Node, job *pb.Job) (*pb.JobStatus, *pb.Collect
 
 // findFence returns what has ended the authority of job, or "". None of these events can be undone.
 func findFence(access kv.Reader, job *pb.Job, collection *pb.Collection, logIndex uint64) (reason string, _ error) {
-	directory, err := membership.GetDirectory(access)
+	registry, err := membership.GetRegistry(access)
 	if err != nil {
 		return "", err
 	}
 	creator := principal.FromSubject(job.Creator)
-	isRevoked := errcode.IsRefusal(principal.VerifyCredentials(directory, membership.FindSite(directory, creator.Site), creator))
+	isRevoked := errcode.IsRefusal(principal.VerifyCredentials(registry, membership.FindSite(registry, creator.Site), creator))
 	switch {
 	case raftgroup.IsLaterHistory(logIndex, job.Id):
 		return "the metadata was restored from a backup, which may lack a cancellation or an unprotect", nil

@@ -69,9 +69,9 @@ func (c *coordinator) runLoop(ctx context.Context) error {
 func (c *coordinator) runPass(ctx context.Context) error {
 	view := c.replica.OpenView(raftgroup.Access)
 	state, stateErr := keyepoch.GetState(view)
-	directory, directoryErr := membership.GetDirectory(view)
+	registry, registryErr := membership.GetRegistry(view)
 	view.Close()
-	if err := cmp.Or(stateErr, directoryErr); err != nil {
+	if err := cmp.Or(stateErr, registryErr); err != nil {
 		return err
 	}
 	now := time.Now()
@@ -80,9 +80,9 @@ func (c *coordinator) runPass(ctx context.Context) error {
 	}
 	logNanos := c.replica.GetUnixNanos()
 	observed := observation{
-		state: state, directory: directory, now: time.Unix(0, logNanos), idleTime: now.Sub(c.stateSince),
+		state: state, registry: registry, now: time.Unix(0, logNanos), idleTime: now.Sub(c.stateSince),
 		evidence:    c.monitor.getEvidence(),
-		silentSites: c.monitor.listSilentSites(time.Duration(directory.GetRepairGracePeriodNs())),
+		silentSites: c.monitor.listSilentSites(time.Duration(registry.GetRepairGracePeriodNs())),
 	}
 	for _, site := range c.monitor.listSilentSites(brokenLinkDelay) {
 		if time.Since(c.replica.GetPeers()[site].LastAnswered) > brokenLinkDelay {
@@ -103,9 +103,9 @@ func (c *coordinator) runPass(ctx context.Context) error {
 
 // observation is what the coordinator knows in one pass.
 type observation struct {
-	state     *pb.KeyState
-	directory *pb.Directory
-	evidence  keyepoch.Evidence
+	state    *pb.KeyState
+	registry *pb.SiteRegistry
+	evidence keyepoch.Evidence
 	// silentSites have not answered for the grace period.
 	silentSites []string
 	now         time.Time
@@ -117,16 +117,16 @@ type observation struct {
 // another core. A site that lacks a share stays absent, because attempts would finish without it and repeat.
 func (o observation) presumeRunning(site string) {
 	lacksShare := func(key *pb.KeyEpoch) bool { return !keyepoch.HasShare(key, site) }
-	if placement.IsOnline(membership.FindSite(o.directory, site).GetState()) &&
+	if placement.IsOnline(membership.FindSite(o.registry, site).GetState()) &&
 		!slices.Contains(o.silentSites, site) && !slices.ContainsFunc(keyepoch.ListKeys(o.state), lacksShare) {
 		o.evidence[site] = nil
 	}
 }
 
-func (o observation) getVersion() uint32 { return version.Decode(o.directory.GetFederationVersion()) }
+func (o observation) getVersion() uint32 { return version.Decode(o.registry.GetFederationVersion()) }
 
 func (o observation) listNextHolders(keyID uint64, excludedSites []string) []string {
-	return keyepoch.ListNextHolders(keyepoch.ListKeys(o.state), keyID, o.directory, excludedSites, o.getVersion())
+	return keyepoch.ListNextHolders(keyepoch.ListKeys(o.state), keyID, o.registry, excludedSites, o.getVersion())
 }
 
 func (o observation) listAbsentSites(sites []string) (absentSites []string) {
@@ -151,10 +151,10 @@ type task struct {
 // planTask returns the task of the key with keyID, or false. It waits for a holder that does not
 // answer, until that holder is silent.
 func (o observation) planTask(keyID uint64) (task, bool) {
-	keys, eligibleSites := keyepoch.ListKeys(o.state), keyepoch.GetEligibleSites(o.directory)
+	keys, eligibleSites := keyepoch.ListKeys(o.state), keyepoch.GetEligibleSites(o.registry)
 	current := keys.Find(keyID)
 	planned := task{keyID: keyID, isNewKey: current == nil}
-	leavingSites := keyepoch.ListLeavingSites(o.directory)
+	leavingSites := keyepoch.ListLeavingSites(o.registry)
 	absentSites := o.listAbsentSites(eligibleSites)
 	if keyepoch.NeedsLeavingSites(keys, keyID, keyepoch.RemoveSites(eligibleSites, absentSites)) {
 		absentSites = append(absentSites, o.listAbsentSites(leavingSites)...)
@@ -182,7 +182,7 @@ func (o observation) listTasks(nextEpoch uint64) (tasks []task) {
 	var keyIDs []uint64
 	if len(keys) == 0 {
 		keyIDs = []uint64{0}
-	} else if keyepoch.GetNewKeyReason(keys, o.directory) != "" {
+	} else if keyepoch.GetNewKeyReason(keys, o.registry) != "" {
 		keyIDs = []uint64{nextEpoch}
 	}
 	for _, key := range slices.Backward(keys) {
@@ -198,7 +198,7 @@ func (o observation) listTasks(nextEpoch uint64) (tasks []task) {
 
 // chooseCommand returns the coordinator's next step, or nil.
 func chooseCommand(o observation) *pb.KeyCommand {
-	attempt, eligibleSites := o.state.GetAttempt(), keyepoch.GetEligibleSites(o.directory)
+	attempt, eligibleSites := o.state.GetAttempt(), keyepoch.GetEligibleSites(o.registry)
 	if attempt == nil {
 		lastEpoch := o.state.GetLastEpoch()
 		failureCount := lastEpoch - max(keyepoch.ListKeys(o.state).GetNewestEpoch(), o.state.GetRestoredEpoch())
@@ -213,7 +213,7 @@ func chooseCommand(o observation) *pb.KeyCommand {
 	}
 	abandon := &pb.KeyCommand{Epoch: attempt.GetEpoch(), Step: &pb.KeyCommand_Abandon{Abandon: new(pb.Empty)}}
 	if attempt.GetPhase() != pb.KeyPhase_KEY_PHASE_JOIN {
-		eligibleSites = append(eligibleSites, keyepoch.ListLeavingSites(o.directory)...)
+		eligibleSites = append(eligibleSites, keyepoch.ListLeavingSites(o.registry)...)
 		isLost := func(participant *pb.KeyParticipant) bool {
 			return !slices.Contains(eligibleSites, participant.GetSite())
 		}

@@ -94,12 +94,12 @@ func TestChooseCommand(t *testing.T) {
 		"participant is lost": {state: newState(deal, all), sites: "bcdefg", expected: "abandon"},
 	} {
 		o := observation{
-			state: scenario.state, directory: &pb.Directory{FederationVersion: version.Supported},
+			state: scenario.state, registry: &pb.SiteRegistry{FederationVersion: version.Supported},
 			evidence:    keyepoch.Evidence{},
 			silentSites: strings.Split(scenario.silent, ""), now: testTime, idleTime: scenario.idleTime,
 		}
 		for site := range strings.SplitSeq(scenario.sites, "") {
-			o.directory.Sites = append(o.directory.Sites, &pb.Site{Name: site})
+			o.registry.Sites = append(o.registry.Sites, &pb.Site{Name: site})
 			if strings.Contains(scenario.rolledBack, site) {
 				o.evidence[site] = []*pb.KeyEpoch{previous}
 			} else if !strings.Contains(scenario.down+scenario.silent, site) {

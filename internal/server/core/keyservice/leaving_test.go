@@ -24,12 +24,12 @@ func TestLeavingSitesStayHoldersWhileTheKeyNeedsThem(t *testing.T) {
 	} {
 		attempt := &pb.KeyAttempt{Epoch: 3}
 		o := observation{
-			state:     &pb.KeyState{Current: current, LastEpoch: 3, Attempt: attempt},
-			directory: &pb.Directory{FederationVersion: version.Supported}, evidence: keyepoch.Evidence{}, now: testTime,
+			state:    &pb.KeyState{Current: current, LastEpoch: 3, Attempt: attempt},
+			registry: &pb.SiteRegistry{FederationVersion: version.Supported}, evidence: keyepoch.Evidence{}, now: testTime,
 		}
 		for site := range strings.SplitSeq(scenario.sites, "") {
 			listed := &pb.Site{Name: site, Leaving: strings.Contains(scenario.leaving, site)}
-			o.directory.Sites, o.evidence[site] = append(o.directory.Sites, listed), []*pb.KeyEpoch{current}
+			o.registry.Sites, o.evidence[site] = append(o.registry.Sites, listed), []*pb.KeyEpoch{current}
 			attempt.Participants = append(attempt.Participants, &pb.KeyParticipant{Site: site, Dealer: site < "h"})
 		}
 		command := chooseCommand(o)

@@ -62,8 +62,8 @@ func (m *Monitor) runLoop(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for isProbed := map[string]bool{}; ctx.Err() == nil; {
-		directoryChanged := m.trust.GetChangeSignal()
-		for _, site := range m.trust.GetDirectory().GetSites() {
+		registryChanged := m.trust.GetChangeSignal()
+		for _, site := range m.trust.GetRegistry().GetSites() {
 			if !isProbed[site.GetName()] {
 				isProbed[site.GetName()] = true
 				probes.Go(func() { m.probeHolder(ctx, site.GetName()) })
@@ -71,7 +71,7 @@ func (m *Monitor) runLoop(ctx context.Context) {
 		}
 		select {
 		case <-ctx.Done():
-		case <-directoryChanged:
+		case <-registryChanged:
 		}
 	}
 }
@@ -98,7 +98,7 @@ func (m *Monitor) probeHolder(ctx context.Context, site string) {
 
 // WaitForProbes returns once the first call to every holder has ended, or ctx has.
 func (m *Monitor) WaitForProbes(ctx context.Context) {
-	for len(m.listHolders()) < len(m.trust.GetDirectory().GetSites()) && timing.Sleep(ctx, probePollInterval) == nil {
+	for len(m.listHolders()) < len(m.trust.GetRegistry().GetSites()) && timing.Sleep(ctx, probePollInterval) == nil {
 	}
 }
 
@@ -140,7 +140,7 @@ func (m *Monitor) listSilentSites(gracePeriod time.Duration) (sites []string) {
 // listWarnings reports only on the leader, so that `status` has each warning once.
 func (m *Monitor) listWarnings() (warnings []*pb.Warning) {
 	keys, evidence, err := m.GetKeys()
-	holders, sites := m.listHolders(), m.trust.GetDirectory().GetSites()
+	holders, sites := m.listHolders(), m.trust.GetRegistry().GetSites()
 	if err != nil || len(keys) == 0 || len(holders) < len(sites) || !m.replica.IsLeader(raftgroup.Access) {
 		return nil
 	}

@@ -32,8 +32,8 @@ const (
 
 type service struct {
 	pb.UnimplementedSuspensionServer
-	replica   *consensus.Node
-	directory atomic.Pointer[cachedDirectory]
+	replica  *consensus.Node
+	registry atomic.Pointer[cachedRegistry]
 	// confirmedNames has a key for each name that neither is suspended nor draws on a suspended collection.
 	confirmedNames sync.Map
 
@@ -42,9 +42,9 @@ type service struct {
 	emptyItemSets *cache.Cache[itemSet, bool]
 }
 
-// cachedDirectory is at least as new as appliedIndex.
-type cachedDirectory struct {
-	*pb.Directory
+// cachedRegistry is at least as new as appliedIndex.
+type cachedRegistry struct {
+	*pb.SiteRegistry
 	appliedIndex uint64
 }
 
@@ -55,16 +55,16 @@ func Register(server *transport.Server, replica *consensus.Node) {
 	server.SetRequestCheck(s.checkRequest)
 }
 
-func (s *service) getDirectory() (*pb.Directory, error) {
+func (s *service) getRegistry() (*pb.SiteRegistry, error) {
 	appliedIndex := s.replica.GetAppliedIndex(raftgroup.Access)
-	if cached := s.directory.Load(); cached != nil && cached.appliedIndex == appliedIndex {
-		return cached.Directory, nil
+	if cached := s.registry.Load(); cached != nil && cached.appliedIndex == appliedIndex {
+		return cached.SiteRegistry, nil
 	}
-	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
+	registry, err := membership.GetRegistry(s.replica.GetReader(raftgroup.Access))
 	if err == nil {
-		s.directory.Store(&cachedDirectory{directory, appliedIndex})
+		s.registry.Store(&cachedRegistry{registry, appliedIndex})
 	}
-	return directory, err
+	return registry, err
 }
 
 func (s *service) waitLinearizable(ctx context.Context, groups ...raftgroup.ID) error {
@@ -142,25 +142,25 @@ func (s *service) checkRequest(
 
 // checkCall reads the local replica.
 func (s *service) checkCall(ctx context.Context, c *call) error {
-	directory, err := s.getDirectory()
+	registry, err := s.getRegistry()
 	if err != nil {
 		return err
 	}
-	err = checkPrincipal(directory, c.caller, c.exemptions)
+	err = checkPrincipal(registry, c.caller, c.exemptions)
 	if err != nil && c.caller.Role == principal.RoleAgent {
 		// An agent repeats the call until it is confirmed, and its readers turn to the durable copy.
 		return errcode.New(errcode.Unavailable, "%s", err.Error())
 	}
-	if err := cmp.Or(err, checkPrincipal(directory, c.subject, c.exemptions)); err != nil || directory.History == nil {
+	if err := cmp.Or(err, checkPrincipal(registry, c.subject, c.exemptions)); err != nil || registry.History == nil {
 		return err
 	}
-	check := nameCheck{service: s, call: c, reader: s.replica.GetReader(raftgroup.Access), history: directory.History}
+	check := nameCheck{service: s, call: c, reader: s.replica.GetReader(raftgroup.Access), history: registry.History}
 	return check.checkReferences(ctx)
 }
 
-func checkPrincipal(directory *pb.Directory, subject principal.Principal, exempt exemptions) error {
-	if err := principal.VerifyHistory(directory, subject); err != nil || exempt&ignoresSite != 0 {
+func checkPrincipal(registry *pb.SiteRegistry, subject principal.Principal, exempt exemptions) error {
+	if err := principal.VerifyHistory(registry, subject); err != nil || exempt&ignoresSite != 0 {
 		return err
 	}
-	return principal.VerifySiteConfirmed(membership.FindSite(directory, subject.Site), subject)
+	return principal.VerifySiteConfirmed(membership.FindSite(registry, subject.Site), subject)
 }

@@ -48,12 +48,12 @@ func (s *service) GetRestoreStatus(
 func (s *service) readStatus(caller principal.Principal, request *pb.RestoreStatusRequest) ([]*pb.RestoreStatus, error) {
 	view := s.replica.OpenView(raftgroup.Access)
 	defer view.Close()
-	directory, err := membership.GetDirectory(view)
+	registry, err := membership.GetRegistry(view)
 	if err != nil {
 		return nil, err
 	}
-	first, site := &pb.RestoreStatus{History: directory.History}, membership.FindSite(directory, caller.Site)
-	for _, site := range directory.Sites {
+	first, site := &pb.RestoreStatus{History: registry.History}, membership.FindSite(registry, caller.Site)
+	for _, site := range registry.Sites {
 		if site.IsSuspended && !site.Expelled && !membership.HasLeft(site) {
 			first.SuspendedSites = append(first.SuspendedSites, site.Name)
 		}
@@ -62,10 +62,10 @@ func (s *service) readStatus(caller principal.Principal, request *pb.RestoreStat
 	var list []*sharing.Access
 	switch {
 	case caller.Role == principal.RoleUser:
-		list, err = listOwnedNames(view, directory, caller)
+		list, err = listOwnedNames(view, registry, caller)
 	case request.Owners != nil:
 		if err = principal.VerifySiteConfirmed(site, caller); err == nil {
-			list, err = sharing.ListAbsentOwnerNames(view, directory, *request.Owners, s.replica.GetUnixNanos())
+			list, err = sharing.ListAbsentOwnerNames(view, registry, *request.Owners, s.replica.GetUnixNanos())
 		}
 	default:
 		err = describeSite(view, site, first)
@@ -73,15 +73,15 @@ func (s *service) readStatus(caller principal.Principal, request *pb.RestoreStat
 	parts := []*pb.RestoreStatus{first}
 	for i := 0; i < len(list) && err == nil; i++ {
 		var part *pb.RestoreStatus
-		part, err = describeName(view, directory, list[i], caller.Role == principal.RoleUser)
+		part, err = describeName(view, registry, list[i], caller.Role == principal.RoleUser)
 		parts = append(parts, part)
 	}
 	return parts, err
 }
 
 // listOwnedNames returns the suspended names of user.
-func listOwnedNames(view kv.Reader, directory *pb.Directory, user principal.Principal) (owned []*sharing.Access, _ error) {
-	err := cmp.Or(principal.VerifySiteConfirmed(membership.FindSite(directory, user.Site), user),
+func listOwnedNames(view kv.Reader, registry *pb.SiteRegistry, user principal.Principal) (owned []*sharing.Access, _ error) {
+	err := cmp.Or(principal.VerifySiteConfirmed(membership.FindSite(registry, user.Site), user),
 		membership.VerifyAccess(view, user, user.GetAddress()))
 	if err != nil {
 		return nil, err
@@ -91,7 +91,7 @@ func listOwnedNames(view kv.Reader, directory *pb.Directory, user principal.Prin
 		return nil, err
 	}
 	for _, access := range list {
-		if isSuspended, err := sharing.IsSuspended(view, directory.History, access.GetID()); err != nil {
+		if isSuspended, err := sharing.IsSuspended(view, registry.History, access.GetID()); err != nil {
 			return nil, err
 		} else if isSuspended && access.Role == sharing.RoleOwner {
 			owned = append(owned, access)
@@ -124,7 +124,7 @@ func describeSite(view kv.Reader, site *pb.Site, status *pb.RestoreStatus) error
 }
 
 // describeName gives only the name and its owner unless isForOwner.
-func describeName(view kv.Reader, directory *pb.Directory, access *sharing.Access, isForOwner bool) (_ *pb.RestoreStatus, err error) {
+func describeName(view kv.Reader, registry *pb.SiteRegistry, access *sharing.Access, isForOwner bool) (_ *pb.RestoreStatus, err error) {
 	collection, project := access.Collection, access.Project
 	switch {
 	case access.Group != nil:
@@ -149,13 +149,13 @@ func describeName(view kv.Reader, directory *pb.Directory, access *sharing.Acces
 	}
 	suspended := &pb.SuspendedCollection{Collection: collection, HasAgent: publisher.GetOwner() == collection.Owner}
 	// Some region of a site lacks a site of the collection's region.
-	suspended.MayBeNarrowed = slices.ContainsFunc(directory.Sites, func(site *pb.Site) bool {
+	suspended.MayBeNarrowed = slices.ContainsFunc(registry.Sites, func(site *pb.Site) bool {
 		return slices.ContainsFunc(site.Regions, func(other string) bool {
-			return !region.IsInside(directory.Sites, collection.Region, other)
+			return !region.IsInside(registry.Sites, collection.Region, other)
 		})
 	})
 	if publisher != nil && !suspended.HasAgent {
-		isGone, err := sharing.IsUserGone(view, directory, publisher.Owner)
+		isGone, err := sharing.IsUserGone(view, registry, publisher.Owner)
 		if err != nil {
 			return nil, err
 		}

@@ -43,7 +43,7 @@ func (e *exchange) explainError(err error) errorView {
 	case errors.Is(err, web.ErrOriginOffline):
 		view.Message = "The download needs files that have no saved copy.\n" + view.Message
 		view.Links = []link{{"Try again", retry.RequestURI()}}
-	case code == errcode.Corrupt && query.Has("version"):
+	case code == errcode.VersionChanged && query.Has("version"):
 		query.Del("version")
 		retry.RawQuery = query.Encode()
 		view.Message = "Files have been added to the project, changed or removed since the previous page was shown."
@@ -55,7 +55,7 @@ func (e *exchange) explainError(err error) errorView {
 		view.Message, view.Details = "Part of the federation does not answer at the moment. Sites shows what is down.", view.Message
 		view.Links = []link{{"Try again", retry.RequestURI()}, {"Sites", PathPrefix + "/sites"}}
 	}
-	if view.Details != "" && e.viewer != nil && version.Decode(e.viewer.Profile.Trust.GetDirectory().GetFederationVersion()) < version.V4 {
+	if view.Details != "" && e.viewer != nil && version.Decode(e.viewer.Profile.Trust.GetRegistry().GetFederationVersion()) < version.V4 {
 		view.Message += "\nThe federation also lacks groups, descriptions, guests and jobs until its upgrade to version 4 is complete."
 	}
 	if name := request.PathValue("name"); name != "" {

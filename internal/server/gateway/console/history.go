@@ -133,7 +133,7 @@ func (s *sampler) takeSample(ctx context.Context) sample {
 			s.stores = storage.Sites
 		}
 	}
-	reports := collectReports(ctx, administrator.Profile.Dialer, s.listTargets(administrator.Profile.Trust.GetDirectory()))
+	reports := collectReports(ctx, administrator.Profile.Dialer, s.listTargets(administrator.Profile.Trust.GetRegistry()))
 	for target, report := range reports {
 		site := next.sites[target.Peer.Site]
 		if target.Peer.Role == principal.RoleCore {
@@ -151,9 +151,9 @@ func (s *sampler) takeSample(ctx context.Context) sample {
 	return next
 }
 
-func (s *sampler) listTargets(directory *pb.Directory) []transport.Target {
+func (s *sampler) listTargets(registry *pb.SiteRegistry) []transport.Target {
 	var targets []transport.Target
-	for _, site := range directory.GetSites() {
+	for _, site := range registry.GetSites() {
 		if site.State != pb.SiteState_SITE_STATE_LOST {
 			targets = append(targets, transport.GetCoreTarget(site))
 		}

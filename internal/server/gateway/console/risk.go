@@ -26,14 +26,14 @@ type incident struct {
 }
 
 // assessRisk takes the last known state. status is nil if no core answered.
-func assessRisk(status *pb.FederationStatus, directory *pb.Directory, storage []*pb.StorageSite) riskView {
+func assessRisk(status *pb.FederationStatus, registry *pb.SiteRegistry, storage []*pb.StorageSite) riskView {
 	stripes := status.GetStripes()
 	var byMargin [3]uint64
 	copy(byMargin[:], stripes.GetByMargin())
 	describeShare := func(count uint64) string {
 		return formatCount(count) + " of " + formatCount(stripes.GetTotal()) + " stripes"
 	}
-	view := riskView{Class: "bad", Incidents: listIncidents(directory, storage, byMargin[0] > 0), Repair: statustext.DescribeRepair(status)}
+	view := riskView{Class: "bad", Incidents: listIncidents(registry, storage, byMargin[0] > 0), Repair: statustext.DescribeRepair(status)}
 	switch {
 	case stripes.GetUnreadable() > 0:
 		view.Headline = "Saved data cannot be read: " + describeShare(stripes.Unreadable) + " are unreadable."
@@ -54,8 +54,8 @@ func assessRisk(status *pb.FederationStatus, directory *pb.Directory, storage []
 }
 
 // listIncidents predicts repairs as package repair schedules them. hasUrgentStripes is set if a stripe has no margin.
-func listIncidents(directory *pb.Directory, storage []*pb.StorageSite, hasUrgentStripes bool) (incidents []incident) {
-	gracePeriod := time.Duration(directory.GetRepairGracePeriodNs())
+func listIncidents(registry *pb.SiteRegistry, storage []*pb.StorageSite, hasUrgentStripes bool) (incidents []incident) {
+	gracePeriod := time.Duration(registry.GetRepairGracePeriodNs())
 	describeStart := func(outages, urgentOutages []*pb.Outage, sinceNanos int64) string {
 		getStart := func(outages []*pb.Outage, delay time.Duration) time.Time {
 			return time.Unix(0, sinceNanos).Add(downtime.GetRemainingGrace(outages, sinceNanos, delay))
@@ -73,7 +73,7 @@ func listIncidents(directory *pb.Directory, storage []*pb.StorageSite, hasUrgent
 	addIncident := func(sinceNanos int64, next, format string, arguments ...any) {
 		incidents = append(incidents, incident{time.Unix(0, sinceNanos), fmt.Sprintf(format, arguments...), next})
 	}
-	for _, site := range directory.GetSites() {
+	for _, site := range registry.GetSites() {
 		var siteStorage *pb.StorageSite
 		if i := slices.IndexFunc(storage, func(other *pb.StorageSite) bool { return other.Name == site.Name }); i >= 0 {
 			siteStorage = storage[i]

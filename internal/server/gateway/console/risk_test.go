@@ -13,7 +13,7 @@ import (
 func TestIncidentsSayWhenTheirRepairStarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // The clock starts at midnight on 2000-01-01.
 		getNanos := func(hourCount int) int64 { return time.Now().Add(time.Duration(hourCount) * time.Hour).UnixNano() }
-		directory := &pb.Directory{RepairGracePeriodNs: int64(24 * time.Hour), Sites: []*pb.Site{
+		registry := &pb.SiteRegistry{RepairGracePeriodNs: int64(24 * time.Hour), Sites: []*pb.Site{
 			{Name: "away", State: pb.SiteState_SITE_STATE_AWAY, StateSinceNs: getNanos(-1), AwayEndNs: getNanos(3)},
 			{Name: "lost", State: pb.SiteState_SITE_STATE_LOST, StateSinceNs: getNanos(-2)},
 			{Name: "left", State: pb.SiteState_SITE_STATE_LOST, Retired: true},
@@ -28,7 +28,7 @@ func TestIncidentsSayWhenTheirRepairStarts(t *testing.T) {
 			{"Store b of up", "due since 1999-12-31 18:00"}, {"Disk /d of up", "other sites from 2000-01-01 20:00"},
 			{"Site silent", "starts at 2000-01-01 21:00"}, {"Site lost", "due since then"}, {"Site away", "ends at 2000-01-01 03:00"},
 		}
-		incidents := listIncidents(directory, storage, false)
+		incidents := listIncidents(registry, storage, false)
 		require.Len(t, incidents, len(expected))
 		for i, actual := range incidents {
 			require.Contains(t, actual.Subject, expected[i][0])

@@ -67,7 +67,7 @@ type marginRow struct {
 
 func showSites(ctx context.Context, e *exchange) error {
 	viewer, view := e.viewer, sitesView{IsRefreshing: e.request.URL.Query().Has("refresh")}
-	for _, site := range viewer.Profile.Trust.GetDirectory().GetSites() {
+	for _, site := range viewer.Profile.Trust.GetRegistry().GetSites() {
 		row := siteRow{Name: site.Name, State: membership.FormatState(site.State), Regions: strings.Join(site.Regions, ", "), PledgedBytes: site.PledgeBytes}
 		if end := time.Unix(0, site.AwayEndNs); end.After(time.Now()) {
 			row.Maintenance = formatTime(time.Unix(0, site.AwayStartNs)) + " to " + formatTime(end)
@@ -79,7 +79,7 @@ func showSites(ctx context.Context, e *exchange) error {
 	if subject.Role == principal.RoleAdmin {
 		if samples := e.console.history.getSamples(ctx, subject); len(samples) > 0 {
 			view.Operations = newOperationsView(samples)
-			view.Operations.Risk = assessRisk(view.Operations.Status, viewer.Profile.Trust.GetDirectory(), samples[len(samples)-1].storage)
+			view.Operations.Risk = assessRisk(view.Operations.Status, viewer.Profile.Trust.GetRegistry(), samples[len(samples)-1].storage)
 			view.Notices = listNotices(view.Operations.Status)
 			addSiteDetails(view.Sites, samples)
 		}

@@ -63,7 +63,7 @@ func (v *directoryView) addTotals(ctx context.Context, e *exchange, options clie
 // hasOutage reports whether a site or store is known to be down, but not lost.
 func hasOutage(ctx context.Context, viewer *web.Client) bool {
 	outages, _ := pb.NewStorageMaintenanceClient(viewer.Profile.Core).ListStoreOutages(ctx, &pb.Empty{})
-	return len(outages.GetSites()) > 0 || slices.ContainsFunc(viewer.Profile.Trust.GetDirectory().GetSites(), func(site *pb.Site) bool {
+	return len(outages.GetSites()) > 0 || slices.ContainsFunc(viewer.Profile.Trust.GetRegistry().GetSites(), func(site *pb.Site) bool {
 		return site.State == pb.SiteState_SITE_STATE_UNREACHABLE || site.State == pb.SiteState_SITE_STATE_AWAY
 	})
 }

@@ -24,14 +24,14 @@ func (h *heldShare) isSupersededBy(current *pb.KeyEpoch) bool {
 // eraseSupersededShares erases the earlier shares of each key for which the evidence permits that, and
 // reports whether none remains. collectEvidence asks the holders of sites for new proofs of epoch.
 func (s *shareStore) eraseSupersededShares(
-	directory *pb.Directory, collectEvidence func(sites []string, epoch uint64) keyepoch.Evidence,
+	registry *pb.SiteRegistry, collectEvidence func(sites []string, epoch uint64) keyepoch.Evidence,
 ) (isComplete bool, _ error) {
 	isComplete = true
 	for _, current := range keyepoch.ListKeys(s.keyState.Load()) {
 		if !slices.ContainsFunc(s.listShares(), func(held *heldShare) bool { return held.isSupersededBy(current) }) {
 			continue
 		}
-		if !collectEvidence(keyepoch.ListRemainingHolders(current, directory), current.GetEpoch()).PermitsErasure(current, directory) {
+		if !collectEvidence(keyepoch.ListRemainingHolders(current, registry), current.GetEpoch()).PermitsErasure(current, registry) {
 			isComplete = false
 			continue
 		}
@@ -69,7 +69,7 @@ func runErasure(ctx context.Context, runtime *node.Runtime, shares *shareStore, 
 	for failureCount := 0; ; {
 		var retryTimer <-chan time.Time
 		sharesChanged := shares.held.Load().replaced
-		isComplete, err := shares.eraseSupersededShares(runtime.Trust.GetDirectory(), collectEvidence)
+		isComplete, err := shares.eraseSupersededShares(runtime.Trust.GetRegistry(), collectEvidence)
 		if err != nil {
 			runtime.Logger.Warn("cannot erase superseded key shares", "error", err)
 		}

@@ -130,9 +130,9 @@ func (f *federation) admitSites(first, end int) {
 func (f *federation) loseSite(name string) {
 	f.gateways[name].Stop()
 	for _, state := range []pb.SiteState{pb.SiteState_SITE_STATE_UNREACHABLE, pb.SiteState_SITE_STATE_LOST} {
-		directory, err := membership.GetDirectory(f.replica.GetReader(raftgroup.Access))
+		registry, err := membership.GetRegistry(f.replica.GetReader(raftgroup.Access))
 		require.NoError(f, err)
-		site := membership.FindSite(directory, name)
+		site := membership.FindSite(registry, name)
 		_, err = f.builder.Execute(&pb.MembershipCommand{ActorSite: f.sites[0], Command: &pb.MembershipCommand_SetSiteState{SetSiteState: &pb.SetSiteStateCommand{
 			Site: name, ExpectedState: site.GetState(), ExpectedSinceNs: site.GetStateSinceNs(), State: state,
 		}}})

@@ -55,14 +55,14 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		erasure.Go(func() { runErasure(ctx, runtime, shares, stateChanged) })
 		var state *pb.KeyState
 		var retry <-chan time.Time
-		directoryChanged, wasFirst := runtime.Trust.GetChangeSignal(), true
+		registryChanged, wasFirst := runtime.Trust.GetChangeSignal(), true
 		for {
 			select {
 			case <-ctx.Done():
 				return nil
 			case state = <-states:
-			case <-directoryChanged: // This gateway may have become the first.
-				directoryChanged = runtime.Trust.GetChangeSignal()
+			case <-registryChanged: // This gateway may have become the first.
+				registryChanged = runtime.Trust.GetChangeSignal()
 			case <-addresses.aliasFound:
 			case <-retry:
 			}

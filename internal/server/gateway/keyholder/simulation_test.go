@@ -88,20 +88,20 @@ func (s *simulation) startParticipant(site string, state *statedir.Store) *parti
 	}
 }
 
-func (s *simulation) getDirectory() *pb.Directory {
-	directory, err := membership.GetDirectory(s.tx)
+func (s *simulation) getRegistry() *pb.SiteRegistry {
+	registry, err := membership.GetRegistry(s.tx)
 	require.NoError(s, err)
-	return directory
+	return registry
 }
 
 // toggleLost loses site, or brings it back.
 func (s *simulation) toggleLost(name string) {
 	states := []pb.SiteState{pb.SiteState_SITE_STATE_UNREACHABLE, pb.SiteState_SITE_STATE_LOST}
-	if !slices.Contains(keyepoch.GetEligibleSites(s.getDirectory()), name) {
+	if !slices.Contains(keyepoch.GetEligibleSites(s.getRegistry()), name) {
 		states = []pb.SiteState{pb.SiteState_SITE_STATE_UP}
 	}
 	for _, state := range states {
-		site := membership.FindSite(s.getDirectory(), name)
+		site := membership.FindSite(s.getRegistry(), name)
 		_, err := s.builder.Execute(&pb.MembershipCommand{ActorSite: s.participants[0].site, Command: &pb.MembershipCommand_SetSiteState{SetSiteState: &pb.SetSiteStateCommand{
 			Site: name, ExpectedState: site.GetState(), ExpectedSinceNs: site.GetStateSinceNs(), State: state,
 		}}})
@@ -137,7 +137,7 @@ func (s *simulation) runStep() {
 }
 
 func (s *simulation) eraseSupersededShares(holder *participant) {
-	_, err := holder.shares.eraseSupersededShares(s.getDirectory(), func(sites []string, _ uint64) keyepoch.Evidence {
+	_, err := holder.shares.eraseSupersededShares(s.getRegistry(), func(sites []string, _ uint64) keyepoch.Evidence {
 		evidence := keyepoch.Evidence{}
 		for _, other := range s.participants {
 			if slices.Contains(sites, other.site) && !s.drawFault(20) {
@@ -313,7 +313,7 @@ func (s *simulation) createFederation(siteCount int) (sites []*pb.Site) {
 // isSettled reports whether the holders are the eligible sites, and nobody has any other share.
 func (s *simulation) isSettled() bool {
 	current := s.getState().GetCurrent()
-	sites := keyepoch.GetEligibleSites(s.getDirectory())
+	sites := keyepoch.GetEligibleSites(s.getRegistry())
 	return !keyepoch.IsAttemptNeeded(keyepoch.ListKeys(s.getState()), 0, sites, 0) &&
 		!slices.ContainsFunc(s.participants, func(holder *participant) bool {
 			return slices.ContainsFunc(holder.shares.listShares(),

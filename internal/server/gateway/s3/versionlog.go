@@ -40,9 +40,9 @@ type VersionLog struct {
 	shards []diskShards
 	// prunedDay is the day, since the Unix epoch, on which expired files were last removed.
 	prunedDay atomic.Int64
-	witnesses *locallog.Witnesses
+	marks     *locallog.HighWaterMarks
 	losses    lossDetector
-	witnessed witnessedRecords
+	reported  reportedRecords
 }
 
 // diskShards is the state of the log on one metadata disk.
@@ -90,17 +90,17 @@ func (l *VersionLog) addVersions(
 		recordsByShard[record.getShardIndex()] = append(recordsByShard[record.getShardIndex()], record)
 	}
 	// Only the further requests for one object are worth a cache entry.
-	single, isWitnessed := witnessedRecord{filePrefix, newVersionRecord(key, bucket, files[0])}, false
+	single, isReported := reportedRecord{filePrefix, newVersionRecord(key, bucket, files[0])}, false
 	if len(files) == 1 {
-		isWitnessed = l.witnessed.checkRecord(single)
+		isReported = l.reported.checkRecord(single)
 	}
 	var isOtherFound atomic.Bool
 	copyCount, err := l.mirror.ApplyToDisks(func(diskIndex int, directory string) error {
 		return l.shards[diskIndex].addRecords(filepath.Join(directory, filePrefix), recordsByShard, &isOtherFound)
 	})
-	if err = requireCopy(copyCount, err); err == nil && (!isWitnessed || isOtherFound.Load()) {
-		if err = l.witnesses.ReportAppend(); err == nil && len(files) == 1 {
-			l.witnessed.addRecord(single)
+	if err = requireCopy(copyCount, err); err == nil && (!isReported || isOtherFound.Load()) {
+		if err = l.marks.ReportAppend(); err == nil && len(files) == 1 {
+			l.reported.addRecord(single)
 		}
 	}
 	return isOtherFound.Load(), err

@@ -45,8 +45,8 @@ func (l *VersionLog) NewServices(runtime *node.Runtime) []node.Service {
 	l.losses.counterName = fmt.Sprintf("%020d", l.clock.GetTime().UnixNano())
 	l.losses.RequireSizes(nil)
 	l.losses.lossAtIssue = cache.New[string, string](maxCachedKeyCount)
-	l.witnesses = locallog.NewWitnesses(runtime, &l.losses)
-	return []node.Service{l.witnesses.Run, locallog.NewSpaceMonitor(runtime, l.mirror, spaceCheckInterval)}
+	l.marks = locallog.NewHighWaterMarks(runtime, &l.losses)
+	return []node.Service{l.marks.Run, locallog.NewSpaceMonitor(runtime, l.mirror, spaceCheckInterval)}
 }
 
 // appendToFile returns the size of the longest durable copy, or 0 if no disk works.
@@ -115,7 +115,7 @@ func (d *lossDetector) RequireSizes(expectedSizes map[string]uint64) {
 }
 
 func (l *VersionLog) getLatestLoss() (string, error) {
-	err := l.witnesses.LoadSizes()
+	err := l.marks.LoadSizes()
 	l.losses.mutex.Lock()
 	defer l.losses.mutex.Unlock()
 	return l.losses.latestLoss, err

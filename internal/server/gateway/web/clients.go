@@ -30,8 +30,8 @@ const (
 	clientIdleTimeout = 2 * time.Minute
 	// progressTimeout is below the read timeout of the AWS SDKs, so that they receive the error.
 	progressTimeout = 30 * time.Second
-	// maxDirectoryAge is how long a gateway serves after its core has learned of its revocation.
-	maxDirectoryAge = time.Second
+	// maxRegistryAge is how long a gateway serves after its core has learned of its revocation.
+	maxRegistryAge = time.Second
 	// afterAllPaths makes a listing nearly empty.
 	afterAllPaths = "\xff\xff"
 )
@@ -112,18 +112,18 @@ func (p *Clients) Close() {
 	clear(p.current)
 }
 
-// VerifyNotRevoked returns errcode.Denied if the cached directory revokes the client's principal.
+// VerifyNotRevoked returns errcode.Denied if the cached registry revokes the client's principal.
 func (c *Client) VerifyNotRevoked() error {
 	return c.Profile.Trust.VerifyNotRevoked(c.Profile.Principal)
 }
 
 // VerifyGateway returns errcode.Denied if the gateway itself is revoked. The cores cannot tell, because it calls
-// them as the user. It asks for the directory as the user too, since they refuse a revoked gateway.
+// them as the user. It asks for the registry as the user too, since they refuse a revoked gateway.
 func (c *Client) VerifyGateway(ctx context.Context) error {
-	if last := c.pool.refreshTime.Load(); last == nil || time.Since(*last) > maxDirectoryAge {
-		ctx, cancel := context.WithTimeout(ctx, maxDirectoryAge)
+	if last := c.pool.refreshTime.Load(); last == nil || time.Since(*last) > maxRegistryAge {
+		ctx, cancel := context.WithTimeout(ctx, maxRegistryAge)
 		defer cancel()
-		if start := time.Now(); c.Profile.Core.RefreshDirectory(ctx) == nil {
+		if start := time.Now(); c.Profile.Core.RefreshRegistry(ctx) == nil {
 			c.pool.refreshTime.Store(&start)
 		}
 	}

@@ -30,39 +30,39 @@ type report struct {
 }
 
 // isAcknowledgementRequired is false for a sole voter, which serves reads without any other site.
-func (w *Witnesses) isAcknowledgementRequired() bool {
-	return len(w.runtime.Trust.GetDirectory().GetVoters()) > 1
+func (m *HighWaterMarks) isAcknowledgementRequired() bool {
+	return len(m.runtime.Trust.GetRegistry().GetVoters()) > 1
 }
 
 // ReportAppend is called after a record is durable. The record must not take effect unless it returns nil.
-func (w *Witnesses) ReportAppend() error {
-	if w == nil {
+func (m *HighWaterMarks) ReportAppend() error {
+	if m == nil {
 		return nil
 	}
-	w.mutex.Lock()
-	w.appendCount++
-	appendCount, isPaused := w.appendCount, time.Now().Before(w.pauseEnd)
-	w.mutex.Unlock()
+	m.mutex.Lock()
+	m.appendCount++
+	appendCount, isPaused := m.appendCount, time.Now().Before(m.pauseEnd)
+	m.mutex.Unlock()
 	select {
-	case w.appended <- struct{}{}:
+	case m.appended <- struct{}{}:
 	default:
 	}
-	if w.isAcknowledgementRequired() {
-		return w.waitForAcknowledgement(appendCount, requiredReportTimeout)
+	if m.isAcknowledgementRequired() {
+		return m.waitForAcknowledgement(appendCount, requiredReportTimeout)
 	}
-	if !isPaused && w.waitForAcknowledgement(appendCount, optionalReportTimeout) != nil {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		w.pauseEnd = time.Now().Add(failurePause)
+	if !isPaused && m.waitForAcknowledgement(appendCount, optionalReportTimeout) != nil {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.pauseEnd = time.Now().Add(failurePause)
 	}
 	return nil
 }
 
-func (w *Witnesses) waitForAcknowledgement(appendCount uint64, timeout time.Duration) error {
+func (m *HighWaterMarks) waitForAcknowledgement(appendCount uint64, timeout time.Duration) error {
 	for deadline := time.After(timeout); ; {
-		w.mutex.Lock()
-		isAcknowledged, acknowledged := w.acknowledgedCount >= appendCount, w.acknowledged
-		w.mutex.Unlock()
+		m.mutex.Lock()
+		isAcknowledged, acknowledged := m.acknowledgedCount >= appendCount, m.acknowledged
+		m.mutex.Unlock()
 		if isAcknowledged {
 			return nil
 		}
@@ -70,15 +70,15 @@ func (w *Witnesses) waitForAcknowledgement(appendCount uint64, timeout time.Dura
 		case <-acknowledged:
 			continue
 		case <-deadline:
-		case <-w.stopped:
+		case <-m.stopped:
 		}
 		return errcode.New(errcode.Unavailable, "no other site has acknowledged a record in the log of %s",
-			w.runtime.Principal)
+			m.runtime.Principal)
 	}
 }
 
 // runReports sends reports, which overlap, until ctx ends. The latest is broadcast until it is acknowledged.
-func (w *Witnesses) runReports(ctx context.Context) {
+func (m *HighWaterMarks) runReports(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var latest report
@@ -86,55 +86,55 @@ func (w *Witnesses) runReports(ctx context.Context) {
 	var broadcastTimer <-chan time.Time
 	for broadcastCount := uint64(0); timing.Sleep(ctx, reportInterval) == nil; {
 		select {
-		case <-w.appended:
+		case <-m.appended:
 		case <-broadcastTimer:
 			broadcastTimer = nil
 		case <-ctx.Done():
 			return
 		}
-		w.mutex.Lock()
-		appendCount, acknowledgedCount, onlySite := w.appendCount, w.acknowledgedCount, w.nearestSite
-		w.mutex.Unlock()
+		m.mutex.Lock()
+		appendCount, acknowledgedCount, onlySite := m.appendCount, m.acknowledgedCount, m.nearestSite
+		m.mutex.Unlock()
 		if min(acknowledgedCount, broadcastCount) == appendCount {
 			continue
 		}
 		if latest.appendCount < appendCount {
-			latest = report{&pb.LogSizes{Sizes: w.log.TakeSizes()}, appendCount}
+			latest = report{&pb.LogSizes{Sizes: m.log.TakeSizes()}, appendCount}
 		}
 		if broadcastTimer == nil {
 			broadcastTimer, broadcastCount, onlySite = time.After(broadcastInterval), appendCount, ""
 		}
 		sent := latest
-		calls.Go(func() { w.sendReport(ctx, sent, onlySite) })
+		calls.Go(func() { m.sendReport(ctx, sent, onlySite) })
 	}
 }
 
 // sendReport sends to all sites if onlySite is empty. Without another site, sent counts as acknowledged.
-func (w *Witnesses) sendReport(ctx context.Context, sent report, onlySite string) {
-	var hasWitness atomic.Bool
-	w.callCores(ctx, func(ctx context.Context, site string, core pb.LogSizeWitnessClient) {
+func (m *HighWaterMarks) sendReport(ctx context.Context, sent report, onlySite string) {
+	var isAcknowledged atomic.Bool
+	m.callCores(ctx, func(ctx context.Context, site string, core pb.LogSizeWitnessClient) {
 		if onlySite != "" && site != onlySite {
 			return
 		}
 		_, err := core.RaiseLogSizes(ctx, sent.sizes)
-		if site == w.runtime.Principal.Site {
+		if site == m.runtime.Principal.Site {
 			return
 		}
-		hasWitness.Store(true)
+		isAcknowledged.Store(true)
 		if err == nil {
-			w.recordAcknowledgement(sent, site)
+			m.recordAcknowledgement(sent, site)
 		}
 	})
-	if onlySite == "" && !hasWitness.Load() && ctx.Err() == nil {
-		w.recordAcknowledgement(sent, "")
+	if onlySite == "" && !isAcknowledged.Load() && ctx.Err() == nil {
+		m.recordAcknowledgement(sent, "")
 	}
 }
 
-func (w *Witnesses) recordAcknowledgement(sent report, site string) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if sent.appendCount > w.acknowledgedCount {
-		close(w.acknowledged)
-		w.acknowledgedCount, w.nearestSite, w.acknowledged = sent.appendCount, site, make(chan struct{})
+func (m *HighWaterMarks) recordAcknowledgement(sent report, site string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if sent.appendCount > m.acknowledgedCount {
+		close(m.acknowledged)
+		m.acknowledgedCount, m.nearestSite, m.acknowledged = sent.appendCount, site, make(chan struct{})
 	}
 }

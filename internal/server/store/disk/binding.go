@@ -67,7 +67,7 @@ func (m *Monitor) updateLabel(target *Disk, id uint64) error {
 		return err
 	case !label.IsBound():
 		return disklabel.Bind(target.Path, label, m.disks.owner)
-	case version.Decode(m.trust.GetDirectory().GetFederationVersion()) >= version.V2:
+	case version.Decode(m.trust.GetRegistry().GetFederationVersion()) >= version.V2:
 		return disklabel.Upgrade(target.Path, label)
 	}
 	return nil

@@ -23,8 +23,8 @@ const (
 )
 
 // GetDiskOwner returns what the labels of a store's disks name.
-func GetDiskOwner(directory *pb.Directory, node *config.Node) disklabel.Owner {
-	return disklabel.Owner{Federation: directory.GetFederationId(), Site: node.Site, Node: node.Name}
+func GetDiskOwner(registry *pb.SiteRegistry, node *config.Node) disklabel.Owner {
+	return disklabel.Owner{Federation: registry.GetFederationId(), Site: node.Site, Node: node.Name}
 }
 
 // AssignDisk makes the directory at path, which it creates if necessary, a fragment disk of owner,

@@ -163,7 +163,7 @@ func (s *ViewSource) ListGroups(ctx context.Context, startAfter uint64) ([]*pb.S
 
 // GetFragmentFormat returns the format of new fragment files.
 func (s *ViewSource) GetFragmentFormat() erasure.FragmentFormat {
-	if version.Decode(s.Trust.GetDirectory().GetFederationVersion()) >= version.V4 {
+	if version.Decode(s.Trust.GetRegistry().GetFederationVersion()) >= version.V4 {
 		return erasure.FragmentFormatWithTrailer
 	}
 	return erasure.FragmentFormatWithoutTrailer

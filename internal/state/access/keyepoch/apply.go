@@ -25,11 +25,11 @@ func Apply(tx kv.Writer, entry kv.LogEntry, command *pb.KeyCommand) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	directory, err := membership.GetDirectory(tx)
+	registry, err := membership.GetRegistry(tx)
 	if err != nil {
 		return nil, err
 	}
-	if err := applyStep(state, directory, entry, command); err != nil {
+	if err := applyStep(state, registry, entry, command); err != nil {
 		return nil, err
 	}
 	state.Version = entry.Index
@@ -37,7 +37,7 @@ func Apply(tx kv.Writer, entry kv.LogEntry, command *pb.KeyCommand) ([]byte, err
 }
 
 // applyStep changes state, which the caller discards after an error.
-func applyStep(state *pb.KeyState, directory *pb.Directory, entry kv.LogEntry, command *pb.KeyCommand) error {
+func applyStep(state *pb.KeyState, registry *pb.SiteRegistry, entry kv.LogEntry, command *pb.KeyCommand) error {
 	epoch, site := command.GetEpoch(), command.GetSite()
 	switch command.GetStep().(type) {
 	case nil:
@@ -64,7 +64,7 @@ func applyStep(state *pb.KeyState, directory *pb.Directory, entry kv.LogEntry, c
 	}
 	switch step := command.GetStep().(type) {
 	case *pb.KeyCommand_Join:
-		if !slices.ContainsFunc(directory.GetSites(), func(member *pb.Site) bool { return member.GetName() == site }) {
+		if !slices.ContainsFunc(registry.GetSites(), func(member *pb.Site) bool { return member.GetName() == site }) {
 			return errcode.New(errcode.Denied, "site %q is not in the federation", site)
 		}
 		return joinAttempt(state, site, step.Join)
@@ -72,7 +72,7 @@ func applyStep(state *pb.KeyState, directory *pb.Directory, entry kv.LogEntry, c
 		if attempt.GetPhase() != pb.KeyPhase_KEY_PHASE_JOIN {
 			return nil
 		}
-		return startDealing(state, directory, command.GetExcludedSites(), entry)
+		return startDealing(state, registry, command.GetExcludedSites(), entry)
 	case *pb.KeyCommand_Deal:
 		return addBundle(attempt, site, step.Deal)
 	case *pb.KeyCommand_Confirm:
@@ -109,14 +109,14 @@ func openAttempt(state *pb.KeyState, command *pb.KeyCommand) error {
 	return nil
 }
 
-func startDealing(state *pb.KeyState, directory *pb.Directory, excludedSites []string, entry kv.LogEntry) error {
-	sites := ListNextHolders(ListKeys(state), state.GetAttempt().GetKeyId(), directory, excludedSites, entry.Version)
+func startDealing(state *pb.KeyState, registry *pb.SiteRegistry, excludedSites []string, entry kv.LogEntry) error {
+	sites := ListNextHolders(ListKeys(state), state.GetAttempt().GetKeyId(), registry, excludedSites, entry.Version)
 	plan, err := PlanDealing(state, sites, entry.TimeNanos)
 	if err != nil {
 		return err
 	}
 	if entry.Version >= version.V2 {
-		plan.LowestThreshold, plan.ExpulsionIndex = plan.GetThreshold(), membership.GetLastExpulsionIndex(directory)
+		plan.LowestThreshold, plan.ExpulsionIndex = plan.GetThreshold(), membership.GetLastExpulsionIndex(registry)
 		if current := getAttemptKey(state); current != nil {
 			plan.LowestThreshold, plan.ExpulsionIndex = GetLowestThreshold(current), current.GetExpulsionIndex()
 		}

@@ -48,10 +48,10 @@ func (e Evidence) SelectEpoch(current *pb.KeyEpoch) *pb.KeyEpoch {
 }
 
 // ListRemainingHolders returns the holders of epoch whose sites are not lost.
-func ListRemainingHolders(epoch *pb.KeyEpoch, directory *pb.Directory) (sites []string) {
+func ListRemainingHolders(epoch *pb.KeyEpoch, registry *pb.SiteRegistry) (sites []string) {
 	for _, holder := range epoch.GetHolders() {
-		// A site that a stale directory lacks is not lost.
-		if !slices.ContainsFunc(directory.GetSites(), func(site *pb.Site) bool {
+		// A site that a stale registry lacks is not lost.
+		if !slices.ContainsFunc(registry.GetSites(), func(site *pb.Site) bool {
 			return site.GetName() == holder.GetSite() && site.GetState() == pb.SiteState_SITE_STATE_LOST
 		}) {
 			sites = append(sites, holder.GetSite())
@@ -62,7 +62,7 @@ func ListRemainingHolders(epoch *pb.KeyEpoch, directory *pb.Directory) (sites []
 
 // PermitsErasure reports whether the earlier shares of the key of current may be erased: two more than a
 // threshold of its holders, and all that are not lost, have proved their shares.
-func (e Evidence) PermitsErasure(current *pb.KeyEpoch, directory *pb.Directory) bool {
+func (e Evidence) PermitsErasure(current *pb.KeyEpoch, registry *pb.SiteRegistry) bool {
 	return e.GetMargin(current) >= ToleratedLossCount &&
-		len(RemoveSites(ListRemainingHolders(current, directory), e.ListHolders(current))) == 0
+		len(RemoveSites(ListRemainingHolders(current, registry), e.ListHolders(current))) == 0
 }

@@ -219,7 +219,7 @@ func TestRisenThresholdNeedsNewKeyAfterUpgrade(t *testing.T) {
 	}
 	getReason := func(activeVersion uint32) string {
 		return keyepoch.GetNewKeyReason(keyepoch.ListKeys(m.getState()),
-			&pb.Directory{FederationVersion: activeVersion})
+			&pb.SiteRegistry{FederationVersion: activeVersion})
 	}
 	require.Empty(t, getReason(version.V2))
 	m.applyCommand(errcode.OK, "", newOpen(2))
@@ -251,22 +251,22 @@ func TestRisenThresholdNeedsNewKeyAfterUpgrade(t *testing.T) {
 
 func TestErasureNeedsEveryRemainingHolderAndAMarginOfTwo(t *testing.T) {
 	current := &pb.KeyEpoch{Epoch: 2, Threshold: 2, Commitments: [][]byte{getPoint("key"), getPoint("a")}}
-	directory := new(pb.Directory)
+	registry := new(pb.SiteRegistry)
 	for _, site := range getSites(1, 5) {
 		current.Holders = append(current.Holders, &pb.KeyHolderInfo{Site: site})
-		directory.Sites = append(directory.Sites, &pb.Site{Name: site})
+		registry.Sites = append(registry.Sites, &pb.Site{Name: site})
 	}
 	otherPolynomial := proto.CloneOf(current)
 	otherPolynomial.Commitments[1] = getPoint("b")
 	evidence := keyepoch.Evidence{
 		"site01": {current}, "site02": {current}, "site03": {otherPolynomial}, "site04": {current}, "site05": {current},
 	}
-	require.False(t, evidence.PermitsErasure(current, directory))
-	directory.Sites[2].State = pb.SiteState_SITE_STATE_LOST
-	require.True(t, evidence.PermitsErasure(current, directory))
-	directory.Sites[1].State = pb.SiteState_SITE_STATE_LOST
+	require.False(t, evidence.PermitsErasure(current, registry))
+	registry.Sites[2].State = pb.SiteState_SITE_STATE_LOST
+	require.True(t, evidence.PermitsErasure(current, registry))
+	registry.Sites[1].State = pb.SiteState_SITE_STATE_LOST
 	delete(evidence, "site02")
-	require.False(t, evidence.PermitsErasure(current, directory))
+	require.False(t, evidence.PermitsErasure(current, registry))
 }
 
 func TestOnlyAThresholdOfHoldersDealsFromVersion4(t *testing.T) {

@@ -22,8 +22,8 @@ func ApplyMembership(tx kv.Writer, entry kv.LogEntry, command *pb.MembershipComm
 		return membership.Apply(tx, entry, command)
 	}
 	state, stateErr := GetState(tx)
-	before, directoryErr := membership.GetDirectory(tx)
-	if err := cmp.Or(stateErr, directoryErr); err != nil {
+	before, registryErr := membership.GetRegistry(tx)
+	if err := cmp.Or(stateErr, registryErr); err != nil {
 		return nil, err
 	}
 	if request := command.GetCompleteLeave(); request != nil {
@@ -35,7 +35,7 @@ func ApplyMembership(tx kv.Writer, entry kv.LogEntry, command *pb.MembershipComm
 	if err != nil {
 		return nil, err
 	}
-	after, err := membership.GetDirectory(tx)
+	after, err := membership.GetRegistry(tx)
 	isAuthorityReplaced := !bytes.Equal(membership.FindSite(before, change.Site).GetCaCertificate(),
 		membership.FindSite(after, change.Site).GetCaCertificate())
 	if err != nil || !revokesGateway && !isAuthorityReplaced {
@@ -50,14 +50,14 @@ func ApplyMembership(tx kv.Writer, entry kv.LogEntry, command *pb.MembershipComm
 
 // CheckDeparture returns errcode.Conflict while the log shows that a key needs siteName, which is leaving or being
 // expelled. Only the expulsion of a site that was declared lost does not need a margin of two without it.
-func CheckDeparture(state *pb.KeyState, directory *pb.Directory, siteName string) error {
-	site, attempt := membership.FindSite(directory, siteName), state.GetAttempt()
+func CheckDeparture(state *pb.KeyState, registry *pb.SiteRegistry, siteName string) error {
+	site, attempt := membership.FindSite(registry, siteName), state.GetAttempt()
 	isExpulsion := site.GetExpulsionIndex() != 0
 	if isExpulsion && site.GetRetired() {
 		return nil
 	}
 	for _, key := range ListKeys(state) {
-		others := slices.DeleteFunc(ListRemainingHolders(key, directory),
+		others := slices.DeleteFunc(ListRemainingHolders(key, registry),
 			func(holder string) bool { return holder == siteName || !HasShare(key, holder) })
 		if requiredCount := int(key.GetThreshold()) + ToleratedLossCount; len(others) < requiredCount {
 			return errcode.New(errcode.Conflict, "federation key %d needs %d holders besides %s to survive two "+

@@ -30,10 +30,10 @@ func (m *machine) approveChange(change membership.Change) {
 }
 
 func (m *machine) completeLeave(site string) error {
-	directory, err := membership.GetDirectory(m.tx)
+	registry, err := membership.GetRegistry(m.tx)
 	require.NoError(m, err)
 	require.NoError(m, m.applyMembership("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_SetVoters{
-		SetVoters: &pb.SetVotersCommand{ExpectedVersion: directory.Version, Voters: getSites(1, 3)},
+		SetVoters: &pb.SetVotersCommand{ExpectedVersion: registry.Version, Voters: getSites(1, 3)},
 	}}))
 	completion := &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site}}
 	return m.applyMembership("site01", &pb.MembershipCommand{Command: completion})

@@ -27,8 +27,8 @@ const (
 
 // GetEligibleSites returns the names of the sites that should hold a share: all that are neither
 // lost nor leaving. A leaving site keeps serving its share until an epoch without it is activated.
-func GetEligibleSites(directory *pb.Directory) (sites []string) {
-	for _, site := range directory.GetSites() {
+func GetEligibleSites(registry *pb.SiteRegistry) (sites []string) {
+	for _, site := range registry.GetSites() {
 		if site.GetState() != pb.SiteState_SITE_STATE_LOST && !site.GetLeaving() {
 			sites = append(sites, site.GetName())
 		}
@@ -37,8 +37,8 @@ func GetEligibleSites(directory *pb.Directory) (sites []string) {
 }
 
 // ListLeavingSites returns the sites that are leaving of their own accord, and are not lost.
-func ListLeavingSites(directory *pb.Directory) (sites []string) {
-	for _, site := range directory.GetSites() {
+func ListLeavingSites(registry *pb.SiteRegistry) (sites []string) {
+	for _, site := range registry.GetSites() {
 		if site.GetLeaving() && membership.CanApprove(site) {
 			sites = append(sites, site.GetName())
 		}
@@ -59,11 +59,11 @@ func NeedsLeavingSites(keys Keys, keyID uint64, eligibleSites []string) bool {
 // ListNextHolders returns the sites that should hold the next epoch of the key with keyID, without excludedSites.
 // From version.V3 on, that includes the leaving sites while the key needs them.
 func ListNextHolders(
-	keys Keys, keyID uint64, directory *pb.Directory, excludedSites []string, activeVersion uint32,
+	keys Keys, keyID uint64, registry *pb.SiteRegistry, excludedSites []string, activeVersion uint32,
 ) []string {
-	sites := RemoveSites(GetEligibleSites(directory), excludedSites)
+	sites := RemoveSites(GetEligibleSites(registry), excludedSites)
 	if activeVersion >= version.V3 && NeedsLeavingSites(keys, keyID, sites) {
-		sites = append(sites, RemoveSites(ListLeavingSites(directory), excludedSites)...)
+		sites = append(sites, RemoveSites(ListLeavingSites(registry), excludedSites)...)
 	}
 	return sites
 }
@@ -87,12 +87,12 @@ func GetLowestThreshold(key *pb.KeyEpoch) uint32 {
 
 // GetNewKeyReason says why no further stripe may use the write key, or returns "". This is the only
 // trigger: from version 2 on, the coordinator then generates a key, and reservations wait for it.
-func GetNewKeyReason(keys Keys, directory *pb.Directory) string {
+func GetNewKeyReason(keys Keys, registry *pb.SiteRegistry) string {
 	key := keys.GetWriteKey()
 	switch {
-	case key == nil || version.Decode(directory.GetFederationVersion()) < version.V2:
+	case key == nil || version.Decode(registry.GetFederationVersion()) < version.V2:
 		return ""
-	case key.GetExpulsionIndex() < membership.GetLastExpulsionIndex(directory):
+	case key.GetExpulsionIndex() < membership.GetLastExpulsionIndex(registry):
 		return fmt.Sprintf("an expelled site may have kept a share of key %d", key.GetKeyId())
 	case GetLowestThreshold(key) < key.GetThreshold():
 		return fmt.Sprintf("the threshold is %d, but %d old shares open key %d",

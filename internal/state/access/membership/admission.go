@@ -27,7 +27,7 @@ const (
 	// maxRetentionPeriod keeps a deletion time within the range of a timestamp.
 	maxRetentionPeriod = 100 * 365 * 24 * time.Hour
 
-	// These bounds keep the directory, which every node holds, below a few megabytes.
+	// These bounds keep the registry, which every node holds, below a few megabytes.
 	maxSiteCount       = 1000 // including lost sites
 	maxRegionCount     = 64
 	maxGatewayCount    = 16
@@ -85,19 +85,19 @@ func ValidateSiteSettings(site *pb.Site) error {
 
 // addSite appends the fields of candidate that ValidateSite checks.
 func (t *transaction) addSite(candidate *pb.Site) {
-	t.directory.LastSiteId = max(t.directory.LastSiteId, uint32(len(t.directory.Sites))) + 1
-	t.directory.Sites = append(t.directory.Sites, &pb.Site{
-		Name: candidate.Name, Id: t.directory.LastSiteId, CaCertificate: candidate.CaCertificate,
+	t.registry.LastSiteId = max(t.registry.LastSiteId, uint32(len(t.registry.Sites))) + 1
+	t.registry.Sites = append(t.registry.Sites, &pb.Site{
+		Name: candidate.Name, Id: t.registry.LastSiteId, CaCertificate: candidate.CaCertificate,
 		CoreAddress: candidate.CoreAddress, GatewayAddresses: candidate.GatewayAddresses,
 		Regions: candidate.Regions, PledgeBytes: candidate.PledgeBytes, LinkBytesPerSecond: candidate.LinkBytesPerSecond, StateSinceNs: t.entry.TimeNanos,
 	})
-	if len(t.directory.Voters) < MaxVoterCount {
-		t.directory.Voters = append(t.directory.Voters, candidate.Name)
+	if len(t.registry.Voters) < MaxVoterCount {
+		t.registry.Voters = append(t.registry.Voters, candidate.Name)
 	}
 }
 
-func (t *transaction) createFederation(founding *pb.Directory) (*pb.Directory, error) {
-	if _, found, err := t.Get([]byte(directoryKey)); err != nil {
+func (t *transaction) createFederation(founding *pb.SiteRegistry) (*pb.SiteRegistry, error) {
+	if _, found, err := t.Get([]byte(registryKey)); err != nil {
 		return nil, err
 	} else if found {
 		return nil, errcode.New(errcode.Conflict, "the federation already exists")
@@ -117,12 +117,12 @@ func (t *transaction) createFederation(founding *pb.Directory) (*pb.Directory, e
 	if err := ValidateSite(founding.Sites[0]); err != nil {
 		return nil, err
 	}
-	t.directory = &pb.Directory{
+	t.registry = &pb.SiteRegistry{
 		FederationId: founding.FederationId, IndexShardCount: founding.IndexShardCount,
 		RepairGracePeriodNs: founding.RepairGracePeriodNs, RetentionPeriodNs: cmp.Or(founding.RetentionPeriodNs, int64(DefaultRetentionPeriod)),
 	}
 	t.addSite(founding.Sites[0])
-	return t.saveDirectory()
+	return t.saveRegistry()
 }
 
 // GetAdmission returns the invitation of site, or nil if there is none.
@@ -136,7 +136,7 @@ func GetAdmission(reader kv.Reader, site string) (*pb.SiteAdmission, error) {
 
 // ListPendingAdmissions returns the invitations of sites that are not yet admitted.
 func ListPendingAdmissions(reader kv.Reader) (admissions []*pb.SiteAdmission, _ error) {
-	directory, err := GetDirectory(reader)
+	registry, err := GetRegistry(reader)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +144,7 @@ func ListPendingAdmissions(reader kv.Reader) (admissions []*pb.SiteAdmission, _ 
 		admission := &pb.SiteAdmission{}
 		err := proto.Unmarshal(value, admission)
 		if err == nil && !admission.Admitted {
-			admission.RequiredApprovalCount = uint32(GetRequiredApprovalCount(directory))
+			admission.RequiredApprovalCount = uint32(GetRequiredApprovalCount(registry))
 			admissions = append(admissions, admission)
 		}
 		return err
@@ -153,10 +153,10 @@ func ListPendingAdmissions(reader kv.Reader) (admissions []*pb.SiteAdmission, _ 
 }
 
 func (t *transaction) requireActorIsMember() error {
-	if !isMember(FindSite(t.directory, t.actorSite)) {
+	if !isMember(FindSite(t.registry, t.actorSite)) {
 		return errcode.New(errcode.Denied, "site %s is lost, so its administrators cannot decide for the federation", t.actorSite)
 	}
-	return requireNotExpelled(FindSite(t.directory, t.actorSite))
+	return requireNotExpelled(FindSite(t.registry, t.actorSite))
 }
 
 // requireNotExpelled also refuses a site whose expulsion is approved and has yet to take effect.
@@ -184,7 +184,7 @@ func (t *transaction) inviteSite(request *pb.InviteSiteRequest) (*pb.SiteAdmissi
 		return nil, err
 	}
 	if !bytes.Equal(admission.GetToken().GetPublicKey(), token.PublicKey) {
-		if FindSite(t.directory, request.Site) != nil {
+		if FindSite(t.registry, request.Site) != nil {
 			return nil, errcode.New(errcode.Conflict, "site %s already exists; the name of a site is never reused", request.Site)
 		}
 		admission = &pb.SiteAdmission{Site: request.Site, Token: token, Approvals: []string{t.actorSite}}
@@ -201,7 +201,7 @@ func (t *transaction) joinSite(request *pb.JoinSiteRequest) (*pb.SiteAdmission, 
 	if err != nil {
 		return nil, err
 	}
-	if err := t.useToken(admission.GetToken(), principal.EncodeJoinProof(t.directory.FederationId, candidate), request.TokenSignature); err != nil {
+	if err := t.useToken(admission.GetToken(), principal.EncodeJoinProof(t.registry.FederationId, candidate), request.TokenSignature); err != nil {
 		return nil, err
 	}
 	if err := t.requireActiveVersion(candidate.Name, t.declaredVersion); err != nil {
@@ -238,21 +238,21 @@ func (t *transaction) approveSite(request *pb.ApproveSiteRequest) (*pb.SiteAdmis
 
 // saveAdmission admits the candidate if enough sites that are not lost have approved it.
 func (t *transaction) saveAdmission(admission *pb.SiteAdmission) (*pb.SiteAdmission, error) {
-	requiredCount := GetRequiredApprovalCount(t.directory)
-	if !admission.Admitted && admission.Candidate != nil && hasEnoughApprovals(t.directory, admission.Approvals) {
+	requiredCount := GetRequiredApprovalCount(t.registry)
+	if !admission.Admitted && admission.Candidate != nil && hasEnoughApprovals(t.registry, admission.Approvals) {
 		if version.Decode(admission.DeclaredVersion) < t.entry.Version {
 			return nil, errcode.New(errcode.Conflict, "site %s asked to join before federation version %d was active; "+
 				"it must upgrade if it has not, and join with a new invitation", admission.Site, t.entry.Version)
 		}
-		if len(t.directory.Sites) >= maxSiteCount {
+		if len(t.registry.Sites) >= maxSiteCount {
 			return nil, errcode.New(errcode.Conflict, "the federation has reached its limit of %d sites", maxSiteCount)
 		}
 		admission.Admitted = true
 		t.addSite(admission.Candidate)
-		if err := t.restoreRevocations(FindSite(t.directory, admission.Candidate.Name)); err != nil {
+		if err := t.restoreRevocations(FindSite(t.registry, admission.Candidate.Name)); err != nil {
 			return nil, err
 		}
-		if _, err := t.saveDirectory(); err != nil {
+		if _, err := t.saveRegistry(); err != nil {
 			return nil, err
 		}
 	}

@@ -69,14 +69,14 @@ func (c Change) getKeyPrefix() []byte {
 func CanApprove(site *pb.Site) bool { return isMember(site) && site.GetExpulsionIndex() == 0 }
 
 // hasEnoughApprovals is the rule for admissions and for every Change.
-func hasEnoughApprovals(directory *pb.Directory, approvals []string) bool {
+func hasEnoughApprovals(registry *pb.SiteRegistry, approvals []string) bool {
 	isApprover := func(site *pb.Site) bool { return CanApprove(site) && slices.Contains(approvals, site.Name) }
-	return countSites(directory, isApprover) >= max(1, GetRequiredApprovalCount(directory))
+	return countSites(registry, isApprover) >= max(1, GetRequiredApprovalCount(registry))
 }
 
 // listRequests returns the requests that have valid approvals under prefix.
 func listRequests(
-	reader kv.Reader, directory *pb.Directory, prefix []byte, nowNanos int64,
+	reader kv.Reader, registry *pb.SiteRegistry, prefix []byte, nowNanos int64,
 ) (requests []*pb.SiteAdmission, _ error) {
 	err := kv.ScanPrefix(reader, prefix, func(_, value []byte) error {
 		approval := &pb.SiteApproval{}
@@ -84,44 +84,44 @@ func listRequests(
 			return err
 		}
 		if nowNanos-approval.TimeNs >= int64(ApprovalLifetime) || kv.IsFutureTime(approval.TimeNs, nowNanos) ||
-			!CanApprove(FindSite(directory, approval.Approver)) {
+			!CanApprove(FindSite(registry, approval.Approver)) {
 			return nil
 		}
 		index := slices.IndexFunc(requests, func(r *pb.SiteAdmission) bool { return r.RequestId == approval.RequestId })
 		if index < 0 {
 			change, _ := ParseChange(approval.RequestId)
-			index, requests = len(requests), append(requests, change.newRequest(directory))
+			index, requests = len(requests), append(requests, change.newRequest(registry))
 		}
 		requests[index].Approvals = append(requests[index].Approvals, approval.Approver)
-		requests[index].Admitted = hasEnoughApprovals(directory, requests[index].Approvals)
+		requests[index].Admitted = hasEnoughApprovals(registry, requests[index].Approvals)
 		return nil
 	})
 	return requests, err
 }
 
-func (c Change) newRequest(directory *pb.Directory) *pb.SiteAdmission {
+func (c Change) newRequest(registry *pb.SiteRegistry) *pb.SiteAdmission {
 	return &pb.SiteAdmission{
-		Site: c.Site, RequestId: c.FormatRequestID(), RequiredApprovalCount: uint32(GetRequiredApprovalCount(directory)),
+		Site: c.Site, RequestId: c.FormatRequestID(), RequiredApprovalCount: uint32(GetRequiredApprovalCount(registry)),
 	}
 }
 
 // ListPendingChanges returns the changes that have an approval and have not taken effect.
 func ListPendingChanges(reader kv.Reader, nowNanos int64) ([]*pb.SiteAdmission, error) {
-	directory, err := GetDirectory(reader)
+	registry, err := GetRegistry(reader)
 	if err != nil {
 		return nil, err
 	}
-	return listRequests(reader, directory, []byte(approvalPrefix), nowNanos)
+	return listRequests(reader, registry, []byte(approvalPrefix), nowNanos)
 }
 
 func (t *transaction) getRequest(change Change) (*pb.SiteAdmission, error) {
-	requests, err := listRequests(t, t.directory, change.getKeyPrefix(), t.entry.TimeNanos)
+	requests, err := listRequests(t, t.registry, change.getKeyPrefix(), t.entry.TimeNanos)
 	for _, request := range requests {
 		if request.RequestId == change.FormatRequestID() {
 			return request, err
 		}
 	}
-	return change.newRequest(t.directory), err
+	return change.newRequest(t.registry), err
 }
 
 func (t *transaction) deletePrefix(prefix []byte) error {
@@ -136,7 +136,7 @@ func (t *transaction) approveChange(change Change) (*pb.SiteAdmission, error) {
 	case err != nil:
 		return nil, err
 	case change.Kind == ChangeExpulsion && site.ExpulsionIndex != 0:
-		request := change.newRequest(t.directory)
+		request := change.newRequest(t.registry)
 		request.Approvals, request.Admitted = site.ExpulsionApprovals, true
 		request.RequiredApprovalCount = uint32(len(site.ExpulsionApprovals))
 		return request, nil
@@ -145,7 +145,7 @@ func (t *transaction) approveChange(change Change) (*pb.SiteAdmission, error) {
 	case change.Kind == ChangeExpulsion && site.Name == t.actorSite:
 		return nil, errcode.New(errcode.Invalid, "site %s cannot expel itself; it can leave", site.Name)
 	case change.Kind == ChangeAuthority && bytes.Equal(site.CaCertificate, change.Certificate):
-		request := change.newRequest(t.directory) // A repeated or late approval changes nothing.
+		request := change.newRequest(t.registry) // A repeated or late approval changes nothing.
 		request.Admitted = true
 		return request, nil
 	case change.Kind == ChangeAuthority && (len(change.Certificate) < 1 || len(change.Certificate) > maxCertificateSize):
@@ -176,13 +176,13 @@ func (t *transaction) replaceAuthority(site *pb.Site, change Change) error {
 		return principal.Role(revocation.Role).IsSiteNode()
 	})
 	err := t.voidApprovals(site)
-	_, saveError := t.saveDirectory()
+	_, saveError := t.saveRegistry()
 	return errors.Join(err, saveError,
 		t.deletePrefix(change.getKeyPrefix()), t.deletePrefix(getMemberKey(userTokenPrefix, site.Name, "")))
 }
 
 // voidApprovals ends the pending approvals, invitations and permissions to sign in that the administrators of
-// site have given. The caller saves the directory.
+// site have given. The caller saves the registry.
 func (t *transaction) voidApprovals(site *pb.Site) error {
 	var staleKeys [][]byte
 	err := errors.Join(
@@ -252,14 +252,14 @@ func (t *transaction) beginExpulsion(site *pb.Site, approvals []string) (err err
 	if isMember(site) {
 		_, err = t.refreshState(site)
 	} else {
-		_, err = t.saveDirectory()
+		_, err = t.saveRegistry()
 	}
 	return err
 }
 
 // GetLastExpulsionIndex returns the log index at which the latest expulsion was approved, or 0.
-func GetLastExpulsionIndex(directory *pb.Directory) (index uint64) {
-	for _, site := range directory.GetSites() {
+func GetLastExpulsionIndex(registry *pb.SiteRegistry) (index uint64) {
+	for _, site := range registry.GetSites() {
 		index = max(index, site.GetExpulsionIndex())
 	}
 	return index

@@ -60,9 +60,9 @@ func (f *approvalFixture) leaveSite(site string) {
 }
 
 func (f *approvalFixture) getSite(name string) *pb.Site {
-	directory, err := membership.GetDirectory(f.state)
+	registry, err := membership.GetRegistry(f.state)
 	require.NoError(f.t, err)
-	return membership.FindSite(directory, name)
+	return membership.FindSite(registry, name)
 }
 
 func TestApprovalsOfAReturnExpireAndWorkOnce(t *testing.T) {

@@ -11,24 +11,24 @@ import (
 // restoredIndex. That suspends every site, collection and project, with one write. It is the last step of a restore
 // in the access group.
 func BeginHistory(tx kv.Writer, entry kv.LogEntry, id principal.HistoryID, restoredIndex uint64) error {
-	directory, err := GetDirectory(tx)
+	registry, err := GetRegistry(tx)
 	if err != nil {
 		return err
 	}
-	parent := directory.History
+	parent := registry.History
 	if id == (principal.HistoryID{}) || restoredIndex < parent.GetFirstIndex() || restoredIndex >= entry.Index {
 		return errcode.New(errcode.Invalid, "history %x has restoredIndex %d, expected a nonzero ID and an index from %d to %d",
 			id, restoredIndex, parent.GetFirstIndex(), entry.Index-1)
 	}
 	ancestor := &pb.AncestorHistory{Id: parent.GetId(), FirstIndex: parent.GetFirstIndex(), RestoredIndex: restoredIndex}
-	directory.History = &pb.History{
+	registry.History = &pb.History{
 		Id: id.Encode(), FirstIndex: entry.Index, TimeNs: entry.TimeNanos, Ancestors: append(parent.GetAncestors(), ancestor),
 	}
-	for _, site := range directory.Sites {
+	for _, site := range registry.Sites {
 		site.IsSuspended, site.ConfirmationTimeNs = true, 0
 	}
-	directory.Version = max(directory.Version, entry.Index)
-	return kv.SetMessage(tx, []byte(directoryKey), directory)
+	registry.Version = max(registry.Version, entry.Index)
+	return kv.SetMessage(tx, []byte(registryKey), registry)
 }
 
 // ConfirmSite ends the suspension of the users and agents of the site of actor.
@@ -38,16 +38,16 @@ func ConfirmSite(tx kv.Writer, entry kv.LogEntry, actor principal.Principal) err
 		return errcode.New(errcode.Denied, "confirming site %s needs the key of its authority: run "+
 			"'fedstore restore confirm --config FILE' with the configuration file of its gateway", actor.Site)
 	}
-	directory, err := GetDirectory(tx)
+	registry, err := GetRegistry(tx)
 	if err != nil {
 		return err
 	}
-	t := &transaction{Writer: tx, entry: entry, actorSite: actor.Site, directory: directory}
+	t := &transaction{Writer: tx, entry: entry, actorSite: actor.Site, registry: registry}
 	site, err := t.getSite(actor.Site)
 	if err != nil || !site.IsSuspended {
 		return err
 	}
 	site.IsSuspended, site.ConfirmationTimeNs = false, entry.TimeNanos
-	_, err = t.saveDirectory()
+	_, err = t.saveRegistry()
 	return err
 }

@@ -127,7 +127,7 @@ func (t *transaction) registerNode(request *pb.RegisterNodeRequest) (*pb.NodeRec
 		}
 	}
 	node.Generation = record.Generation
-	isRevoked := principal.VerifyNotRevoked(FindSite(t.directory, node.Site), node) != nil
+	isRevoked := principal.VerifyNotRevoked(FindSite(t.registry, node.Site), node) != nil
 	if mayReplace := request.Replace || request.ReplaceIfRevoked && isRevoked; isInUse && !mayReplace {
 		return nil, errcode.New(errcode.Conflict,
 			"%s name %q is in use at %s; choose another with --name, or pass --replace to take that %[1]s's place",
@@ -141,7 +141,7 @@ func (t *transaction) registerNode(request *pb.RegisterNodeRequest) (*pb.NodeRec
 	mayBeLost := t.entry.Version >= version.V3 && raftgroup.IsLaterHistory(t.entry.Index, 0)
 	if isAgent && (isInUse || mayBeLost) {
 		t.addRevocation(principal.RoleAgent, node.Name)
-		if _, err := t.saveDirectory(); err != nil {
+		if _, err := t.saveRegistry(); err != nil {
 			return nil, err
 		}
 	}

@@ -17,7 +17,7 @@ func (f *approvalFixture) requestLeave(site string) {
 
 func (f *approvalFixture) completeLeave(site string, checkedVersion uint64) errcode.Code {
 	completion := &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site}}
-	return f.applyCommand("b", &pb.MembershipCommand{Command: completion, CheckedDirectoryVersion: checkedVersion})
+	return f.applyCommand("b", &pb.MembershipCommand{Command: completion, CheckedRegistryVersion: checkedVersion})
 }
 
 func TestResumeCancelsALeaveAndKeepsALaterWindow(t *testing.T) {

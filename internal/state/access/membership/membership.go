@@ -19,7 +19,7 @@ import (
 
 // The keys of this package in the access key space.
 const (
-	directoryKey      = "md" // Directory
+	registryKey       = "md" // SiteRegistry
 	publisherCountKey = "mn" // last publisher ID, 8 bytes
 	version3IndexKey  = "m3" // see GetVersion3Index, 8 bytes
 	admissionPrefix   = "ma" // + site: SiteAdmission
@@ -33,26 +33,26 @@ const (
 // getMemberKey puts the site first, so that one site's records are adjacent.
 func getMemberKey(prefix, site, name string) []byte { return []byte(prefix + site + "@" + name) }
 
-// GetDirectory returns the directory, or errcode.Unavailable from a replica that has none yet.
-func GetDirectory(reader kv.Reader) (*pb.Directory, error) {
-	directory := &pb.Directory{}
-	found, err := kv.GetMessage(reader, []byte(directoryKey), directory)
+// GetRegistry returns the registry, or errcode.Unavailable from a replica that has none yet.
+func GetRegistry(reader kv.Reader) (*pb.SiteRegistry, error) {
+	registry := &pb.SiteRegistry{}
+	found, err := kv.GetMessage(reader, []byte(registryKey), registry)
 	if err == nil && !found {
 		err = errcode.New(errcode.Unavailable, "this core has not yet received the federation's state")
 	}
 	if err != nil {
 		return nil, err
 	}
-	return directory, nil
+	return registry, nil
 }
 
-// FindSite returns the site of directory with name, or nil.
-func FindSite(directory *pb.Directory, name string) *pb.Site {
-	index := slices.IndexFunc(directory.GetSites(), func(site *pb.Site) bool { return site.GetName() == name })
+// FindSite returns the site of registry with name, or nil.
+func FindSite(registry *pb.SiteRegistry, name string) *pb.Site {
+	index := slices.IndexFunc(registry.GetSites(), func(site *pb.Site) bool { return site.GetName() == name })
 	if index < 0 {
 		return nil
 	}
-	return directory.GetSites()[index]
+	return registry.GetSites()[index]
 }
 
 // GetKeyThreshold returns how many of siteCount sites must cooperate to decrypt: a third, rounded
@@ -61,16 +61,16 @@ func GetKeyThreshold(siteCount int) int { return max(2, (siteCount+2)/3) }
 
 // GetRequiredApprovalCount returns how many sites' administrators must approve an admission: the
 // key threshold at the federation's largest size, or all sites that are not lost if they are fewer.
-func GetRequiredApprovalCount(directory *pb.Directory) int {
-	return min(countSites(directory, CanApprove), GetKeyThreshold(int(directory.GetPeakSiteCount())))
+func GetRequiredApprovalCount(registry *pb.SiteRegistry) int {
+	return min(countSites(registry, CanApprove), GetKeyThreshold(int(registry.GetPeakSiteCount())))
 }
 
 func isMember(site *pb.Site) bool {
 	return site != nil && site.GetState() != pb.SiteState_SITE_STATE_LOST
 }
 
-func countSites(directory *pb.Directory, matches func(*pb.Site) bool) (count int) {
-	for _, site := range directory.GetSites() {
+func countSites(registry *pb.SiteRegistry, matches func(*pb.Site) bool) (count int) {
+	for _, site := range registry.GetSites() {
 		if matches(site) {
 			count++
 		}
@@ -95,11 +95,11 @@ type transaction struct {
 	actorSite string
 	// declaredVersion is that of pb.MembershipCommand.
 	declaredVersion uint32
-	// directory is a private copy, which takes effect in saveDirectory.
-	directory *pb.Directory
+	// registry is a private copy, which takes effect in saveRegistry.
+	registry *pb.SiteRegistry
 }
 
-// Apply executes command. Its result is an encoded SiteAdmission, Directory, User or Publisher, as
+// Apply executes command. Its result is an encoded SiteAdmission, SiteRegistry, User or Publisher, as
 // the corresponding call of the Membership service returns.
 func Apply(tx kv.Writer, entry kv.LogEntry, command *pb.MembershipCommand) ([]byte, error) {
 	t := &transaction{Writer: tx, entry: entry, actorSite: command.GetActorSite(), declaredVersion: command.GetDeclaredVersion()}
@@ -114,20 +114,20 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 	if founding := command.GetCreateFederation(); founding != nil {
 		return t.createFederation(founding)
 	}
-	if t.directory, err = GetDirectory(t); err != nil {
+	if t.registry, err = GetRegistry(t); err != nil {
 		return nil, err
 	}
 	if request := command.GetJoinSite(); request != nil {
 		return t.joinSite(request)
 	}
-	if FindSite(t.directory, t.actorSite) == nil {
+	if FindSite(t.registry, t.actorSite) == nil {
 		return nil, errcode.New(errcode.Denied, "site %q is not a member of the federation", t.actorSite)
 	}
 	actor := principal.FromSubject(command.GetActor())
-	if err := principal.VerifyNotRevoked(FindSite(t.directory, t.actorSite), actor); err != nil {
+	if err := principal.VerifyNotRevoked(FindSite(t.registry, t.actorSite), actor); err != nil {
 		return nil, err
 	}
-	checkedVersion := command.GetCheckedDirectoryVersion()
+	checkedVersion := command.GetCheckedRegistryVersion()
 	isSiteSilent, unrepairedSites := command.GetIsSiteSilent(), command.GetUnrepairedSites()
 	switch command := command.GetCommand().(type) {
 	case *pb.MembershipCommand_ClaimEpoch:
@@ -176,14 +176,14 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 	}
 }
 
-func (t *transaction) saveDirectory() (*pb.Directory, error) {
-	t.directory.Version = t.entry.Index
+func (t *transaction) saveRegistry() (*pb.SiteRegistry, error) {
+	t.registry.Version = t.entry.Index
 	if t.entry.Version >= version.V2 {
-		t.directory.FederationVersion = t.entry.Version
+		t.registry.FederationVersion = t.entry.Version
 	}
-	t.directory.PeakSiteCount = max(t.directory.PeakSiteCount, uint32(countSites(t.directory, isMember)))
+	t.registry.PeakSiteCount = max(t.registry.PeakSiteCount, uint32(countSites(t.registry, isMember)))
 	if err := t.updateTopologyVersion(); err != nil {
 		return nil, err
 	}
-	return t.directory, kv.SetMessage(t, []byte(directoryKey), t.directory)
+	return t.registry, kv.SetMessage(t, []byte(registryKey), t.registry)
 }

@@ -78,13 +78,13 @@ func (m *machine) runCommand(actor string, command *pb.MembershipCommand) errcod
 	return errcode.Get(err)
 }
 
-func (m *machine) getDirectory() *pb.Directory {
-	directory, err := membership.GetDirectory(m.state)
+func (m *machine) getRegistry() *pb.SiteRegistry {
+	registry, err := membership.GetRegistry(m.state)
 	require.NoError(m.t, err)
-	return directory
+	return registry
 }
 
-func (m *machine) getSite(name string) *pb.Site { return membership.FindSite(m.getDirectory(), name) }
+func (m *machine) getSite(name string) *pb.Site { return membership.FindSite(m.getRegistry(), name) }
 
 func getPublicKey(key ed25519.PrivateKey) []byte { return key.Public().(ed25519.PublicKey) }
 
@@ -143,8 +143,8 @@ func TestAdmissionNeedsKeyThresholdOfSites(t *testing.T) {
 			require.Equal(t, errcode.OK, m.approveSite(getSiteName(number), "new-site"))
 		}
 		require.Equal(t, errcode.OK, m.approveSite("site01", "new-site"), "an approval after admission")
-		require.Len(t, m.getDirectory().Sites, siteCount+1)
-		require.Len(t, m.getDirectory().Voters, min(siteCount+1, 7))
+		require.Len(t, m.getRegistry().Sites, siteCount+1)
+		require.Len(t, m.getRegistry().Voters, min(siteCount+1, 7))
 		require.EqualValues(t, siteCount+1, m.getSite("new-site").Id)
 		require.Equal(t, up, m.getSite("new-site").State)
 		require.Equal(t, errcode.Conflict, m.inviteSite("site01", "new-site", identity.NewKey()))
@@ -262,7 +262,7 @@ func TestLossAndReturn(t *testing.T) {
 		require.Equal(t, state, m.getSite("site02").State)
 	}
 	require.Equal(t, errcode.OK, m.declareLost("site01", "site02"))
-	require.NotContains(t, m.getDirectory().Voters, "site02")
+	require.NotContains(t, m.getRegistry().Voters, "site02")
 	require.Equal(t, errcode.Denied, m.setState("site02", up))
 	require.Equal(t, errcode.OK, m.resumeSite("site02", "site02"))
 	require.Equal(t, errcode.OK, m.setState("site02", up))
@@ -290,10 +290,10 @@ func TestRestoreReusesNoIdentifier(t *testing.T) {
 		*m.state, m.entry.Index = *backup.Clone(), index
 		if index > 1000 {
 			require.NoError(t, membership.PrepareRestore(m.state, m.entry, "site09"))
-			require.Equal(t, index, m.getDirectory().Version)
+			require.Equal(t, index, m.getRegistry().Version)
 			require.Equal(t, up, m.getSite("site09").State)
-			require.Contains(t, m.getDirectory().Voters, "site09")
-			require.Len(t, m.getDirectory().Voters, 7)
+			require.Contains(t, m.getRegistry().Voters, "site09")
+			require.Len(t, m.getRegistry().Voters, 7)
 			require.Equal(t, errcode.Denied, m.joinSite(&pb.Site{Name: "invited"}, key))
 			token, err := membership.GetUserToken(m.state, "site01", "alice")
 			require.NoError(t, err)
@@ -308,7 +308,7 @@ func TestRestoreReusesNoIdentifier(t *testing.T) {
 	}
 }
 
-func TestDirectoryInvariants(t *testing.T) {
+func TestRegistryInvariants(t *testing.T) {
 	initial := newMachine(t, 4)
 	keys := []ed25519.PrivateKey{identity.NewKey(), identity.NewKey()}
 	rapid.Check(t, func(r *rapid.T) {
@@ -327,14 +327,14 @@ func TestDirectoryInvariants(t *testing.T) {
 			"declareLost":   func(*rapid.T) { m.declareLost(drawSite(), drawSite()) },
 			"advanceTime":   func(*rapid.T) { m.entry.TimeNanos += hourNanos / 2 },
 			"": func(*rapid.T) {
-				directory := m.getDirectory()
-				require.NotEmpty(r, directory.Voters)
-				require.Len(r, slices.Compact(slices.Sorted(slices.Values(directory.Voters))), len(directory.Voters))
-				for i, site := range directory.Sites {
+				registry := m.getRegistry()
+				require.NotEmpty(r, registry.Voters)
+				require.Len(r, slices.Compact(slices.Sorted(slices.Values(registry.Voters))), len(registry.Voters))
+				for i, site := range registry.Sites {
 					require.EqualValues(r, i+1, site.Id)
-					require.Same(r, site, membership.FindSite(directory, site.Name))
+					require.Same(r, site, membership.FindSite(registry, site.Name))
 					require.LessOrEqual(r, site.State, lost)
-					require.False(r, site.State == lost && slices.Contains(directory.Voters, site.Name))
+					require.False(r, site.State == lost && slices.Contains(registry.Voters, site.Name))
 					require.False(r, site.Retired && site.State != lost)
 				}
 			},
@@ -407,9 +407,9 @@ func TestOutagesAreRecordedFromVersion2(t *testing.T) {
 		m.entry.Version = federationVersion
 		require.Equal(t, errcode.OK, m.setState("site04", unreachable))
 		require.Equal(t, errcode.OK, m.setState("site04", up))
-		directory, err := membership.GetDirectory(m.state)
+		registry, err := membership.GetRegistry(m.state)
 		require.NoError(t, err)
-		require.Len(t, membership.FindSite(directory, "site04").Outages, expectedCount)
+		require.Len(t, membership.FindSite(registry, "site04").Outages, expectedCount)
 	}
 }
 

@@ -9,47 +9,47 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 )
 
-// maxNameChangeCount keeps Directory.name_changes, which every node and profile caches, at some tens of KiB.
+// maxNameChangeCount keeps SiteRegistry.name_changes, which every node and profile caches, at some tens of KiB.
 const maxNameChangeCount = 1024
 
-// RecordNameChange adds change, which entry makes for a user of actorSite, to the directory.
+// RecordNameChange adds change, which entry makes for a user of actorSite, to the registry.
 func RecordNameChange(tx kv.Writer, entry kv.LogEntry, actorSite string, change *pb.NameChange) error {
 	if entry.Version < version.V3 {
 		return nil
 	}
-	directory, err := GetDirectory(tx)
+	registry, err := GetRegistry(tx)
 	if err != nil {
 		return err
 	}
 	change.LogIndex = entry.Index
-	addNameChanges(directory, change)
-	_, err = (&transaction{Writer: tx, entry: entry, actorSite: actorSite, directory: directory}).saveDirectory()
+	addNameChanges(registry, change)
+	_, err = (&transaction{Writer: tx, entry: entry, actorSite: actorSite, registry: registry}).saveRegistry()
 	return err
 }
 
-// AddRestoredNameChanges adds changes, which survivors know, to the directory of a restored state.
+// AddRestoredNameChanges adds changes, which survivors know, to the registry of a restored state.
 func AddRestoredNameChanges(tx kv.Writer, changes []*pb.NameChange) error {
-	directory, err := GetDirectory(tx)
+	registry, err := GetRegistry(tx)
 	if err != nil {
 		return err
 	}
-	addNameChanges(directory, changes...)
-	return kv.SetMessage(tx, []byte(directoryKey), directory)
+	addNameChanges(registry, changes...)
+	return kv.SetMessage(tx, []byte(registryKey), registry)
 }
 
 // addNameChanges keeps the last transfer, unpublication and move of each name.
-func addNameChanges(directory *pb.Directory, added ...*pb.NameChange) {
+func addNameChanges(registry *pb.SiteRegistry, added ...*pb.NameChange) {
 	type changeKey struct {
 		nameID             uint64
 		isTransfer, isMove bool
 	}
-	changes, isSeen := slices.Concat(directory.NameChanges, added), map[changeKey]bool{}
+	changes, isSeen := slices.Concat(registry.NameChanges, added), map[changeKey]bool{}
 	slices.SortStableFunc(changes, func(a, b *pb.NameChange) int { return cmp.Compare(b.LogIndex, a.LogIndex) })
-	directory.NameChanges = nil
+	registry.NameChanges = nil
 	for _, change := range changes {
 		key := changeKey{change.NameId, change.NewOwner != "", change.MoveCount != 0}
-		if !isSeen[key] && len(directory.NameChanges) < maxNameChangeCount {
-			isSeen[key], directory.NameChanges = true, append(directory.NameChanges, change)
+		if !isSeen[key] && len(registry.NameChanges) < maxNameChangeCount {
+			isSeen[key], registry.NameChanges = true, append(registry.NameChanges, change)
 		}
 	}
 }

@@ -19,11 +19,11 @@ import (
 // It drops all tokens, approvals and permissions to sign in, since they may have been used after the backup, and skips
 // the site and publisher IDs that may have been given out.
 func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
-	directory, err := GetDirectory(tx)
+	registry, err := GetRegistry(tx)
 	if err != nil {
 		return err
 	}
-	t := &transaction{Writer: tx, entry: entry, directory: directory}
+	t := &transaction{Writer: tx, entry: entry, registry: registry}
 	site, err := t.getSite(siteName)
 	if err != nil {
 		return err
@@ -36,14 +36,14 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 			"restore the backup at another site", siteName)
 	}
 	site.Retired, site.IsLeavePending = false, false // The only voter cannot be lost.
-	if !slices.Contains(directory.Voters, siteName) {
-		directory.Voters = append([]string{siteName}, directory.Voters[:min(len(directory.Voters), MaxVoterCount-1)]...)
+	if !slices.Contains(registry.Voters, siteName) {
+		registry.Voters = append([]string{siteName}, registry.Voters[:min(len(registry.Voters), MaxVoterCount-1)]...)
 	}
-	for _, other := range directory.Sites {
+	for _, other := range registry.Sites {
 		other.StateSinceNs, other.Outages = entry.TimeNanos, nil // Grace periods begin again.
 	}
-	directory.SealedWithdrawals, directory.LostFederationVersion = nil, 0
-	directory.LastSiteId = max(directory.LastSiteId, uint32(len(directory.Sites))) + maxSiteCount
+	registry.SealedWithdrawals, registry.LostFederationVersion = nil, 0
+	registry.LastSiteId = max(registry.LastSiteId, uint32(len(registry.Sites))) + maxSiteCount
 	_, err = t.changeState(site, GetPresentState(site, entry.TimeNanos))
 	return errors.Join(err, t.markLaterSitesLost(), dropSignInPermissions(tx),
 		tx.DeleteRange([]byte(admissionPrefix), kv.GetPrefixEnd([]byte(admissionPrefix))),
@@ -63,19 +63,19 @@ func dropSignInPermissions(tx kv.Writer) error {
 	})
 }
 
-// RecordSkippedIndexes adds to the directory the indexes that the restore at entry skips after knownIndex, and those
+// RecordSkippedIndexes adds to the registry the indexes that the restore at entry skips after knownIndex, and those
 // that newest has after backupIndex. It precedes PrepareRestore.
-func RecordSkippedIndexes(tx kv.Writer, entry kv.LogEntry, backupIndex, knownIndex uint64, newest *pb.Directory) error {
-	directory, err := GetDirectory(tx)
+func RecordSkippedIndexes(tx kv.Writer, entry kv.LogEntry, backupIndex, knownIndex uint64, newest *pb.SiteRegistry) error {
+	registry, err := GetRegistry(tx)
 	if err != nil {
 		return err
 	}
 	for _, skipped := range newest.GetSkippedIndexes() {
 		if !raftgroup.IsLaterHistory(backupIndex, skipped.KnownIndex) {
-			directory.SkippedIndexes = append(directory.SkippedIndexes, skipped)
+			registry.SkippedIndexes = append(registry.SkippedIndexes, skipped)
 		}
 	}
-	directory.SkippedIndexes = append(directory.SkippedIndexes,
+	registry.SkippedIndexes = append(registry.SkippedIndexes,
 		&pb.SkippedIndexes{KnownIndex: max(knownIndex, backupIndex), RestoreIndex: entry.Index})
-	return kv.SetMessage(tx, []byte(directoryKey), directory)
+	return kv.SetMessage(tx, []byte(registryKey), registry)
 }

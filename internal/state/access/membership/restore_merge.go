@@ -15,15 +15,15 @@ import (
 
 // Survivor is what one surviving node or replica knows of the access group, in any history.
 type Survivor struct {
-	Directory *pb.Directory
+	Registry *pb.SiteRegistry
 	// State is nil unless the survivor is a replica.
 	State kv.Reader
 }
 
-// IncludesChange reports whether directory includes the change of the directory that the entry at logIndex has made:
+// IncludesChange reports whether registry includes the change of the registry that the entry at logIndex has made:
 // its history has that entry, or an earlier restore has merged it.
-func IncludesChange(directory *pb.Directory, logIndex uint64) bool {
-	return logIndex <= directory.Version && !slices.ContainsFunc(directory.SkippedIndexes, func(skipped *pb.SkippedIndexes) bool {
+func IncludesChange(registry *pb.SiteRegistry, logIndex uint64) bool {
+	return logIndex <= registry.Version && !slices.ContainsFunc(registry.SkippedIndexes, func(skipped *pb.SkippedIndexes) bool {
 		return skipped.KnownIndex < logIndex && logIndex < skipped.RestoreIndex
 	})
 }
@@ -31,33 +31,33 @@ func IncludesChange(directory *pb.Directory, logIndex uint64) bool {
 // merger is one call of MergeSurvivors.
 type merger struct {
 	*transaction
-	// source is the directory before the restore.
-	source       *pb.Directory
+	// source is the registry before the restore.
+	source       *pb.SiteRegistry
 	descriptions []string
 }
 
-// MergeSurvivors gives the restored state in tx, whose directory was source, what decides who may confirm it: the
+// MergeSurvivors gives the restored state in tx, whose registry was source, what decides who may confirm it: the
 // expulsions, departures, authorities, revocations and disabled users of survivors, which are ordered newest first. It
 // describes the changes, and precedes PrepareRestore.
 func MergeSurvivors(
-	tx kv.Writer, entry kv.LogEntry, source *pb.Directory, survivors []Survivor,
+	tx kv.Writer, entry kv.LogEntry, source *pb.SiteRegistry, survivors []Survivor,
 ) (descriptions []string, _ error) {
-	directory, err := GetDirectory(tx)
+	registry, err := GetRegistry(tx)
 	if err != nil {
 		return nil, err
 	}
-	m := &merger{transaction: &transaction{Writer: tx, entry: entry, directory: directory}, source: source}
-	var laterDirectories []*pb.Directory
+	m := &merger{transaction: &transaction{Writer: tx, entry: entry, registry: registry}, source: source}
+	var laterRegistries []*pb.SiteRegistry
 	hasIdentity := map[string]bool{}
 	for i, survivor := range survivors {
-		isLater := !IncludesChange(source, survivor.Directory.Version)
+		isLater := !IncludesChange(source, survivor.Registry.Version)
 		if isLater {
-			laterDirectories = append(laterDirectories, survivor.Directory)
+			laterRegistries = append(laterRegistries, survivor.Registry)
 		}
 		// The first survivor has the history that the nodes follow, even if an undone one has higher indexes.
-		isCurrent := isLater && (i == 0 || survivor.Directory.Version > source.Version)
-		for _, site := range directory.Sites {
-			other := FindSite(survivor.Directory, site.Name)
+		isCurrent := isLater && (i == 0 || survivor.Registry.Version > source.Version)
+		for _, site := range registry.Sites {
+			other := FindSite(survivor.Registry, site.Name)
 			if other.GetId() != site.Id {
 				continue
 			}
@@ -75,7 +75,7 @@ func MergeSurvivors(
 			}
 		}
 	}
-	return m.descriptions, cmp.Or(m.saveLaterSites(laterDirectories), kv.SetMessage(tx, []byte(directoryKey), directory))
+	return m.descriptions, cmp.Or(m.saveLaterSites(laterRegistries), kv.SetMessage(tx, []byte(registryKey), registry))
 }
 
 func (m *merger) addDescription(format string, arguments ...any) {
@@ -103,7 +103,7 @@ func isNodeRevocation(revocation *pb.CredentialRevocation) bool {
 
 func (m *merger) retireSite(site *pb.Site) {
 	site.Retired, site.State, site.AwayStartNs, site.AwayEndNs = true, pb.SiteState_SITE_STATE_LOST, 0, 0
-	m.directory.Voters = slices.DeleteFunc(m.directory.Voters, func(name string) bool { return name == site.Name })
+	m.registry.Voters = slices.DeleteFunc(m.registry.Voters, func(name string) bool { return name == site.Name })
 }
 
 func (m *merger) mergeExpulsion(site, other *pb.Site) {
@@ -164,7 +164,7 @@ func (m *merger) advanceUser(site *pb.Site, name string) error {
 // mergeDisabledUsers also creates a disabled user whom the restored state lacks. otherState may be nil.
 func (m *merger) mergeDisabledUsers(site, other *pb.Site, otherState kv.Reader) error {
 	userNames := slices.Clone(other.DisabledUsers)
-	// The directory lacks the users that were disabled before federation version 3.
+	// The registry lacks the users that were disabled before federation version 3.
 	if otherState != nil {
 		err := ScanUsers(otherState, site.Name, func(user *pb.User) error {
 			if name, _, _ := strings.Cut(user.Address, "@"); user.Disabled {
@@ -195,7 +195,7 @@ func (m *merger) mergeDisabledUsers(site, other *pb.Site, otherState kv.Reader) 
 
 // recordDisabledUser keeps Site.disabled_users equal to the state of a user of the actor's site.
 func (t *transaction) recordDisabledUser(name string, isDisabled bool) error {
-	site := FindSite(t.directory, t.actorSite)
+	site := FindSite(t.registry, t.actorSite)
 	if t.entry.Version < version.V3 || slices.Contains(site.DisabledUsers, name) == isDisabled {
 		return nil
 	}
@@ -203,6 +203,6 @@ func (t *transaction) recordDisabledUser(name string, isDisabled bool) error {
 	if isDisabled {
 		site.DisabledUsers = append(site.DisabledUsers, name)
 	}
-	_, err := t.saveDirectory()
+	_, err := t.saveRegistry()
 	return err
 }

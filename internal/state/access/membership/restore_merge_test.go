@@ -27,18 +27,18 @@ func newStateWithUser(t *testing.T) (*kv.Memory, *membershiptest.Builder) {
 
 // mergeSurvivors merges survivors into state, for a restore that begins at firstIndex.
 func mergeSurvivors(t testing.TB, state kv.Writer, firstIndex uint64, survivors ...membership.Survivor) []string {
-	source, err := membership.GetDirectory(state)
+	source, err := membership.GetRegistry(state)
 	require.NoError(t, err)
 	changes, err := membership.MergeSurvivors(state, kv.LogEntry{Index: firstIndex}, source, survivors)
 	require.NoError(t, err)
 	return changes
 }
 
-func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
+func TestRestoreTakesRestrictionsFromCachedRegistries(t *testing.T) {
 	state, builder := newStateWithUser(t)
 	backup := state.Clone()
 	builder.RevokeCredentials("a", "ada")
-	older, err := membership.GetDirectory(state)
+	older, err := membership.GetRegistry(state)
 	require.NoError(t, err)
 	for _, site := range older.Sites[:2] {
 		site.Revocations = append(site.Revocations,
@@ -52,7 +52,7 @@ func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
 	departed.Leaving, departed.Retired = true, true
 	newest.Sites = append(newest.Sites, &pb.Site{Name: "later"})
 
-	mergeSurvivors(t, backup, 1<<40, membership.Survivor{Directory: newest}, membership.Survivor{Directory: older})
+	mergeSurvivors(t, backup, 1<<40, membership.Survivor{Registry: newest}, membership.Survivor{Registry: older})
 	require.NoError(t, membership.PrepareRestore(backup, kv.LogEntry{Index: 1 << 40}, "a"))
 	user, err := membership.GetUser(backup, "ada@a")
 	require.NoError(t, err)
@@ -65,7 +65,7 @@ func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
 	} {
 		require.Equal(t, expected, errcode.Get(membership.VerifyNotRevoked(backup, subject)), subject)
 	}
-	restored, err := membership.GetDirectory(backup)
+	restored, err := membership.GetRegistry(backup)
 	require.NoError(t, err)
 	require.Equal(t, "new", string(restored.Sites[1].CaCertificate))
 	require.Equal(t, "moved:7400", restored.Sites[1].CoreAddress)
@@ -82,10 +82,10 @@ func TestRestoreTakesAUserThatWasDisabledUnderVersion1FromAReplica(t *testing.T)
 	backup := state.Clone()
 	builder.DisableUser("a", "ada")
 	require.NoError(t, membership.PrepareRestore(state, kv.LogEntry{Index: 1 << 40}, "a"))
-	directory, err := membership.GetDirectory(state)
+	registry, err := membership.GetRegistry(state)
 	require.NoError(t, err)
-	require.Empty(t, directory.Sites[0].DisabledUsers)
-	changes := mergeSurvivors(t, backup, 2<<40, membership.Survivor{Directory: directory, State: state})
+	require.Empty(t, registry.Sites[0].DisabledUsers)
+	changes := mergeSurvivors(t, backup, 2<<40, membership.Survivor{Registry: registry, State: state})
 	require.Equal(t, []string{"user ada@a is disabled"}, changes)
 	user, err := membership.GetUser(backup, "ada@a")
 	require.NoError(t, err)
@@ -94,12 +94,12 @@ func TestRestoreTakesAUserThatWasDisabledUnderVersion1FromAReplica(t *testing.T)
 
 func TestReadmittedSiteKeepsItsRevocations(t *testing.T) {
 	m := newMachine(t, 2)
-	candidate, later := membershiptest.CompleteSite(&pb.Site{Name: "later"}), m.getDirectory()
+	candidate, later := membershiptest.CompleteSite(&pb.Site{Name: "later"}), m.getRegistry()
 	joined := proto.CloneOf(candidate)
 	joined.Revocations = []*pb.CredentialRevocation{{Role: "admin", Name: "admin", MinGeneration: 5}}
 	joined.DisabledUsers = []string{"ada"}
 	later.Version, later.Sites = later.Version+10, append(later.Sites, joined)
-	mergeSurvivors(t, m.state, 1<<40, membership.Survivor{Directory: later})
+	mergeSurvivors(t, m.state, 1<<40, membership.Survivor{Registry: later})
 
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	require.Zero(t, m.inviteSite("site01", "later", key))

@@ -17,11 +17,11 @@ func TestBackupOfAnUndoneRestoreTakesTheRevocationsOfTheContinuedHistory(t *test
 	backup, undoneEntry, entry := state.Clone(), kv.LogEntry{Index: 1 << 40}, kv.LogEntry{Index: 1 << 41}
 	require.NoError(t, membership.PrepareRestore(backup, undoneEntry, "a"))
 	builder.RevokeCredentials("a", "ada")
-	continued, err := membership.GetDirectory(state)
+	continued, err := membership.GetRegistry(state)
 	require.NoError(t, err)
 	continued.Sites[2].ExpulsionIndex, continued.Sites[2].Expelled = continued.Version, true
 
-	changes := mergeSurvivors(t, backup, entry.Index, membership.Survivor{Directory: continued})
+	changes := mergeSurvivors(t, backup, entry.Index, membership.Survivor{Registry: continued})
 	require.Equal(t, []string{"credentials of user ada@a are revoked", "site c is expelled"}, changes)
 	require.NoError(t, membership.PrepareRestore(backup, entry, "a"))
 	user, err := membership.GetUser(backup, "ada@a")

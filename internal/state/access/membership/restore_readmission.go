@@ -17,11 +17,11 @@ import (
 
 const laterSitePrefix = "mL" // + site: Site
 
-// saveLaterSites records the sites of directories, which are ordered newest first, that the backup lacks.
-func (m *merger) saveLaterSites(directories []*pb.Directory) error {
-	for _, directory := range slices.Backward(directories) {
-		for _, site := range directory.Sites {
-			if FindSite(m.directory, site.Name) != nil {
+// saveLaterSites records the sites of registries, which are ordered newest first, that the backup lacks.
+func (m *merger) saveLaterSites(registries []*pb.SiteRegistry) error {
+	for _, registry := range slices.Backward(registries) {
+		for _, site := range registry.Sites {
+			if FindSite(m.registry, site.Name) != nil {
 				continue
 			}
 			site = proto.CloneOf(site)
@@ -29,7 +29,7 @@ func (m *merger) saveLaterSites(directories []*pb.Directory) error {
 			for _, name := range site.DisabledUsers {
 				site.Revocations = append(slices.DeleteFunc(site.Revocations, func(other *pb.CredentialRevocation) bool {
 					return other.Role == string(principal.RoleUser) && other.Name == name
-				}), &pb.CredentialRevocation{Role: string(principal.RoleUser), Name: name, MinGeneration: directory.Version + 1})
+				}), &pb.CredentialRevocation{Role: string(principal.RoleUser), Name: name, MinGeneration: registry.Version + 1})
 			}
 			if err := kv.SetMessage(m, []byte(laterSitePrefix+site.Name), site); err != nil {
 				return err
@@ -62,12 +62,12 @@ func (t *transaction) markLaterSitesLost() error {
 // ListSitesLostInRestores returns the sites that were members at or after sinceNanos, that a restored backup lacked,
 // and that have not been admitted again.
 func ListSitesLostInRestores(reader kv.Reader, sinceNanos int64) (names []string, _ error) {
-	directory, err := GetDirectory(reader)
+	registry, err := GetRegistry(reader)
 	if err != nil {
 		return nil, err
 	}
 	err = scanLaterSites(reader, func(site *pb.Site) error {
-		if site.StateSinceNs >= sinceNanos && FindSite(directory, site.Name) == nil {
+		if site.StateSinceNs >= sinceNanos && FindSite(registry, site.Name) == nil {
 			names = append(names, site.Name)
 		}
 		return nil

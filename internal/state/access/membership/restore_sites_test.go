@@ -13,11 +13,11 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
-// restoreBackup replaces the state with backup, restored at site with the present directory as the only witness.
+// restoreBackup replaces the state with backup, restored at site with the present registry as the only witness.
 func (m *machine) restoreBackup(backup *kv.Memory, site string) error {
 	restored := backup.Clone()
 	m.entry.Index += 1 << 40
-	mergeSurvivors(m.t, restored, m.entry.Index, membership.Survivor{Directory: m.getDirectory()})
+	mergeSurvivors(m.t, restored, m.entry.Index, membership.Survivor{Registry: m.getRegistry()})
 	if err := membership.PrepareRestore(restored, m.entry, site); err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func TestRestoreKeepsPlansOfSitesAndTheirEnd(t *testing.T) {
 		require.Equal(t, awayEndNanos, m.getSite("site02").AwayEndNs)
 		require.True(t, m.getSite("site03").Leaving)
 		require.True(t, m.getSite("site04").Retired)
-		require.NotContains(t, m.getDirectory().Voters, "site04")
+		require.NotContains(t, m.getRegistry().Voters, "site04")
 	}
 
 	for _, site := range []string{"site02", "site03", "site04"} {

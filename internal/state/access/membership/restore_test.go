@@ -16,5 +16,5 @@ func TestRestoreOfAnyVersionSkipsTheGenerationsOfAnUndoneRestore(t *testing.T) {
 	entry := kv.LogEntry{Index: 1 << 42, Version: version.V2}
 	require.NoError(t, membership.RecordSkippedIndexes(m.state, entry, m.entry.Index, 0, nil))
 	require.NoError(t, membership.PrepareRestore(m.state, entry, "site01"))
-	require.Zero(t, principal.ClearUndoneGeneration(undone, m.getDirectory()).Generation)
+	require.Zero(t, principal.ClearUndoneGeneration(undone, m.getRegistry()).Generation)
 }

@@ -13,13 +13,13 @@ import (
 )
 
 // VerifyNotRevoked returns errcode.Denied if the state has revoked the credentials of subject.
-// Unlike the check of each call against the cached directory, it is as current as reader.
+// Unlike the check of each call against the cached registry, it is as current as reader.
 func VerifyNotRevoked(reader kv.Reader, subject principal.Principal) error {
-	directory, err := GetDirectory(reader)
+	registry, err := GetRegistry(reader)
 	if err != nil {
 		return err
 	}
-	return principal.VerifyNotRevoked(FindSite(directory, subject.Site), subject)
+	return principal.VerifyNotRevoked(FindSite(registry, subject.Site), subject)
 }
 
 // VerifyAccess returns errcode.Denied if the credentials of subject are revoked, or if the user
@@ -29,21 +29,21 @@ func VerifyAccess(reader kv.Reader, subject principal.Principal, address string)
 	if err != nil {
 		return err
 	}
-	directory, err := GetDirectory(reader)
+	registry, err := GetRegistry(reader)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(VerifyEnabled(user), principal.VerifyCredentials(directory, FindSite(directory, subject.Site), subject))
+	return cmp.Or(VerifyEnabled(user), principal.VerifyCredentials(registry, FindSite(registry, subject.Site), subject))
 }
 
 // revokeCredentials also deletes the unused tokens, from which new credentials could be obtained.
-func (t *transaction) revokeCredentials(name string) (_ *pb.Directory, err error) {
+func (t *transaction) revokeCredentials(name string) (_ *pb.SiteRegistry, err error) {
 	if name == AdminName {
 		t.addRevocation(principal.RoleAdmin, name)
 		tokenPrefix := getMemberKey(userTokenPrefix, t.actorSite, "")
 		err = t.DeleteRange(tokenPrefix, kv.GetPrefixEnd(tokenPrefix))
 		if err == nil && t.entry.Version >= version.V3 {
-			err = t.voidApprovals(FindSite(t.directory, t.actorSite))
+			err = t.voidApprovals(FindSite(t.registry, t.actorSite))
 		}
 	} else {
 		err = t.revokeUser(name)
@@ -51,7 +51,7 @@ func (t *transaction) revokeCredentials(name string) (_ *pb.Directory, err error
 	if err != nil {
 		return nil, err
 	}
-	return t.saveDirectory()
+	return t.saveRegistry()
 }
 
 // revokeUser covers all of the user's agents, because whoever held a profile could enrol them.
@@ -87,7 +87,7 @@ func (t *transaction) revokeUser(name string) error {
 }
 
 // revokeNode refuses every generation, so a replacement of the node needs another name.
-func (t *transaction) revokeNode(role principal.Role, name string) (*pb.Directory, error) {
+func (t *transaction) revokeNode(role principal.Role, name string) (*pb.SiteRegistry, error) {
 	if role != principal.RoleGateway && role != principal.RoleStore {
 		return nil, errcode.New(errcode.Invalid, "role %.80q is not gateway or store", role)
 	}
@@ -95,11 +95,11 @@ func (t *transaction) revokeNode(role principal.Role, name string) (*pb.Director
 		return nil, err
 	}
 	t.addRevocation(role, name).MinGeneration = math.MaxUint64
-	return t.saveDirectory()
+	return t.saveRegistry()
 }
 
 func (t *transaction) addRevocation(role principal.Role, name string) *pb.CredentialRevocation {
-	site := FindSite(t.directory, t.actorSite)
+	site := FindSite(t.registry, t.actorSite)
 	site.Revocations = slices.DeleteFunc(site.Revocations, func(previous *pb.CredentialRevocation) bool {
 		return previous.Role == string(role) && previous.Name == name
 	})

@@ -41,7 +41,7 @@ func GetPresentState(site *pb.Site, nowNanos int64) pb.SiteState {
 }
 
 func (t *transaction) getSite(name string) (*pb.Site, error) {
-	site := FindSite(t.directory, name)
+	site := FindSite(t.registry, name)
 	if site == nil {
 		return nil, errcode.New(errcode.NotFound, "site %.80q does not exist", name)
 	}
@@ -57,31 +57,31 @@ func (t *transaction) getOwnSite(name string) (*pb.Site, error) {
 }
 
 // changeState keeps a lost site out of the voter set.
-func (t *transaction) changeState(site *pb.Site, state pb.SiteState) (*pb.Directory, error) {
+func (t *transaction) changeState(site *pb.Site, state pb.SiteState) (*pb.SiteRegistry, error) {
 	if site.State != state {
 		t.recordOutage(site)
 		site.State, site.StateSinceNs = state, t.entry.TimeNanos
 	}
 	if state == pb.SiteState_SITE_STATE_LOST {
 		site.AwayStartNs, site.AwayEndNs = 0, 0
-		t.directory.Voters = slices.DeleteFunc(t.directory.Voters, func(name string) bool { return name == site.Name })
-		if len(t.directory.Voters) == 0 {
+		t.registry.Voters = slices.DeleteFunc(t.registry.Voters, func(name string) bool { return name == site.Name })
+		if len(t.registry.Voters) == 0 {
 			return nil, errcode.New(errcode.Conflict, "site %s is the only voter, so it cannot be lost", site.Name)
 		}
 	}
-	return t.saveDirectory()
+	return t.saveRegistry()
 }
 
 // recordOutage adds the state of site, which ends now, to its downtime.
 func (t *transaction) recordOutage(site *pb.Site) {
 	if t.entry.Version >= version.V2 && (site.State == pb.SiteState_SITE_STATE_UNREACHABLE || !isMember(site)) {
-		gracePeriod := time.Duration(t.directory.RepairGracePeriodNs)
+		gracePeriod := time.Duration(t.registry.RepairGracePeriodNs)
 		site.Outages = downtime.RecordOutage(site.Outages, site.StateSinceNs, t.entry.TimeNanos, gracePeriod)
 	}
 }
 
 // refreshState applies a change of site's plans. An unreachable site stays so unless it is away.
-func (t *transaction) refreshState(site *pb.Site) (*pb.Directory, error) {
+func (t *transaction) refreshState(site *pb.Site) (*pb.SiteRegistry, error) {
 	state := GetPresentState(site, t.entry.TimeNanos)
 	if site.State == pb.SiteState_SITE_STATE_UNREACHABLE && state != pb.SiteState_SITE_STATE_AWAY {
 		state = site.State
@@ -89,7 +89,7 @@ func (t *transaction) refreshState(site *pb.Site) (*pb.Directory, error) {
 	return t.changeState(site, state)
 }
 
-func (t *transaction) updateSite(request *pb.UpdateSiteRequest) (*pb.Directory, error) {
+func (t *transaction) updateSite(request *pb.UpdateSiteRequest) (*pb.SiteRegistry, error) {
 	site, err := t.getOwnSite(request.Site)
 	if err != nil {
 		return nil, err
@@ -115,11 +115,11 @@ func (t *transaction) updateSite(request *pb.UpdateSiteRequest) (*pb.Directory, 
 	if err := ValidateSite(site); err != nil {
 		return nil, err
 	}
-	return t.saveDirectory()
+	return t.saveRegistry()
 }
 
 // bookAbsence counts every site that is unreachable or unrepaired now, or whose window overlaps, as absent.
-func (t *transaction) bookAbsence(request *pb.BookAbsenceRequest, unrepairedSites []string) (*pb.Directory, error) {
+func (t *transaction) bookAbsence(request *pb.BookAbsenceRequest, unrepairedSites []string) (*pb.SiteRegistry, error) {
 	site, err := t.getOwnSite(request.Site)
 	if err != nil {
 		return nil, err
@@ -151,7 +151,7 @@ func (t *transaction) bookAbsence(request *pb.BookAbsenceRequest, unrepairedSite
 	}
 
 	var absent []string
-	for _, other := range t.directory.Sites {
+	for _, other := range t.registry.Sites {
 		isOverlapping := other.AwayStartNs < end && max(start, t.entry.TimeNanos) < other.AwayEndNs
 		if other != site && (other.State == pb.SiteState_SITE_STATE_UNREACHABLE || isOverlapping) {
 			absent = append(absent, other.Name)
@@ -166,15 +166,15 @@ func (t *transaction) bookAbsence(request *pb.BookAbsenceRequest, unrepairedSite
 		return nil, errcode.New(errcode.Conflict,
 			"site %s cannot be away: sites %v are absent, or have groups that are not rebuilt yet", site.Name, unavailable)
 	}
-	presentVoters := slices.DeleteFunc(slices.Clone(t.directory.Voters), func(name string) bool { return name == site.Name || slices.Contains(absent, name) })
-	if 2*len(presentVoters) <= len(t.directory.Voters) {
-		return nil, errcode.New(errcode.Conflict, "site %s cannot be away: only %d of %d voters would remain, which is no majority", site.Name, len(presentVoters), len(t.directory.Voters))
+	presentVoters := slices.DeleteFunc(slices.Clone(t.registry.Voters), func(name string) bool { return name == site.Name || slices.Contains(absent, name) })
+	if 2*len(presentVoters) <= len(t.registry.Voters) {
+		return nil, errcode.New(errcode.Conflict, "site %s cannot be away: only %d of %d voters would remain, which is no majority", site.Name, len(presentVoters), len(t.registry.Voters))
 	}
 	site.AwayStartNs, site.AwayEndNs = start, end
 	return t.refreshState(site)
 }
 
-func (t *transaction) resumeSite(name string) (*pb.Directory, error) {
+func (t *transaction) resumeSite(name string) (*pb.SiteRegistry, error) {
 	site, err := t.getOwnSite(name)
 	if err != nil {
 		return nil, err
@@ -204,12 +204,12 @@ func (t *transaction) resumeSite(name string) (*pb.Directory, error) {
 	if !isMember(site) {
 		// It counts as present only once the failure detector has heard from it, and has a whole grace period for that.
 		site.State, site.StateSinceNs, site.Outages = pb.SiteState_SITE_STATE_UNREACHABLE, t.entry.TimeNanos, nil
-		return t.saveDirectory()
+		return t.saveRegistry()
 	}
 	return t.refreshState(site)
 }
 
-func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
+func (t *transaction) leaveSite(name string) (*pb.SiteRegistry, error) {
 	site, err := t.getOwnSite(name)
 	if err != nil {
 		return nil, err
@@ -217,19 +217,19 @@ func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
 	if !isMember(site) && t.entry.Version >= version.V3 {
 		site.IsLeavePending = site.Retired && !site.Expelled && !HasLeft(site)
 		site.Leaving = true // Until completeLeave, it can return with its fragments and key shares.
-		return t.saveDirectory()
+		return t.saveRegistry()
 	}
 	if !isMember(site) {
 		site.Retired, site.Leaving = true, site.Leaving || t.entry.Version >= version.V2
-		return t.saveDirectory()
+		return t.saveRegistry()
 	}
 	if !site.Leaving && t.entry.Version >= version.V2 {
-		if err := CheckRemainingSites(t.directory, name); err != nil {
+		if err := CheckRemainingSites(t.registry, name); err != nil {
 			return nil, err
 		}
 	}
-	remainingCount := countSites(t.directory, func(other *pb.Site) bool { return other != site && isMember(other) && !other.Leaving })
-	if !site.Leaving && remainingCount < GetMinRemainingCount(t.directory) {
+	remainingCount := countSites(t.registry, func(other *pb.Site) bool { return other != site && isMember(other) && !other.Leaving })
+	if !site.Leaving && remainingCount < GetMinRemainingCount(t.registry) {
 		return nil, errcode.New(errcode.Conflict, "site %s cannot leave: %d sites would remain, and durable copies need %d to survive two site losses; admit a replacement first",
 			name, remainingCount, placement.MinSiteCount)
 	}
@@ -241,19 +241,19 @@ func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
 }
 
 // GetMinRemainingCount returns the number of sites, and of voters, that must remain after a leave.
-func GetMinRemainingCount(directory *pb.Directory) int {
-	if len(directory.Sites) < placement.MinSiteCount {
-		return 0 // Former sites stay in the directory, so this federation never had durable copies.
+func GetMinRemainingCount(registry *pb.SiteRegistry) int {
+	if len(registry.Sites) < placement.MinSiteCount {
+		return 0 // Former sites stay in the registry, so this federation never had durable copies.
 	}
 	return placement.MinSiteCount
 }
 
 // CheckRemainingSites returns errcode.Conflict if too few sites for durable copies would remain without
 // leavingSite. Sites that are unreachable, lost or leaving do not count.
-func CheckRemainingSites(directory *pb.Directory, leavingSite string) error {
+func CheckRemainingSites(registry *pb.SiteRegistry, leavingSite string) error {
 	var remainingCount int
 	var unreachableSites []string
-	for _, site := range directory.Sites {
+	for _, site := range registry.Sites {
 		switch {
 		case site.Name == leavingSite || site.Leaving || !isMember(site):
 		case site.State == pb.SiteState_SITE_STATE_UNREACHABLE:
@@ -262,7 +262,7 @@ func CheckRemainingSites(directory *pb.Directory, leavingSite string) error {
 			remainingCount++
 		}
 	}
-	if remainingCount >= GetMinRemainingCount(directory) {
+	if remainingCount >= GetMinRemainingCount(registry) {
 		return nil
 	}
 	remedy := "admit a replacement first"
@@ -274,7 +274,7 @@ func CheckRemainingSites(directory *pb.Directory, leavingSite string) error {
 		leavingSite, remainingCount, placement.MinSiteCount, remedy)
 }
 
-func (t *transaction) completeLeave(name string, checkedVersion uint64) (*pb.Directory, error) {
+func (t *transaction) completeLeave(name string, checkedVersion uint64) (*pb.SiteRegistry, error) {
 	site, err := t.getSite(name)
 	if err != nil {
 		return nil, err
@@ -283,10 +283,10 @@ func (t *transaction) completeLeave(name string, checkedVersion uint64) (*pb.Dir
 		return nil, errcode.New(errcode.Conflict, "site %s is not leaving", name)
 	}
 	if checkedVersion != 0 && !t.hasTopologyOf(checkedVersion) {
-		return nil, errcode.New(errcode.Conflict, "the departure of site %s was checked at directory version %d, not %d",
-			name, checkedVersion, t.directory.Version)
+		return nil, errcode.New(errcode.Conflict, "the departure of site %s was checked at site registry version %d, not %d",
+			name, checkedVersion, t.registry.Version)
 	}
-	if t.entry.Version >= version.V3 && slices.Contains(t.directory.Voters, name) {
+	if t.entry.Version >= version.V3 && slices.Contains(t.registry.Voters, name) {
 		return nil, errcode.New(errcode.Conflict, "site %s is still a voter", name)
 	}
 	if site.ExpulsionIndex != 0 {
@@ -294,7 +294,7 @@ func (t *transaction) completeLeave(name string, checkedVersion uint64) (*pb.Dir
 		return t.changeState(site, pb.SiteState_SITE_STATE_LOST)
 	}
 	if t.entry.Version >= version.V2 {
-		if err := CheckRemainingSites(t.directory, name); err != nil {
+		if err := CheckRemainingSites(t.registry, name); err != nil {
 			return nil, err
 		}
 	}
@@ -302,7 +302,7 @@ func (t *transaction) completeLeave(name string, checkedVersion uint64) (*pb.Dir
 	return t.changeState(site, pb.SiteState_SITE_STATE_LOST)
 }
 
-func (t *transaction) declareSiteLost(name string, isSilent bool) (*pb.Directory, error) {
+func (t *transaction) declareSiteLost(name string, isSilent bool) (*pb.SiteRegistry, error) {
 	site, err := t.getSite(name)
 	if err == nil {
 		err = t.requireActorIsMember()
@@ -322,7 +322,7 @@ func (t *transaction) declareSiteLost(name string, isSilent bool) (*pb.Directory
 }
 
 // setSiteState records an observation of the failure detector, or a lost site's return.
-func (t *transaction) setSiteState(command *pb.SetSiteStateCommand) (*pb.Directory, error) {
+func (t *transaction) setSiteState(command *pb.SetSiteStateCommand) (*pb.SiteRegistry, error) {
 	site, err := t.getSite(command.Site)
 	if err != nil {
 		return nil, err
@@ -357,18 +357,18 @@ func (t *transaction) setSiteState(command *pb.SetSiteStateCommand) (*pb.Directo
 	return t.changeState(site, state)
 }
 
-func (t *transaction) setVoters(command *pb.SetVotersCommand) (*pb.Directory, error) {
+func (t *transaction) setVoters(command *pb.SetVotersCommand) (*pb.SiteRegistry, error) {
 	if !t.hasTopologyOf(command.ExpectedVersion) {
-		return nil, errcode.New(errcode.Conflict, "the directory has version %d, expected %d", t.directory.Version, command.ExpectedVersion)
+		return nil, errcode.New(errcode.Conflict, "the site registry has version %d, expected %d", t.registry.Version, command.ExpectedVersion)
 	}
 	if len(command.Voters) < 1 || len(command.Voters) > MaxVoterCount {
 		return nil, errcode.New(errcode.Invalid, "voter set has %d sites, expected 1 to %d", len(command.Voters), MaxVoterCount)
 	}
 	for i, name := range command.Voters {
-		if !isMember(FindSite(t.directory, name)) || slices.Contains(command.Voters[:i], name) {
+		if !isMember(FindSite(t.registry, name)) || slices.Contains(command.Voters[:i], name) {
 			return nil, errcode.New(errcode.Invalid, "voter %.80q is unknown, lost or listed twice", name)
 		}
 	}
-	t.directory.Voters = command.Voters
-	return t.saveDirectory()
+	t.registry.Voters = command.Voters
+	return t.saveRegistry()
 }

@@ -96,7 +96,7 @@ func (t *transaction) saveUser(name string, user *pb.User) (*pb.User, error) {
 	// A restore may have lost an earlier user with this name, whose credentials would act for the new one.
 	if user.Version == 0 && t.entry.Version >= version.V4 && raftgroup.IsLaterHistory(t.entry.Index, 0) {
 		t.addRevocation(principal.RoleUser, name)
-		if _, err := t.saveDirectory(); err != nil {
+		if _, err := t.saveRegistry(); err != nil {
 			return nil, err
 		}
 	}
@@ -200,7 +200,7 @@ func (t *transaction) redeemToken(request *pb.RedeemTokenRequest) (*pb.User, err
 	if err != nil {
 		return nil, err
 	}
-	message := principal.EncodeLoginProof(t.directory.FederationId, request.Name+"@"+t.actorSite, request.PublicKey)
+	message := principal.EncodeLoginProof(t.registry.FederationId, request.Name+"@"+t.actorSite, request.PublicKey)
 	if err := t.useToken(token, message, request.TokenSignature); err != nil {
 		return nil, err
 	}
@@ -292,7 +292,7 @@ func (t *transaction) registerPublisher(request *pb.RegisterPublisherRequest) (*
 	}
 	publisher = &pb.Publisher{
 		Id: publisherCount + 1, Site: t.actorSite, Name: request.Name, Owner: owner.Address,
-		Shard: uint32(publisherCount % uint64(t.directory.IndexShardCount)),
+		Shard: uint32(publisherCount % uint64(t.registry.IndexShardCount)),
 	}
 	if err := t.Set([]byte(publisherCountKey), binary.BigEndian.AppendUint64(nil, publisher.Id)); err != nil {
 		return nil, err

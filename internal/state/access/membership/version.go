@@ -9,30 +9,30 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 )
 
-// Activate records entry.Version in the directory. Any change of the directory since the proposer
+// Activate records entry.Version in the registry. Any change of the registry since the proposer
 // checked the sites rejects it, because a site may have joined or returned.
 func Activate(tx kv.Writer, entry kv.LogEntry, command *pb.ActivateVersionCommand) error {
-	directory, err := GetDirectory(tx)
+	registry, err := GetRegistry(tx)
 	if err != nil {
 		return err
 	}
-	if expected := command.GetExpectedDirectoryVersion(); expected != directory.Version {
-		return errcode.New(errcode.Conflict, "the directory has version %d, expected %d", directory.Version, expected)
+	if expected := command.GetExpectedRegistryVersion(); expected != registry.Version {
+		return errcode.New(errcode.Conflict, "the site registry has version %d, expected %d", registry.Version, expected)
 	}
-	if err := saveVersion3Index(tx, directory); err != nil {
+	if err := saveVersion3Index(tx, registry); err != nil {
 		return err
 	}
-	_, err = (&transaction{Writer: tx, entry: entry, directory: directory}).saveDirectory()
+	_, err = (&transaction{Writer: tx, entry: entry, registry: registry}).saveRegistry()
 	return err
 }
 
 // EncodeActivation returns the command of an activation that directly follows the access state in reader.
 func EncodeActivation(reader kv.Reader) ([]byte, error) {
-	directory, err := GetDirectory(reader)
+	registry, err := GetRegistry(reader)
 	if err != nil {
 		return nil, err
 	}
-	activation := &pb.ActivateVersionCommand{ExpectedDirectoryVersion: directory.Version}
+	activation := &pb.ActivateVersionCommand{ExpectedRegistryVersion: registry.Version}
 	return proto.Marshal(&pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{ActivateVersion: activation}})
 }
 

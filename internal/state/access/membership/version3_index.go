@@ -18,9 +18,9 @@ func GetVersion3Index(reader kv.Reader) (uint64, error) {
 }
 
 // saveVersion3Index precedes an activation. Version 3 did not store when it began, but that entry began a topology.
-func saveVersion3Index(tx kv.Writer, directory *pb.Directory) error {
-	if directory.FederationVersion != version.V3 {
+func saveVersion3Index(tx kv.Writer, registry *pb.SiteRegistry) error {
+	if registry.FederationVersion != version.V3 {
 		return nil
 	}
-	return tx.Set([]byte(version3IndexKey), binary.BigEndian.AppendUint64(nil, GetTopologyVersion(directory)))
+	return tx.Set([]byte(version3IndexKey), binary.BigEndian.AppendUint64(nil, GetTopologyVersion(registry)))
 }

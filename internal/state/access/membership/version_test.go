@@ -29,13 +29,13 @@ func TestActivationRefusesOlderSites(t *testing.T) {
 		}
 		return errcode.Get(err)
 	}
-	getDirectory := func() *pb.Directory {
-		directory, err := membership.GetDirectory(state)
+	getRegistry := func() *pb.SiteRegistry {
+		registry, err := membership.GetRegistry(state)
 		require.NoError(t, err)
-		return directory
+		return registry
 	}
 	makeStateChange := func(state pb.SiteState) *pb.MembershipCommand {
-		site := membership.FindSite(getDirectory(), "lost")
+		site := membership.FindSite(getRegistry(), "lost")
 		return &pb.MembershipCommand{Command: &pb.MembershipCommand_SetSiteState{SetSiteState: &pb.SetSiteStateCommand{
 			Site: site.Name, ExpectedState: site.State, ExpectedSinceNs: site.StateSinceNs, State: state,
 		}}}
@@ -44,20 +44,20 @@ func TestActivationRefusesOlderSites(t *testing.T) {
 	join := &pb.MembershipCommand{Command: &pb.MembershipCommand_JoinSite{JoinSite: &pb.JoinSiteRequest{
 		Candidate: candidate, TokenSignature: ed25519.Sign(key, principal.EncodeJoinProof(membershiptest.FederationID, candidate)),
 	}}}
-	staleVersion := getDirectory().Version
+	staleVersion := getRegistry().Version
 	require.Zero(t, applyCommand("a", 0, makeStateChange(pb.SiteState_SITE_STATE_UNREACHABLE)))
 	require.Zero(t, applyCommand("a", 0, makeStateChange(pb.SiteState_SITE_STATE_LOST)))
 	require.Zero(t, applyCommand("a", 0, &pb.MembershipCommand{Command: &pb.MembershipCommand_InviteSite{InviteSite: &pb.InviteSiteRequest{
 		Site: "new", TokenPublicKey: key.Public().(ed25519.PublicKey), LifetimeNs: int64(time.Hour),
 	}}}))
 	require.Zero(t, applyCommand("", 0, join))
-	require.Zero(t, getDirectory().FederationVersion)
+	require.Zero(t, getRegistry().FederationVersion)
 
 	entry.Index, entry.Version = entry.Index+1, 2
-	err := membership.Activate(state, entry, &pb.ActivateVersionCommand{ExpectedDirectoryVersion: staleVersion})
+	err := membership.Activate(state, entry, &pb.ActivateVersionCommand{ExpectedRegistryVersion: staleVersion})
 	require.Equal(t, errcode.Conflict, errcode.Get(err))
-	require.NoError(t, membership.Activate(state, entry, &pb.ActivateVersionCommand{ExpectedDirectoryVersion: getDirectory().Version}))
-	require.EqualValues(t, 2, getDirectory().FederationVersion)
+	require.NoError(t, membership.Activate(state, entry, &pb.ActivateVersionCommand{ExpectedRegistryVersion: getRegistry().Version}))
+	require.EqualValues(t, 2, getRegistry().FederationVersion)
 
 	approve := &pb.MembershipCommand{Command: &pb.MembershipCommand_ApproveSite{ApproveSite: &pb.ApproveSiteRequest{RequestId: admission.RequestId}}}
 	resume := &pb.MembershipCommand{Command: &pb.MembershipCommand_ResumeSite{ResumeSite: &pb.SiteRequest{Site: "lost"}}}
@@ -70,5 +70,5 @@ func TestActivationRefusesOlderSites(t *testing.T) {
 	require.Zero(t, applyCommand("", 2, join))
 	require.Zero(t, applyCommand("b", 2, approve))
 	require.Zero(t, applyCommand("a", 2, makeStateChange(pb.SiteState_SITE_STATE_UP)))
-	require.Len(t, getDirectory().Sites, 4)
+	require.Len(t, getRegistry().Sites, 4)
 }

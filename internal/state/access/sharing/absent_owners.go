@@ -15,25 +15,25 @@ import (
 const ConfirmationPeriod = 30 * 24 * time.Hour
 
 // IsUserGone reports whether the user with address is disabled, or is at a lost or unknown site.
-func IsUserGone(reader kv.Reader, directory *pb.Directory, address string) (bool, error) {
+func IsUserGone(reader kv.Reader, registry *pb.SiteRegistry, address string) (bool, error) {
 	_, siteName, _ := strings.Cut(address, "@")
 	user, err := membership.GetUser(reader, address)
 	if err != nil && errcode.Get(err) != errcode.NotFound {
 		return false, err
 	}
-	return membership.FindSite(directory, siteName) == nil || isSiteLost(directory, siteName) || user.GetDisabled(), nil
+	return membership.FindSite(registry, siteName) == nil || isSiteLost(registry, siteName) || user.GetDisabled(), nil
 }
 
 // isOwnerAbsent reports whether IsUserGone holds for owner, or owner has confirmed nothing for
 // ConfirmationPeriod. That period begins again when the owner's site is confirmed.
-func isOwnerAbsent(reader kv.Reader, directory *pb.Directory, owner string, nowNanos int64) (bool, error) {
-	if isGone, err := IsUserGone(reader, directory, owner); isGone || err != nil {
+func isOwnerAbsent(reader kv.Reader, registry *pb.SiteRegistry, owner string, nowNanos int64) (bool, error) {
+	if isGone, err := IsUserGone(reader, registry, owner); isGone || err != nil {
 		return err == nil, err
 	}
 	_, siteName, _ := strings.Cut(owner, "@")
-	site := membership.FindSite(directory, siteName)
-	startNanos := max(directory.History.GetTimeNs(), site.ConfirmationTimeNs)
-	value, found, err := reader.Get(makeActivityKey(directory.History, owner))
+	site := membership.FindSite(registry, siteName)
+	startNanos := max(registry.History.GetTimeNs(), site.ConfirmationTimeNs)
+	value, found, err := reader.Get(makeActivityKey(registry.History, owner))
 	if found {
 		startNanos = max(startNanos, int64(binary.BigEndian.Uint64(value)))
 	}
@@ -43,15 +43,15 @@ func isOwnerAbsent(reader kv.Reader, directory *pb.Directory, owner string, nowN
 // ListAbsentOwnerNames returns the suspended names that pb.ApproveNamesRequest.Owners selects. It fails with
 // errcode.Denied if owners has suspended names, but no absent owner of one.
 func ListAbsentOwnerNames(
-	reader kv.Reader, directory *pb.Directory, owners string, nowNanos int64,
+	reader kv.Reader, registry *pb.SiteRegistry, owners string, nowNanos int64,
 ) (list []*Access, _ error) {
 	presentOwner := ""
-	err := ScanSuspendedNames(reader, directory.History, func(access *Access) error {
+	err := ScanSuspendedNames(reader, registry.History, func(access *Access) error {
 		owner := access.getOwner()
 		if owners != "" && owner != owners && !strings.HasSuffix(owner, "@"+owners) {
 			return nil
 		}
-		isAbsent, err := isOwnerAbsent(reader, directory, owner, nowNanos)
+		isAbsent, err := isOwnerAbsent(reader, registry, owner, nowNanos)
 		if isAbsent {
 			list = append(list, access)
 		} else {
@@ -66,7 +66,7 @@ func ListAbsentOwnerNames(
 			"is disabled, is at a lost site, or has confirmed nothing for %d days", presentOwner, ConfirmationPeriod/(24*time.Hour))
 	case strings.Contains(owners, "@"):
 		_, err = membership.GetUser(reader, owners)
-	case owners != "" && membership.FindSite(directory, owners) == nil:
+	case owners != "" && membership.FindSite(registry, owners) == nil:
 		err = errcode.New(errcode.NotFound, "site %.80q does not exist", owners)
 	}
 	return list, err
@@ -79,22 +79,22 @@ func makeNameApprovalKey(history *pb.History, site, owners string) []byte {
 // approveNames replaces the approval of approver for request.Owners. Once enough sites agree, it confirms or transfers
 // one batch of names. The approvals end with the last batch.
 func (m *mutation) approveNames(
-	directory *pb.Directory, approver *pb.Site, request *pb.ApproveNamesRequest,
+	registry *pb.SiteRegistry, approver *pb.Site, request *pb.ApproveNamesRequest,
 ) (*pb.ConfirmationResult, error) {
 	if !membership.CanApprove(approver) {
 		return nil, errcode.New(errcode.Denied, "site %s is lost or expelled and cannot act for an owner", approver.GetName())
 	}
-	list, err := ListAbsentOwnerNames(m.tx, directory, request.Owners, m.entry.TimeNanos)
+	list, err := ListAbsentOwnerNames(m.tx, registry, request.Owners, m.entry.TimeNanos)
 	if err == nil && request.NewOwner != "" {
 		err = RequireEnabledUser(m.tx, request.NewOwner)
 	}
 	result := &pb.ConfirmationResult{
-		RequiredApprovalCount: uint32(membership.GetRequiredApprovalCount(directory)), RemainingCount: uint32(len(list)),
+		RequiredApprovalCount: uint32(membership.GetRequiredApprovalCount(registry)), RemainingCount: uint32(len(list)),
 	}
 	if err != nil || len(list) == 0 {
 		return result, err
 	}
-	err = kv.SetMessage(m.tx, makeNameApprovalKey(directory.History, approver.Name, request.Owners), &pb.TransferApproval{
+	err = kv.SetMessage(m.tx, makeNameApprovalKey(registry.History, approver.Name, request.Owners), &pb.TransferApproval{
 		Site: approver.Name, NewOwner: request.NewOwner, TimeNs: m.entry.TimeNanos,
 		AdminRevocationIndex: approver.AdminRevocationIndex,
 	})
@@ -102,15 +102,15 @@ func (m *mutation) approveNames(
 		return nil, err
 	}
 	var approvalKeys [][]byte
-	for _, site := range directory.Sites {
-		key, approval := makeNameApprovalKey(directory.History, site.Name, request.Owners), &pb.TransferApproval{}
+	for _, site := range registry.Sites {
+		key, approval := makeNameApprovalKey(registry.History, site.Name, request.Owners), &pb.TransferApproval{}
 		if found, err := kv.GetMessage(m.tx, key, approval); err != nil {
 			return nil, err
 		} else if !found {
 			continue
 		}
 		approvalKeys = append(approvalKeys, key)
-		if approval.NewOwner == request.NewOwner && m.isApprovalValid(directory, approval) {
+		if approval.NewOwner == request.NewOwner && m.isApprovalValid(registry, approval) {
 			result.ApprovalCount++
 		}
 	}
@@ -119,7 +119,7 @@ func (m *mutation) approveNames(
 	}
 	for _, access := range list[:min(len(list), MaxConfirmationBatchSize)] {
 		if request.NewOwner == "" {
-			err = m.confirmName(directory.History, access)
+			err = m.confirmName(registry.History, access)
 		} else {
 			_, err = m.changeOwner(access, request.NewOwner)
 		}
@@ -129,7 +129,7 @@ func (m *mutation) approveNames(
 		result.Names, result.RemainingCount = append(result.Names, access.Name), result.RemainingCount-1
 	}
 	if request.NewOwner != "" {
-		err = m.recordActivity(directory.History, request.NewOwner)
+		err = m.recordActivity(registry.History, request.NewOwner)
 	}
 	for i := 0; i < len(approvalKeys) && result.RemainingCount == 0 && err == nil; i++ {
 		err = m.tx.Delete(approvalKeys[i])

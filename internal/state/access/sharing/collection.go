@@ -93,11 +93,11 @@ func requireNoGrant(reader kv.Reader, collection *pb.Collection, root []byte) er
 	if len(grants) == 0 || err != nil {
 		return err
 	}
-	directory, err := membership.GetDirectory(reader)
+	registry, err := membership.GetRegistry(reader)
 	if err != nil {
 		return err
 	}
-	if isSuspended, err := IsSuspended(reader, directory.History, collection.Id); isSuspended || err != nil {
+	if isSuspended, err := IsSuspended(reader, registry.History, collection.Id); isSuspended || err != nil {
 		return err
 	}
 	return errcode.New(errcode.Conflict, "collection %q had root %q, and its grants, such as that of %s, would also cover %q: "+
@@ -106,12 +106,12 @@ func requireNoGrant(reader kv.Reader, collection *pb.Collection, root []byte) er
 
 // selectRegion returns region if some site is in it, or the default of siteName if it is empty.
 func selectRegion(reader kv.Reader, siteName, region string) (string, error) {
-	directory, err := membership.GetDirectory(reader)
+	registry, err := membership.GetRegistry(reader)
 	if err != nil {
 		return "", err
 	}
 	var known []string
-	for _, site := range directory.Sites {
+	for _, site := range registry.Sites {
 		if region == "" && site.Name == siteName && len(site.Regions) > 0 {
 			return site.Regions[0], nil
 		}

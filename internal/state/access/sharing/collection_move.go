@@ -34,12 +34,12 @@ func (m *mutation) moveCollection(publisher *pb.Publisher, options *pb.Collectio
 		return &pb.SharingResult{Collection: collection}, nil
 	}
 	if previous.PublisherId != publisher.Id || !hasSameRoot {
-		directory, err := membership.GetDirectory(m.tx)
+		registry, err := membership.GetRegistry(m.tx)
 		if err != nil {
 			return nil, err
 		}
 		// Agents detect a move by its count, so that must differ from the count of each move that a restore has undone.
-		collection.MoveCount = max(collection.MoveCount, directory.History.GetFirstIndex()) + 1
+		collection.MoveCount = max(collection.MoveCount, registry.History.GetFirstIndex()) + 1
 	}
 	if previous.PublisherId != publisher.Id {
 		change := &pb.NameChange{NameId: collection.Id, MoveCount: collection.MoveCount}

@@ -69,8 +69,8 @@ func (m *mutation) checkGrantFence(access *Access, user string) error {
 	if access.Project != nil {
 		return checkUserFence(m.tx, access.Project, user, m.command.ReadVersion)
 	}
-	directory, err := membership.GetDirectory(m.tx)
-	fenceIndex := max(access.GetID(), directory.GetHistory().GetFirstIndex())
+	registry, err := membership.GetRegistry(m.tx)
+	fenceIndex := max(access.GetID(), registry.GetHistory().GetFirstIndex())
 	for _, fencedUser := range []string{everyUser, user} {
 		value, found, readErr := m.tx.Get(makeRevocationKey(access.GetID(), fencedUser))
 		if err = cmp.Or(err, readErr); found {

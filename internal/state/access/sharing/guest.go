@@ -34,8 +34,8 @@ func getGuestHolder(creator string) string { return names.GuestPrefix + creator 
 
 func getCreator(guest *pb.Guest) string { return principal.FromSubject(guest.Creator).GetAddress() }
 
-func hashAuthority(directory *pb.Directory, siteName string) []byte {
-	hash := sha256.Sum256(membership.FindSite(directory, siteName).GetCaCertificate())
+func hashAuthority(registry *pb.SiteRegistry, siteName string) []byte {
+	hash := sha256.Sum256(membership.FindSite(registry, siteName).GetCaCertificate())
 	return hash[:]
 }
 
@@ -63,11 +63,11 @@ func (m *mutation) addGuest(request *pb.Grant) (*pb.SharingResult, error) {
 	if tag.Id != guest.TagId {
 		return nil, errcode.New(errcode.Conflict, "tag %q of project %q was deleted after the request had read it", tag.Name, access.Name)
 	}
-	directory, err := membership.GetDirectory(m.tx)
+	registry, err := membership.GetRegistry(m.tx)
 	if err != nil {
 		return nil, err
 	}
-	guest.Creator, guest.LogIndex, guest.AuthorityHash = m.command.Actor, m.entry.Index, hashAuthority(directory, m.command.Actor.Site)
+	guest.Creator, guest.LogIndex, guest.AuthorityHash = m.command.Actor, m.entry.Index, hashAuthority(registry, m.command.Actor.Site)
 	if err := cmp.Or(m.checkGrant(access, grant, nil), checkGuestPolicies(m.tx, access.Project, guest)); err != nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func findValidCreator(reader kv.Reader, projectID uint64, guest *pb.Guest) (*Acc
 	if err != nil {
 		return nil, err
 	}
-	directory, err := membership.GetDirectory(reader)
+	registry, err := membership.GetRegistry(reader)
 	tag, tagErr := GetTag(reader, creator.Project, guest.Tag)
 	err = cmp.Or(err, tagErr, creator.loadRole(reader, getCreator(guest)),
 		membership.VerifyAccess(reader, principal.FromSubject(guest.Creator), getCreator(guest)))
@@ -114,7 +114,7 @@ func findValidCreator(reader kv.Reader, projectID uint64, guest *pb.Guest) (*Acc
 		return nil, nil
 	}
 	mayGrant := creator.Role >= RoleManager || len(creator.listGroups(isManagerGrant)) > 0
-	if err != nil || tag.Id != guest.TagId || !mayGrant || !bytes.Equal(guest.AuthorityHash, hashAuthority(directory, guest.Creator.Site)) {
+	if err != nil || tag.Id != guest.TagId || !mayGrant || !bytes.Equal(guest.AuthorityHash, hashAuthority(registry, guest.Creator.Site)) {
 		return nil, err
 	}
 	return creator, nil

@@ -40,13 +40,13 @@ func hashRegistration(c *pb.Collection) []byte {
 	return digest[:registrationDigestSize]
 }
 
-// NameMerger repeats in a restored state the transfers that survivors know. The directory lists unpublications and
+// NameMerger repeats in a restored state the transfers that survivors know. The registry lists unpublications and
 // moves with them, and no confirmation could know of those, so it unpublishes their collections.
 type NameMerger struct {
 	Tx    kv.Writer
 	Entry kv.LogEntry
-	// Source is the directory before the restore.
-	Source *pb.Directory
+	// Source is the registry before the restore.
+	Source *pb.SiteRegistry
 	// ContainsProject reports whether other, a project in otherState, has each file of restored and of its tags.
 	ContainsProject func(otherState kv.Reader, other, restored *pb.Project) (bool, error)
 
@@ -70,7 +70,7 @@ func (n *NameMerger) MergeSurvivors(survivors []membership.Survivor) (descriptio
 			return nil, err
 		}
 		// The nodes follow a history with lower indexes, so the restored one was undone, and its changes are the earlier.
-		isSourceUndone := i == 0 && raftgroup.IsLaterHistory(n.Source.Version, survivor.Directory.Version)
+		isSourceUndone := i == 0 && raftgroup.IsLaterHistory(n.Source.Version, survivor.Registry.Version)
 		for _, change := range changes {
 			appliedIndex, err := findNameChangeIndex(n.Tx, change)
 			if isSourceUndone && raftgroup.IsLaterHistory(appliedIndex, change.LogIndex) &&
@@ -94,9 +94,9 @@ func (n *NameMerger) MergeSurvivors(survivors []membership.Survivor) (descriptio
 // listChanges returns the changes that survivor knows, oldest first. After an earlier restore that lacked a name, its
 // owner may have created it again, so a transfer is also listed under the name's ID in the restored state.
 func (n *NameMerger) listChanges(survivor membership.Survivor, idByDigest map[string]uint64) ([]*pb.NameChange, error) {
-	changes := slices.Clone(survivor.Directory.NameChanges)
-	// The directory has only the latest changes.
-	if survivor.State != nil && !membership.IncludesChange(n.Source, survivor.Directory.Version) {
+	changes := slices.Clone(survivor.Registry.NameChanges)
+	// The registry has only the latest changes.
+	if survivor.State != nil && !membership.IncludesChange(n.Source, survivor.Registry.Version) {
 		transfers, err := n.listReplicaTransfers(survivor.State)
 		if err != nil {
 			return nil, err

@@ -14,7 +14,7 @@ import (
 
 // mergeNames merges survivors into state, in which each repeated project has the restored one's files.
 func mergeNames(t *testing.T, state kv.Writer, survivors ...membership.Survivor) []string {
-	source, err := membership.GetDirectory(state)
+	source, err := membership.GetRegistry(state)
 	require.NoError(t, err)
 	merger := &NameMerger{Tx: state, Entry: kv.LogEntry{Index: 1 << 45, Version: version.V4}, Source: source}
 	merger.ContainsProject = func(kv.Reader, *pb.Project, *pb.Project) (bool, error) { return true, nil }
@@ -23,22 +23,22 @@ func mergeNames(t *testing.T, state kv.Writer, survivors ...membership.Survivor)
 	return descriptions
 }
 
-func TestRestoreTakesTransfersAndUnpublicationsFromACachedDirectory(t *testing.T) {
+func TestRestoreTakesTransfersAndUnpublicationsFromACachedRegistry(t *testing.T) {
 	f := newFixture(t)
 	f.entry.Version = version.V3
 	backup := f.state.Clone()
 	f.requireCode(errcode.OK, owner, "data", unpublishCommand)
-	earlier, err := membership.GetDirectory(f.state)
+	earlier, err := membership.GetRegistry(f.state)
 	require.NoError(t, err)
 	f.requireCode(errcode.OK, owner, "data", newTransfer(manager))
 	f.requireCode(errcode.OK, manager, "data", newTransfer(reader))
 	f.requireCode(errcode.OK, owner, "study", newTransfer(reader))
-	cached, err := membership.GetDirectory(f.state)
+	cached, err := membership.GetRegistry(f.state)
 	require.NoError(t, err)
 	require.Len(t, cached.NameChanges, 3)
 	require.Equal(t, membership.GetTopologyVersion(earlier), membership.GetTopologyVersion(cached))
 
-	mergeNames(t, backup, membership.Survivor{Directory: cached}, membership.Survivor{Directory: earlier})
+	mergeNames(t, backup, membership.Survivor{Registry: cached}, membership.Survivor{Registry: earlier})
 	f.state = backup
 	require.Equal(t, []Role{RoleNone, RoleOwner}, []Role{f.getRole(owner), f.getRole(reader)})
 	collection, err := GetOwnedCollection(backup, reader, "data")
@@ -60,24 +60,24 @@ func TestRestoreRepeatsOnlyTheNameChangesThatItsStateLacks(t *testing.T) {
 	f := newFixture(t)
 	f.entry.Version = version.V3
 	f.requireCode(errcode.OK, owner, "data", newTransfer(manager))
-	stale := f.getDirectory()
+	stale := f.getRegistry()
 	f.requireCode(errcode.OK, manager, "data", newTransfer(reader))
 	backup := f.state.Clone()
 	f.requireCode(errcode.OK, owner, "study", newTransfer(reader))
-	require.Empty(t, mergeNames(t, backup, membership.Survivor{Directory: stale}))
-	descriptions := mergeNames(t, backup, membership.Survivor{Directory: f.getDirectory()}, membership.Survivor{Directory: stale})
+	require.Empty(t, mergeNames(t, backup, membership.Survivor{Registry: stale}))
+	descriptions := mergeNames(t, backup, membership.Survivor{Registry: f.getRegistry()}, membership.Survivor{Registry: stale})
 	require.Equal(t, []string{"study belongs to " + reader}, descriptions)
 }
 
-func TestRestoreTakesFromAReplicaATransferThatItsDirectoryHasDropped(t *testing.T) {
+func TestRestoreTakesFromAReplicaATransferThatItsRegistryHasDropped(t *testing.T) {
 	f := newFixture(t)
 	f.entry.Version = version.V4
 	backup := f.state.Clone()
 	f.requireCode(errcode.OK, owner, "study", newTransfer(manager))
 	f.requireCode(errcode.OK, manager, "study", newTransfer(reader))
-	directory := f.getDirectory()
-	directory.NameChanges = nil
-	descriptions := mergeNames(t, backup, membership.Survivor{Directory: directory, State: f.state})
+	registry := f.getRegistry()
+	registry.NameChanges = nil
+	descriptions := mergeNames(t, backup, membership.Survivor{Registry: registry, State: f.state})
 	require.Equal(t, []string{"study belongs to " + reader}, descriptions)
 }
 
@@ -91,7 +91,7 @@ func TestTransferOfACollectionThatWasRegisteredAgainNeedsTheSameRoot(t *testing.
 		f.state, f.entry.Index = older, 1<<40
 		f.requireCode(errcode.OK, owner, "survey", newRegistration("owner-agent", root, ""))
 		f.requireCode(errcode.OK, owner, "survey", newTransfer(reader))
-		require.NotContains(t, f.getDirectory().String(), "survey")
-		require.Equal(t, expected, mergeNames(t, newer, membership.Survivor{Directory: f.getDirectory()}))
+		require.NotContains(t, f.getRegistry().String(), "survey")
+		require.Equal(t, expected, mergeNames(t, newer, membership.Survivor{Registry: f.getRegistry()}))
 	}
 }

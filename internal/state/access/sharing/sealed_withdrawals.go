@@ -17,7 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
-// Under federation version 3, Apply records each contributor's withdrawal in the directory, encrypted. Only the
+// Under federation version 3, Apply records each contributor's withdrawal in the registry, encrypted. Only the
 // `core restore` of release 6960906 reads them.
 
 const withdrawalNonceSize = 12
@@ -52,7 +52,7 @@ func newWithdrawalCipher(key []byte) (cipher.AEAD, error) {
 	return cipher.NewGCM(block)
 }
 
-// sealWithdrawal records in the directory the withdrawal, if any, that has made the current version of project.
+// sealWithdrawal records in the registry the withdrawal, if any, that has made the current version of project.
 func (m *mutation) sealWithdrawal(project *pb.Project, record *pb.AuditRecord) error {
 	if m.entry.Version != version.V3 || m.command.User == project.Owner {
 		return nil

@@ -13,10 +13,10 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
-func (f *fixture) getDirectory() *pb.Directory {
-	directory, err := membership.GetDirectory(f.state)
+func (f *fixture) getRegistry() *pb.SiteRegistry {
+	registry, err := membership.GetRegistry(f.state)
 	require.NoError(f.t, err)
-	return directory
+	return registry
 }
 
 func TestSealedWithdrawalsAreBoundedAndOnlyOfVersion3(t *testing.T) {
@@ -26,16 +26,16 @@ func TestSealedWithdrawalsAreBoundedAndOnlyOfVersion3(t *testing.T) {
 	f.requireCode(errcode.OK, manager, "study", newRemoval("data", "by-project-owner"))
 	f.entry.Version = version.V2
 	f.requireCode(errcode.OK, owner, "study", newRemoval("data", "under-version-2"))
-	require.Empty(t, f.getDirectory().SealedWithdrawals)
+	require.Empty(t, f.getRegistry().SealedWithdrawals)
 
 	f.entry.Version = version.V3
 	for range 100 {
 		f.requireCode(errcode.OK, owner, "study", newRemoval("data", strings.Repeat("directory/", 100)+"file"))
 	}
-	require.Less(t, proto.Size(f.getDirectory()), 70<<10)
-	newest := f.getDirectory().SealedWithdrawals[0]
+	require.Less(t, proto.Size(f.getRegistry()), 70<<10)
+	newest := f.getRegistry().SealedWithdrawals[0]
 	require.Equal(t, f.entry.Index, newest.LogIndex)
 	f.entry.Version = version.V4
 	f.requireCode(errcode.OK, owner, "study", newRemoval("data", "under-version-4"))
-	require.Equal(t, newest.LogIndex, f.getDirectory().Version)
+	require.Equal(t, newest.LogIndex, f.getRegistry().Version)
 }

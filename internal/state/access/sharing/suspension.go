@@ -37,13 +37,13 @@ func IsSuspended(reader kv.Reader, history *pb.History, id uint64) (bool, error)
 // requireConfirmedManager fails if a restore may have revived the grant or the credentials of the command's user. A
 // removal ends the pin of a version, so its last copy may then be deleted.
 func (m *mutation) requireConfirmedManager(project *pb.Project) error {
-	directory, err := membership.GetDirectory(m.tx)
+	registry, err := membership.GetRegistry(m.tx)
 	if err != nil {
 		return err
 	}
-	isSuspended, err := IsSuspended(m.tx, directory.History, project.Id)
+	isSuspended, err := IsSuspended(m.tx, registry.History, project.Id)
 	_, siteName, _ := strings.Cut(m.command.User, "@")
-	if err != nil || !isSuspended && !membership.FindSite(directory, siteName).GetIsSuspended() {
+	if err != nil || !isSuspended && !membership.FindSite(registry, siteName).GetIsSuspended() {
 		return err
 	}
 	return errcode.New(errcode.Denied, "after a restore of the metadata, a manager removes other users' files from project %q "+
@@ -91,22 +91,22 @@ func ApplySuspension(tx kv.Writer, entry kv.LogEntry, command *pb.SuspensionComm
 }
 
 func applySuspension(tx kv.Writer, entry kv.LogEntry, command *pb.SuspensionCommand) (*pb.ConfirmationResult, error) {
-	directory, err := membership.GetDirectory(tx)
+	registry, err := membership.GetRegistry(tx)
 	if err != nil {
 		return nil, err
 	}
 	actor := principal.FromSubject(command.GetActor())
-	site := membership.FindSite(directory, actor.Site)
-	if err := principal.VerifyCredentials(directory, site, actor); err != nil {
+	site := membership.FindSite(registry, actor.Site)
+	if err := principal.VerifyCredentials(registry, site, actor); err != nil {
 		return nil, err
 	}
 	historyID := bytes.Join([][]byte{
 		command.GetConfirmSite().GetHistoryId(), command.GetConfirmNames().GetHistoryId(),
 		command.GetApproveNames().GetHistoryId(),
 	}, nil)
-	if directory.History == nil || !bytes.Equal(historyID, directory.History.Id) {
+	if registry.History == nil || !bytes.Equal(historyID, registry.History.Id) {
 		return nil, errcode.New(errcode.Conflict, "the request is for history %.16x, and the federation has history %x; "+
-			"run 'fedstore restore status' again", historyID, directory.History.GetId())
+			"run 'fedstore restore status' again", historyID, registry.History.GetId())
 	}
 	if command.GetConfirmSite() != nil {
 		return &pb.ConfirmationResult{}, membership.ConfirmSite(tx, entry, actor)
@@ -116,9 +116,9 @@ func applySuspension(tx kv.Writer, entry kv.LogEntry, command *pb.SuspensionComm
 	}
 	m := &mutation{tx: tx, entry: entry, command: &pb.SharingCommand{User: actor.GetAddress()}}
 	if request := command.GetApproveNames(); request != nil {
-		return m.approveNames(directory, site, request)
+		return m.approveNames(registry, site, request)
 	}
-	return m.confirmNames(directory.History, command.GetConfirmNames().GetNames())
+	return m.confirmNames(registry.History, command.GetConfirmNames().GetNames())
 }
 
 // confirmNames confirms all of ownedNames or none. One that is not suspended is no error.

@@ -82,9 +82,9 @@ func (f *suspendedFixture) newNameApproval(site, owners, newOwner string) *pb.Su
 }
 
 func (f *suspendedFixture) listSuspendedNames() (names []string) {
-	directory, err := membership.GetDirectory(f.state)
+	registry, err := membership.GetRegistry(f.state)
 	require.NoError(f.t, err)
-	require.NoError(f.t, ScanSuspendedNames(f.state, directory.History, func(access *Access) error {
+	require.NoError(f.t, ScanSuspendedNames(f.state, registry.History, func(access *Access) error {
 		names = append(names, access.Name)
 		return nil
 	}))

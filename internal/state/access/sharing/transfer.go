@@ -92,18 +92,18 @@ func (m *mutation) changeOwner(access *Access, newOwner string) (*pb.SharingResu
 	return result, cmp.Or(err, m.endInvalidGuests(access, previousOwner))
 }
 
-func isSiteLost(directory *pb.Directory, siteName string) bool {
-	return membership.FindSite(directory, siteName).GetState() == pb.SiteState_SITE_STATE_LOST
+func isSiteLost(registry *pb.SiteRegistry, siteName string) bool {
+	return membership.FindSite(registry, siteName).GetState() == pb.SiteState_SITE_STATE_LOST
 }
 
-func isApprover(directory *pb.Directory, siteName string) bool {
-	return !isSiteLost(directory, siteName) && membership.FindSite(directory, siteName).GetExpulsionIndex() == 0
+func isApprover(registry *pb.SiteRegistry, siteName string) bool {
+	return !isSiteLost(registry, siteName) && membership.FindSite(registry, siteName).GetExpulsionIndex() == 0
 }
 
 // GetAbandonedName returns name if the administrators of adminSite may act for its owner: that site is not
 // lost, and the owner is disabled, at a lost site, or at a site that a restore has dropped.
-func GetAbandonedName(reader kv.Reader, directory *pb.Directory, adminSite, name string) (*Access, error) {
-	if !isApprover(directory, adminSite) {
+func GetAbandonedName(reader kv.Reader, registry *pb.SiteRegistry, adminSite, name string) (*Access, error) {
+	if !isApprover(registry, adminSite) {
 		return nil, errcode.New(errcode.Denied, "site %s is lost or expelled and cannot act for an owner", adminSite)
 	}
 	refusal := errcode.New(errcode.Denied, "%q does not exist, or its owner is neither disabled nor at a lost site", name)
@@ -112,34 +112,34 @@ func GetAbandonedName(reader kv.Reader, directory *pb.Directory, adminSite, name
 		return nil, cmp.Or(err, refusal)
 	}
 	owner, ownerErr := membership.GetUser(reader, access.getOwner())
-	if errcode.Get(ownerErr) == errcode.NotFound && directory.FederationVersion >= version.V3 {
+	if errcode.Get(ownerErr) == errcode.NotFound && registry.FederationVersion >= version.V3 {
 		ownerErr = nil // A restore keeps the transfer to a user whom the backup lacks.
 	}
 	if err = cmp.Or(err, ownerErr); err != nil {
 		return nil, err
 	}
 	_, site, _ := strings.Cut(access.getOwner(), "@")
-	isSiteUnknown := owner == nil && membership.FindSite(directory, site) == nil
-	if !owner.GetDisabled() && !isSiteLost(directory, site) && !isSiteUnknown {
+	isSiteUnknown := owner == nil && membership.FindSite(registry, site) == nil
+	if !owner.GetDisabled() && !isSiteLost(registry, site) && !isSiteUnknown {
 		return nil, refusal
 	}
 	return access, nil
 }
 
-func (m *mutation) isApprovalValid(directory *pb.Directory, approval *pb.TransferApproval) bool {
+func (m *mutation) isApprovalValid(registry *pb.SiteRegistry, approval *pb.TransferApproval) bool {
 	isExpired := m.entry.TimeNanos-approval.TimeNs >= int64(membership.ApprovalLifetime) ||
 		m.entry.Version >= version.V2 && kv.IsFutureTime(approval.TimeNs, m.entry.TimeNanos)
-	isVoid := approval.AdminRevocationIndex != membership.FindSite(directory, approval.Site).GetAdminRevocationIndex()
-	return !isExpired && !isVoid && isApprover(directory, approval.Site)
+	isVoid := approval.AdminRevocationIndex != membership.FindSite(registry, approval.Site).GetAdminRevocationIndex()
+	return !isExpired && !isVoid && isApprover(registry, approval.Site)
 }
 
 // approveTransfer records a site's approval, and changes the owner once enough sites agree.
 func (m *mutation) approveTransfer(approval *pb.TransferApproval) (*pb.SharingResult, error) {
-	directory, err := membership.GetDirectory(m.tx)
+	registry, err := membership.GetRegistry(m.tx)
 	if err != nil {
 		return nil, err
 	}
-	access, err := GetAbandonedName(m.tx, directory, approval.Site, m.command.Name)
+	access, err := GetAbandonedName(m.tx, registry, approval.Site, m.command.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -153,15 +153,15 @@ func (m *mutation) approveTransfer(approval *pb.TransferApproval) (*pb.SharingRe
 	}
 	prefix := makeKey(tableApproval, access.GetID())
 	stored := &pb.TransferApproval{Site: approval.Site, NewOwner: approval.NewOwner, TimeNs: m.entry.TimeNanos}
-	stored.AdminRevocationIndex = membership.FindSite(directory, approval.Site).GetAdminRevocationIndex()
+	stored.AdminRevocationIndex = membership.FindSite(registry, approval.Site).GetAdminRevocationIndex()
 	if err := kv.SetMessage(m.tx, append(makeKey(tableApproval, access.GetID()), approval.Site...), stored); err != nil {
 		return nil, err
 	}
-	missingCount := membership.GetRequiredApprovalCount(directory)
+	missingCount := membership.GetRequiredApprovalCount(registry)
 	err = kv.ScanPrefix(m.tx, prefix, func(key, value []byte) error {
 		var other pb.TransferApproval
 		err := decodeValue(key, value, &other)
-		if other.NewOwner == approval.NewOwner && m.isApprovalValid(directory, &other) {
+		if other.NewOwner == approval.NewOwner && m.isApprovalValid(registry, &other) {
 			missingCount--
 		}
 		return err

@@ -38,13 +38,13 @@ func TestAdministratorsTransferANameWhoseOwnerARestoreHasLost(t *testing.T) {
 		f := newFixture(t)
 		f.collection.Owner = lostOwner
 		require.NoError(t, kv.SetMessage(f.state, makeKey(tableCollection, f.collection.Id), f.collection))
-		directory, err := membership.GetDirectory(f.state)
+		registry, err := membership.GetRegistry(f.state)
 		require.NoError(t, err)
-		directory.Sites = append(directory.Sites, &pb.Site{Name: "lost", State: pb.SiteState_SITE_STATE_LOST})
-		_, err = GetAbandonedName(f.state, directory, "site01", "data")
+		registry.Sites = append(registry.Sites, &pb.Site{Name: "lost", State: pb.SiteState_SITE_STATE_LOST})
+		_, err = GetAbandonedName(f.state, registry, "site01", "data")
 		require.Equal(t, errcode.NotFound, errcode.Get(err), "released versions keep their result")
-		directory.FederationVersion = version.V3
-		_, err = GetAbandonedName(f.state, directory, "site01", "data")
+		registry.FederationVersion = version.V3
+		_, err = GetAbandonedName(f.state, registry, "site01", "data")
 		require.Equal(t, expectedCode, errcode.Get(err), lostOwner)
 	}
 }

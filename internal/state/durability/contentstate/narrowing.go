@@ -136,7 +136,7 @@ func (r *RegionRules) FindViolation(
 	return nil, err
 }
 
-// IsOutsideFederation reports whether no narrowing waits for the site with name, whose record in the directory is
+// IsOutsideFederation reports whether no narrowing waits for the site with name, whose record in the registry is
 // member or nil. It is expelled, or a restore has added it only for its groups, so that nobody can expel it.
 func (r *RegionRules) IsOutsideFederation(name string, member *pb.Site) bool {
 	site := r.table.GetSite(name)

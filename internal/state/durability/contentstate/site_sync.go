@@ -8,10 +8,10 @@ import (
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// NewSyncSitesCommand returns the command that copies the sites of directory.
-func NewSyncSitesCommand(directory *pb.Directory) *pb.DurabilityCommand {
-	command := &pb.SyncSitesCommand{DirectoryVersion: directory.Version, RepairGracePeriodNs: directory.RepairGracePeriodNs}
-	for _, site := range directory.Sites {
+// NewSyncSitesCommand returns the command that copies the sites of registry.
+func NewSyncSitesCommand(registry *pb.SiteRegistry) *pb.DurabilityCommand {
+	command := &pb.SyncSitesCommand{RegistryVersion: registry.Version, RepairGracePeriodNs: registry.RepairGracePeriodNs}
+	for _, site := range registry.Sites {
 		command.Sites = append(command.Sites, &pb.StorageSite{
 			Id: site.Id, Name: site.Name, Regions: site.Regions, PledgeBytes: site.PledgeBytes, State: site.State,
 			StateSinceNs: site.StateSinceNs, RepairBytesPerSecond: site.RepairBytesPerSecond, LinkBytesPerSecond: site.LinkBytesPerSecond,
@@ -21,12 +21,12 @@ func NewSyncSitesCommand(directory *pb.Directory) *pb.DurabilityCommand {
 }
 
 func (t *Transaction) SyncSites(command *pb.SyncSitesCommand) error {
-	if command.DirectoryVersion <= t.Header.DirectoryVersion {
+	if command.RegistryVersion <= t.Header.RegistryVersion {
 		return nil
 	}
-	t.Header.DirectoryVersion, t.Header.RepairGracePeriodNs = command.DirectoryVersion, command.RepairGracePeriodNs
+	t.Header.RegistryVersion, t.Header.RepairGracePeriodNs = command.RegistryVersion, command.RepairGracePeriodNs
 	wasOnline, previousStates := map[string]bool{}, map[string]pb.SiteState{}
-	// A site that left the directory stays in the table, because manifests may name it.
+	// A site that left the registry stays in the table, because manifests may name it.
 	for _, site := range t.Table.Sites {
 		wasOnline[site.Name], previousStates[site.Name] = placement.IsOnline(site.State), site.State
 		site.State = pb.SiteState_SITE_STATE_LOST

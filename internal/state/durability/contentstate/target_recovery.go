@@ -37,7 +37,7 @@ func GetManifestCopy(reader kv.Reader, table *keyspace.SiteTable, stripeID uint6
 
 // TargetRecovery moves the references of deleted stripes to later targets. It follows PrepareRestore.
 type TargetRecovery struct {
-	// Sites are those of the newest known directory, which has the regions of the sites that followed the backup.
+	// Sites are those of the newest known registry, which has the regions of the sites that followed the backup.
 	Sites []*pb.Site
 
 	tx    kv.Writer

@@ -11,7 +11,7 @@ import (
 // A recovered target can have groups at sites, stores and disks that followed the backup. Such a store is down until
 // it reports, and such a site is lost until it is admitted again.
 
-// addTargetStores adds what the groups of target need to t.table. sites are those of the newest known directory.
+// addTargetStores adds what the groups of target need to t.table. sites are those of the newest known registry.
 func (t *Transaction) addTargetStores(target *pb.Stripe, sites []*pb.Site) error {
 	for _, group := range target.Groups {
 		if err := t.addTargetSite(group.Site, target, sites); err != nil {
@@ -48,7 +48,7 @@ func (t *Transaction) addTargetSite(name string, target *pb.Stripe, sites []*pb.
 	if !isRecoveredSite(site) || site.State != pb.SiteState_SITE_STATE_LOST {
 		return nil
 	}
-	// No directory may have the site after an earlier restore. It was in the regions of each of its stripes, and
+	// No registry may have the site after an earlier restore. It was in the regions of each of its stripes, and
 	// in those without which it would have been excluded from them.
 	rules, err := LoadRegionRules(t.Tx, t.Table, target.CollectionId)
 	if err != nil {

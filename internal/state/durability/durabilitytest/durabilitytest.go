@@ -35,13 +35,13 @@ type Driver struct {
 	Reader  kv.Reader
 	Propose func(command []byte) (result []byte, err error)
 	Random  *rand.Rand
-	// Directory is the last one that SyncSites copied.
-	Directory *pb.Directory
+	// Registry is the last one that SyncSites copied.
+	Registry *pb.SiteRegistry
 }
 
 // NewDriver returns a driver of the group behind reader and propose.
 func NewDriver(reader kv.Reader, propose func(command []byte) ([]byte, error)) *Driver {
-	return &Driver{Reader: reader, Propose: propose, Random: rand.New(rand.NewPCG(1, 2)), Directory: &pb.Directory{}}
+	return &Driver{Reader: reader, Propose: propose, Random: rand.New(rand.NewPCG(1, 2)), Registry: &pb.SiteRegistry{}}
 }
 
 // NewMemoryDriver returns a driver that applies commands to state directly, one second apart.
@@ -70,19 +70,19 @@ func (d *Driver) Execute(command *pb.DurabilityCommand) (*pb.DurabilityResult, e
 	return result, proto.Unmarshal(value, result)
 }
 
-// SyncSites copies Directory under a new version.
+// SyncSites copies Registry under a new version.
 func (d *Driver) SyncSites() error {
-	d.Directory.Version++
-	_, err := d.Execute(contentstate.NewSyncSitesCommand(d.Directory))
+	d.Registry.Version++
+	_, err := d.Execute(contentstate.NewSyncSitesCommand(d.Registry))
 	return err
 }
 
 // AddSites adds sites named site01, site02, … in Region, each with one store of diskCount disks and a pledge of 1 EiB.
 func (d *Driver) AddSites(siteCount, diskCount int) error {
 	for range siteCount {
-		siteID := len(d.Directory.Sites) + 1
+		siteID := len(d.Registry.Sites) + 1
 		site := &pb.Site{Id: uint32(siteID), Name: fmt.Sprintf("site%02d", siteID), Regions: []string{Region}, PledgeBytes: 1 << 60}
-		d.Directory.Sites = append(d.Directory.Sites, site)
+		d.Registry.Sites = append(d.Registry.Sites, site)
 		if err := d.SyncSites(); err != nil {
 			return err
 		}

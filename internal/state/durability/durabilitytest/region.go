@@ -20,7 +20,7 @@ var (
 
 // AddNarrowRegion puts the first four sites in NarrowRegion.
 func (d *Driver) AddNarrowRegion() error {
-	for _, site := range d.Directory.Sites[:4] {
+	for _, site := range d.Registry.Sites[:4] {
 		site.Regions = append(site.Regions, NarrowRegion)
 	}
 	return d.SyncSites()

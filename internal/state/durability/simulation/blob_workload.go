@@ -41,7 +41,7 @@ type snapshotRead struct {
 // NewBlobWorkload is NewWorkload with a collection of snapshots and blobs. log must have federation version 2.
 func NewBlobWorkload(log Log, random *rand.Rand) *Workload {
 	w := NewWorkload(log, random)
-	w.stepDuration, w.directory.RepairGracePeriodNs = blobStepDuration, int64(graceStepCount*blobStepDuration)
+	w.stepDuration, w.registry.RepairGracePeriodNs = blobStepDuration, int64(graceStepCount*blobStepDuration)
 	w.blobs = &blobWorkload{
 		Workload: w, source: blobTree{}, treeByStage: map[uint64]blobTree{}, segments: map[blob.Address]*segment{},
 		protectors: []*protector{{}, {}}, compactors: []*compactor{{}, {}},

@@ -16,8 +16,8 @@ func (w *Workload) addSite(siteRegion string, diskCount int) {
 	for range diskCount {
 		w.addDisk(added)
 	}
-	w.stores, w.directory.Sites = append(w.stores, added), append(w.directory.Sites, added.site)
-	w.directory.Version++
+	w.stores, w.registry.Sites = append(w.stores, added), append(w.registry.Sites, added.site)
+	w.registry.Version++
 }
 
 func (w *Workload) addDisk(s *store) {
@@ -26,7 +26,7 @@ func (w *Workload) addDisk(s *store) {
 
 func (w *Workload) setSiteState(s *store, state pb.SiteState) {
 	s.site.State, s.site.StateSinceNs = state, w.getTimeNanos()
-	w.directory.Version++
+	w.registry.Version++
 }
 
 // injectFault destroys no more than the promise covers: two sites, or all the fragments of some
@@ -56,7 +56,7 @@ func (w *Workload) injectFault() {
 		w.setSiteState(s, pb.SiteState_SITE_STATE_DRAINING)
 	case choice == 6:
 		kind, s.site.PledgeBytes = "pledge changes", ampleBytes+256<<10-s.site.PledgeBytes
-		w.directory.Version++
+		w.registry.Version++
 	case choice < 10 && !target.isWiped:
 		kind, target.hasFailed, target.mayCountAsFailed = "disk fails or returns", !target.hasFailed, true
 	case choice == 10 && !slices.ContainsFunc(s.disks, func(d *disk) bool { return d.isWiped }):

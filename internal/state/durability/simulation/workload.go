@@ -53,7 +53,7 @@ type Workload struct {
 	hasFaults    bool
 	violation    error
 
-	directory *pb.Directory
+	registry  *pb.SiteRegistry
 	stores    []*store
 	writers   []*writer
 	scheduler *repair.Scheduler
@@ -71,7 +71,7 @@ type Workload struct {
 func NewWorkload(log Log, random *rand.Rand) *Workload {
 	w := &Workload{
 		Counts: map[string]int{}, log: log, random: random, hasFaults: true, hasOriginals: random.IntN(2) == 0,
-		directory: &pb.Directory{RepairGracePeriodNs: int64(graceStepCount * time.Second)}, scheduler: repair.NewScheduler(random),
+		registry: &pb.SiteRegistry{RepairGracePeriodNs: int64(graceStepCount * time.Second)}, scheduler: repair.NewScheduler(random),
 		writers: []*writer{{}, {}}, stepDuration: time.Second,
 	}
 	diskCount := 3 + random.IntN(2)
@@ -156,8 +156,8 @@ func (w *Workload) runScheduler() {
 // must not depend on its timeout.
 func (w *Workload) runController() {
 	view := w.log.GetStaleView()
-	if requireValue(keyspace.GetHeader(view)).DirectoryVersion < w.directory.Version {
-		w.proposeCommand(contentstate.NewSyncSitesCommand(w.directory), nil)
+	if requireValue(keyspace.GetHeader(view)).RegistryVersion < w.registry.Version {
+		w.proposeCommand(contentstate.NewSyncSitesCommand(w.registry), nil)
 	}
 	_ = contentstate.ScanSessions(view, func(sessionID uint64, session *pb.ProtectSession) error {
 		if !w.hasFaults || w.random.IntN(12) == 0 {

@@ -335,7 +335,7 @@ func startAuditSources(ctx context.Context, core *view.Core, historyIDs []uint64
 			return scanHistory(core, id, message, visit)
 		}))
 	}
-	for _, site := range core.Runtime.Trust.GetDirectory().GetSites() {
+	for _, site := range core.Runtime.Trust.GetRegistry().GetSites() {
 		sources = append(sources, startAuditSource(ctx, site.Name, func(visit func(*pb.AuditRecord) error) error {
 			if site.Name == core.Runtime.Principal.Site {
 				return scanLocalReads(core, message, visit)

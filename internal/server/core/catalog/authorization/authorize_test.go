@@ -48,7 +48,7 @@ func TestGrantOpensOnlyThePinnedVersionUntilRevoked(t *testing.T) {
 	for _, purpose := range []pb.ReadPurpose{catalogtest.Origin, catalogtest.Fragments, catalogtest.Keys} {
 		require.Equal(t, errcode.NotFound, f.GetFileCode(catalogtest.Bob, "study", purpose, shared, stripeID))
 	}
-	// The fixture's cached directory does not change, so only the access state refuses these.
+	// The fixture's cached registry does not change, so only the access state refuses these.
 	f.Members.RevokeCredentials(catalogtest.Alice.Site, catalogtest.Alice.Name)
 	require.Equal(t, errcode.Denied, f.GetFileCode(catalogtest.Alice, "data", catalogtest.Fragments, shared, stripeID))
 	_, err = f.ConnectClients(catalogtest.Alice).CreateProject(f.Ctx, &pb.ProjectRequest{Project: "other"})

@@ -51,7 +51,7 @@ func (s *Service) GetDescription(ctx context.Context, message *pb.GetDescription
 		return nil, err
 	}
 	defer state.Close()
-	directory, err := membership.GetDirectory(state)
+	registry, err := membership.GetRegistry(state)
 	if err := cmp.Or(err, names.ValidateName(message.Project)); err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (s *Service) GetDescription(ctx context.Context, message *pb.GetDescription
 	if access.Project == nil && access.Role != sharing.RoleNone {
 		return nil, access.RequireProject(sharing.RoleNone)
 	}
-	described, err := describeProject(state, directory.History, access)
+	described, err := describeProject(state, registry.History, access)
 	if described == nil {
 		return nil, cmp.Or(err, sharing.NewHiddenNameError(user, message.Project))
 	}

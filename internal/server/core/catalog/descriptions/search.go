@@ -130,18 +130,18 @@ func (s *Service) SearchProjects(ctx context.Context, message *pb.SearchRequest)
 		return nil, errcode.New(errcode.Invalid, "the search has %d bytes and asks for %d results, expected at most %d and %d",
 			size, message.MaxCount, maxQuerySize, maxResultCount)
 	}
-	directory, err := membership.GetDirectory(state)
+	registry, err := membership.GetRegistry(state)
 	if err != nil {
 		return nil, err
 	}
-	matches, err := s.findMatches(state, directory.History, user, strings.Fields(foldText(message.Text)))
+	matches, err := s.findMatches(state, registry.History, user, strings.Fields(foldText(message.Text)))
 	if err != nil {
 		return nil, err
 	}
 	slices.SortFunc(matches, func(a, b match) int { return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.name, b.name)) })
 	response := &pb.SearchResponse{MatchCount: uint32(len(matches))}
 	for _, found := range matches[:min(len(matches), int(cmp.Or(message.MaxCount, maxResultCount)))] {
-		described, err := findProject(state, directory.History, user, found.name)
+		described, err := findProject(state, registry.History, user, found.name)
 		if described == nil {
 			return nil, cmp.Or(err, errcode.New(errcode.Other, "the search has matched a project that %s may not see", user))
 		}

@@ -107,15 +107,15 @@ func (s *Service) AuthenticateGuest(ctx context.Context, message *pb.Authenticat
 	if err != nil {
 		return nil, err
 	}
-	directory, err := membership.GetDirectory(state)
+	registry, err := membership.GetRegistry(state)
 	if err != nil {
 		return nil, err
 	}
 	guest := principal.Principal{Site: r.Caller.Site, Role: principal.RoleUser, Name: names.ToGuestUserName(access.User), Generation: grant.Guest.LogIndex}
-	guest.History, _ = principal.FindHistory(directory, guest.Generation) // The state has that entry.
+	guest.History, _ = principal.FindHistory(registry, guest.Generation) // The state has that entry.
 	// The check of requests exempts a gateway, and this reply has the description.
-	isSuspended, err := sharing.IsSuspended(state, directory.History, access.GetID())
-	if isSuspended || membership.FindSite(directory, guest.Site).GetIsSuspended() {
+	isSuspended, err := sharing.IsSuspended(state, registry.History, access.GetID())
+	if isSuspended || membership.FindSite(registry, guest.Site).GetIsSuspended() {
 		return nil, errcode.New(errcode.Denied, "the guest is suspended after a restore of the metadata")
 	}
 	tag, tagErr := sharing.GetTag(state, access.Project, grant.Guest.Tag)

@@ -69,14 +69,14 @@ func listNames(ctx context.Context, r *view.Request, consistency *pb.Consistency
 	if err != nil {
 		return nil, err
 	}
-	directory, err := membership.GetDirectory(stateView)
+	registry, err := membership.GetRegistry(stateView)
 	if err != nil {
 		return nil, err
 	}
 	response := &pb.ListNamesResponse{}
 	for _, access := range list {
 		// A restore may have revived a revoked grant, so a suspended name is listed only to its owner.
-		if isSuspended, err := sharing.IsSuspended(stateView, directory.GetHistory(), access.GetID()); err != nil {
+		if isSuspended, err := sharing.IsSuspended(stateView, registry.GetHistory(), access.GetID()); err != nil {
 			return nil, err
 		} else if isSuspended && access.Role != sharing.RoleOwner || view.IsHiddenFromAgent(r.Caller, access) {
 			continue

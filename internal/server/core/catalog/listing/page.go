@@ -235,7 +235,7 @@ func (q *Query) pinVersion(resolved *view.Resolution) error {
 		return errcode.New(errcode.Unavailable, "the replica has version %d of project %q, expected %d",
 			actual.ItemVersion, resolved.Name, expected.ItemVersion)
 	case actual.ProjectId != expected.ProjectId || actual.ItemVersion != expected.ItemVersion:
-		return errcode.New(errcode.Corrupt, "project %q changed from version %d to %d while it was read",
+		return errcode.New(errcode.VersionChanged, "project %q changed from version %d to %d while it was read",
 			resolved.Name, expected.ItemVersion, actual.ItemVersion)
 	}
 	return nil

@@ -122,7 +122,7 @@ func endHolds(ctx context.Context, r *view.Request, projectID uint64, selectors 
 	var batch holdBatch
 	commitBatch := func(holdVersion *uint64) error {
 		removal := &pb.HoldRemoval{Generation: set.Generation, Files: batch.takeFiles(), HoldVersion: holdVersion}
-		removal.RetentionPeriodNs = r.Runtime.Trust.GetDirectory().GetRetentionPeriodNs()
+		removal.RetentionPeriodNs = r.Runtime.Trust.GetRegistry().GetRetentionPeriodNs()
 		command := &pb.HoldCommand{ProjectId: projectID, Command: &pb.HoldCommand_RemoveHolds{RemoveHolds: removal}}
 		_, err := proposeHolds(ctx, r.Core, command)
 		return err

@@ -60,7 +60,7 @@ func (s *Service) BeginEpoch(ctx context.Context, message *pb.BeginEpochRequest)
 	shard := publisher.Shard
 	if message.Shard != nil {
 		shard = *message.Shard
-		if shardCount := s.core.Runtime.Trust.GetDirectory().GetIndexShardCount(); shard >= shardCount {
+		if shardCount := s.core.Runtime.Trust.GetRegistry().GetIndexShardCount(); shard >= shardCount {
 			return nil, errcode.New(errcode.Invalid, "shard is %d, expected less than %d", shard, shardCount)
 		}
 	}

@@ -65,13 +65,13 @@ func (c *Core) BeginDirectRequest(ctx context.Context, roles ...principal.Role) 
 }
 
 func (c *Core) ConnectToCore(siteName, lane string) (pb.CatalogClient, error) {
-	for _, site := range c.Runtime.Trust.GetDirectory().GetSites() {
+	for _, site := range c.Runtime.Trust.GetRegistry().GetSites() {
 		if site.Name == siteName {
 			connection, err := c.Runtime.Dialer.GetConnection(transport.GetCoreTarget(site), lane)
 			return pb.NewCatalogClient(connection), err
 		}
 	}
-	return nil, errcode.New(errcode.Unavailable, "site %s is not in the directory of site %s yet", siteName, c.Runtime.Principal.Site)
+	return nil, errcode.New(errcode.Unavailable, "site %s is not in the site registry of site %s yet", siteName, c.Runtime.Principal.Site)
 }
 
 // beginForwarding returns the context of the call to the leader. For an optional call, the context

@@ -21,7 +21,7 @@ func (r *Requester) RequestBackups(ctx context.Context, minLogIndex uint64) map[
 	indexBySite := map[string]uint64{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, site := range r.trust.GetDirectory().GetSites() {
+	for _, site := range r.trust.GetRegistry().GetSites() {
 		if site.State == pb.SiteState_SITE_STATE_LOST || site.Leaving {
 			continue
 		}

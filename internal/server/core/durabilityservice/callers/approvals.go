@@ -13,12 +13,12 @@ import (
 )
 
 // NewApprovalRule returns the rule of the federation's other decisions.
-func NewApprovalRule(directory *pb.Directory) *pb.ApprovalRule {
+func NewApprovalRule(registry *pb.SiteRegistry) *pb.ApprovalRule {
 	rule := &pb.ApprovalRule{
-		RequiredCount: uint32(membership.GetRequiredApprovalCount(directory)),
+		RequiredCount: uint32(membership.GetRequiredApprovalCount(registry)),
 		LifetimeNs:    int64(membership.ApprovalLifetime), AdminRevocationIndexes: map[string]uint64{},
 	}
-	for _, site := range directory.GetSites() {
+	for _, site := range registry.GetSites() {
 		if site.AdminRevocationIndex != 0 {
 			rule.AdminRevocationIndexes[site.Name] = site.AdminRevocationIndex
 		}
@@ -38,12 +38,12 @@ func RequireApprover(ctx context.Context, replica *local.Replica, trust *identit
 	if err != nil {
 		return caller, nil, err
 	}
-	directory, err := membership.GetDirectory(replica.GetReader(raftgroup.Access))
+	registry, err := membership.GetRegistry(replica.GetReader(raftgroup.Access))
 	if err != nil {
 		return caller, nil, err
 	}
-	// The first check may have used a directory from before the caller's revocation.
-	trust.Update(directory)
+	// The first check may have used a registry from before the caller's revocation.
+	trust.Update(registry)
 	_, err = transport.RequirePeer(ctx, principal.RoleAdmin)
-	return caller, NewApprovalRule(directory), err
+	return caller, NewApprovalRule(registry), err
 }

@@ -24,7 +24,7 @@ func (a *Authorizer) RequireNarrowedCollection(ctx context.Context, request *pb.
 		return nil, err
 	}
 	access, user := a.replica.GetReader(raftgroup.Access), principal.FromSubject(request.Subject)
-	directory, err := membership.GetDirectory(access)
+	registry, err := membership.GetRegistry(access)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (a *Authorizer) RequireNarrowedCollection(ctx context.Context, request *pb.
 	if err != nil {
 		return nil, err
 	}
-	isSuspended, err := sharing.IsSuspended(access, directory.History, collection.Id)
+	isSuspended, err := sharing.IsSuspended(access, registry.History, collection.Id)
 	if err != nil {
 		return nil, err
 	}

@@ -96,7 +96,7 @@ func (m *Monitor) OpenConnections() {
 		return
 	}
 	var targets []transport.Target
-	for _, site := range m.trust.GetDirectory().GetSites() {
+	for _, site := range m.trust.GetRegistry().GetSites() {
 		if !placement.IsOnline(site.State) {
 			continue
 		}

@@ -41,7 +41,7 @@ func (m *Monitor) sendDiskCheck(ctx context.Context, request *pb.CheckDisksReque
 
 // forwardDiskCheck is sendDiskCheck through a random other core, for a store to which this core has no link.
 func (m *Monitor) forwardDiskCheck(ctx context.Context, request *pb.CheckDisksRequest) (*pb.CheckDisksResponse, error) {
-	peers := slices.DeleteFunc(slices.Clone(m.trust.GetDirectory().GetSites()), func(site *pb.Site) bool {
+	peers := slices.DeleteFunc(slices.Clone(m.trust.GetRegistry().GetSites()), func(site *pb.Site) bool {
 		return site.Name == m.site || !m.wasRecentlyHeard(site.Name)
 	})
 	if len(peers) == 0 {

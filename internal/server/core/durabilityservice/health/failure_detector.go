@@ -118,7 +118,7 @@ func (m *Monitor) waitForStores(
 		return err
 	}
 	waits, ctx := errgroup.WithContext(ctx)
-	for _, site := range m.trust.GetDirectory().GetSites() {
+	for _, site := range m.trust.GetRegistry().GetSites() {
 		for _, store := range table.GetSite(site.Name).GetStores() {
 			if placement.IsStoreOnline(table.GetSite(site.Name), store) && stripestate.GetSharedStripeCount(store, store) > 0 {
 				waits.Go(func() error { return wait(ctx, site, table.GetSite(site.Name), store) })

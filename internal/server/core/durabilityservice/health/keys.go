@@ -24,11 +24,11 @@ func (m *Monitor) GetWriteKey() (*pb.KeyEpoch, error) {
 	if len(keys) == 0 {
 		return nil, errcode.New(errcode.Unavailable, "the federation key has not been generated yet")
 	}
-	directory, err := membership.GetDirectory(access)
+	registry, err := membership.GetRegistry(access)
 	if err != nil {
 		return nil, err
 	}
-	if reason := keyepoch.GetNewKeyReason(keys, directory); reason != "" {
+	if reason := keyepoch.GetNewKeyReason(keys, registry); reason != "" {
 		return nil, errcode.New(errcode.Unavailable,
 			"new copies wait for a new federation key, which needs the gateways of %d sites: %s",
 			keys.GetWriteKey().GetThreshold()+keyepoch.ToleratedLossCount, reason)

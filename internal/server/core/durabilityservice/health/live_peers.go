@@ -25,7 +25,7 @@ func (m *Monitor) WaitForLivePeers(ctx context.Context, check func(isLive func(S
 	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	sites := m.trust.GetDirectory().GetSites()
+	sites := m.trust.GetRegistry().GetSites()
 	answers, hasAnswered := make(chan SiteNode, 2*len(sites)), map[SiteNode]bool{}
 	for _, site := range sites {
 		go func() {
@@ -74,7 +74,7 @@ func (m *Monitor) pingCore(ctx context.Context, site *pb.Site) error {
 func (m *Monitor) pingKeyHolder(ctx context.Context, site *pb.Site) error {
 	targets := transport.GetGatewayTargets(site)
 	if len(targets) == 0 {
-		return errcode.New(errcode.Unavailable, "the directory lists no gateway for site %q", site.Name)
+		return errcode.New(errcode.Unavailable, "the site registry lists no gateway for site %q", site.Name)
 	}
 	return m.pingNode(ctx, targets[0])
 }

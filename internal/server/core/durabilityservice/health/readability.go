@@ -87,7 +87,7 @@ func (m *Monitor) collectProbeResults(ctx context.Context, table *keyspace.SiteT
 
 // RunTallies records, on the group's leader, which stores most other sites cannot read from.
 func (m *Monitor) RunTallies(ctx context.Context) {
-	for timing.Sleep(ctx, getProbeInterval(len(m.trust.GetDirectory().GetSites()), 1)/talliesPerProbeInterval) == nil {
+	for timing.Sleep(ctx, getProbeInterval(len(m.trust.GetRegistry().GetSites()), 1)/talliesPerProbeInterval) == nil {
 		if !m.replica.IsLeader(raftgroup.Durability) {
 			m.drainTargets.clearTargets()
 		} else if err := m.runTally(ctx); err != nil && ctx.Err() == nil {

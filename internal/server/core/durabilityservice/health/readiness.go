@@ -20,7 +20,7 @@ const (
 	// until its own timeout, which outlasts the replacement of a voter.
 	readinessTimeout      = 10 * time.Second
 	readinessPollInterval = 50 * time.Millisecond
-	// peerIdleTimeout makes a silent site count as lost before the directory says so.
+	// peerIdleTimeout makes a silent site count as lost before the registry says so.
 	peerIdleTimeout = 5 * time.Second
 	minMirrorCount  = 2
 )
@@ -48,7 +48,7 @@ func (m *Monitor) IsPresumedLive(peer SiteNode) bool {
 // CheckLossTolerance returns errcode.Unavailable unless the metadata and the key with keyID would
 // survive the loss of any two more sites. One site whose replica differs counts as down.
 func (m *Monitor) CheckLossTolerance(keyID uint64, isLive func(SiteNode) bool) error {
-	directory, err := membership.GetDirectory(m.replica.GetReader(raftgroup.Access))
+	registry, err := membership.GetRegistry(m.replica.GetReader(raftgroup.Access))
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (m *Monitor) CheckLossTolerance(keyID uint64, isLive func(SiteNode) bool) e
 	}
 	var holderSites, mirroredSites []string
 	peers := m.replica.GetPeers()
-	for _, site := range directory.Sites {
+	for _, site := range registry.Sites {
 		if len(mismatches) > 0 && mismatches[0].Site == site.Name {
 			continue
 		}

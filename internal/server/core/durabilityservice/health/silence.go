@@ -24,7 +24,7 @@ const (
 // started has heard none, and must not take that for a reason to use the owner's site.
 func (m *Monitor) ListSuspectedSites() (names []string) {
 	peers := m.replica.GetPeers()
-	for _, site := range m.trust.GetDirectory().GetSites() {
+	for _, site := range m.trust.GetRegistry().GetSites() {
 		lastHeard := peers[site.Name].LastHeard
 		if site.Name != m.site && placement.IsOnline(site.State) && !lastHeard.IsZero() && time.Since(lastHeard) > suspicionDelay {
 			names = append(names, site.Name)

@@ -123,18 +123,18 @@ func (r *Replica) CatchUp(ctx context.Context) error {
 // NewRandom returns a new random source for a planner.
 func NewRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
-// SyncSites copies the local directory into the durability group if it is newer, and waits for the
+// SyncSites copies the local registry into the durability group if it is newer, and waits for the
 // local replica to apply it.
 func (r *Replica) SyncSites(ctx context.Context) error {
-	directory, err := membership.GetDirectory(r.GetReader(raftgroup.Access))
+	registry, err := membership.GetRegistry(r.GetReader(raftgroup.Access))
 	if err != nil {
 		return err
 	}
 	header, err := keyspace.GetHeader(r.GetReader(raftgroup.Durability))
-	if err != nil || header.DirectoryVersion >= directory.Version {
+	if err != nil || header.RegistryVersion >= registry.Version {
 		return err
 	}
-	return r.ProposeAndApply(ctx, contentstate.NewSyncSitesCommand(directory))
+	return r.ProposeAndApply(ctx, contentstate.NewSyncSitesCommand(registry))
 }
 
 // GetGroupStatuses returns the status of each Raft group, by ID.

@@ -24,15 +24,15 @@ func (r *Replica) newSuspensionCheck(includesLostCollections bool) func(collecti
 		return func(uint64) bool { return false }
 	}
 	access, results := r.GetReader(raftgroup.Access), map[uint64]bool{}
-	directory, directoryErr := membership.GetDirectory(access)
+	registry, registryErr := membership.GetRegistry(access)
 	return func(collectionID uint64) bool {
 		if _, isCached := results[collectionID]; !isCached {
-			isSuspended, err := sharing.IsSuspended(access, directory.GetHistory(), collectionID)
+			isSuspended, err := sharing.IsSuspended(access, registry.GetHistory(), collectionID)
 			if isSuspended && !includesLostCollections {
 				_, lookupErr := sharing.GetCollection(access, collectionID)
 				isSuspended = errcode.Get(lookupErr) != errcode.NotFound
 			}
-			results[collectionID] = isSuspended || err != nil || directoryErr != nil
+			results[collectionID] = isSuspended || err != nil || registryErr != nil
 		}
 		return results[collectionID]
 	}

@@ -32,7 +32,7 @@ func (s *Service) ReportForeground(ctx context.Context, request *pb.ReportForegr
 	if err != nil {
 		return nil, err
 	}
-	if count, maxCount := len(request.Traffic), len(s.trust.GetDirectory().GetSites()); count > maxCount {
+	if count, maxCount := len(request.Traffic), len(s.trust.GetRegistry().GetSites()); count > maxCount {
 		return nil, errcode.New(errcode.Invalid, "traffic has %d sites; the federation has %d", count, maxCount)
 	}
 	now, isRepairing := time.Now(), s.isRepairing()
@@ -102,9 +102,9 @@ func (s *Service) runLinkProbes(ctx context.Context) {
 	}
 }
 
-// measureRoundTrips probes the online sites that follow this one in the directory, and omits those that fail.
+// measureRoundTrips probes the online sites that follow this one in the registry, and omits those that fail.
 func (s *Service) measureRoundTrips(ctx context.Context) map[string]time.Duration {
-	sites := s.trust.GetDirectory().GetSites()
+	sites := s.trust.GetRegistry().GetSites()
 	ownIndex := max(0, slices.IndexFunc(sites, func(site *pb.Site) bool { return site.Name == s.site }))
 	sites = slices.DeleteFunc(slices.Concat(sites[ownIndex:], sites[:ownIndex]), func(site *pb.Site) bool {
 		return site.Name == s.site || !placement.IsOnline(site.State)

@@ -66,7 +66,7 @@ func (s *Service) planCompaction(
 	}
 	planner := &contentstate.CompactionPlanner{
 		RegionRules: rules, Request: request,
-		DueNanos:  s.replica.GetUnixNanos() - int64(compactiontime.GetGarbageDelay(s.trust.GetDirectory())),
+		DueNanos:  s.replica.GetUnixNanos() - int64(compactiontime.GetGarbageDelay(s.trust.GetRegistry())),
 		Placement: placement.Planner{Table: state.Table, Random: local.NewRandom(), OwnerSite: collection.AgentSite},
 	}
 	response, err := planner.Plan()

@@ -62,7 +62,7 @@ func (u *copyUpdate) startBatches(ctx context.Context, collectionID uint64) erro
 		}
 		startAfter = files[len(files)-1]
 		command := &pb.UpdateCopiesCommand{
-			Action: u.request.Action, Files: files, RetentionPeriodNs: u.trust.GetDirectory().GetRetentionPeriodNs(),
+			Action: u.request.Action, Files: files, RetentionPeriodNs: u.trust.GetRegistry().GetRetentionPeriodNs(),
 			ReleaseIndex: u.releaseIndex, EndsArchive: u.request.EndsArchive && u.replica.GetVersion(raftgroup.Durability) >= version.V4,
 		}
 		if u.request.Action == pb.CopyAction_COPY_ACTION_RELEASE && u.releaseIndex == 0 {

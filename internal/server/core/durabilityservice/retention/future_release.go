@@ -18,7 +18,7 @@ import (
 func (s *Service) runFutureReleases(ctx context.Context) {
 	firstSeen := map[int64]time.Time{}
 	for range timing.Repeat(ctx, retentionInterval, timing.FixedDelay) {
-		retentionPeriod := time.Duration(s.trust.GetDirectory().GetRetentionPeriodNs())
+		retentionPeriod := time.Duration(s.trust.GetRegistry().GetRetentionPeriodNs())
 		if err := s.expireFutureReleases(ctx, firstSeen, time.Now(), retentionPeriod); err != nil && ctx.Err() == nil {
 			s.logger.Warn("deleting data that was released at a future time failed", "error", err)
 		}

@@ -109,7 +109,7 @@ func (s *Service) partitionByPin(ctx context.Context, files []*pb.FileVersion) (
 func (s *Service) markProjectItems(ctx context.Context, files []*pb.FileVersion, hasProjectItem bool) error {
 	for len(files) > 0 {
 		batch := &pb.MarkProjectItemsCommand{
-			HasProjectItem: hasProjectItem, RetentionPeriodNs: s.trust.GetDirectory().GetRetentionPeriodNs(),
+			HasProjectItem: hasProjectItem, RetentionPeriodNs: s.trust.GetRegistry().GetRetentionPeriodNs(),
 		}
 		command := &pb.SnapshotCommand{
 			CollectionId: files[0].CollectionId, Command: &pb.SnapshotCommand_MarkProjectItems{MarkProjectItems: batch},

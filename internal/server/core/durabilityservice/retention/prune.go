@@ -61,7 +61,7 @@ func (s *Service) PruneSnapshots(request *pb.PruneSnapshotsRequest, stream grpc.
 	if err := s.callers.RecordChange(collection.Owner, "prune", collection, [][]byte{nil}); err != nil {
 		return err
 	}
-	prune := &pb.PruneSnapshotsCommand{Rules: request.Rules, RetentionPeriodNs: s.trust.GetDirectory().GetRetentionPeriodNs()}
+	prune := &pb.PruneSnapshotsCommand{Rules: request.Rules, RetentionPeriodNs: s.trust.GetRegistry().GetRetentionPeriodNs()}
 	command := &pb.SnapshotCommand{CollectionId: collection.Id, Command: &pb.SnapshotCommand_PruneSnapshots{PruneSnapshots: prune}}
 	var requestID []byte
 	if len(request.RequestId) > 0 {

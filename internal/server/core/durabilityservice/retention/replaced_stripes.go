@@ -20,7 +20,7 @@ func (s *Service) runReplacedDeletions(ctx context.Context) {
 		if !s.replica.IsLeader(raftgroup.Durability) {
 			continue
 		}
-		dueNanos := s.replica.GetUnixNanos() - int64(compactiontime.GetBackupDelay(s.trust.GetDirectory()))
+		dueNanos := s.replica.GetUnixNanos() - int64(compactiontime.GetBackupDelay(s.trust.GetRegistry()))
 		switchIndex, _, err := s.findDeletableSwitch(func(replaced *pb.ReplacedStripe) bool {
 			return replaced.IsUrgent || replaced.ReplacedNs <= dueNanos
 		})

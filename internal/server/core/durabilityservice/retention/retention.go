@@ -116,11 +116,11 @@ func (s *Service) authorizeUpdate(caller principal.Principal, request *pb.Update
 	if request.Action != pb.CopyAction_COPY_ACTION_RESTORE {
 		return nil, errcode.New(errcode.Denied, "%s may cancel a release with --undo, but only an owner releases copies", caller)
 	}
-	directory, err := membership.GetDirectory(access)
+	registry, err := membership.GetRegistry(access)
 	if err := cmp.Or(err, membership.VerifyNotRevoked(access, caller)); err != nil {
 		return nil, err
 	}
-	abandoned, err := sharing.GetAbandonedName(access, directory, caller.Site, request.Collection)
+	abandoned, err := sharing.GetAbandonedName(access, registry, caller.Site, request.Collection)
 	if err != nil {
 		return nil, err
 	}

@@ -122,7 +122,7 @@ func (s *Service) keepPinnedCopies(
 		isDeferred[string(file.Path)] = true
 	}
 	batch.Paths = slices.DeleteFunc(batch.Paths, func(path []byte) bool { return isDeferred[string(path)] })
-	dueNanos := finish.BeginTimeNs + min(s.trust.GetDirectory().GetRetentionPeriodNs(), int64(maxSweepDeferral))
+	dueNanos := finish.BeginTimeNs + min(s.trust.GetRegistry().GetRetentionPeriodNs(), int64(maxSweepDeferral))
 	finish.AbortedStageIds, finish.NextDueNs = nil, min(cmp.Or(finish.NextDueNs, dueNanos), dueNanos)
 	return nil
 }

@@ -64,9 +64,9 @@ func CompleteSite(site *pb.Site) *pb.Site {
 // only its name.
 func (b *Builder) CreateFederation(shardCount uint32, sites ...*pb.Site) {
 	b.T.Helper()
-	b.executeCommand(&pb.MembershipCommand{Command: &pb.MembershipCommand_CreateFederation{CreateFederation: &pb.Directory{
+	b.executeCommand(&pb.MembershipCommand{Command: &pb.MembershipCommand_CreateFederation{CreateFederation: &pb.SiteRegistry{
 		FederationId: FederationID, IndexShardCount: shardCount, RepairGracePeriodNs: int64(24 * time.Hour), Sites: []*pb.Site{CompleteSite(sites[0])},
-	}}}, &pb.Directory{})
+	}}}, &pb.SiteRegistry{})
 	approvers := []string{sites[0].Name}
 	for _, site := range sites[1:] {
 		b.AddSite(site, approvers...)
@@ -119,7 +119,7 @@ func (b *Builder) AddPublisher(site, name, ownerName string) *pb.Publisher {
 // RevokeCredentials revokes the credentials of a user of site and of the user's agents.
 func (b *Builder) RevokeCredentials(site, name string) {
 	b.T.Helper()
-	b.executeCommand(&pb.MembershipCommand{ActorSite: site, Command: &pb.MembershipCommand_RevokeCredentials{RevokeCredentials: &pb.RevokeCredentialsRequest{Name: name}}}, &pb.Directory{})
+	b.executeCommand(&pb.MembershipCommand{ActorSite: site, Command: &pb.MembershipCommand_RevokeCredentials{RevokeCredentials: &pb.RevokeCredentialsRequest{Name: name}}}, &pb.SiteRegistry{})
 }
 
 func newKey() ed25519.PrivateKey {

@@ -11,32 +11,32 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
-// RefreshDirectory updates the connection's Trust from a core.
-func (c *Connection) RefreshDirectory(ctx context.Context) error {
-	directory, err := pb.NewMembershipClient(c).GetDirectory(ctx, &pb.GetDirectoryRequest{})
+// RefreshRegistry updates the connection's Trust from a core.
+func (c *Connection) RefreshRegistry(ctx context.Context) error {
+	registry, err := pb.NewMembershipClient(c).GetDirectory(ctx, &pb.GetDirectoryRequest{})
 	if err == nil {
-		c.trust.Update(directory)
+		c.trust.Update(registry)
 	}
 	return err
 }
 
-// WatchDirectory keeps the connection's Trust current until ctx ends.
-func (c *Connection) WatchDirectory(ctx context.Context) {
+// WatchRegistry keeps the connection's Trust current until ctx ends.
+func (c *Connection) WatchRegistry(ctx context.Context) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	checks.Go(func() { c.runHistoryChecks(ctx) })
 	client := pb.NewMembershipClient(c)
-	// An upgraded agent gets another federation version with the same version of the directory.
-	for c.RefreshDirectory(ctx) != nil && ctx.Err() == nil {
+	// An upgraded agent gets another federation version with the same version of the registry.
+	for c.RefreshRegistry(ctx) != nil && ctx.Err() == nil {
 		_ = timing.Sleep(ctx, roundBackoff.MaxDelay)
 	}
 	for ctx.Err() == nil {
-		version := c.trust.GetDirectory().GetVersion()
-		directory, err := client.GetDirectory(ctx, &pb.GetDirectoryRequest{AfterVersion: version}, LongPoll)
-		if err == nil && directory.GetVersion() > version {
-			c.trust.Update(directory)
+		version := c.trust.GetRegistry().GetVersion()
+		registry, err := client.GetDirectory(ctx, &pb.GetDirectoryRequest{AfterVersion: version}, LongPoll)
+		if err == nil && registry.GetVersion() > version {
+			c.trust.Update(registry)
 		}
-		if c.trust.GetDirectory().GetVersion() == version {
+		if c.trust.GetRegistry().GetVersion() == version {
 			_ = timing.Sleep(ctx, roundBackoff.MaxDelay)
 		}
 	}
@@ -45,7 +45,7 @@ func (c *Connection) WatchDirectory(ctx context.Context) {
 // historyCheckInterval separates and bounds the calls of runHistoryChecks.
 const historyCheckInterval = 2 * time.Second
 
-// runHistoryChecks replaces a directory that follows a restore, once the site's own core reports that restore as undone.
+// runHistoryChecks replaces a registry that follows a restore, once the site's own core reports that restore as undone.
 func (c *Connection) runHistoryChecks(ctx context.Context) {
 	for range timing.Repeat(ctx, historyCheckInterval, timing.Immediately, timing.FixedDelay) {
 		request := &pb.CheckHistoryRequest{LogIndex: c.trust.GetHistoryIndex()}

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: fedstore/v1/directory.proto
+// source: fedstore/v1/site_registry.proto
 
 package pb
 
@@ -60,11 +60,11 @@ func (x SiteState) String() string {
 }
 
 func (SiteState) Descriptor() protoreflect.EnumDescriptor {
-	return file_fedstore_v1_directory_proto_enumTypes[0].Descriptor()
+	return file_fedstore_v1_site_registry_proto_enumTypes[0].Descriptor()
 }
 
 func (SiteState) Type() protoreflect.EnumType {
-	return &file_fedstore_v1_directory_proto_enumTypes[0]
+	return &file_fedstore_v1_site_registry_proto_enumTypes[0]
 }
 
 func (x SiteState) Number() protoreflect.EnumNumber {
@@ -73,7 +73,7 @@ func (x SiteState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteState.Descriptor instead.
 func (SiteState) EnumDescriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{0}
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{0}
 }
 
 type Site struct {
@@ -130,7 +130,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[0]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +142,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[0]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +155,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{0}
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Site) GetName() string {
@@ -358,7 +358,7 @@ type MaintenanceSettings struct {
 
 func (x *MaintenanceSettings) Reset() {
 	*x = MaintenanceSettings{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +370,7 @@ func (x *MaintenanceSettings) String() string {
 func (*MaintenanceSettings) ProtoMessage() {}
 
 func (x *MaintenanceSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +383,7 @@ func (x *MaintenanceSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceSettings.ProtoReflect.Descriptor instead.
 func (*MaintenanceSettings) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *MaintenanceSettings) GetRepairPauseEndNs() int64 {
@@ -439,7 +439,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +451,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +464,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Outage) GetStartNs() int64 {
@@ -495,7 +495,7 @@ type CredentialRevocation struct {
 
 func (x *CredentialRevocation) Reset() {
 	*x = CredentialRevocation{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +507,7 @@ func (x *CredentialRevocation) String() string {
 func (*CredentialRevocation) ProtoMessage() {}
 
 func (x *CredentialRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +520,7 @@ func (x *CredentialRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRevocation.ProtoReflect.Descriptor instead.
 func (*CredentialRevocation) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CredentialRevocation) GetRole() string {
@@ -544,8 +544,8 @@ func (x *CredentialRevocation) GetMinGeneration() uint64 {
 	return 0
 }
 
-// Directory lists the sites. Every node and profile caches it and authenticates peers against it.
-type Directory struct {
+// SiteRegistry lists the sites. Every node and profile caches it and authenticates peers against it.
+type SiteRegistry struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	FederationId string                 `protobuf:"bytes,1,opt,name=federation_id,json=federationId,proto3" json:"federation_id,omitempty"`
 	// Index of the access entry that last changed it.
@@ -579,21 +579,21 @@ type Directory struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Directory) Reset() {
-	*x = Directory{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+func (x *SiteRegistry) Reset() {
+	*x = SiteRegistry{}
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Directory) String() string {
+func (x *SiteRegistry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Directory) ProtoMessage() {}
+func (*SiteRegistry) ProtoMessage() {}
 
-func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+func (x *SiteRegistry) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,117 +604,117 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Directory.ProtoReflect.Descriptor instead.
-func (*Directory) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
+// Deprecated: Use SiteRegistry.ProtoReflect.Descriptor instead.
+func (*SiteRegistry) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Directory) GetFederationId() string {
+func (x *SiteRegistry) GetFederationId() string {
 	if x != nil {
 		return x.FederationId
 	}
 	return ""
 }
 
-func (x *Directory) GetVersion() uint64 {
+func (x *SiteRegistry) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *Directory) GetSites() []*Site {
+func (x *SiteRegistry) GetSites() []*Site {
 	if x != nil {
 		return x.Sites
 	}
 	return nil
 }
 
-func (x *Directory) GetIndexShardCount() uint32 {
+func (x *SiteRegistry) GetIndexShardCount() uint32 {
 	if x != nil {
 		return x.IndexShardCount
 	}
 	return 0
 }
 
-func (x *Directory) GetVoters() []string {
+func (x *SiteRegistry) GetVoters() []string {
 	if x != nil {
 		return x.Voters
 	}
 	return nil
 }
 
-func (x *Directory) GetRepairGracePeriodNs() int64 {
+func (x *SiteRegistry) GetRepairGracePeriodNs() int64 {
 	if x != nil {
 		return x.RepairGracePeriodNs
 	}
 	return 0
 }
 
-func (x *Directory) GetPeakSiteCount() uint32 {
+func (x *SiteRegistry) GetPeakSiteCount() uint32 {
 	if x != nil {
 		return x.PeakSiteCount
 	}
 	return 0
 }
 
-func (x *Directory) GetRetentionPeriodNs() int64 {
+func (x *SiteRegistry) GetRetentionPeriodNs() int64 {
 	if x != nil {
 		return x.RetentionPeriodNs
 	}
 	return 0
 }
 
-func (x *Directory) GetLastSiteId() uint32 {
+func (x *SiteRegistry) GetLastSiteId() uint32 {
 	if x != nil {
 		return x.LastSiteId
 	}
 	return 0
 }
 
-func (x *Directory) GetFederationVersion() uint32 {
+func (x *SiteRegistry) GetFederationVersion() uint32 {
 	if x != nil {
 		return x.FederationVersion
 	}
 	return 0
 }
 
-func (x *Directory) GetLostFederationVersion() uint32 {
+func (x *SiteRegistry) GetLostFederationVersion() uint32 {
 	if x != nil {
 		return x.LostFederationVersion
 	}
 	return 0
 }
 
-func (x *Directory) GetTopologyVersion() uint64 {
+func (x *SiteRegistry) GetTopologyVersion() uint64 {
 	if x != nil {
 		return x.TopologyVersion
 	}
 	return 0
 }
 
-func (x *Directory) GetSkippedIndexes() []*SkippedIndexes {
+func (x *SiteRegistry) GetSkippedIndexes() []*SkippedIndexes {
 	if x != nil {
 		return x.SkippedIndexes
 	}
 	return nil
 }
 
-func (x *Directory) GetNameChanges() []*NameChange {
+func (x *SiteRegistry) GetNameChanges() []*NameChange {
 	if x != nil {
 		return x.NameChanges
 	}
 	return nil
 }
 
-func (x *Directory) GetSealedWithdrawals() []*SealedWithdrawal {
+func (x *SiteRegistry) GetSealedWithdrawals() []*SealedWithdrawal {
 	if x != nil {
 		return x.SealedWithdrawals
 	}
 	return nil
 }
 
-func (x *Directory) GetHistory() *History {
+func (x *SiteRegistry) GetHistory() *History {
 	if x != nil {
 		return x.History
 	}
@@ -737,7 +737,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +749,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +762,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *History) GetId() []byte {
@@ -805,7 +805,7 @@ type AncestorHistory struct {
 
 func (x *AncestorHistory) Reset() {
 	*x = AncestorHistory{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +817,7 @@ func (x *AncestorHistory) String() string {
 func (*AncestorHistory) ProtoMessage() {}
 
 func (x *AncestorHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[6]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +830,7 @@ func (x *AncestorHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AncestorHistory.ProtoReflect.Descriptor instead.
 func (*AncestorHistory) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AncestorHistory) GetId() []byte {
@@ -868,7 +868,7 @@ type SealedWithdrawal struct {
 
 func (x *SealedWithdrawal) Reset() {
 	*x = SealedWithdrawal{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +880,7 @@ func (x *SealedWithdrawal) String() string {
 func (*SealedWithdrawal) ProtoMessage() {}
 
 func (x *SealedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[7]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +893,7 @@ func (x *SealedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SealedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SealedWithdrawal) GetProjectId() uint64 {
@@ -938,7 +938,7 @@ type NameChange struct {
 
 func (x *NameChange) Reset() {
 	*x = NameChange{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[8]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +950,7 @@ func (x *NameChange) String() string {
 func (*NameChange) ProtoMessage() {}
 
 func (x *NameChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[8]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +963,7 @@ func (x *NameChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameChange.ProtoReflect.Descriptor instead.
 func (*NameChange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NameChange) GetNameId() uint64 {
@@ -1021,7 +1021,7 @@ type SkippedIndexes struct {
 
 func (x *SkippedIndexes) Reset() {
 	*x = SkippedIndexes{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[9]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1033,7 @@ func (x *SkippedIndexes) String() string {
 func (*SkippedIndexes) ProtoMessage() {}
 
 func (x *SkippedIndexes) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[9]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1046,7 @@ func (x *SkippedIndexes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedIndexes.ProtoReflect.Descriptor instead.
 func (*SkippedIndexes) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SkippedIndexes) GetKnownIndex() uint64 {
@@ -1084,7 +1084,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[10]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1096,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[10]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1109,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *User) GetAddress() string {
@@ -1177,7 +1177,7 @@ type Publisher struct {
 
 func (x *Publisher) Reset() {
 	*x = Publisher{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[11]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1189,7 @@ func (x *Publisher) String() string {
 func (*Publisher) ProtoMessage() {}
 
 func (x *Publisher) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[11]
+	mi := &file_fedstore_v1_site_registry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1202,7 @@ func (x *Publisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publisher.ProtoReflect.Descriptor instead.
 func (*Publisher) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_site_registry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Publisher) GetId() uint64 {
@@ -1240,11 +1240,11 @@ func (x *Publisher) GetShard() uint32 {
 	return 0
 }
 
-var File_fedstore_v1_directory_proto protoreflect.FileDescriptor
+var File_fedstore_v1_site_registry_proto protoreflect.FileDescriptor
 
-const file_fedstore_v1_directory_proto_rawDesc = "" +
+const file_fedstore_v1_site_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\xdb\b\n" +
+	"\x1ffedstore/v1/site_registry.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\xdb\b\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12%\n" +
@@ -1286,8 +1286,8 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x14CredentialRevocation\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\x9c\x06\n" +
-	"\tDirectory\x12#\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\x9f\x06\n" +
+	"\fSiteRegistry\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
 	"\x05sites\x18\x03 \x03(\v2\x11.fedstore.v1.SiteR\x05sites\x12*\n" +
@@ -1359,26 +1359,26 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x0fSITE_STATE_LOST\x10\x04B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
-	file_fedstore_v1_directory_proto_rawDescOnce sync.Once
-	file_fedstore_v1_directory_proto_rawDescData []byte
+	file_fedstore_v1_site_registry_proto_rawDescOnce sync.Once
+	file_fedstore_v1_site_registry_proto_rawDescData []byte
 )
 
-func file_fedstore_v1_directory_proto_rawDescGZIP() []byte {
-	file_fedstore_v1_directory_proto_rawDescOnce.Do(func() {
-		file_fedstore_v1_directory_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_fedstore_v1_directory_proto_rawDesc), len(file_fedstore_v1_directory_proto_rawDesc)))
+func file_fedstore_v1_site_registry_proto_rawDescGZIP() []byte {
+	file_fedstore_v1_site_registry_proto_rawDescOnce.Do(func() {
+		file_fedstore_v1_site_registry_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_fedstore_v1_site_registry_proto_rawDesc), len(file_fedstore_v1_site_registry_proto_rawDesc)))
 	})
-	return file_fedstore_v1_directory_proto_rawDescData
+	return file_fedstore_v1_site_registry_proto_rawDescData
 }
 
-var file_fedstore_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
-var file_fedstore_v1_directory_proto_goTypes = []any{
+var file_fedstore_v1_site_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_fedstore_v1_site_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fedstore_v1_site_registry_proto_goTypes = []any{
 	(SiteState)(0),               // 0: fedstore.v1.SiteState
 	(*Site)(nil),                 // 1: fedstore.v1.Site
 	(*MaintenanceSettings)(nil),  // 2: fedstore.v1.MaintenanceSettings
 	(*Outage)(nil),               // 3: fedstore.v1.Outage
 	(*CredentialRevocation)(nil), // 4: fedstore.v1.CredentialRevocation
-	(*Directory)(nil),            // 5: fedstore.v1.Directory
+	(*SiteRegistry)(nil),         // 5: fedstore.v1.SiteRegistry
 	(*History)(nil),              // 6: fedstore.v1.History
 	(*AncestorHistory)(nil),      // 7: fedstore.v1.AncestorHistory
 	(*SealedWithdrawal)(nil),     // 8: fedstore.v1.SealedWithdrawal
@@ -1387,16 +1387,16 @@ var file_fedstore_v1_directory_proto_goTypes = []any{
 	(*User)(nil),                 // 11: fedstore.v1.User
 	(*Publisher)(nil),            // 12: fedstore.v1.Publisher
 }
-var file_fedstore_v1_directory_proto_depIdxs = []int32{
+var file_fedstore_v1_site_registry_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.Site.state:type_name -> fedstore.v1.SiteState
 	4,  // 1: fedstore.v1.Site.revocations:type_name -> fedstore.v1.CredentialRevocation
 	3,  // 2: fedstore.v1.Site.outages:type_name -> fedstore.v1.Outage
 	2,  // 3: fedstore.v1.Site.maintenance:type_name -> fedstore.v1.MaintenanceSettings
-	1,  // 4: fedstore.v1.Directory.sites:type_name -> fedstore.v1.Site
-	10, // 5: fedstore.v1.Directory.skipped_indexes:type_name -> fedstore.v1.SkippedIndexes
-	9,  // 6: fedstore.v1.Directory.name_changes:type_name -> fedstore.v1.NameChange
-	8,  // 7: fedstore.v1.Directory.sealed_withdrawals:type_name -> fedstore.v1.SealedWithdrawal
-	6,  // 8: fedstore.v1.Directory.history:type_name -> fedstore.v1.History
+	1,  // 4: fedstore.v1.SiteRegistry.sites:type_name -> fedstore.v1.Site
+	10, // 5: fedstore.v1.SiteRegistry.skipped_indexes:type_name -> fedstore.v1.SkippedIndexes
+	9,  // 6: fedstore.v1.SiteRegistry.name_changes:type_name -> fedstore.v1.NameChange
+	8,  // 7: fedstore.v1.SiteRegistry.sealed_withdrawals:type_name -> fedstore.v1.SealedWithdrawal
+	6,  // 8: fedstore.v1.SiteRegistry.history:type_name -> fedstore.v1.History
 	7,  // 9: fedstore.v1.History.ancestors:type_name -> fedstore.v1.AncestorHistory
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
@@ -1405,9 +1405,9 @@ var file_fedstore_v1_directory_proto_depIdxs = []int32{
 	0,  // [0:10] is the sub-list for field type_name
 }
 
-func init() { file_fedstore_v1_directory_proto_init() }
-func file_fedstore_v1_directory_proto_init() {
-	if File_fedstore_v1_directory_proto != nil {
+func init() { file_fedstore_v1_site_registry_proto_init() }
+func file_fedstore_v1_site_registry_proto_init() {
+	if File_fedstore_v1_site_registry_proto != nil {
 		return
 	}
 	file_fedstore_v1_options_proto_init()
@@ -1415,18 +1415,18 @@ func file_fedstore_v1_directory_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_directory_proto_rawDesc), len(file_fedstore_v1_directory_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_site_registry_proto_rawDesc), len(file_fedstore_v1_site_registry_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_fedstore_v1_directory_proto_goTypes,
-		DependencyIndexes: file_fedstore_v1_directory_proto_depIdxs,
-		EnumInfos:         file_fedstore_v1_directory_proto_enumTypes,
-		MessageInfos:      file_fedstore_v1_directory_proto_msgTypes,
+		GoTypes:           file_fedstore_v1_site_registry_proto_goTypes,
+		DependencyIndexes: file_fedstore_v1_site_registry_proto_depIdxs,
+		EnumInfos:         file_fedstore_v1_site_registry_proto_enumTypes,
+		MessageInfos:      file_fedstore_v1_site_registry_proto_msgTypes,
 	}.Build()
-	File_fedstore_v1_directory_proto = out.File
-	file_fedstore_v1_directory_proto_goTypes = nil
-	file_fedstore_v1_directory_proto_depIdxs = nil
+	File_fedstore_v1_site_registry_proto = out.File
+	file_fedstore_v1_site_registry_proto_goTypes = nil
+	file_fedstore_v1_site_registry_proto_depIdxs = nil
 }

@@ -13,17 +13,17 @@ import (
 )
 
 const (
-	// witnessInterval separates two replies, and witnessRetryDelay follows a failure.
-	witnessInterval   = 20 * time.Millisecond
-	witnessRetryDelay = 200 * time.Millisecond
+	// logWatchInterval separates two replies, and logWatchRetryDelay follows a failure.
+	logWatchInterval   = 20 * time.Millisecond
+	logWatchRetryDelay = 200 * time.Millisecond
 	// ownCoreWatchTimeout exceeds the core's poll timeout.
 	ownCoreWatchTimeout = 8 * time.Second
 	// otherCoreWatchTimeout lets the node reach its own restarted core within the 2 s for which that waits.
 	otherCoreWatchTimeout = 400 * time.Millisecond
 )
 
-// witnessLog remembers the last committed entries, and repeats them to the cores until ctx ends.
-func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterface) {
+// trackHighWaterMark remembers the last committed entries, and repeats them to the cores until ctx ends.
+func (r *Runtime) trackHighWaterMark(ctx context.Context, anyCore grpc.ClientConnInterface) {
 	defer timing.RepeatInBackground(pauseCheckInterval, func() { r.pauses.countPauses() })()
 	known := &pb.CommittedEntries{}
 	watchCore := func(core grpc.ClientConnInterface, timeout time.Duration, isOwnCore bool) error {
@@ -41,14 +41,14 @@ func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterfa
 		}
 		return err
 	}
-	for range timing.Repeat(ctx, witnessInterval, timing.Immediately, timing.FixedDelay) {
+	for range timing.Repeat(ctx, logWatchInterval, timing.Immediately, timing.FixedDelay) {
 		start := time.Now()
 		ownCore, err := r.Dialer.GetConnection(transport.GetCoreTarget(r.Trust.GetSite(r.Principal.Site)), "")
 		if err == nil {
 			err = watchCore(ownCore, ownCoreWatchTimeout, true)
 		}
 		if err != nil && watchCore(anyCore, otherCoreWatchTimeout, false) != nil {
-			_ = timing.Sleep(ctx, witnessRetryDelay-time.Since(start))
+			_ = timing.Sleep(ctx, logWatchRetryDelay-time.Since(start))
 		}
 	}
 }

@@ -30,8 +30,8 @@ type Log interface {
 	RequireSizes(sizes map[string]uint64)
 }
 
-// Witnesses keeps the sizes of a Log at the federation's cores. The methods of a nil Witnesses, except Run, do nothing.
-type Witnesses struct {
+// HighWaterMarks keeps the sizes of a Log at the federation's cores. The methods of a nil HighWaterMarks, except Run, do nothing.
+type HighWaterMarks struct {
 	runtime *node.Runtime
 	log     Log
 	// appended requests a report, and stopped is closed when Run returns.
@@ -52,9 +52,9 @@ type Witnesses struct {
 	pauseEnd time.Time
 }
 
-// NewWitnesses returns witnesses whose Run the caller must start.
-func NewWitnesses(runtime *node.Runtime, log Log) *Witnesses {
-	return &Witnesses{
+// NewHighWaterMarks returns high-water marks whose Run the caller must start.
+func NewHighWaterMarks(runtime *node.Runtime, log Log) *HighWaterMarks {
+	return &HighWaterMarks{
 		runtime: runtime, log: log,
 		appended: make(chan struct{}, 1), stopped: make(chan struct{}), acknowledged: make(chan struct{}),
 	}
@@ -62,75 +62,75 @@ func NewWitnesses(runtime *node.Runtime, log Log) *Witnesses {
 
 // LoadSizes returns nil once the log has received the sizes that earlier processes reported to the reachable sites, of
 // which there must be one.
-func (w *Witnesses) LoadSizes() error {
-	if w == nil || w.isLoaded.Load() {
+func (m *HighWaterMarks) LoadSizes() error {
+	if m == nil || m.isLoaded.Load() {
 		return nil
 	}
-	if err := w.querySites(context.Background()); !w.isLoaded.Load() {
+	if err := m.querySites(context.Background()); !m.isLoaded.Load() {
 		return err
 	}
 	return nil
 }
 
 // LoadAllSizes is LoadSizes for every site that is not lost. Any one can be the only site with the last report.
-func (w *Witnesses) LoadAllSizes() error {
-	if w == nil || w.isComplete.Load() {
+func (m *HighWaterMarks) LoadAllSizes() error {
+	if m == nil || m.isComplete.Load() {
 		return nil
 	}
-	return w.querySites(context.Background())
+	return m.querySites(context.Background())
 }
 
 // Run is a node.Service.
-func (w *Witnesses) Run(ctx context.Context) error {
+func (m *HighWaterMarks) Run(ctx context.Context) error {
 	var queries sync.WaitGroup
 	defer queries.Wait()
-	defer close(w.stopped)
+	defer close(m.stopped)
 	queries.Go(func() {
 		for range timing.Repeat(ctx, queryInterval, timing.Immediately, timing.FixedDelay) {
-			_ = w.querySites(ctx) // LoadSizes reports it.
+			_ = m.querySites(ctx) // LoadSizes reports it.
 		}
 	})
-	w.runReports(ctx)
+	m.runReports(ctx)
 	return nil
 }
 
 // querySites returns an error if a site has not answered.
-func (w *Witnesses) querySites(ctx context.Context) error {
+func (m *HighWaterMarks) querySites(ctx context.Context) error {
 	var hasRemoteSizes atomic.Bool
 	var silentSite atomic.Pointer[string]
-	w.callCores(ctx, func(ctx context.Context, site string, core pb.LogSizeWitnessClient) {
-		if _, isQueried := w.queriedSites.Load(site); !isQueried {
+	m.callCores(ctx, func(ctx context.Context, site string, core pb.LogSizeWitnessClient) {
+		if _, isQueried := m.queriedSites.Load(site); !isQueried {
 			reply, err := core.GetLogSizes(ctx, &pb.Empty{})
 			if err != nil {
 				silentSite.Store(&site)
 				return
 			}
-			w.log.RequireSizes(reply.GetSizes())
-			w.queriedSites.Store(site, true)
+			m.log.RequireSizes(reply.GetSizes())
+			m.queriedSites.Store(site, true)
 		}
-		hasRemoteSizes.CompareAndSwap(false, site != w.runtime.Principal.Site)
+		hasRemoteSizes.CompareAndSwap(false, site != m.runtime.Principal.Site)
 	})
 	site := silentSite.Load()
-	w.isComplete.CompareAndSwap(false, site == nil)
-	w.isLoaded.CompareAndSwap(false, site == nil || hasRemoteSizes.Load())
+	m.isComplete.CompareAndSwap(false, site == nil)
+	m.isLoaded.CompareAndSwap(false, site == nil || hasRemoteSizes.Load())
 	if site != nil {
 		return errcode.New(errcode.Unavailable, "site %s has not told %s whether its disks are current",
-			*site, w.runtime.Principal)
+			*site, m.runtime.Principal)
 	}
 	return nil
 }
 
 // callCores runs call concurrently for every other core of a site that is not lost, and waits for all.
-func (w *Witnesses) callCores(ctx context.Context, call func(context.Context, string, pb.LogSizeWitnessClient)) {
+func (m *HighWaterMarks) callCores(ctx context.Context, call func(context.Context, string, pb.LogSizeWitnessClient)) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	self := w.runtime.Principal
-	for _, site := range w.runtime.Trust.GetDirectory().GetSites() {
+	self := m.runtime.Principal
+	for _, site := range m.runtime.Trust.GetRegistry().GetSites() {
 		if site.State == pb.SiteState_SITE_STATE_LOST || site.Name == self.Site && self.Role == principal.RoleCore {
 			continue
 		}
-		if connection, err := w.runtime.Dialer.GetConnection(transport.GetCoreTarget(site), ""); err == nil {
+		if connection, err := m.runtime.Dialer.GetConnection(transport.GetCoreTarget(site), ""); err == nil {
 			calls.Go(func() { call(ctx, site.Name, pb.NewLogSizeWitnessClient(connection)) })
 		}
 	}

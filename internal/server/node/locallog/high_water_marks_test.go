@@ -48,12 +48,12 @@ func (h *sizeHolder) GetLogSizes(context.Context, *pb.Empty) (*pb.LogSizes, erro
 }
 
 // startWitnesses runs log at one site and holders at two others.
-func startWitnesses(t *testing.T, log Log, voterCount int, holders [2]*sizeHolder) *Witnesses {
+func startWitnesses(t *testing.T, log Log, voterCount int, holders [2]*sizeHolder) *HighWaterMarks {
 	sites := []string{"site01", "site02", "site03"}
 	federation := transporttest.NewFederation(t, sites...)
-	directory := proto.CloneOf(federation.Trust.GetDirectory())
-	directory.Version, directory.FederationVersion, directory.Voters = 2, version.V3, sites[:voterCount]
-	federation.Trust.Update(directory)
+	registry := proto.CloneOf(federation.Trust.GetRegistry())
+	registry.Version, registry.FederationVersion, registry.Voters = 2, version.V3, sites[:voterCount]
+	federation.Trust.Update(registry)
 	newCore := func(site string) *transporttest.Server {
 		return federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"})
 	}
@@ -63,24 +63,24 @@ func startWitnesses(t *testing.T, log Log, voterCount int, holders [2]*sizeHolde
 		server.Start()
 	}
 	server := newCore(sites[0])
-	witnesses := NewWitnesses(server.Runtime, log)
-	server.Start(witnesses.Run)
-	return witnesses
+	marks := NewHighWaterMarks(server.Runtime, log)
+	server.Start(marks.Run)
+	return marks
 }
 
 func TestNoRecordTakesEffectBeforeAnotherSiteKnowsOfIt(t *testing.T) {
 	t.Parallel()
 	log, holders := &sizeHolder{}, [2]*sizeHolder{{}, {}}
-	witnesses := startWitnesses(t, log, 3, holders)
+	marks := startWitnesses(t, log, 3, holders)
 	for index := range 10 {
 		holders[0].isDown.Store(index < 5)
 		holders[1].isDown.Store(index >= 5)
 		expectedSize := log.size.Add(1)
-		require.NoError(t, witnesses.ReportAppend())
+		require.NoError(t, marks.ReportAppend())
 		require.Equal(t, expectedSize, max(holders[0].size.Load(), holders[1].size.Load()))
 	}
 	holders[0].isDown.Store(true)
-	require.Equal(t, errcode.Unavailable, errcode.Get(witnesses.ReportAppend()))
+	require.Equal(t, errcode.Unavailable, errcode.Get(marks.ReportAppend()))
 }
 
 func TestSoleVoterNeedsNoWitness(t *testing.T) {
@@ -96,19 +96,19 @@ func TestSizesAreNotLoadedWithoutTheSiteThatMayHaveThem(t *testing.T) {
 	downHolder.isDown.Store(true)
 	for name, test := range map[string]struct {
 		otherHolder  *sizeHolder
-		loadSizes    func(*Witnesses) error
+		loadSizes    func(*HighWaterMarks) error
 		expectedText string
 	}{
-		"the other site is down too":           {downHolder, (*Witnesses).LoadSizes, "has not told"},
-		"the other site has missed the report": {&sizeHolder{}, (*Witnesses).LoadAllSizes, "site02"},
+		"the other site is down too":           {downHolder, (*HighWaterMarks).LoadSizes, "has not told"},
+		"the other site has missed the report": {&sizeHolder{}, (*HighWaterMarks).LoadAllSizes, "site02"},
 	} {
 		log, holder := &sizeHolder{}, &sizeHolder{}
 		holder.size.Store(7)
 		holder.isDown.Store(true)
-		witnesses := startWitnesses(t, log, 3, [2]*sizeHolder{holder, test.otherHolder})
-		require.ErrorContains(t, test.loadSizes(witnesses), test.expectedText, name)
+		marks := startWitnesses(t, log, 3, [2]*sizeHolder{holder, test.otherHolder})
+		require.ErrorContains(t, test.loadSizes(marks), test.expectedText, name)
 		holder.isDown.Store(false)
-		require.NoError(t, test.loadSizes(witnesses), name)
+		require.NoError(t, test.loadSizes(marks), name)
 		require.EqualValues(t, 7, log.size.Load(), name)
 	}
 }

@@ -28,12 +28,12 @@ const (
 	diskReadTimeout = time.Minute
 )
 
-// witness is what one surviving node, or one replica that `core reset` has moved aside, knows of the lost history.
-type witness struct {
+// survivorReport is what one surviving node, or one replica that `core reset` has moved aside, knows of the lost history.
+type survivorReport struct {
 	site string
-	// directory is nil for a node that predates pb.DirectoryWitness, which reports only directoryVersion.
-	directory        *pb.Directory
-	directoryVersion uint64
+	// registry is nil for a node that predates pb.DirectoryWitness, which reports only registryVersion.
+	registry        *pb.SiteRegistry
+	registryVersion uint64
 	// abandonedIndex is of the last undone restore that the node had followed, or 0.
 	abandonedIndex uint64
 	// committedIndexes are those of the last commands that a gateway has seen, or zeros.
@@ -67,22 +67,22 @@ var (
 	errEarlierRelease = errors.New("its release cannot send its state")
 )
 
-// collectWitnesses asks every core and gateway, and reads this core's disks. It leaves the newest directory
+// collectSurvivorReports asks every core and gateway, and reads this core's disks. It leaves the newest registry
 // in s.Trust.
-func (s stoppedCore) collectWitnesses(ctx context.Context) []*witness {
-	var local []*witness
+func (s stoppedCore) collectSurvivorReports(ctx context.Context) []*survivorReport {
+	var local []*survivorReport
 	for {
-		directory := s.Trust.GetDirectory()
-		answers := s.askNodes(ctx, directory)
+		registry := s.Trust.GetRegistry()
+		answers := s.askNodes(ctx, registry)
 		for _, answer := range answers {
-			s.Trust.Update(answer.directory)
+			s.Trust.Update(answer.registry)
 		}
-		own := &witness{site: s.Config.Site, directory: directory, directoryVersion: directory.GetVersion(), isCore: true}
+		own := &survivorReport{site: s.Config.Site, registry: registry, registryVersion: registry.GetVersion(), isCore: true}
 		own.abandonedIndex = s.Trust.GetAbandonedIndex()
 		local = append(local, own)
-		// A newer directory may have other sites, addresses and authorities.
-		if s.Trust.GetDirectory() == directory {
-			if newest := backup.FindNewestBackup(s.Config.StateDirectories, directory); newest != nil {
+		// A newer registry may have other sites, addresses and authorities.
+		if s.Trust.GetRegistry() == registry {
+			if newest := backup.FindNewestBackup(s.Config.StateDirectories, registry); newest != nil {
 				own.sources = []*source{newFileSource(newest)}
 			}
 			answers = slices.Concat(local, answers)
@@ -93,26 +93,26 @@ func (s stoppedCore) collectWitnesses(ctx context.Context) []*witness {
 }
 
 // readResetReplicas omits a replica that is empty or corrupt, or that follows a restore which was undone.
-func (s stoppedCore) readResetReplicas(ctx context.Context, nodes []*witness) (witnesses []*witness) {
+func (s stoppedCore) readResetReplicas(ctx context.Context, nodes []*survivorReport) (reports []*survivorReport) {
 	for _, root := range consensus.ListResetReplicas(s.replica) {
-		w, err := s.readResetReplica(ctx, root, nodes)
-		if err == nil && !raftgroup.IsUndoneIndex(w.directoryVersion, s.Trust.GetDirectory()) {
-			witnesses = append(witnesses, w)
+		report, err := s.readResetReplica(ctx, root, nodes)
+		if err == nil && !raftgroup.IsUndoneIndex(report.registryVersion, s.Trust.GetRegistry()) {
+			reports = append(reports, report)
 		}
 	}
-	return witnesses
+	return reports
 }
 
-// listCommittedTerms returns the terms of the entries that witnesses know to be committed.
-func listCommittedTerms(witnesses []*witness) map[raftgroup.ID][]uint64 {
+// listCommittedTerms returns the terms of the entries that survivors know to be committed.
+func listCommittedTerms(reports []*survivorReport) map[raftgroup.ID][]uint64 {
 	terms := map[raftgroup.ID][]uint64{}
 	addTerm := func(group int, term uint64) { terms[raftgroup.ID(group)] = append(terms[raftgroup.ID(group)], term) }
-	for _, w := range witnesses {
-		for group, term := range w.committedTerms {
+	for _, report := range reports {
+		for group, term := range report.committedTerms {
 			addTerm(group, term)
 		}
 	}
-	for _, other := range slices.DeleteFunc(listSources(witnesses), func(other *source) bool { return other.kind == resetReplica }) {
+	for _, other := range slices.DeleteFunc(listSources(reports), func(other *source) bool { return other.kind == resetReplica }) {
 		for group, state := range other.states {
 			addTerm(group, state.GetTerm())
 		}
@@ -120,41 +120,41 @@ func listCommittedTerms(witnesses []*witness) map[raftgroup.ID][]uint64 {
 	return terms
 }
 
-func (s stoppedCore) readResetReplica(ctx context.Context, root string, witnesses []*witness) (*witness, error) {
-	reset := &consensus.ResetReplica{Root: root, Machines: s.replica.Machines, CommittedTerms: listCommittedTerms(witnesses)}
+func (s stoppedCore) readResetReplica(ctx context.Context, root string, reports []*survivorReport) (*survivorReport, error) {
+	reset := &consensus.ResetReplica{Root: root, Machines: s.replica.Machines, CommittedTerms: listCommittedTerms(reports)}
 	sendExtract := func(_ context.Context, request *pb.ReplicaExtractRequest, send func(*pb.ReplicaExtractChunk) error) error {
 		return reset.ReadGroup(request.Group, func(state kv.Reader, last *pb.RaftAppliedState) error {
 			return backup.SendExtract(state, last.GetIndex(), last.GetTerm(), request, send)
 		})
 	}
-	w, err := s.readReplica(ctx, s.Config.Site, &replica{sendExtract: sendExtract})
+	report, err := s.readReplica(ctx, s.Config.Site, &replica{sendExtract: sendExtract})
 	if err != nil {
 		return nil, err
 	}
 	resetSource, err := newResetSource(reset)
-	w.sources = []*source{resetSource}
-	return w, err
+	report.sources = []*source{resetSource}
+	return report, err
 }
 
-func (s stoppedCore) readReplica(ctx context.Context, site string, surviving *replica) (_ *witness, err error) {
+func (s stoppedCore) readReplica(ctx context.Context, site string, surviving *replica) (_ *survivorReport, err error) {
 	if surviving.access, err = surviving.readExtract(ctx, &pb.ReplicaExtractRequest{Group: raftgroup.Access}); err != nil {
 		return nil, err
 	}
-	directory, err := membership.GetDirectory(surviving.access)
-	if err != nil || directory.FederationId != s.Trust.GetDirectory().GetFederationId() {
+	registry, err := membership.GetRegistry(surviving.access)
+	if err != nil || registry.FederationId != s.Trust.GetRegistry().GetFederationId() {
 		return nil, errEmptyReplica
 	}
-	return &witness{site: site, directory: directory, directoryVersion: directory.Version, replica: surviving}, nil
+	return &survivorReport{site: site, registry: registry, registryVersion: registry.Version, replica: surviving}, nil
 }
 
-func (s stoppedCore) askNodes(ctx context.Context, directory *pb.Directory) []*witness {
+func (s stoppedCore) askNodes(ctx context.Context, registry *pb.SiteRegistry) []*survivorReport {
 	var targets []transport.Target
-	for _, site := range directory.GetSites() {
+	for _, site := range registry.GetSites() {
 		if !site.Expelled {
 			targets = append(append(targets, transport.GetCoreTarget(site)), transport.GetGatewayTargets(site)...)
 		}
 	}
-	answers := make([][]*witness, len(targets))
+	answers := make([][]*survivorReport, len(targets))
 	var probes sync.WaitGroup
 	for i, target := range targets {
 		probes.Go(func() { answers[i] = s.askNode(ctx, target) })
@@ -175,7 +175,7 @@ func probeNode(ctx context.Context, connection grpc.ClientConnInterface) (*pb.No
 }
 
 // askNode returns the node and its replica, as far as they answer.
-func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*witness {
+func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*survivorReport {
 	connection, err := s.Dialer.GetConnection(target, "")
 	if err != nil {
 		return nil
@@ -187,7 +187,7 @@ func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*wi
 	}
 	callContext, cancelCalls := context.WithTimeout(ctx, diskReadTimeout)
 	defer cancelCalls()
-	node := &witness{site: target.Peer.Site, directoryVersion: report.GetDirectoryVersion()}
+	node := &survivorReport{site: target.Peer.Site, registryVersion: report.GetRegistryVersion()}
 	node.abandonedIndex = report.GetAbandonedIndex()
 	indexes := report.GetCommittedIndexes()
 	node.wasPaused = len(indexes) > len(node.committedIndexes)
@@ -196,10 +196,10 @@ func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*wi
 	}
 	copy(node.committedIndexes[:], indexes)
 	copy(node.committedTerms[:], report.GetCommittedTerms())
-	node.directory, err = pb.NewDirectoryWitnessClient(connection).GetCachedDirectory(callContext, &pb.Empty{})
+	node.registry, err = pb.NewDirectoryWitnessClient(connection).GetCachedDirectory(callContext, &pb.Empty{})
 	node.failure = getFailure(err)
 	if target.Peer.Role != principal.RoleCore {
-		return []*witness{node}
+		return []*survivorReport{node}
 	}
 	node.isCore = true
 	var statusError, sourcesError error
@@ -216,9 +216,9 @@ func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*wi
 	node.failure = cmp.Or(node.failure, getFailure(statusError), sourcesError, getFailure(err))
 	if err != nil {
 		node.sources = slices.DeleteFunc(node.sources, func(remote *source) bool { return remote.kind == runningReplica })
-		return []*witness{node}
+		return []*survivorReport{node}
 	}
-	return []*witness{node, state}
+	return []*survivorReport{node, state}
 }
 
 // getFailure returns err, unless it only shows that the node predates the method or has been reset.

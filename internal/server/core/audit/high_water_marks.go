@@ -12,8 +12,8 @@ const spaceCheckInterval = 2 * time.Second
 // NewServices, called before the first Append, returns the services that keep the log's sizes at other sites and
 // watch the free space of its disks.
 func (l *Log) NewServices(runtime *node.Runtime) []node.Service {
-	l.witnesses = locallog.NewWitnesses(runtime, l.inventory)
-	return []node.Service{l.witnesses.Run, locallog.NewSpaceMonitor(runtime, l.mirror, spaceCheckInterval)}
+	l.marks = locallog.NewHighWaterMarks(runtime, l.inventory)
+	return []node.Service{l.marks.Run, locallog.NewSpaceMonitor(runtime, l.mirror, spaceCheckInterval)}
 }
 
 // TakeSizes implements locallog.Log. An image that lacks any record lacks the latest one.
