@@ -267,9 +267,10 @@ func (r *Replica) ReportLoss(siteID uint32, lane Lane) {
 }
 
 // ReportDisconnected tells the replica that the control lane from a site was closed, which
-// shortens the election timeout of the groups that the site leads.
+// shortens the election timeout of the groups that the site leads, and ends the pulls from it.
 func (r *Replica) ReportDisconnected(siteID uint32) {
 	for _, g := range r.groups {
+		g.replaceSource(siteID)
 		if GetSiteID(g.leaderID) == siteID {
 			g.election.silentTicks = max(g.election.silentTicks, leaderTimeoutTicks-heartbeatTicks-1)
 		}

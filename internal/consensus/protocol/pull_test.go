@@ -69,3 +69,30 @@ func TestLearnersLeaveFailedSourcesAndCanBePromoted(t *testing.T) {
 	w.SetVoters(8, 9, 10, 11, 12, 13, 14)
 	w.Finish()
 }
+
+// A site whose shard lags by 400 ms forwards its lookups, which then take a round trip.
+func TestLearnersDoNotLagWhenTheirSourcesAreKilled(t *testing.T) {
+	t.Parallel()
+	w := simulation.NewWorld(t, makeOptions(14, 3, 40*time.Millisecond))
+	w.RunFor(10 * time.Second)
+	leader, killedCount := protocol.GetSiteID(w.GetStatus(14, indexGroup).LeaderID), 0
+	for siteID := uint32(1); siteID <= 7 && killedCount < 3; siteID++ {
+		if siteID == leader || countEntries(w, 1)[siteID] == 0 {
+			continue
+		}
+		w.CrashSite(siteID)
+		w.CloseLanes(siteID)
+		killedCount++
+		for range 60 {
+			proposeCommand(w, 14, indexGroup)
+			w.RunFor(50 * time.Millisecond)
+			for learnerID := uint32(8); learnerID <= 14; learnerID++ {
+				if behindSince := w.GetStatus(learnerID, indexGroup).BehindSince; behindSince != 0 {
+					require.Less(t, w.GetTime()-behindSince, 200*time.Millisecond, "lag of site %d without site %d", learnerID, siteID)
+				}
+			}
+		}
+	}
+	require.Equal(t, 3, killedCount)
+	w.Finish()
+}

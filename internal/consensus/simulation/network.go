@@ -99,3 +99,12 @@ func (w *World) DeliverMessage(from, to uint32, message *pb.RaftMessage) {
 	envelope := &pb.RaftEnvelope{Sender: sender.boot, ReceiverBoot: receiver.boot.GetNumber(), Messages: []*pb.RaftMessage{message}}
 	receiver.runOrDefer(func() { receiver.replica.Receive(from, envelope) })
 }
+
+// CloseLanes tells the other running cores that the connections from siteID have closed, as when its process is killed.
+func (w *World) CloseLanes(siteID uint32) {
+	for _, s := range w.sites {
+		if c := s.core; c != nil && s.id != siteID {
+			c.scheduleEvent(w.options.GetDelay(siteID, s.id), func() { c.replica.ReportDisconnected(siteID) })
+		}
+	}
+}
