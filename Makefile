@@ -17,7 +17,7 @@ PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
 export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
 export PATH := $(PATH):$(PYTHON_ENVIRONMENT)/bin
 
-.PHONY: build chaos chaos-extended chaos-rebalancing chaos-scenarios dist generate help model planted power-loss python race reproductions skew test test-short undone-fixes verify
+.PHONY: build chaos chaos-extended chaos-load chaos-rebalancing chaos-scenarios chaos-upgrade dist generate help model planted power-loss python race reproductions skew test test-short undone-fixes verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -84,6 +84,16 @@ chaos-extended: ## Run the fault campaign with the extended faults and without a
 	CGO_ENABLED=0 bin/chaos -build-fedstore bin/clock
 	bin/chaos -fedstore bin/clock/fedstore -extended-faults -no-operator -fault-duration 90s \
 		-seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results
+
+chaos-load: ## Run the fault campaign with groups, guests, searches, jobs and mirrors
+	CGO_ENABLED=0 go build -o bin/ ./cmd/fedstore ./test/chaos
+	bin/chaos -extended-load -seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results/load
+
+chaos-upgrade: ## Run that during an upgrade, such as: make chaos-upgrade PREVIOUS=/path/to/released/fedstore
+	$(if $(PREVIOUS),,$(error Set PREVIOUS to the path of the previous release's binary))
+	CGO_ENABLED=0 go build -o bin/ ./cmd/fedstore ./test/chaos
+	bin/chaos -extended-load -previous-fedstore $(PREVIOUS) -fault-duration 90s \
+		-seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results/upgrade
 
 chaos-rebalancing: ## Run the fault campaign's scenario of rebalancing; needs user namespaces
 	CGO_ENABLED=0 go build -o bin/ ./cmd/fedstore ./test/chaos

@@ -152,6 +152,21 @@ func buildClockExecutable(directory string) error {
 	return err
 }
 
+// resolvePreviousExecutable makes options.PreviousExecutable absolute, if it is set.
+func resolvePreviousExecutable(options *chaos.Options) error {
+	if options.PreviousExecutable == "" {
+		return nil
+	}
+	if options.ExtendsFaults || options.HasNoOperator || options.Scenario != "" {
+		return errors.New("-previous-fedstore cannot be combined with -extended-faults, -no-operator or -scenario")
+	}
+	path, err := filepath.Abs(options.PreviousExecutable)
+	if err == nil {
+		options.PreviousExecutable, err = exec.LookPath(path)
+	}
+	return err
+}
+
 func exitOnError(err error, exitCode int) {
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "chaos:", err)
@@ -173,6 +188,9 @@ func main() {
 	flag.BoolVar(&options.MountsTmpfs, "mount-tmpfs", false, "add the fault fill-site (ENOSPC); without root, run this program under 'unshare -Urm'")
 	flag.BoolVar(&options.ExtendsFaults, "extended-faults", false,
 		"add clock steps, hung, moved and foreign disks, bit flips, images, dead roles, clones and blocked ports")
+	flag.BoolVar(&options.ExtendsLoad, "extended-load", false, "add the clients of groups, guests, searches, jobs and mirrors")
+	flag.StringVar(&options.PreviousExecutable, "previous-fedstore", "",
+		"start on the previous release's binary at `path`, and upgrade the sites during the faults")
 	flag.BoolVar(&options.HasNoOperator, "no-operator", false,
 		"run no fsck, and inject the worst promised failure once status has shown full margin for 60 s")
 	buildPath := flag.String("build-fedstore", "",
@@ -206,6 +224,7 @@ func main() {
 		}
 		options.Executable, err = exec.LookPath(*executable)
 		exitOnError(err, 2)
+		exitOnError(resolvePreviousExecutable(&options), 2)
 		isPassed, err = runSeeds(options, seeds, *parallelism, *stopsAtFailure)
 	}
 	exitOnError(err, 1)

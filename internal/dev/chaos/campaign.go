@@ -74,6 +74,8 @@ type campaign struct {
 	archiver         *holdOwner
 	quotaOwner       *quotaOwner
 	blobOwners       []*blobOwner
+	extendedClients  []extendedClient
+	releases         releases
 	regionFileCount  atomic.Uint64
 	mountPoints      []string
 	damage           damage
@@ -101,7 +103,9 @@ func (c *campaign) getDataRoot() string    { return filepath.Join(c.directory, "
 
 // isImmediateFailure reports whether the promised failure directly follows the load, without time for
 // recovery. Such a seed has no other fault that destroys data.
-func (c *campaign) isImmediateFailure() bool { return c.seed%4 == 0 && !c.options.HasNoOperator }
+func (c *campaign) isImmediateFailure() bool {
+	return c.seed%4 == 0 && !c.options.HasNoOperator && !c.isUpgrading()
+}
 
 func (c *campaign) runPhases(ctx context.Context) error {
 	setupContext, cancel := context.WithTimeout(ctx, setupTimeout)
@@ -127,6 +131,11 @@ func (c *campaign) runPhases(ctx context.Context) error {
 			return fmt.Errorf("create the large file: %w", err)
 		}
 	}
+	if c.options.ExtendsLoad {
+		if err := c.createExtendedClients(setupContext); err != nil {
+			return fmt.Errorf("prepare the extended load: %w", err)
+		}
+	}
 
 	stopObservers := startTasks(ctx, c.observeStorage, c.observeProcesses, c.observeReplicas)
 	defer stopObservers()
@@ -141,6 +150,11 @@ func (c *campaign) runPhases(ctx context.Context) error {
 		c.awaitRecovery(ctx, faultEndTime)
 	}
 	c.backgroundTasks.Wait()
+	if c.isUpgrading() {
+		if err := c.archiveAndExceedQuota(ctx); err != nil {
+			return fmt.Errorf("archive and exceed a quota after the upgrade: %w", err)
+		}
+	}
 	if err := c.injectPromisedFailure(ctx); err != nil {
 		return fmt.Errorf("inject the promised failure: %w", err)
 	}
@@ -162,6 +176,9 @@ func (c *campaign) startFederation(ctx context.Context) error {
 		c.sites = append(c.sites, site.Name)
 	}
 	c.sites = shuffleItems(c.newRandom("roles"), c.sites)
+	if c.isUpgrading() {
+		c.assignPreviousRelease()
+	}
 	c.clients, c.writeClients = map[string]*client.Client{}, map[string]*client.Client{}
 	c.siteLocks = map[string]*sync.Mutex{addedSite: {}}
 	for index := range topology.Sites {

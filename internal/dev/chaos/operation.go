@@ -39,6 +39,8 @@ func (s *contentStore) getVersion(hash string) []byte {
 	return data
 }
 
+const deniedExitCode, unavailableExitCode, corruptExitCode, placementExitCode = 3, 4, 5, 6
+
 // commandError is a failed command with its exit code.
 type commandError struct {
 	error
@@ -68,11 +70,11 @@ func classifyError(err error) history.Outcome {
 	switch kind := client.GetErrorKind(err); {
 	case err == nil:
 		return history.OK
-	case failure.exitCode == 3, kind == client.KindDenied, kind == client.KindNotFound:
+	case failure.exitCode == deniedExitCode, kind == client.KindDenied, kind == client.KindNotFound:
 		return history.Refused
-	case failure.exitCode == 4, kind == client.KindUnavailable:
+	case failure.exitCode == unavailableExitCode, kind == client.KindUnavailable:
 		return history.Unavailable
-	case failure.exitCode == 5, kind == client.KindCorrupt:
+	case failure.exitCode == corruptExitCode, kind == client.KindCorrupt:
 		return history.Corrupt
 	}
 	return history.Failed

@@ -56,11 +56,22 @@ func (c *campaign) createProjects(ctx context.Context) error {
 		c.blobOwners = append(c.blobOwners, owner)
 		group.Go(func() error { return owner.createCollection(ctx) })
 	}
-	// One round of each precedes the faults, so that an archive suffers all of them.
 	c.archiver = &holdOwner{campaign: c, site: c.sites[treeRoleIndex], isArchiver: true}
 	c.holdOwners, c.quotaOwner = append(c.holdOwners, c.archiver), &quotaOwner{campaign: c, site: c.sites[bulkRoleIndex]}
+	// One round of each precedes the faults, so that an archive suffers all of them.
+	if !c.isUpgrading() {
+		group.Go(func() error { return c.archiveAndExceedQuota(ctx) })
+	}
+	return group.Wait()
+}
+
+// archiveAndExceedQuota completes one round of the archiver and of the quotaOwner.
+func (c *campaign) archiveAndExceedQuota(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	var group errgroup.Group
 	group.Go(func() error {
-		for random := c.newRandom("first archive"); len(c.archiver.restores) == 0; {
+		for random, count := c.newRandom("first archive"), len(c.archiver.restores); len(c.archiver.restores) == count; {
 			if err := c.archiver.runRound(ctx, random); ctx.Err() != nil {
 				return errors.Join(err, ctx.Err())
 			}

@@ -13,8 +13,6 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
-const placementExitCode = 6
-
 // quotaOwner protects a new file in each round, first with a quota of 0 and then with none. Its user protects nothing else.
 type quotaOwner struct {
 	*campaign

@@ -102,6 +102,13 @@ func (c *campaign) awaitService(await func(detail, name string, limit time.Durat
 			await(check.ServiceCondition, "writes of "+shared.site, check.ServiceRecoveryLimit, shared.runEveryWrite)
 		}
 	}
+	for _, extended := range c.extendedClients {
+		if random := c.newRandom("service " + extended.name); slices.Contains(runningSites, extended.site) {
+			await(check.ServiceCondition, extended.name, check.ServiceRecoveryLimit, func(ctx context.Context) error {
+				return extended.confirmService(ctx, random)
+			})
+		}
+	}
 	if large := c.largePublisher; large != nil && slices.Contains(runningSites, large.site) {
 		await(check.ServiceCondition, "protect of "+large.collection, check.ServiceRecoveryLimit, large.protectOnce)
 	}

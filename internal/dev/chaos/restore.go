@@ -40,6 +40,9 @@ func (c *campaign) restoreSavedData(ctx context.Context) {
 	for _, owner := range c.holdOwners {
 		group.Go(func() { c.runRestores(ctx, owner.restores, failureTime) })
 	}
+	for _, extended := range c.extendedClients {
+		group.Go(func() { c.runRestores(ctx, extended.listRestores(), failureTime) })
+	}
 	listing := history.Event{Kind: history.ListRegions, Site: c.damage.selectRunningSites(c.sites)[0]}
 	c.runRestores(ctx, []restoreTask{{listing, c.listRegions}}, failureTime)
 	group.Wait()

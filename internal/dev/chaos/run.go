@@ -25,6 +25,8 @@ const (
 type Options struct {
 	// Executable is the absolute path of the fedstore binary under test.
 	Executable string
+	// PreviousExecutable, if set, is that of the previous release, on which the federation starts. It is upgraded during the faults.
+	PreviousExecutable string
 	// OutputDirectory receives seed-N.json, and for a failed seed seed-N/ with its history and logs.
 	OutputDirectory string
 	// WorkDirectory holds the federation while it runs.
@@ -36,6 +38,8 @@ type Options struct {
 	MountsTmpfs bool
 	// ExtendsFaults adds extendedSequences. Executable must come from sim.BuildClockExecutable.
 	ExtendsFaults bool
+	// ExtendsLoad adds the clients of groups, guests, searches, jobs and mirrors.
+	ExtendsLoad bool
 	// HasNoOperator lets the promised failure follow a minute of full margin in 'status', without 'fsck'
 	// or a declaration of a destroyed site's loss, and aims it at the sites and disks that cost most.
 	HasNoOperator bool
@@ -81,6 +85,7 @@ func RunSeed(ctx context.Context, options Options, seed uint64) (Summary, error)
 		options: options, seed: seed, directory: directory, recorder: recorder,
 		federation: &sim.Federation{Directory: filepath.Join(directory, "sim"), Executable: options.Executable, Attached: true},
 	}
+	run.federation.SelectExecutable = run.selectExecutable
 	runContext, cancel := context.WithCancel(ctx)
 	runError := run.runPhases(runContext)
 	cancel()

@@ -34,7 +34,7 @@ func (c *campaign) writeScenarioFile(collection string) (directory, hash string,
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return "", "", err
 	}
-	return directory, computeHash(data), os.WriteFile(filepath.Join(directory, scenarioFileName), data, 0o644)
+	return directory, c.contents.addVersion(data), os.WriteFile(filepath.Join(directory, scenarioFileName), data, 0o644)
 }
 
 // retryCommands runs the commands in order as site's user, each until it succeeds.

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -139,7 +140,11 @@ func (c *campaign) runFaultSchedule(ctx context.Context) error {
 	if c.options.ExtendsFaults {
 		sequences = slices.Concat(sequences, extendedSequences)
 	}
-	if err := c.runSequences(ctx, scheduleContext, sequences); err != nil || c.options.HasNoOperator {
+	var upgrade errgroup.Group
+	if c.isUpgrading() {
+		upgrade.Go(func() error { return c.upgradeFederation(ctx) })
+	}
+	if err := errors.Join(c.runSequences(ctx, scheduleContext, sequences), upgrade.Wait()); err != nil || c.options.HasNoOperator {
 		return err
 	}
 	return c.endLastingFaults(ctx)
@@ -246,7 +251,7 @@ func (c *campaign) lockMatchingSites(candidates []string, count int, isMatch fun
 // damageSite runs action on the first candidate that has had no destructive fault, under its lock.
 func (c *campaign) damageSite(candidates []string, event *history.Event, action func(site string) error) error {
 	c.damage.mutex.Lock()
-	candidates = excludeItems(candidates, slices.Concat(c.damage.damagedSites, c.getReservedSites(),
+	candidates = excludeItems(candidates, slices.Concat(c.damage.damagedSites, c.getReservedSites(), c.getUpgradeOnlySites(),
 		[]string{c.getLeavingSite(), addedSite})...)
 	c.damage.mutex.Unlock()
 	sites, unlock := c.lockSites(candidates, 1)

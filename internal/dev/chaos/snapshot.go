@@ -60,13 +60,17 @@ func (o *snapshotOwner) protectTree(ctx context.Context, path string) error {
 		}
 		err = json.Unmarshal(output, &result)
 		event.SnapshotID = result.SnapshotID
-		fetch := newClientEvent(history.FetchTree, o.site, client.Target{Name: o.collection, Path: path})
-		fetch.SnapshotID = result.SnapshotID
-		o.mutex.Lock()
-		defer o.mutex.Unlock()
-		o.snapshots = append(o.snapshots, acknowledgedSnapshot{fetch, tree})
+		o.addSnapshot(path, result.SnapshotID, tree)
 		return err
 	})
+}
+
+func (o *snapshotOwner) addSnapshot(path string, snapshotID uint64, tree filetree.Tree) {
+	fetch := newClientEvent(history.FetchTree, o.site, client.Target{Name: o.collection, Path: path})
+	fetch.SnapshotID = snapshotID
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.snapshots = append(o.snapshots, acknowledgedSnapshot{fetch, tree})
 }
 
 func (o *snapshotOwner) listSnapshots() []acknowledgedSnapshot {

@@ -35,7 +35,9 @@ func (o *treeOwner) createProject(ctx context.Context) error {
 		func() error { return o.runUserCommand(ctx, o.site, "publish", o.editor.Root, "--name", o.collection) },
 		func() error { return o.protectTree(ctx, "") },
 		func() error { return o.runUserCommand(ctx, o.site, "project", "create", o.project) },
-		func() error { return o.runUserCommand(ctx, o.site, "grant", o.project, sim.GetUser(o.sites[0])) },
+		func() error {
+			return o.runUserCommand(ctx, o.site, "grant", o.project, sim.GetUser(o.sites[mirrorRoleIndex]))
+		},
 		func() error { return o.mirrorTree(ctx, "add", o.project, o.collection+":") })
 }
 
@@ -71,7 +73,7 @@ func (o *treeOwner) mirrorTree(ctx context.Context, arguments ...string) error {
 
 // listFetches returns a FetchTree event for the project, followed by those of the snapshots.
 func (o *treeOwner) listFetches() []history.Event {
-	projectFetch := newClientEvent(history.FetchTree, o.sites[0], client.Target{Name: o.project})
+	projectFetch := newClientEvent(history.FetchTree, o.sites[mirrorRoleIndex], client.Target{Name: o.project})
 	return append([]history.Event{projectFetch}, o.listSnapshotFetches()...)
 }
 

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -69,6 +70,11 @@ func (c *campaign) getClientTasks(ctx context.Context) []func(context.Context) {
 	addLoop("quota owner", 2*time.Second, func(random *rand.Rand) error { return c.quotaOwner.runRound(ctx, random) })
 	for _, owner := range c.blobOwners {
 		tasks = append(tasks, owner.getTasks(ctx, "faults")...)
+	}
+	for _, extended := range c.extendedClients {
+		for index, runRound := range extended.rounds {
+			addLoop(fmt.Sprint(extended.name, " ", index), extended.meanInterval, func(random *rand.Rand) error { return runRound(ctx, random) })
+		}
 	}
 	site := c.sites[bulkRoleIndex]
 	bulk := &bulkPublisher{publisher: publisher{campaign: c, site: site, collection: "bulk-" + site}}

@@ -42,6 +42,8 @@ type Federation struct {
 	Directory string
 	// Executable is the fedstore binary that runs nodes and commands.
 	Executable string
+	// SelectExecutable, unless nil, replaces Executable for the process or profile called name, such as site01-user.
+	SelectExecutable func(name string) string
 	// Attached ends the nodes that this handle starts when the calling process ends.
 	Attached bool
 	// Subnet, such as "127.255.1", replaces the random one of a new federation.

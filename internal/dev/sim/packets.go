@@ -41,6 +41,9 @@ func (f *Federation) applyPacketConditions(network *packetnet.Network, condition
 // getCommandLine returns the program and arguments that run fedstore in the network of the process or profile called name.
 func (f *Federation) getCommandLine(name string, arguments []string) []string {
 	line := append([]string{f.Executable}, arguments...)
+	if f.SelectExecutable != nil {
+		line[0] = f.SelectExecutable(name)
+	}
 	if topology, _ := f.GetTopology(); topology.Packets == nil {
 		return line
 	}

@@ -153,6 +153,7 @@ func (s *state) getLiveSites() []string {
 
 // Health is the part of the output of 'fedstore status' that the simulator and benchmarks read.
 type Health struct {
+	FederationVersion  int            `json:"federation_version"`
 	Voters             []string       `json:"voters"`
 	KeyHolders         []string       `json:"key_holders"`
 	Leaders            map[string]int `json:"leaders"`

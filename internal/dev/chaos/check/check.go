@@ -40,6 +40,8 @@ var checkers = []struct {
 	{"regions", checkRegions},
 	{"holds", checkHolds},
 	{"quotas", checkQuotas},
+	{"access", checkAccess},
+	{"jobs", checkJobs},
 	{"last-command", checkLastCommand},
 	{"placement", checkPlacement},
 	{"manifest-forks", checkManifestForks},

@@ -119,6 +119,12 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 	heldRelease := newCollectionEvent(history.ReleaseHeld, "")
 	heldRestore := newCollectionEvent(history.RestoreHeld, "old")
 
+	allow, deny, probe := newProjectEvent(history.Allow, ""), newProjectEvent(history.Deny, ""), newProjectEvent(history.Probe, "")
+	refusedProbe, partialProbe := withOutcome(probe, history.Refused), partialRead
+	partialProbe.Kind = history.Probe
+	finishedJob, cancellation := newTreeEvent(history.FinishJob, "a"), newCollectionEvent(history.CancelJob, "")
+	lateCopy := newCollectionEvent(history.ListJobCopies, "late")
+
 	for name, test := range map[string]struct {
 		check          func([]history.Event) []Violation
 		legal, illegal events
@@ -199,6 +205,15 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 		"lost held copy": {checkHolds,
 			events{freeze, heldRestore},
 			events{freeze, withOutcome(heldRestore, history.Refused)}},
+		"access after its end":         {checkAccess, events{allow, deny, withInterval(probe, 2, 9)}, events{allow, deny, probe}},
+		"bytes after a denial":         {checkAccess, events{allow, partialProbe}, events{allow, deny, partialProbe}},
+		"late allowance":               {checkAccess, events{deny, withOutcome(allow, history.Unavailable), probe}, events{withOutcome(allow, history.Unavailable), deny, probe}},
+		"late denial":                  {checkAccess, events{allow, withOutcome(deny, history.Unavailable), refusedProbe}, events{withOutcome(deny, history.Unavailable), allow, refusedProbe}},
+		"wrong bytes of a probe":       {checkContent, events{probe}, events{partialProbe}},
+		"failed job":                   {checkJobs, events{finishedJob}, events{withOutcome(finishedJob, history.Unavailable)}},
+		"save after a cancellation":    {checkJobs, events{withOutcome(cancellation, history.Unavailable), lateCopy}, events{cancellation, lateCopy}},
+		"lost snapshot of a job":       {checkSnapshots, events{finishedJob, treeRestore}, events{finishedJob, newTreeEvent(history.RestoreTree)}},
+		"leftover in a mirror":         {checkProjectTrees, events{mirrorA, newTreeEvent(history.RefreshMirror, "a")}, events{mirrorA, newTreeEvent(history.RefreshMirror, "a", "b")}},
 		"site outside region":          {checkPlacement, events{siteA, siteB, manifest}, events{siteA, manifest}},
 		"incomplete manifest":          {checkPlacement, events{siteA, newStripeEvent(history.DiskSample, first)}, events{siteA, newStripeEvent(history.Manifest, first)}},
 		"two groups on a site's disks": {checkPlacement, events{newStripeEvent(history.DiskSample, first, second)}, events{newStripeEvent(history.DiskSample, first, history.Fragment{Site: "a", Disk: "2", Group: 1})}},

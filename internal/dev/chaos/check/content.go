@@ -18,7 +18,7 @@ func checkContent(events []history.Event) []Violation {
 		}
 	}
 	var violations []Violation
-	for event := range selectEvents(events, history.Read, history.Restore) {
+	for event := range selectEvents(events, history.Read, history.Restore, history.Probe) {
 		if event.ActualDigest != event.ExpectedDigest {
 			violations = append(violations, newEventViolation(event, "%s returned bytes that are not those of version %s", getPathKey(event), event.Hash))
 		} else if event.Outcome == history.Corrupt && !replacedHashes[event.Hash] {

@@ -111,7 +111,7 @@ func CountOutcomes(events []history.Event) map[history.Kind]map[history.Outcome]
 
 // HasLoadCoverage reports whether events reach every minimum but those of the phases after the load.
 func HasLoadCoverage(events []history.Event) bool {
-	return len(findMissedMinimums(events, history.Restore, history.AwaitRecovery)) == 0
+	return len(findMissedMinimums(events, history.Restore, history.AwaitRecovery, history.ListJobCopies)) == 0
 }
 
 func checkCoverage(events []history.Event) []Violation {
@@ -139,5 +139,5 @@ func findMissedMinimums(events []history.Event, skippedKinds ...history.Kind) []
 	if count := counts[history.Resolve][history.Refused] + counts[history.Read][history.Refused]; count < minRefusalCount {
 		violations = append(violations, newViolation(nil, "%d refused fetches, expected at least %d", count, minRefusalCount))
 	}
-	return violations
+	return append(violations, findMissedExtendedMinimums(events, skippedKinds...)...)
 }

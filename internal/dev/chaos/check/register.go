@@ -25,6 +25,8 @@ const (
 	unordered writeOrder = iota
 	// fencedByClear: the same, but an acknowledged write of "" cancels pending writes of other values.
 	fencedByClear
+	// fencedByWrite: the same, but every acknowledged write cancels all pending ones.
+	fencedByWrite
 	// sequential: only before every write that was issued after it.
 	sequential
 )
@@ -60,7 +62,7 @@ func (s registerState) applyOperation(operation registerOperation, order writeOr
 		}
 	case writeOperation:
 		s.value = operation.value
-		if order == sequential {
+		if order == sequential || order == fencedByWrite {
 			s.pending = nil
 		} else if order == fencedByClear && operation.value == "" {
 			s.pending = slices.DeleteFunc(slices.Clone(s.pending), func(value string) bool { return value != "" })

@@ -33,7 +33,7 @@ func checkSnapshots(events []history.Event) []Violation {
 	}
 	retention := newRetentionHistory(events)
 	var violations []Violation
-	for protect := range selectEvents(events, history.Snapshot) {
+	for protect := range selectEvents(events, history.Snapshot, history.FinishJob) {
 		if protect.Outcome != history.OK {
 			continue
 		}
@@ -59,7 +59,7 @@ func checkSnapshots(events []history.Event) []Violation {
 func checkProjectTrees(events []history.Event) []Violation {
 	projects, registers := findNames(events, history.Mirror), registerSet{}
 	var violations []Violation
-	for event := range selectEvents(events, history.Mirror, history.FetchTree, history.RestoreTree) {
+	for event := range selectEvents(events, history.Mirror, history.FetchTree, history.RefreshMirror, history.RestoreTree) {
 		switch digest := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q", event.Files))); {
 		case !projects[event.Name]:
 		case event.Kind == history.Mirror:

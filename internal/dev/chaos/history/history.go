@@ -70,6 +70,35 @@ const (
 	ExceedQuota Kind = "exceed-quota" // a new file was protected with a quota of 0; Detail has the refusal, if any
 )
 
+// Events of the extended load, and of an upgrade.
+const (
+	ExtendedLoad  Kind = "extended-load"   // the history has the extended load
+	Allow         Kind = "allow"           // the access Name, of GetAccessName, was allowed
+	Deny          Kind = "deny"            // it was denied
+	Probe         Kind = "probe"           // it was used
+	StartJob      Kind = "start-job"       // a job or a schedule of Name:Path was started
+	FinishJob     Kind = "finish-job"      // a job saved Name, which held the tree Files, as SnapshotID, or it ended without that
+	CancelJob     Kind = "cancel-job"      // a schedule was cancelled, and the file Name:Path then written in its directory
+	ListJobCopies Kind = "list-job-copies" // Files are those of Name that have a durable copy
+	RefreshMirror Kind = "refresh-mirror"  // 'fetch --mirror' of project Name left the tree Files
+	Upgrade       Kind = "upgrade"         // the nodes of Site restarted on the release under test
+)
+
+// The features that give an access.
+const (
+	MembershipFeature      = "membership"
+	CollectionGrantFeature = "collection-grant"
+	GuestFeature           = "guest"
+	GuestPolicyFeature     = "guest-policy"
+	ListingFeature         = "listing"
+)
+
+// AccessFeatures lists them all.
+var AccessFeatures = []string{MembershipFeature, CollectionGrantFeature, GuestFeature, GuestPolicyFeature, ListingFeature}
+
+// GetAccessName returns the Name of the events of one access that feature gives.
+func GetAccessName(feature, id string) string { return feature + " " + id }
+
 // Events of the scenarios. The commands on one object do not overlap.
 const (
 	Scenario Kind = "scenario" // the history is one of the scenario Name
