@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 )
 
@@ -121,7 +122,12 @@ func (r *archiveRun) checkTarget(ctx context.Context) error {
 		return errcode.New(errcode.Invalid, "%q is a project, expected a collection", r.target.Name)
 	}
 	r.collection = info.Collections[0]
-	// The cheapest call fails now for another owner, a restore or an old federation, and not after the upload.
+	versionContext, cancel := context.WithTimeout(ctx, r.client.options.Timeout)
+	defer cancel()
+	if err := r.client.profile.Core.RequireVersion(versionContext, version.V4, "archives"); err != nil {
+		return err
+	}
+	// The cheapest call fails now for another owner or a restore, and not after the upload.
 	return r.readBackupProgress(ctx, true)
 }
 
@@ -221,13 +227,13 @@ func (r *archiveRun) readBackupProgress(ctx context.Context, isProbe bool) error
 	open := func(ctx context.Context) (pb.Archives_BackUpArchiveClient, error) {
 		return pb.NewArchivesClient(r.client.profile.Core).BackUpArchive(ctx, request)
 	}
-	return explainOldCore(watchdog.ReadStream(ctx, r.client.options.Timeout, open, func(progress *pb.ArchiveBackupProgress) error {
+	return watchdog.ReadStream(ctx, r.client.options.Timeout, open, func(progress *pb.ArchiveBackupProgress) error {
 		if r.reportProgress("wait for backups", r.heldBytes, r.heldBytes); progress.HasTimedOut {
 			return errcode.New(errcode.Unavailable, "fewer than three sites have a metadata backup with the archive, so keep the "+
 				"originals and run it again; these have none yet: %s", strings.Join(progress.SitesWithoutBackup, ", "))
 		}
 		return nil
-	}), "archives")
+	})
 }
 
 // inspectOriginals follows the long steps, so that the index has what was written meanwhile.

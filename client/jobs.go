@@ -108,7 +108,7 @@ func (c *Client) findJobCollections(ctx context.Context, target Target) ([]*pb.C
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := c.requireJobs(ctx); err != nil {
+	if err := c.profile.Core.RequireVersion(ctx, version.V4, "jobs"); err != nil {
 		return nil, nil, err
 	}
 	options, collections := &pb.JobOptions{Name: target.Name, Path: []byte(target.Path), IsForProject: info.GetProject() != nil}, info.GetCollections()
@@ -134,18 +134,6 @@ func (c *Client) findJobCollections(ctx context.Context, target Target) ([]*pb.C
 		options.CollectionIds = append(options.CollectionIds, collection.GetId())
 	}
 	return collections, options, nil
-}
-
-// requireJobs fails until the federation has the version that added jobs.
-func (c *Client) requireJobs(ctx context.Context) error {
-	getVersion := func() uint32 { return version.Decode(c.profile.Trust.GetRegistry().GetFederationVersion()) }
-	if getVersion() >= version.V4 {
-		return nil
-	}
-	if err := c.profile.Core.RefreshRegistry(ctx); err != nil || getVersion() >= version.V4 {
-		return errcode.FromRPC(err)
-	}
-	return errcode.New(errcode.Unavailable, "jobs need federation version %d, but version %d is active", version.V4, getVersion())
 }
 
 // StartJob records a protect of target, which the agents of its collections run and resume by themselves. It returns once
@@ -226,7 +214,7 @@ func (c *Client) notifyAgent(ctx context.Context, collection *pb.Collection, sta
 func (c *Client) listJobStatuses(ctx context.Context, request *pb.ListJobsRequest) (statuses []*pb.JobStatus, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
-	if err := c.requireJobs(ctx); err != nil {
+	if err := c.profile.Core.RequireVersion(ctx, version.V4, "jobs"); err != nil {
 		return nil, err
 	}
 	stream, err := c.getJobsClient().ListJobs(ctx, request)

@@ -207,7 +207,7 @@ func TestUpgradedFederationHasArchivesAndUsageButNoQuota(t *testing.T) {
 	virtual.RunAtVersion3(t, newTopology(5), func(t *testing.T, federation *simtest.Federation) {
 		f := newFixture(t, federation)
 		for _, arguments := range [][]string{{"archive", "lab:"}, {"usage"}} {
-			require.Contains(t, string(f.requireOwnerExit(1, arguments...).Stderr), "federation version 4")
+			require.Contains(t, string(f.requireOwnerExit(4, arguments...).Stderr), "federation version 4")
 		}
 		require.Empty(t, f.listFragments())
 		f.runAsOwner("protect", "lab:")

@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/quantity"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/cli/command"
 )
 
@@ -31,12 +32,8 @@ func formatQuota(row *pb.UsageRow) string {
 	return "a quota of " + humanize.IBytes(*row.QuotaBytes)
 }
 
-// explainQuotaError replaces the error of a core that has no quotas.
-func explainQuotaError(err error) error {
-	if errcode.IsUnimplemented(err) {
-		return errcode.New(errcode.Unavailable, "the release of the core has no usage or quotas; its administrator must upgrade it")
-	}
-	return err
+func requireQuotas(ctx context.Context, s session) error {
+	return s.Core.RequireVersion(ctx, version.V4, "usage and quotas")
 }
 
 func newUsageCommand(environment *command.Environment) *cobra.Command {
@@ -48,6 +45,9 @@ func newUsageCommand(environment *command.Environment) *cobra.Command {
 			}
 			ctx, cancel := s.WithTimeout(ctx)
 			defer cancel()
+			if err := requireQuotas(ctx, s); err != nil {
+				return err
+			}
 			report, err := pb.NewQuotasClient(s.Core).GetUsage(ctx, &pb.Empty{})
 			rows := report.GetUsers()
 			if grouping == "site" {
@@ -59,7 +59,7 @@ func newUsageCommand(environment *command.Environment) *cobra.Command {
 				err = s.PrintResult(usageJSON{row.Name, row.StoredBytes, row.QuotaBytes},
 					fmt.Sprintf("%-32s %10s with %s", names.EscapeText(row.Name), humanize.IBytes(row.StoredBytes), formatQuota(row)))
 			}
-			return explainQuotaError(err)
+			return err
 		})
 	usage.Flags().StringVar(&grouping, "by", "user", "`user` or site")
 	return usage
@@ -91,11 +91,14 @@ func runQuotaSet(ctx context.Context, s session, arguments []string) error {
 	}
 	ctx, cancel := s.WithTimeout(ctx)
 	defer cancel()
+	if err := requireQuotas(ctx, s); err != nil {
+		return err
+	}
 	response, err := pb.NewQuotasClient(s.Core).SetQuota(ctx, &pb.SetQuotaRequest{Name: arguments[0], Quota: quota})
 	if errcode.Get(err) == errcode.NotFound && !strings.Contains(arguments[0], "@") {
 		return fmt.Errorf("%w; a user is named as NAME@SITE", errcode.FromRPC(err))
 	} else if err != nil {
-		return explainQuotaError(err)
+		return err
 	}
 	row := response.GetRow()
 	value := struct {

@@ -5,16 +5,17 @@ import (
 	"context"
 	"slices"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // showUsage has a user's own row and that of their site, or all rows for an administrator.
 func showUsage(ctx context.Context, e *exchange) error {
+	if err := e.viewer.Profile.Core.RequireVersion(ctx, version.V4, "usage and quotas"); err != nil {
+		return err
+	}
 	report, err := pb.NewQuotasClient(e.viewer.Profile.Core).GetUsage(ctx, &pb.Empty{})
-	if errcode.IsUnimplemented(err) {
-		return errcode.New(errcode.Unavailable, "the release of the core has no usage or quotas; its administrator must upgrade it")
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	for _, rows := range [][]*pb.UsageRow{report.Users, report.Sites} {

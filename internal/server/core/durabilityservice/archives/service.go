@@ -46,7 +46,7 @@ func (s *Service) requireCollection(ctx context.Context, name string, path []byt
 		return nil, err
 	}
 	if active := s.replica.GetVersion(raftgroup.Durability); active < version.V4 {
-		return nil, errcode.New(errcode.Conflict, "an archive needs federation version %d, and %d is active", version.V4, active)
+		return nil, errcode.New(errcode.Unavailable, "an archive needs federation version %d, and %d is active", version.V4, active)
 	}
 	if collection.Unpublished {
 		return nil, errcode.New(errcode.NotFound, "collection %q is unpublished", name)

@@ -39,7 +39,7 @@ func (s *Service) prepareRead(ctx context.Context) error {
 		return err
 	}
 	if active := s.replica.GetVersion(raftgroup.Durability); active < version.V4 {
-		return errcode.New(errcode.Conflict, "usage and quotas need federation version %d, and %d is active", version.V4, active)
+		return errcode.New(errcode.Unavailable, "usage and quotas need federation version %d, and %d is active", version.V4, active)
 	}
 	return s.syncOwners(ctx)
 }
