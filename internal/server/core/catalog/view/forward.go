@@ -112,7 +112,16 @@ func ServeUnary[Message, Response any](ctx context.Context, c *Core, message Mes
 		return serve(ctx, r, message)
 	}
 	c.lagStates[lagging.group].leaderReplyCount.Add(1)
-	return response, errcode.FromRPC(err)
+	return response, convertForwardedError(err)
+}
+
+// convertForwardedError passes on that the leader lacks the method, so that the caller uses its fallback
+// for older releases.
+func convertForwardedError(err error) error {
+	if errcode.IsUnimplemented(err) {
+		return status.Errorf(codes.Unimplemented, "forward to the leader: %v", errcode.FromRPC(err))
+	}
+	return errcode.FromRPC(err)
 }
 
 // ServeStream is ServeUnary for a stream of pages to a reader. serve keeps the resume position in
@@ -151,7 +160,7 @@ func ServeStream[Message, Page any](c *Core, message Message, stream grpc.Server
 	if lagging.isOptional && !isAnswered && err != nil && !errcode.IsRefusal(err) {
 		return serve(ctx, r, message, stream.Send)
 	}
-	return errcode.FromRPC(err)
+	return convertForwardedError(err)
 }
 
 func ReceivePages[Page any](pages grpc.ServerStreamingClient[Page], visit func(*Page) error) error {
