@@ -16,8 +16,10 @@ backup. When they are not, or exceed a quarter of its size, the core takes a ful
 entries and compares the running hash. That also reuses the stream of chunks, so a running core serves its increment to a restore
 at another site like any backup.
 
-**Costs.** An increment relies on a base that is up to a day old, whose size is checked, but not its bytes. Three sites have such a
-pair. The base is known only in memory, so the first request after a restart is a full backup: finding it again would read the whole file.
+**Costs.** An increment relies on a base that is up to a day old, so each one first reads its base from the disk and compares
+the checksum. A check of the size alone, the first design, let [a damaged base count](../bugs/restore/increment_on_damaged_base_counts.md).
+A request therefore still reads the whole state once, but neither iterates nor writes it: 0.4 to 1.8 s of CPU time for 512 MiB, in three runs
+on an overloaded machine. The base is known only in memory, so the first request after a restart is a full backup.
 
 **Result.** After three small compactions beside 14,000 files, the test requires an increment below a tenth of its base, and restores from it.
 No time was measured at a size where it matters; at 200,000 files the full backup was about 0.9 s of a core's CPU time in `compact`.

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/internal/server/core/backup"
 	"github.com/fedstore/fedstore/test/virtual"
 )
 
@@ -47,9 +48,16 @@ func TestBackupOfACompactionHasOnlyTheChangesAndRestoresThem(t *testing.T) {
 		// A core whose base is gone takes a full backup, and removes the useless increment.
 		lostPath, _ := getOnlyBackup("site03", ".backup")
 		require.NoError(t, os.Remove(lostPath))
+		// So does one whose base is damaged.
+		damagedPath, _ := getOnlyBackup("site04", ".backup")
+		require.NoError(t, sim.FlipBit(damagedPath, 0.5))
 		compactCollection(names[2])
 		replacementPath, _ := getOnlyBackup("site03", "")
 		require.Equal(t, ".backup", filepath.Ext(replacementPath))
+		require.NoError(t, os.Remove(damagedPath))
+		replacementPath, _ = getOnlyBackup("site04", "")
+		_, err := backup.ReadSummary(replacementPath)
+		require.NoError(t, err)
 
 		basePath, baseBytes := getOnlyBackup("site02", ".backup")
 		incrementPath, incrementBytes := getOnlyBackup("site02", ".increment")

@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"crypto/sha256"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,4 +72,24 @@ func TestRequestedBackupsDoNotDisplacePeriodicOnes(t *testing.T) {
 		hours = append(hours, file.time.Sub(start).Hours())
 	}
 	require.Equal(t, []float64{0, 24, 48, 59}, hours)
+}
+
+func TestBaseOfAnIncrementMustHaveTheWrittenBytes(t *testing.T) {
+	a := archive{[]string{t.TempDir()}, vfs.Default.GetDiskUsage}
+	base, err := a.addFile(&pb.BackupHeader{}, func(send func(*pb.RaftSnapshotChunk) error) error {
+		return send(&pb.RaftSnapshotChunk{Pairs: make([]byte, readSizeBytes)})
+	})
+	require.NoError(t, err)
+	require.NoError(t, a.verifyBase(t.Context(), base))
+	written, err := os.ReadFile(base.path)
+	require.NoError(t, err)
+	changed := slices.Clone(written)
+	changed[readSizeBytes]++
+	for name, content := range map[string][]byte{
+		"changed": changed, "truncated": written[:len(written)-1], "extended": append(slices.Clone(written), 0), "empty": nil,
+		"replaced": addChecksum(changed[:len(changed)-sha256.Size]),
+	} {
+		require.NoError(t, os.WriteFile(base.path, content, 0o600))
+		require.Error(t, a.verifyBase(t.Context(), base), name)
+	}
 }

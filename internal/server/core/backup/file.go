@@ -31,6 +31,7 @@ const (
 	temporaryPattern    = ".fedstore-backup-*"
 	// syncIntervalBytes keeps each sync much shorter than that of a disk that counts as hung.
 	syncIntervalBytes = 16 << 20
+	readSizeBytes     = 1 << 20
 )
 
 // Source calls send with each chunk of a backup.
@@ -152,19 +153,15 @@ func Open(file *os.File) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	magic, expected, hash := make([]byte, len(backupMagic)), make([]byte, sha256.Size), sha256.New()
-	contentSize := info.Size() - sha256.Size
+	magic, contentSize := make([]byte, len(backupMagic)), info.Size()-sha256.Size
 	if _, err := file.ReadAt(magic, 0); err != nil || string(magic) != backupMagic || contentSize < int64(len(magic)) {
 		return nil, errcode.New(errcode.Invalid, "%q is not a file written by 'fedstore core backup'", file.Name())
 	}
-	_, hashErr := io.Copy(hash, io.NewSectionReader(file, 0, contentSize))
-	if _, err := file.ReadAt(expected, contentSize); err != nil || hashErr != nil {
-		return nil, errors.Join(hashErr, err)
+	checksum, err := verifyChecksum(file.Name(), io.NewSectionReader(file, 0, info.Size()), contentSize)
+	if err != nil {
+		return nil, err
 	}
-	if actual := hash.Sum(nil); !bytes.Equal(expected, actual) {
-		return nil, errcode.New(errcode.Corrupt, "%q is truncated or corrupt: it ends in checksum %x, but its content has %x", file.Name(), expected, actual)
-	}
-	reader := &Reader{Header: &pb.BackupHeader{}, checksum: expected, input: bufio.NewReader(io.NewSectionReader(file, int64(len(magic)), contentSize-int64(len(magic))))}
+	reader := &Reader{Header: &pb.BackupHeader{}, checksum: checksum, input: bufio.NewReader(io.NewSectionReader(file, int64(len(magic)), contentSize-int64(len(magic))))}
 	if err := reader.readMessage(reader.Header); err != nil {
 		return nil, err
 	}
@@ -172,6 +169,21 @@ func Open(file *os.File) (*Reader, error) {
 		return nil, errcode.New(errcode.Invalid, "%q has backup format %d; this program reads formats up to %d", file.Name(), version, incrementFormatVersion)
 	}
 	return reader, nil
+}
+
+// verifyChecksum returns the rest of input, which must be the SHA-256 of its first contentSize bytes.
+func verifyChecksum(path string, input io.Reader, contentSize int64) (checksum []byte, err error) {
+	hash := sha256.New()
+	if _, err := io.CopyBuffer(hash, io.LimitReader(input, contentSize), make([]byte, readSizeBytes)); err != nil {
+		return nil, err
+	}
+	if checksum, err = io.ReadAll(io.LimitReader(input, sha256.Size+1)); err != nil {
+		return nil, err
+	}
+	if actual := hash.Sum(nil); !bytes.Equal(checksum, actual) {
+		return nil, errcode.New(errcode.Corrupt, "%q is truncated or corrupt: it ends in checksum %x, but its content has %x", path, checksum, actual)
+	}
+	return checksum, nil
 }
 
 func (r *Reader) readMessage(message proto.Message) error {

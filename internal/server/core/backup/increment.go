@@ -3,6 +3,8 @@ package backup
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pagecache"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 )
@@ -39,15 +42,43 @@ type fullBackup struct {
 	incrementCount int
 }
 
-// addIncrement writes an increment of base, and returns its path. It changes header.
+// guardedReader reads a file on disk until ctx ends. It must not be used after an error, since an abandoned call still
+// writes to the caller's buffer.
+type guardedReader struct {
+	ctx  context.Context
+	disk diskguard.Directory
+	file *os.File
+}
+
+func (r guardedReader) Read(data []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return diskguard.CallIn(r.disk, func() (int, error) { return r.file.Read(data) })
+}
+
+// verifyBase fails unless the disk still has the bytes that were written for base.
+func (a archive) verifyBase(ctx context.Context, base *fullBackup) (err error) {
+	disk := a.getDisk(filepath.Dir(base.path))
+	file, err := disk.OpenFile(func() (*os.File, error) { return os.Open(base.path) })
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.CloseFile(file)) }()
+	if err := disk.RunCall(func() error { return pagecache.EvictPages(file) }); err != nil {
+		return err
+	}
+	checksum, err := verifyChecksum(base.path, guardedReader{ctx, disk, file}, base.sizeBytes-sha256.Size)
+	if err == nil && !bytes.Equal(checksum, base.checksum) {
+		return fmt.Errorf("%q has checksum %x; expected %x", base.path, checksum, base.checksum)
+	}
+	return err
+}
+
+// addIncrement writes an increment of base, which verifyBase has accepted, and returns its path. It changes header.
 func (a archive) addIncrement(base *fullBackup, header *pb.BackupHeader, source Source) (string, error) {
 	disk := a.getDisk(filepath.Dir(base.path))
-	usage, err := diskguard.CallIn(disk, func() (vfs.DiskUsage, error) {
-		if info, err := os.Stat(base.path); err != nil || info.Size() != base.sizeBytes {
-			return vfs.DiskUsage{}, cmp.Or(err, fmt.Errorf("%q no longer has %d bytes", base.path, base.sizeBytes))
-		}
-		return a.getDiskUsage(base.path)
-	})
+	usage, err := diskguard.CallIn(disk, func() (vfs.DiskUsage, error) { return a.getDiskUsage(base.path) })
 	if err != nil {
 		return "", err
 	}

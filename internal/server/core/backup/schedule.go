@@ -46,7 +46,7 @@ type Schedule struct {
 	newestTime time.Time
 	// failure is that of the last attempt.
 	failure error
-	// newestLogIndex is a durability log index that the backup at newestPath includes; 0 until this process takes one.
+	// newestLogIndex is a durability log index that the backup at newestPath includes; 0 unless this process has a usable one.
 	newestLogIndex uint64
 	newestPath     string
 	// attemptEnded is closed and replaced after each attempt.
@@ -187,7 +187,7 @@ func (s *Schedule) writeBackup(ctx context.Context, header *pb.BackupHeader, may
 		}
 	}
 	if base := s.base; mayBeIncrement && base != nil && base.sizeBytes >= minBaseBytes &&
-		s.runtime.Trust.GetRegistry().GetFederationVersion() >= version.V4 {
+		s.runtime.Trust.GetRegistry().GetFederationVersion() >= version.V4 && s.isBaseIntact(ctx) {
 		source := func(send func(*pb.RaftSnapshotChunk) error) error {
 			return s.replica.BackUpIncrement(base.states, send)
 		}
@@ -203,6 +203,18 @@ func (s *Schedule) writeBackup(ctx context.Context, header *pb.BackupHeader, may
 	}
 	s.base = added
 	return added.path, err
+}
+
+// isBaseIntact reads s.base. If that fails, neither it nor its increment counts any longer.
+func (s *Schedule) isBaseIntact(ctx context.Context) bool {
+	err := s.getArchive().verifyBase(ctx, s.base)
+	if err != nil && ctx.Err() == nil {
+		s.runtime.Logger.Warn("the last full backup is unusable; taking another", "error", err)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.newestLogIndex = 0
+	}
+	return err == nil
 }
 
 // ConfirmCurrent returns once replica has everything that any group committed before the call.
