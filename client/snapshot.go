@@ -83,7 +83,7 @@ func (c *Client) readSnapshots(
 			snapshots = append(snapshots, Snapshot{
 				ID: snapshot.GetId(), Time: fromNanos(snapshot.GetTimeNs()), Path: string(snapshot.GetPath()),
 				FileCount: uint64(counts.GetFileCount()), TotalBytes: uint64(counts.GetTotalBytes()),
-				MissingCount: uint64(counts.GetMissingCount()), PruneEffect: effectsByID[snapshot.GetId()],
+				MissingCount: uint64(counts.GetMissingCount()) - countUnstableFiles(counts), PruneEffect: effectsByID[snapshot.GetId()],
 				UnstableCount: countUnstableFiles(counts),
 				RetainUntil:   fromNanos(snapshot.GetRetainUntilNs()), DeleteAfter: fromNanos(snapshot.GetDeleteAfterNs()),
 			})

@@ -19,7 +19,10 @@ func runGroupCommands(t *testing.T, federation *simtest.Federation) {
 		group create lab
 		group add lab READER --expires 1d
 		grant described group:lab --role manager
+		group add lab READER --expires 2d
+		grant granted READER
 		grant granted READER --role manager --with-snapshots
+		grant granted READER --expires 1d
 		guest allow granted`)) {
 		federation.RunAsUser(t, ownerSite, strings.Fields(line)...)
 	}
@@ -28,6 +31,10 @@ func runGroupCommands(t *testing.T, federation *simtest.Federation) {
 		federation.RunAsUser(t, site, "guest", "create", "described", "--tag", "v1", "--expires", "1d")
 	}
 	federation.RequireExit(t, 3, federation.GetUserProfile(readerSite), "transfer", "granted", sim.GetUser(readerSite))
+	// The first new owner is a member, and the second is none.
+	federation.RunAsUser(t, ownerSite, "transfer", "group:lab", sim.GetUser(readerSite))
+	federation.RunAsUser(t, readerSite, "transfer", "group:lab", sim.GetUser(ownerSite))
+	federation.RunAsUser(t, ownerSite, "group", "add", "lab", sim.GetUser(readerSite))
 	federation.RunAsUser(t, ownerSite, "group", "remove", "lab", sim.GetUser(readerSite))
 	federation.RunAsUser(t, ownerSite, "transfer", "group:lab", sim.GetUser(readerSite))
 	federation.RunAsUser(t, readerSite, "group", "delete", "lab")

@@ -34,13 +34,7 @@ func createSnapshotLog(t *testing.T, state *pb.RaftAppliedState) *recordedLog {
 	_, err := driver.SaveFiles(file)
 	require.NoError(t, err)
 	for file.Mode = range uint32(3) {
-		opening := &pb.OpenStageRequest{RequestId: []byte{byte(file.Mode)}}
-		stageID := apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_OpenStage{OpenStage: opening}}).Opened.StageId
-		var batch contentstate.EntryBatch
-		batch.AddEntry(file.Path, contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
-		entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: batch.Packed}
-		apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}})
-		apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_CommitStage{CommitStage: stageID}})
+		commitEntry(apply, file.Path, contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
 	}
 	prune := &pb.PruneSnapshotsCommand{Rules: &pb.PruneRules{KeepLastCount: 1}, RetentionPeriodNs: 1}
 	require.Len(t, apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_PruneSnapshots{PruneSnapshots: prune}}).Snapshots, 2)
@@ -50,7 +44,57 @@ func createSnapshotLog(t *testing.T, state *pb.RaftAppliedState) *recordedLog {
 	apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_FinishSweep{FinishSweep: finish}})
 	apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: recordBlobs(t, driver)}})
 	recordOmittedHashes(t, driver, apply)
+	recordUnstableFiles(t, driver, apply)
 	return log
+}
+
+// commitEntry returns a new snapshot with entry, whose content must have a copy.
+func commitEntry(applyCommand func(*pb.SnapshotCommand) *pb.SnapshotResult, path []byte, entry contentstate.TreeEntry) *pb.Snapshot {
+	opening := &pb.OpenStageRequest{RequestId: []byte("entry")}
+	stageID := applyCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_OpenStage{OpenStage: opening}}).Opened.StageId
+	var batch contentstate.EntryBatch
+	batch.AddEntry(path, entry)
+	entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: batch.Packed}
+	applyCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}})
+	return applyCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_CommitStage{CommitStage: stageID}}).Snapshots[0]
+}
+
+// recordUnstableFiles saves and links unstable copies without a stage. One then gets an unstable entry, whose prune keeps the
+// snapshot that it names, and a stable entry.
+func recordUnstableFiles(t *testing.T, driver *durabilitytest.Driver, applyCommand func(*pb.SnapshotCommand) *pb.SnapshotResult) {
+	const sessionID, purpose = 3, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT
+	newFile := func(path string, number byte) *pb.FileVersion {
+		return &pb.FileVersion{CollectionId: 1, Path: []byte(path), Hash: bytes.Repeat([]byte{number}, 32), Size: 1}
+	}
+	isUnstable := func(file *pb.FileVersion) bool {
+		durableCopy, err := contentstate.GetCopy(driver.Reader, 1, file.Path, file.Hash)
+		require.NoError(t, err)
+		return durableCopy.IsUnstable
+	}
+	stable, unstable, linked := newFile("status", 10), newFile("status", 11), newFile("status-link", 11)
+	for _, file := range []*pb.FileVersion{stable, unstable} {
+		items := []*pb.PackItem{durabilitytest.NewBlobItem(file, 0)}
+		stripe, err := driver.ReserveRecords(sessionID, purpose, "", items...)
+		require.NoError(t, err)
+		command := durabilitytest.NewCommitCommand(stripe, items)
+		if file == unstable {
+			command.GetCommitStripe().UnstablePaths = [][]byte{file.Path}
+		}
+		_, err = driver.Execute(command)
+		require.NoError(t, err)
+	}
+	link := &pb.LinkCopiesRequest{SessionId: sessionID, Files: []*pb.FileVersion{linked}, Purpose: purpose, UnstablePaths: [][]byte{linked.Path}}
+	_, err := driver.Execute(contentstate.NewLinkCommand(1, durabilitytest.Region, link))
+	require.NoError(t, err)
+	require.Equal(t, []bool{false, true, true}, []bool{isUnstable(stable), isUnstable(unstable), isUnstable(linked)})
+
+	stableID := commitEntry(applyCommand, stable.Path, contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, stable), false)).Id
+	snapshot := commitEntry(applyCommand, unstable.Path, contentstate.NewUnstableEntry(index.AppendVersion(nil, unstable), stableID))
+	require.Equal(t, map[uint64]int64{stableID: 1}, snapshot.Counts.UnstableCounts)
+	prune := &pb.PruneSnapshotsCommand{Rules: &pb.PruneRules{KeepLastCount: 1}, RetentionPeriodNs: 1}
+	applyCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_PruneSnapshots{PruneSnapshots: prune}})
+	commitEntry(applyCommand, unstable.Path, contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, unstable), false))
+	require.False(t, isUnstable(unstable))
 }
 
 // recordOmittedHashes commits a stripe whose items omit the hashes of staged entries.

@@ -87,3 +87,22 @@ func TestScheduleOfAManagerEndsWithTheRole(t *testing.T) {
 		f.requireLastSnapshot()
 	})
 }
+
+func TestScheduleOfAGroupOwnerEndsWithTheTransferOfTheGroup(t *testing.T) {
+	runFixture(t, newSmallFiles(), func(f *fixture) {
+		manager := sim.GetUser(otherSite)
+		f.runCommand(0, "group", "create", "lab")
+		f.runCommand(0, "grant", "data", "group:lab", "--role", "manager")
+		f.runCommand(0, "group", "add", "lab", manager)
+		jobID := f.startManagerJob("data:", "--every", "1h")
+		// A member who becomes the owner keeps the role throughout.
+		f.runCommand(0, "transfer", "group:lab", manager)
+		f.runAsManager(0, "transfer", "group:lab", manager)
+		require.Equal(f.t, "scheduled", f.getJob(jobID).State)
+
+		f.runAsManager(0, "transfer", "group:lab", sim.GetUser(ownerSite))
+		f.runCommand(0, "transfer", "group:lab", manager)
+		require.Equal(f.t, "fenced", f.getJob(jobID).State)
+		require.Equal(f.t, "scheduled", f.getJob(f.startManagerJob("data:", "--every", "1h")).State)
+	})
+}

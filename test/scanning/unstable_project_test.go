@@ -1,6 +1,9 @@
 package scanning
 
 import (
+	"fmt"
+	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -22,5 +25,35 @@ func TestProtectOfAProjectNamesItsUnstableFile(t *testing.T) {
 			assert.ErrorContains(t, err, "exit status 5", site)
 			assert.Contains(t, string(result.Stderr), "unstable", site)
 		}
+	})
+}
+
+func TestProtectOfAProjectAcceptsNoUnstableCopyOfAnAbortedStage(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, sim.NewTopology(5), func(t *testing.T, federation *simtest.Federation) {
+		root := federation.WriteFiles(t, "instrument", map[string][]byte{"status": make([]byte, statusSize), "other": nil})
+		federation.RunAsUser(t, "site01", "publish", root, "--name", "instrument")
+		federation.RunAsUser(t, "site01", "protect", "instrument:other")
+		defer startOverwrites(t, filepath.Join(root, "status"))()
+		profilePath := federation.GetUserProfile("site01")
+		var protect sync.WaitGroup
+		protect.Go(func() {
+			_, err := federation.RunCommand(t.Context(), profilePath, "protect", "instrument:status")
+			assert.ErrorContains(t, err, "exit status 5")
+		})
+		// Each unprotect aborts the open stage, and each project pins the version that the index has then.
+		const projectCount = 12
+		for i := range projectCount {
+			federation.RunAsUser(t, "site01", "unprotect", "instrument:other")
+			federation.RunAsUser(t, "site01", "unprotect", "instrument:other", "--undo")
+			federation.RunAsUser(t, "site01", "project", "create", fmt.Sprint("paper", i))
+			federation.RunAsUser(t, "site01", "project", "add", fmt.Sprint("paper", i), "instrument:status", "--no-scan")
+		}
+		protect.Wait()
+		var messages string
+		for i := range projectCount {
+			messages += string(federation.RequireExit(t, 5, profilePath, "protect", fmt.Sprintf("paper%d:", i)).Stderr)
+		}
+		assert.Contains(t, messages, "kept, but unstable")
 	})
 }

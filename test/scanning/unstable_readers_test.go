@@ -58,5 +58,12 @@ func TestNoReaderFallsBackOnAnUnstableCopyAndSucceeds(t *testing.T) {
 		page, err := pages.Recv()
 		require.NoError(t, err)
 		require.Contains(t, page.Entries[0].Failure.GetMessage(), "unstable")
+
+		// Such a client lists a snapshot as complete if its MissingCount is 0.
+		snapshots, err := pb.NewSnapshotsClient(owner.Core).ListSnapshots(t.Context(), &pb.ListSnapshotsRequest{Collection: "instrument"})
+		require.NoError(t, err)
+		snapshotPage, err := snapshots.Recv()
+		require.NoError(t, err)
+		require.EqualValues(t, 1, snapshotPage.Snapshots[0].Counts.MissingCount)
 	})
 }

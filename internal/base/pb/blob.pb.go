@@ -181,8 +181,10 @@ type LinkCopiesCommand struct {
 	RetainUntilNs    int64          `protobuf:"varint,2,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	Purpose          SessionPurpose `protobuf:"varint,3,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
 	CollectionRegion string         `protobuf:"bytes,4,opt,name=collection_region,json=collectionRegion,proto3" json:"collection_region,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in CommitStripeCommand.
+	UnstablePaths [][]byte `protobuf:"bytes,320,rep,name=unstable_paths,json=unstablePaths,proto3" json:"unstable_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkCopiesCommand) Reset() {
@@ -241,6 +243,13 @@ func (x *LinkCopiesCommand) GetCollectionRegion() string {
 		return x.CollectionRegion
 	}
 	return ""
+}
+
+func (x *LinkCopiesCommand) GetUnstablePaths() [][]byte {
+	if x != nil {
+		return x.UnstablePaths
+	}
+	return nil
 }
 
 type PlanBlobsRequest struct {
@@ -452,6 +461,8 @@ type LinkCopiesRequest struct {
 	// As in a reservation; either may open the session.
 	RetainUntilNs int64          `protobuf:"varint,3,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	Purpose       SessionPurpose `protobuf:"varint,4,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
+	// As in CommitStripeRequest.
+	UnstablePaths [][]byte `protobuf:"bytes,320,rep,name=unstable_paths,json=unstablePaths,proto3" json:"unstable_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +523,13 @@ func (x *LinkCopiesRequest) GetPurpose() SessionPurpose {
 		return x.Purpose
 	}
 	return SessionPurpose_SESSION_PURPOSE_BASE
+}
+
+func (x *LinkCopiesRequest) GetUnstablePaths() [][]byte {
+	if x != nil {
+		return x.UnstablePaths
+	}
+	return nil
 }
 
 type LinkCopiesResponse struct {
@@ -713,7 +731,7 @@ var File_fedstore_v1_blob_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_blob_proto_rawDesc = "" +
 	"\n" +
-	"\x16fedstore/v1/blob.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1afedstore/v1/snapshot.proto\"\x9e\x01\n" +
+	"\x16fedstore/v1/blob.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x1afedstore/v1/snapshot.proto\"\x9e\x01\n" +
 	"\bBlobPart\x12+\n" +
 	"\x06extent\x18\x01 \x01(\v2\x13.fedstore.v1.ExtentR\x06extent\x12/\n" +
 	"\x06record\x18\x02 \x01(\v2\x17.fedstore.v1.BlobRecordR\x06record\x12\x1d\n" +
@@ -728,12 +746,13 @@ const file_fedstore_v1_blob_proto_rawDesc = "" +
 	"\n" +
 	"copy_count\x18\x04 \x01(\x04R\tcopyCount\x12\x1f\n" +
 	"\vrange_count\x18\x05 \x01(\x04R\n" +
-	"rangeCount\"\xb5\x01\n" +
+	"rangeCount\"\xe3\x01\n" +
 	"\x11LinkCopiesCommand\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12&\n" +
 	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\x125\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\x12+\n" +
-	"\x11collection_region\x18\x04 \x01(\tR\x10collectionRegion\"\xa3\x01\n" +
+	"\x11collection_region\x18\x04 \x01(\tR\x10collectionRegion\x12,\n" +
+	"\x0eunstable_paths\x18\xc0\x02 \x03(\fB\x04\x88\xb5\x18\x04R\runstablePaths\"\xa3\x01\n" +
 	"\x10PlanBlobsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12\x16\n" +
@@ -750,13 +769,14 @@ const file_fedstore_v1_blob_proto_rawDesc = "" +
 	"\n" +
 	"PlansEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.fedstore.v1.BlobPlanR\x05value:\x028\x01\"\xc1\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.fedstore.v1.BlobPlanR\x05value:\x028\x01\"\xe9\x01\n" +
 	"\x11LinkCopiesRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12&\n" +
 	"\x0fretain_until_ns\x18\x03 \x01(\x03R\rretainUntilNs\x125\n" +
-	"\apurpose\x18\x04 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\"Z\n" +
+	"\apurpose\x18\x04 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\x12&\n" +
+	"\x0eunstable_paths\x18\xc0\x02 \x03(\fR\runstablePaths\"Z\n" +
 	"\x12LinkCopiesResponse\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12'\n" +
 	"\x0frefused_indexes\x18\x02 \x03(\rR\x0erefusedIndexes\"\x83\x01\n" +
@@ -846,6 +866,7 @@ func file_fedstore_v1_blob_proto_init() {
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_keys_proto_init()
 	file_fedstore_v1_manifest_proto_init()
+	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

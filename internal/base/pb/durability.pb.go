@@ -789,8 +789,10 @@ type CommitStripeRequest struct {
 	Purpose SessionPurpose `protobuf:"varint,70,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
 	// Stripes with parts of these items, whose commits the writer has just sent to this core. This one follows them in the log.
 	PrecedingStripeIds []uint64 `protobuf:"varint,310,rep,packed,name=preceding_stripe_ids,json=precedingStripeIds,proto3" json:"preceding_stripe_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The paths of the items that were read without a lease.
+	UnstablePaths [][]byte `protobuf:"bytes,320,rep,name=unstable_paths,json=unstablePaths,proto3" json:"unstable_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitStripeRequest) Reset() {
@@ -875,6 +877,13 @@ func (x *CommitStripeRequest) GetPurpose() SessionPurpose {
 func (x *CommitStripeRequest) GetPrecedingStripeIds() []uint64 {
 	if x != nil {
 		return x.PrecedingStripeIds
+	}
+	return nil
+}
+
+func (x *CommitStripeRequest) GetUnstablePaths() [][]byte {
+	if x != nil {
+		return x.UnstablePaths
 	}
 	return nil
 }
@@ -2428,7 +2437,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\rgroup_indexes\x18\x04 \x03(\rR\fgroupIndexes\x12\x1f\n" +
 	"\vavoid_sites\x18\x05 \x03(\tR\n" +
 	"avoidSites\x12\x1a\n" +
-	"\boptional\x18\x06 \x01(\bR\boptional\"\x83\x03\n" +
+	"\boptional\x18\x06 \x01(\bR\boptional\"\xab\x03\n" +
 	"\x13CommitStripeRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1b\n" +
@@ -2438,7 +2447,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x0ffragment_hashes\x18\x05 \x03(\fR\x0efragmentHashes\x12M\n" +
 	"\x10acknowledgements\x18\x06 \x03(\v2!.fedstore.v1.GroupAcknowledgementR\x10acknowledgements\x125\n" +
 	"\apurpose\x18F \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\x121\n" +
-	"\x14preceding_stripe_ids\x18\xb6\x02 \x03(\x04R\x12precedingStripeIds\"\xb8\x01\n" +
+	"\x14preceding_stripe_ids\x18\xb6\x02 \x03(\x04R\x12precedingStripeIds\x12&\n" +
+	"\x0eunstable_paths\x18\xc0\x02 \x03(\fR\runstablePaths\"\xb8\x01\n" +
 	"\x14CommitStripeResponse\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x121\n" +

@@ -1702,7 +1702,9 @@ type CommitStripeCommand struct {
 	// path, and this is the SHA-256 of items with those hashes restored.
 	ItemsDigest []byte `protobuf:"bytes,6,opt,name=items_digest,json=itemsDigest,proto3" json:"items_digest,omitempty"`
 	// Output of durability.ListLabelSalts. Unlike items, it is not stored with the stripe.
-	LabelSalts    [][]byte `protobuf:"bytes,7,rep,name=label_salts,json=labelSalts,proto3" json:"label_salts,omitempty"`
+	LabelSalts [][]byte `protobuf:"bytes,7,rep,name=label_salts,json=labelSalts,proto3" json:"label_salts,omitempty"`
+	// A new copy of these paths gets DurableCopy.is_unstable, also if no stage claims it.
+	UnstablePaths [][]byte `protobuf:"bytes,320,rep,name=unstable_paths,json=unstablePaths,proto3" json:"unstable_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1782,6 +1784,13 @@ func (x *CommitStripeCommand) GetItemsDigest() []byte {
 func (x *CommitStripeCommand) GetLabelSalts() [][]byte {
 	if x != nil {
 		return x.LabelSalts
+	}
+	return nil
+}
+
+func (x *CommitStripeCommand) GetUnstablePaths() [][]byte {
+	if x != nil {
+		return x.UnstablePaths
 	}
 	return nil
 }
@@ -3597,7 +3606,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\x12;\n" +
 	"\n" +
 	"placements\x18\x03 \x03(\v2\x1b.fedstore.v1.GroupPlacementR\n" +
-	"placements\"\xb3\x02\n" +
+	"placements\"\xe1\x02\n" +
 	"\x13CommitStripeCommand\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12!\n" +
 	"\fpack_capsule\x18\x02 \x01(\fR\vpackCapsule\x12\x14\n" +
@@ -3606,7 +3615,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x10acknowledgements\x18\x05 \x03(\v2!.fedstore.v1.GroupAcknowledgementR\x10acknowledgements\x12'\n" +
 	"\fitems_digest\x18\x06 \x01(\fB\x04\x88\xb5\x18\x02R\vitemsDigest\x12%\n" +
 	"\vlabel_salts\x18\a \x03(\fB\x04\x88\xb5\x18\x02R\n" +
-	"labelSalts\"1\n" +
+	"labelSalts\x12,\n" +
+	"\x0eunstable_paths\x18\xc0\x02 \x03(\fB\x04\x88\xb5\x18\x04R\runstablePaths\"1\n" +
 	"\x12AbortStripeCommand\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\"\x15\n" +
 	"\x13RenewSessionCommand\"G\n" +

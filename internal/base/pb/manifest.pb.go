@@ -1346,7 +1346,7 @@ type DurableCopy struct {
 	IsArchived bool `protobuf:"varint,300,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
 	// While such an unprotect has released it: its archive record, which an undo stores again.
 	ReleasedArchiveRecord []byte `protobuf:"bytes,301,opt,name=released_archive_record,json=releasedArchiveRecord,proto3" json:"released_archive_record,omitempty"`
-	// Only unstable entries have had this version, so the file may never have had this content.
+	// This version has only been read without a lease, so the file may never have had this content.
 	IsUnstable    bool `protobuf:"varint,320,opt,name=is_unstable,json=isUnstable,proto3" json:"is_unstable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

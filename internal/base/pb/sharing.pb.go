@@ -1788,9 +1788,11 @@ type UserGroup struct {
 	Name  string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Its owner has not confirmed it since a restore, so it gives no access.
-	IsSuspended   bool `protobuf:"varint,4,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSuspended bool `protobuf:"varint,4,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// The log index since which owner has been a member or the owner without interruption. 0 for the creator.
+	OwnerStartIndex uint64 `protobuf:"varint,5,opt,name=owner_start_index,json=ownerStartIndex,proto3" json:"owner_start_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UserGroup) Reset() {
@@ -1849,6 +1851,13 @@ func (x *UserGroup) GetIsSuspended() bool {
 		return x.IsSuspended
 	}
 	return false
+}
+
+func (x *UserGroup) GetOwnerStartIndex() uint64 {
+	if x != nil {
+		return x.OwnerStartIndex
+	}
+	return 0
 }
 
 // Guest limits a reader's grant to one tag, and to the holder of a secret.
@@ -2468,12 +2477,13 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x0ewith_snapshots\x18\x05 \x01(\bB\x04\x88\xb5\x18\x04R\rwithSnapshots\x12.\n" +
 	"\x05guest\x18\x06 \x01(\v2\x12.fedstore.v1.GuestB\x04\x88\xb5\x18\x04R\x05guest\x12%\n" +
 	"\vstart_index\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x04R\n" +
-	"startIndex\"h\n" +
+	"startIndex\"\x94\x01\n" +
 	"\tUserGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12!\n" +
-	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\"\x82\x02\n" +
+	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\x12*\n" +
+	"\x11owner_start_index\x18\x05 \x01(\x04R\x0fownerStartIndex\"\x82\x02\n" +
 	"\x05Guest\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12\x10\n" +

@@ -2224,8 +2224,9 @@ func (x *PruneEffect) GetPinnedFileCounts() map[string]uint64 {
 }
 
 type SnapshotPage struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Snapshots []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their missing_count includes the unstable entries, so that a client which ignores those lists none as complete.
+	Snapshots []*Snapshot `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// Set in the first page of a prune that is not a dry run.
 	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// For a prune or its dry run. Each precedes its snapshot.

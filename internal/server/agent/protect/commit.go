@@ -63,7 +63,10 @@ func (p *jobPipeline) commitItems(
 			return nil, err
 		}
 		request.PrecedingStripeIds = plan.listUnfinishedPartStripes()
-		request.Items = payload.getItems()
+		request.Items, request.UnstablePaths = payload.getItems(), nil
+		for _, item := range request.Items {
+			request.UnstablePaths = p.job.appendIfUnstable(request.UnstablePaths, item.File)
+		}
 		savesNothing := !slices.ContainsFunc(request.Items, func(item *pb.PackItem) bool { return !item.GetAbandoned() })
 		if savesNothing || !payload.hasCurrentParts() {
 			return nil, errStripeObsolete

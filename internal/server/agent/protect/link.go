@@ -62,6 +62,7 @@ func (p *jobPipeline) linkFiles(ctx context.Context, files []*sourceFile) error 
 	}
 	for _, file := range files {
 		request.Files = append(request.Files, file.version)
+		request.UnstablePaths = p.job.appendIfUnstable(request.UnstablePaths, file.version)
 	}
 	p.session.mayBeOpen.Store(true)
 	response, err := CallCore(ctx, p.blobs.LinkCopies, request)

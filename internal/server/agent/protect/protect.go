@@ -64,6 +64,8 @@ type Job struct {
 	// IsOvertaken, if set, reports whether a later job has another version of a path. A link reads no original that
 	// would tell, so such a file fails instead.
 	IsOvertaken func(*pb.FileVersion) bool
+	// IsUnstable, if set, reports whether Source has read the file at path without a lease.
+	IsUnstable func(path []byte) bool
 	// BeginLinks, if set, precedes IsOvertaken for files. end follows the call that links them.
 	BeginLinks func(files []*pb.FileVersion) (end func())
 	// Limiter, if set, paces the bytes of the fragments. MaxPayloadSize, unless it is 0, bounds those of a stripe.
@@ -74,6 +76,14 @@ type Job struct {
 	// Report receives the job's cumulative counts when they change. Calls do not overlap, and the
 	// last one precedes the return of Run.
 	Report func(*pb.ProtectProgress)
+}
+
+// appendIfUnstable appends the path of file to paths if IsUnstable reports it.
+func (j *Job) appendIfUnstable(paths [][]byte, file *pb.FileVersion) [][]byte {
+	if j.IsUnstable != nil && j.IsUnstable(file.Path) {
+		return append(paths, file.Path)
+	}
+	return paths
 }
 
 // Run saves the job's files. A file that has changed or cannot be read is reported as a failure, and

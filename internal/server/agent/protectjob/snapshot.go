@@ -140,6 +140,7 @@ func (w *snapshotWriter) writeStage(
 	mayRepeat := func() bool { return w.captureAttemptCount < maxCaptureAttemptCount && changing.needsAnotherStage() }
 	uploads, planContext := w.startUploads(ctx, w.target, w.policy, protect.Job{
 		Source: changing, Purpose: pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, RetainUntilNanos: w.request.RetainUntilNs,
+		IsUnstable: changing.captures.IsUnstable,
 	})
 	confirmPlan, err := w.planStage(planContext, ctx, stage, uploads, observeUnsaved)
 	uploads.endPlan(err)

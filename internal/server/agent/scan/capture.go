@@ -58,6 +58,13 @@ func (c *Captures) ListUnstablePaths() []string {
 	return slices.Sorted(maps.Keys(c.unstablePaths))
 }
 
+// IsUnstable reports whether ListUnstablePaths has path.
+func (c *Captures) IsUnstable(path []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.unstablePaths[string(path)]
+}
+
 // HasPath reports whether the file at path is captured if possible. c may be nil.
 func (c *Captures) HasPath(path string) bool {
 	return c != nil && (c.paths[path] || c.unleasedPaths[path])

@@ -99,7 +99,9 @@ func (a *Access) addGroupRoles(reader kv.Reader) error {
 			return err
 		}
 		startIndex, expiresNanos := grant.StartIndex, grant.ExpiresNs
-		if group.Owner != a.User {
+		if group.Owner == a.User {
+			startIndex = max(startIndex, group.OwnerStartIndex)
+		} else {
 			member, err := getGrant(reader, group.Id, a.User)
 			if member == nil {
 				return err

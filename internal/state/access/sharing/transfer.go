@@ -52,6 +52,13 @@ func (a *Access) getOwner() string {
 }
 
 func (m *mutation) changeOwner(access *Access, newOwner string) (*pb.SharingResult, error) {
+	if group := access.Group; group != nil && group.Owner != newOwner {
+		member, err := getGrant(m.tx, group.Id, newOwner)
+		if err != nil {
+			return nil, err
+		}
+		group.OwnerStartIndex = cmp.Or(member.GetStartIndex(), m.entry.Index)
+	}
 	if err := m.deleteGrant(access, newOwner); err != nil {
 		return nil, err
 	}

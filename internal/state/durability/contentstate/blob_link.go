@@ -16,7 +16,7 @@ func NewLinkCommand(collectionID uint64, collectionRegion string, request *pb.Li
 	}
 	link := &pb.LinkCopiesCommand{
 		Items: stripestate.EncodeItems(collectionID, items), RetainUntilNs: request.RetainUntilNs, Purpose: request.Purpose,
-		CollectionRegion: collectionRegion,
+		CollectionRegion: collectionRegion, UnstablePaths: request.UnstablePaths,
 	}
 	return &pb.DurabilityCommand{SessionId: request.SessionId, Command: &pb.DurabilityCommand_LinkCopies{LinkCopies: link}}
 }
@@ -51,6 +51,7 @@ func (t *Transaction) LinkCopies(caller SessionCaller, command *pb.LinkCopiesCom
 		return err
 	}
 	defer w.Close()
+	w.setUnstablePaths(command.UnstablePaths)
 	if err := w.blobs.cursor.LoadFileBlobs(w.collectionID, files); err != nil {
 		return err
 	}

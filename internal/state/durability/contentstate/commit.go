@@ -78,6 +78,7 @@ func (t *Transaction) CommitStripe(caller SessionCaller, command *pb.CommitStrip
 		return err
 	}
 	defer writer.Close()
+	writer.setUnstablePaths(command.UnstablePaths)
 	stripestate.SetLabelSalts(items, command.LabelSalts)
 	plans, err := writer.planBlobs(stripe, items)
 	if err != nil || len(t.Result.RefusedIndexes) > 0 {

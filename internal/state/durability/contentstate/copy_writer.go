@@ -20,6 +20,8 @@ type copyWriter struct {
 	claimedPaths [][]byte
 	// resavesPart is set if the command stores a part of a hash that has a blob.
 	resavesPart bool
+	// isUnstablePath has the files that the writer has read without a lease.
+	isUnstablePath map[string]bool
 }
 
 // copyContent is a blob, or else extents, that was written or linked in region.
@@ -58,6 +60,13 @@ func (t *Transaction) newCopyWriter(sessionID uint64, session *pb.ProtectSession
 	}, nil
 }
 
+func (w *copyWriter) setUnstablePaths(paths [][]byte) {
+	w.isUnstablePath = make(map[string]bool, len(paths))
+	for _, path := range paths {
+		w.isUnstablePath[string(path)] = true
+	}
+}
+
 // Close releases the iterators, whose errors have been reported.
 func (w *copyWriter) Close() {
 	w.blobs.cursor.Close()
@@ -88,7 +97,7 @@ func (w *copyWriter) addCopy(file *pb.FileVersion, saved copyContent, isNew bool
 	}
 	purpose, keepsContent := w.session.Purpose, false
 	if durableCopy == nil {
-		durableCopy = &pb.DurableCopy{ProtectedNs: w.Entry.TimeNanos, IsAfterBase: true}
+		durableCopy = &pb.DurableCopy{ProtectedNs: w.Entry.TimeNanos, IsAfterBase: true, IsUnstable: w.isUnstablePath[string(file.Path)]}
 	} else if keepsContent, err = w.canKeepContent(durableCopy, file, saved); err != nil {
 		return err
 	} else if purpose == pb.SessionPurpose_SESSION_PURPOSE_BASE {

@@ -22,6 +22,11 @@ func (s *Service) sendSnapshots(
 		reportProgress := func() error { return stream.Send(&pb.SnapshotPage{}) }
 		err = contentstate.AddBaseCounts(s.replica.GetReader(raftgroup.Durability), collectionID, snapshots, reportProgress)
 	}
+	for _, snapshot := range snapshots {
+		for _, count := range snapshot.Counts.GetUnstableCounts() {
+			snapshot.Counts.MissingCount += count
+		}
+	}
 	for page := range slices.Chunk(snapshots, snapshotPageSize) {
 		if err == nil {
 			err = stream.Send(&pb.SnapshotPage{Snapshots: page})

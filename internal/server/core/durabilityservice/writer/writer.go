@@ -293,7 +293,7 @@ func (s *Service) proposeCommit(
 	complete := &pb.CommitStripeCommand{
 		StripeId: stripe.Id, PackCapsule: request.PackCapsule, FragmentHashes: request.FragmentHashes,
 		Items: stripestate.EncodeItems(stripe.CollectionId, request.Items), Acknowledgements: request.Acknowledgements,
-		LabelSalts: stripestate.ListLabelSalts(request.Items),
+		LabelSalts: stripestate.ListLabelSalts(request.Items), UnstablePaths: request.UnstablePaths,
 	}
 	command, err := contentstate.OmitStagedHashes(s.replica.GetReader(raftgroup.Durability), stripe, complete)
 	if err != nil {
