@@ -10,9 +10,6 @@ Independent testers (models) reported these.
 | A pinned copy that version 3 has swept is still deleted if an `unprotect` may cover its path | The two releases look alike, and no pin may override an owner's erasure |
 | `s5cmd sync --delete` can delete every local file after a failed listing, and exits with an error | It does so with any server. The next sync downloads them again |
 | With an agent of 6960906, a `protect` of a confirmed collection can exit 3 while another collection of that agent is suspended | Its collections share one epoch, which the refused background scan ends. Seen once under load; the test now repeats that one refusal for that agent |
-| An incremental backup checks only the presence and size of its base, so one on a damaged base counts for an `archive` or a compaction | By reading. Three sites must have one. Not fixed |
-| If a stage aborts during the upload of an unstable file, the unreferenced copy lacks the mark. A client of 6960906 lists a snapshot with unstable files as complete | By reading. Not fixed |
-| Transferring a group away and back may revive a manager's job before its fence is logged | By reading. Not fixed |
 | `project add` proves its agent's epoch before that waits for its lock, so a second agent process that writes meanwhile has a wider window than on 6960906 | By reading. Earlier writes are detected |
 | 504 simultaneous protects on capped machines made almost no progress, and cost Raft its majority at times. 50 processes at one site open 2,900 connections and fill its queue | [Run](decisions/three-terabytes.md). Not fixed |
 | Lookups beyond the memory that exceed their timeout keep a core overloaded | [Run once](decisions/index-beyond-memory.md). Not fixed |
