@@ -55,7 +55,9 @@ func TestDetachedJobKeepsItsLimitAndResumesAfterFailures(t *testing.T) {
 func TestJobEndsAsItsProtectWouldHave(t *testing.T) {
 	runFixture(t, newSmallFiles(), func(f *fixture) {
 		jobID := f.startJob("data:absent", "--detach")
-		require.Contains(f.t, string(f.runCommand(3, "job", "wait", jobID).Stderr), "does not exist")
+		unknown := f.runCommand(3, "job", "wait", jobID)
+		require.Contains(f.t, string(unknown.Stderr), "does not exist")
+		require.Empty(f.t, string(unknown.Stdout))
 		require.Equal(f.t, "failed", f.getJob(jobID).State)
 		f.runCommand(6, "job", "wait", f.startJob("data:", "--detach", "--region", "nowhere"))
 

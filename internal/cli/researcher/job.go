@@ -81,12 +81,12 @@ func (c commands) runJobFlags(ctx context.Context, user *client.Client, target c
 			fmt.Sprintf("Started job %d; 'fedstore job wait %[1]d' shows its result", job.ID))
 	}
 	c.PrintMessage("Job %d protects it every %s, also if this command ends or its first run fails", job.ID, options.Interval)
-	return c.waitForJob(ctx, user, job.ID)
+	return c.waitForJob(ctx, user, watchedJob{id: job.ID, isNew: true})
 }
 
-func (c commands) waitForJob(ctx context.Context, user *client.Client, jobID uint64) error {
-	return c.watchProtect(client.ProtectOptions{}, jobID, func(options client.ProtectOptions) (client.ProtectResult, error) {
-		return user.WaitForJob(ctx, jobID, options)
+func (c commands) waitForJob(ctx context.Context, user *client.Client, job watchedJob) error {
+	return c.watchProtect(client.ProtectOptions{}, job, func(options client.ProtectOptions) (client.ProtectResult, error) {
+		return user.WaitForJob(ctx, job.id, options)
 	})
 }
 
@@ -115,7 +115,10 @@ func (c commands) addJobCommands(root *cobra.Command) {
 				}
 				return err
 			}),
-		c.newJobCommand("wait ID", "Wait for a job, or a schedule's current run, and end as its protect would have", c.waitForJob),
+		c.newJobCommand("wait ID", "Wait for a job, or a schedule's current run, and end as its protect would have",
+			func(ctx context.Context, user *client.Client, jobID uint64) error {
+				return c.waitForJob(ctx, user, watchedJob{id: jobID})
+			}),
 		c.newJobCommand("cancel ID", "End a job or a schedule; what it has saved stays",
 			func(ctx context.Context, user *client.Client, jobID uint64) error {
 				job, err := user.CancelJob(ctx, jobID)

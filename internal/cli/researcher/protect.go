@@ -28,7 +28,7 @@ func (c commands) newProtectCommand() *cobra.Command {
 			if isDryRun {
 				return c.printProtectPlan(ctx, user, target)
 			}
-			return c.watchProtect(options, 0, func(options client.ProtectOptions) (client.ProtectResult, error) {
+			return c.watchProtect(options, watchedJob{}, func(options client.ProtectOptions) (client.ProtectResult, error) {
 				return user.Protect(ctx, target, options)
 			})
 		})
@@ -39,9 +39,16 @@ func (c commands) newProtectCommand() *cobra.Command {
 	return protect
 }
 
-// watchProtect shows the progress and the result of run, which is that of a job unless jobID is 0.
+// watchedJob is zero for a protect in the foreground.
+type watchedJob struct {
+	id uint64
+	// isNew states that this command has started the job, so that its ID is printed also after a failure.
+	isNew bool
+}
+
+// watchProtect shows the progress and the result of run.
 func (c commands) watchProtect(
-	options client.ProtectOptions, jobID uint64, run func(client.ProtectOptions) (client.ProtectResult, error),
+	options client.ProtectOptions, job watchedJob, run func(client.ProtectOptions) (client.ProtectResult, error),
 ) error {
 	progress := c.startProgress("protect")
 	options.ReportFailure, options.ReportWarning = progress.messages.printFailure, progress.messages.printWarning
@@ -51,10 +58,10 @@ func (c commands) watchProtect(
 	result, err := run(options)
 	progress.removeBar()
 	value, text := formatProtectResult(result)
-	if jobID != 0 {
-		value["job_id"] = jobID
+	if job.id != 0 {
+		value["job_id"] = job.id
 	}
-	return c.printOutcome(err, result.FileCount+result.FailedCount > 0 || jobID != 0, value, text)
+	return c.printOutcome(err, result.FileCount+result.FailedCount > 0 || job.isNew, value, text)
 }
 
 func formatProtectResult(result client.ProtectResult) (map[string]any, string) {
