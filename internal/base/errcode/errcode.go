@@ -54,14 +54,26 @@ func (e *Error) Unwrap() error { return e.cause }
 // GRPCStatus lets a gRPC handler return the error unchanged.
 func (e *Error) GRPCStatus() *status.Status { return status.New(codes.Code(e.Code), e.Error()) }
 
+type statusCarrier interface {
+	error
+	GRPCStatus() *status.Status
+}
+
+// getStatusCode allocates nothing for an *Error, because a fetch classifies each failed file in each of its rounds.
+func getStatusCode(carrier statusCarrier) Code {
+	if own, isOwn := carrier.(*Error); isOwn {
+		return own.Code
+	}
+	return Code(carrier.GRPCStatus().Code())
+}
+
 // Get returns the outermost code in err's chain. A timeout is Unavailable.
 func Get(err error) Code {
 	if err == nil {
 		return OK
 	}
-	var carrier interface{ GRPCStatus() *status.Status }
-	if errors.As(err, &carrier) {
-		switch code := Code(carrier.GRPCStatus().Code()); code {
+	if carrier, isFound := errors.AsType[statusCarrier](err); isFound {
+		switch code := getStatusCode(carrier); code {
 		case Invalid, Denied, NotFound, Unavailable, Corrupt, Placement, Conflict:
 			return code
 		case Code(codes.DeadlineExceeded):
